@@ -1,0 +1,98 @@
+//! Time, and waiting for it.
+
+use std::ops::{Add, Sub};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+
+use crate::runtime::{self, TimerKey};
+
+/// Nanoseconds on one machine's boot clock. Instants of different machines cannot be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant(pub u64);
+
+impl Instant {
+    pub fn elapsed(self) -> Duration {
+        now() - self
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Instant;
+
+    fn add(self, span: Duration) -> Instant {
+        Instant(self.0.saturating_add(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Instant) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+pub fn now() -> Instant {
+    runtime::with(|core| core.host.now())
+}
+
+/// Milliseconds since the Unix epoch. May jump either way.
+pub fn wall_ms() -> u64 {
+    runtime::with(|core| core.host.wall_ms())
+}
+
+pub fn sleep(span: Duration) -> impl Future<Output = ()> + Unpin {
+    sleep_until(now() + span)
+}
+
+pub fn sleep_until(deadline: Instant) -> impl Future<Output = ()> + Unpin {
+    Sleep { deadline, timer: None }
+}
+
+/// Runs `work` for at most `span`, then drops it and returns `None`.
+pub async fn timeout<T>(span: Duration, work: impl Future<Output = T>) -> Option<T> {
+    match select(pin!(work), sleep(span)).await {
+        Either::Left((output, _)) => Some(output),
+        Either::Right(_) => None,
+    }
+}
+
+struct Sleep {
+    deadline: Instant,
+    timer: Option<TimerKey>,
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        runtime::with(|core| {
+            let mut timers = core.timers.borrow_mut();
+            match self.timer {
+                // Only the runtime fires timers, after it has delivered the turn's socket events. So a
+                // thread that wakes from a pause sees waiting replies before it sees their time-outs.
+                Some(key) => match timers.get_mut(&key) {
+                    Some(waker) => waker.clone_from(context.waker()),
+                    None => return Poll::Ready(()),
+                },
+                None => {
+                    let key = (self.deadline, core.next_serial());
+                    timers.insert(key, context.waker().clone());
+                    self.timer = Some(key);
+                }
+            }
+            Poll::Pending
+        })
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        if let Some(key) = self.timer {
+            runtime::try_with(|core| core.timers.borrow_mut().remove(&key));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Where the simulator looks into, and interferes with, the shipped code.
+//!
+//! Without the `simulation` feature every hook is a constant that the compiler removes. With it, hooks do
+//! nothing until a thread installs an [`Observer`], which only the simulator does.
+
+/// The simulator's side of the hooks.
+pub trait Observer {
+    fn probe(&self, name: &'static str);
+    fn provoke(&self, name: &'static str) -> bool;
+    fn sabotaged(&self, rule: &'static str) -> bool;
+}
+
+#[cfg(feature = "simulation")]
+thread_local! {
+    static OBSERVER: std::cell::RefCell<Option<std::rc::Rc<dyn Observer>>> = const { std::cell::RefCell::new(None) };
+}
+
+#[cfg(feature = "simulation")]
+pub fn observe(observer: Option<std::rc::Rc<dyn Observer>>) {
+    OBSERVER.set(observer);
+}
+
+#[inline(always)]
+fn ask(_question: impl FnOnce(&dyn Observer) -> bool) -> bool {
+    #[cfg(feature = "simulation")]
+    return OBSERVER.with_borrow(Clone::clone).is_some_and(|observer| _question(&*observer));
+    #[cfg(not(feature = "simulation"))]
+    false
+}
+
+/// Marks a rare branch, so that the simulator can show that it was reached.
+#[inline(always)]
+pub fn probe(name: &'static str) {
+    ask(|observer| {
+        observer.probe(name);
+        false
+    });
+}
+
+/// True when the simulator wants a rare but legal path taken now.
+#[inline(always)]
+pub fn provoke(name: &'static str) -> bool {
+    ask(|observer| observer.provoke(name))
+}
+
+/// True when the simulator is breaking this safety rule on purpose, to show that its checks notice.
+#[inline(always)]
+pub fn sabotaged(rule: &'static str) -> bool {
+    ask(|observer| observer.sabotaged(rule))
+}

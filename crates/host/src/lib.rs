@@ -1,0 +1,71 @@
+//! The machine as an input.
+//!
+//! Protocol code reaches the clock, randomness and the network only through this crate's free functions,
+//! which act on the thread's current [`Runtime`]. A runtime runs tasks on one thread over a [`Host`]:
+//! [`os`] in production, a seeded world in the simulator.
+
+mod clock;
+pub mod hooks;
+mod mailbox;
+mod net;
+pub mod os;
+mod runtime;
+mod signal;
+
+use std::io::{self, IoSlice};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+
+pub use clock::{Instant, now, sleep, sleep_until, timeout, wall_ms};
+pub use mailbox::{Mailbox, Postbox};
+pub use net::{Listener, Stream};
+pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
+pub use signal::Signal;
+
+/// Names a socket of one host. Ids are small and are reused after `close`.
+pub type SocketId = usize;
+
+/// What a host tells its runtime. Socket events are edge-triggered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Readable(SocketId),
+    Writable(SocketId),
+    /// The peer closed or reset the connection: from now on neither reads nor writes block.
+    HungUp(SocketId),
+    Doorbell,
+}
+
+/// Makes a host report [`Event::Doorbell`], from any thread.
+pub trait Doorbell: Send + Sync {
+    fn ring(&self);
+}
+
+/// One thread's view of a machine. No call blocks: sockets return `WouldBlock` instead.
+pub trait Host {
+    /// A clock that keeps running while the process or machine is suspended.
+    fn now(&self) -> Instant;
+    fn wall_ms(&self) -> u64;
+    /// Bits that no client can predict.
+    fn random(&self) -> u128;
+    /// Starts to connect. Failure may show only at the first read or write.
+    fn connect(&self, address: &str) -> io::Result<SocketId>;
+    /// Several threads of one process may listen on one address; each connection goes to one of them.
+    fn listen(&self, address: &str) -> io::Result<SocketId>;
+    fn accept(&self, listener: SocketId) -> io::Result<(SocketId, IpAddr)>;
+    /// Appends to `buffer` within its spare capacity. Leaving some spare means the socket is drained.
+    fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize>;
+    fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize>;
+    fn close(&self, socket: SocketId);
+    fn doorbell(&self) -> Arc<dyn Doorbell>;
+}
+
+pub fn random() -> u128 {
+    runtime::with(|core| core.host.random())
+}
+
+/// A number in `0..bound`.
+pub fn random_below(bound: u64) -> u64 {
+    (random() % u128::from(bound)) as u64
+}

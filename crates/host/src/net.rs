@@ -1,0 +1,166 @@
+//! Sockets of the current runtime.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::BytesMut;
+
+use crate::{Event, Host, SocketId, runtime};
+
+#[derive(Default)]
+struct Direction {
+    blocked: bool,
+    waker: Option<Waker>,
+}
+
+#[derive(Default)]
+pub(crate) struct Readiness {
+    directions: [Direction; 2],
+    hung_up: bool,
+}
+
+const READ: usize = 0;
+const WRITE: usize = 1;
+
+impl Readiness {
+    pub fn note(&mut self, event: Event) {
+        self.hung_up |= matches!(event, Event::HungUp(_));
+        let unblocked = match event {
+            Event::Readable(_) => READ..=READ,
+            Event::Writable(_) => WRITE..=WRITE,
+            _ => READ..=WRITE,
+        };
+        for direction in &mut self.directions[unblocked] {
+            direction.blocked = false;
+            direction.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+struct Socket {
+    id: SocketId,
+    host: Rc<dyn Host>,
+}
+
+impl Socket {
+    fn adopt(id: SocketId) -> Socket {
+        runtime::with(|core| {
+            let mut sockets = core.sockets.borrow_mut();
+            let length = sockets.len().max(id + 1);
+            sockets.resize_with(length, Readiness::default);
+            sockets[id] = Readiness::default();
+            Socket { id, host: core.host.clone() }
+        })
+    }
+
+    fn readiness<T>(&self, action: impl FnOnce(&mut Readiness) -> T) -> T {
+        runtime::with(|core| action(&mut core.sockets.borrow_mut()[self.id]))
+    }
+
+    fn poll_ready(&self, direction: usize, context: &Context<'_>) -> Poll<()> {
+        self.readiness(|readiness| {
+            let direction = &mut readiness.directions[direction];
+            if !direction.blocked {
+                return Poll::Ready(());
+            }
+            direction.waker = Some(context.waker().clone());
+            Poll::Pending
+        })
+    }
+
+    /// Makes `call` unless the socket is known to block. `None` means that it would.
+    fn attempt<T>(&self, direction: usize, call: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
+        if self.readiness(|readiness| readiness.directions[direction].blocked) {
+            return Ok(None);
+        }
+        match call() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readiness(|readiness| readiness.directions[direction].blocked = true);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.host.close(self.id);
+    }
+}
+
+pub struct Listener(Socket);
+
+impl Listener {
+    pub fn bind(address: &str) -> io::Result<Listener> {
+        runtime::with(|core| core.host.listen(address)).map(|id| Listener(Socket::adopt(id)))
+    }
+
+    pub async fn accept(&self) -> io::Result<(Stream, IpAddr)> {
+        loop {
+            if let Some((id, peer)) = self.0.attempt(READ, || self.0.host.accept(self.0.id))? {
+                return Ok((Stream(Socket::adopt(id)), peer));
+            }
+            poll_fn(|context| self.0.poll_ready(READ, context)).await;
+        }
+    }
+}
+
+/// A connection. One task at a time may wait to read, and one to write. Dropping it closes it.
+pub struct Stream(Socket);
+
+impl Stream {
+    /// Starts to connect. Failure may show only at the first read or write.
+    pub fn connect(address: &str) -> io::Result<Stream> {
+        runtime::with(|core| core.host.connect(address)).map(|id| Stream(Socket::adopt(id)))
+    }
+
+    pub fn poll_readable(&self, context: &Context<'_>) -> Poll<()> {
+        self.0.poll_ready(READ, context)
+    }
+
+    pub fn poll_writable(&self, context: &Context<'_>) -> Poll<()> {
+        self.0.poll_ready(WRITE, context)
+    }
+
+    /// Appends to `buffer`, which must have spare capacity. `None`: nothing yet. `Some(0)`: the end.
+    pub fn try_read(&self, buffer: &mut BytesMut) -> io::Result<Option<usize>> {
+        let spare = buffer.capacity() - buffer.len();
+        assert!(spare > 0, "a read needs room");
+        let count = self.0.attempt(READ, || self.0.host.read(self.0.id, buffer))?;
+        // A short read drained the socket; asking again would cost a system call a request.
+        if count.is_some_and(|count| count > 0 && count < spare) {
+            self.0.readiness(|readiness| readiness.directions[READ].blocked = !readiness.hung_up);
+        }
+        Ok(count)
+    }
+
+    /// Writes a prefix of `pieces`. `None`: the socket is full.
+    pub fn try_write(&self, pieces: &[IoSlice<'_>]) -> io::Result<Option<usize>> {
+        self.0.attempt(WRITE, || self.0.host.write(self.0.id, pieces))
+    }
+
+    /// Appends at least one byte to `buffer`, which must have spare capacity. The stream's end is an error.
+    pub async fn read(&self, buffer: &mut BytesMut) -> io::Result<usize> {
+        loop {
+            match self.try_read(buffer)? {
+                Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Some(count) => return Ok(count),
+                None => poll_fn(|context| self.poll_readable(context)).await,
+            }
+        }
+    }
+
+    pub async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match self.try_write(&[IoSlice::new(bytes)])? {
+                Some(count) => bytes = &bytes[count..],
+                None => poll_fn(|context| self.poll_writable(context)).await,
+            }
+        }
+        Ok(())
+    }
+}

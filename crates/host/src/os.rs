@@ -1,0 +1,171 @@
+//! The real machine: Linux, epoll and TCP.
+
+use std::cell::RefCell;
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::os::fd::{AsFd, AsRawFd};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+
+use bytes::BytesMut;
+use mio::unix::SourceFd;
+use mio::{Interest, Poll, Token};
+use rustix::event::epoll;
+use rustix::time::{ClockId, Timespec, clock_gettime};
+use slab::Slab;
+use socket2::{Domain, Socket, Type};
+
+use crate::{Doorbell, Event, Host, Instant, Runtime, SocketId};
+
+const DOORBELL: Token = Token(usize::MAX);
+const EVENTS_PER_TURN: usize = 512;
+const BACKLOG: i32 = 4096;
+
+/// Runs `main` on this thread, with the tasks that it spawns, until `main` ends.
+pub fn block_on<T: 'static>(main: impl Future<Output = T> + 'static) -> io::Result<T> {
+    let poll = Poll::new()?;
+    let doorbell = Arc::new(mio::Waker::new(poll.registry(), DOORBELL)?);
+    let host = Rc::new(Os { poll, doorbell, sockets: RefCell::default() });
+    let runtime = Runtime::new(host.clone());
+    let output = Rc::new(RefCell::new(None));
+    let slot = output.clone();
+    runtime.enter(|| crate::spawn(async move { *slot.borrow_mut() = Some(main.await) }));
+
+    let mut ready: Vec<epoll::Event> = Vec::with_capacity(EVENTS_PER_TURN);
+    loop {
+        let due = runtime.turn(ready.drain(..).flat_map(translate));
+        if let Some(output) = output.take() {
+            return Ok(output);
+        }
+        // mio's own wait rounds time-outs up to a millisecond.
+        let patience = due.and_then(|due| Timespec::try_from(due - host.now()).ok());
+        match epoll::wait(
+            host.poll.registry().as_fd(),
+            rustix::buffer::spare_capacity(&mut ready),
+            patience.as_ref(),
+        ) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+fn translate(event: epoll::Event) -> impl Iterator<Item = Event> {
+    use epoll::EventFlags as Flags;
+    let (flags, socket) = (event.flags, event.data.u64() as usize);
+    let events = if socket == DOORBELL.0 {
+        [Some(Event::Doorbell), None]
+    } else if flags.intersects(Flags::RDHUP | Flags::HUP | Flags::ERR) {
+        [Some(Event::HungUp(socket)), None]
+    } else {
+        [
+            flags.contains(Flags::IN).then_some(Event::Readable(socket)),
+            flags.contains(Flags::OUT).then_some(Event::Writable(socket)),
+        ]
+    };
+    events.into_iter().flatten()
+}
+
+struct Os {
+    poll: Poll,
+    doorbell: Arc<mio::Waker>,
+    sockets: RefCell<Slab<Socket>>,
+}
+
+impl Doorbell for mio::Waker {
+    fn ring(&self) {
+        self.wake().expect("an open eventfd accepts a write");
+    }
+}
+
+impl Os {
+    fn register(&self, socket: Socket) -> io::Result<SocketId> {
+        socket.set_nonblocking(true)?;
+        socket.set_tcp_nodelay(true)?;
+        let mut sockets = self.sockets.borrow_mut();
+        let entry = sockets.vacant_entry();
+        let id = entry.key();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), Token(id), interest)?;
+        entry.insert(socket);
+        Ok(id)
+    }
+}
+
+fn resolve(address: &str) -> io::Result<(Socket, SocketAddr)> {
+    let address = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound)?;
+    Ok((Socket::new(Domain::for_address(address), Type::STREAM, None)?, address))
+}
+
+impl Host for Os {
+    fn now(&self) -> Instant {
+        let time = clock_gettime(ClockId::Boottime);
+        Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+    }
+
+    fn wall_ms(&self) -> u64 {
+        let time = clock_gettime(ClockId::Realtime);
+        time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+    }
+
+    fn random(&self) -> u128 {
+        rand::random()
+    }
+
+    fn connect(&self, address: &str) -> io::Result<SocketId> {
+        let (socket, address) = resolve(address)?;
+        socket.set_nonblocking(true)?;
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {
+                Err(error)
+            }
+            _ => self.register(socket),
+        }
+    }
+
+    fn listen(&self, address: &str) -> io::Result<SocketId> {
+        /// The addresses that this process has proved to be its own.
+        static OWN: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+        let (socket, resolved) = resolve(address)?;
+        let mut own = OWN.lock().expect("no thread panics while it binds");
+        if !own.contains(&resolved) {
+            // SO_REUSEPORT would let a second process share the port silently; a plain bind refuses.
+            drop(std::net::TcpListener::bind(resolved)?);
+            own.push(resolved);
+        }
+        socket.set_reuse_address(true)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&resolved.into())?;
+        socket.listen(BACKLOG)?;
+        self.register(socket)
+    }
+
+    fn accept(&self, listener: SocketId) -> io::Result<(SocketId, IpAddr)> {
+        let (socket, peer) = self.sockets.borrow()[listener].accept()?;
+        let peer = peer.as_socket().ok_or(ErrorKind::Unsupported)?.ip().to_canonical();
+        Ok((self.register(socket)?, peer))
+    }
+
+    fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
+        let count = self.sockets.borrow()[socket].recv(buffer.spare_capacity_mut())?;
+        // SAFETY: the kernel has initialised the first `count` bytes of the spare capacity.
+        unsafe { buffer.set_len(buffer.len() + count) };
+        Ok(count)
+    }
+
+    fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        let socket = &self.sockets.borrow()[socket];
+        match pieces {
+            [piece] => socket.send(piece),
+            _ => socket.send_vectored(pieces),
+        }
+    }
+
+    fn close(&self, socket: SocketId) {
+        self.sockets.borrow_mut().remove(socket);
+    }
+
+    fn doorbell(&self) -> Arc<dyn Doorbell> {
+        self.doorbell.clone()
+    }
+}

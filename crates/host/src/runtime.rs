@@ -1,0 +1,211 @@
+//! A one-thread executor that works in turns.
+//!
+//! A turn delivers the host's events and due timers, runs every task that is ready, then runs those that
+//! asked for [`end_of_turn`]. Senders flush there, so one system call carries all that the turn produced
+//! and a lone request waits for nothing.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::{Context, Poll, RawWaker, RawWakerVTable, Waker};
+
+use slab::Slab;
+
+use crate::net::Readiness;
+use crate::{Event, Host, Instant, Signal};
+
+pub(crate) type TimerKey = (Instant, u64);
+
+struct Task {
+    /// Taken out while it runs.
+    future: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    queued: bool,
+}
+
+pub(crate) struct Core {
+    id: u32,
+    pub host: Rc<dyn Host>,
+    tasks: RefCell<Slab<Task>>,
+    ready: RefCell<VecDeque<usize>>,
+    at_end_of_turn: RefCell<VecDeque<Waker>>,
+    at_next_turn: RefCell<Vec<Waker>>,
+    pub timers: RefCell<BTreeMap<TimerKey, Waker>>,
+    pub sockets: RefCell<Vec<Readiness>>,
+    pub doorbell: Signal,
+    serial: Cell<u64>,
+}
+
+thread_local! {
+    static CURRENT: RefCell<Option<Rc<Core>>> = const { RefCell::new(None) };
+}
+
+pub(crate) fn try_with<T>(action: impl FnOnce(&Core) -> T) -> Option<T> {
+    // The clone lets a simulated host run other runtimes from inside a call, to model a pause there.
+    CURRENT.with_borrow(Clone::clone).map(|core| action(&core))
+}
+
+pub(crate) fn with<T>(action: impl FnOnce(&Core) -> T) -> T {
+    try_with(action).expect("called outside a runtime")
+}
+
+/// Owns a set of tasks. Dropping it drops them, which closes their sockets.
+pub struct Runtime {
+    core: Rc<Core>,
+}
+
+impl Runtime {
+    pub fn new(host: Rc<dyn Host>) -> Runtime {
+        static NEXT_ID: AtomicU32 = AtomicU32::new(1);
+        let core = Core {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            host,
+            tasks: RefCell::default(),
+            ready: RefCell::default(),
+            at_end_of_turn: RefCell::default(),
+            at_next_turn: RefCell::default(),
+            timers: RefCell::default(),
+            sockets: RefCell::default(),
+            doorbell: Signal::default(),
+            serial: Cell::new(0),
+        };
+        Runtime { core: Rc::new(core) }
+    }
+
+    /// Runs `action` with this runtime as the thread's current one.
+    pub fn enter<T>(&self, action: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Rc<Core>>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0.take());
+            }
+        }
+        let _restore = Restore(CURRENT.replace(Some(self.core.clone())));
+        action()
+    }
+
+    /// Runs one turn. Returns when the next is due if no event comes first.
+    pub fn turn(&self, events: impl IntoIterator<Item = Event>) -> Option<Instant> {
+        let core = &*self.core;
+        self.enter(|| {
+            events.into_iter().for_each(|event| core.deliver(event));
+            core.at_next_turn.borrow_mut().drain(..).for_each(Waker::wake);
+            let began = core.host.now();
+            core.fire_timers(began);
+            loop {
+                core.run_ready();
+                let Some(waker) = core.at_end_of_turn.borrow_mut().pop_front() else { break };
+                waker.wake();
+            }
+            if core.at_next_turn.borrow().is_empty() {
+                core.timers.borrow().first_key_value().map(|(key, _)| key.0)
+            } else {
+                Some(began)
+            }
+        })
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        // A task's destructor may spawn another.
+        self.enter(|| while !self.core.tasks.take().is_empty() {});
+    }
+}
+
+impl Core {
+    pub fn next_serial(&self) -> u64 {
+        self.serial.replace(self.serial.get() + 1)
+    }
+
+    fn deliver(&self, event: Event) {
+        match event {
+            Event::Doorbell => self.doorbell.notify(),
+            Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket) => {
+                if let Some(readiness) = self.sockets.borrow_mut().get_mut(socket) {
+                    readiness.note(event);
+                }
+            }
+        }
+    }
+
+    fn fire_timers(&self, now: Instant) {
+        let mut timers = self.timers.borrow_mut();
+        while let Some(timer) = timers.first_entry().filter(|timer| timer.key().0 <= now) {
+            timer.remove().wake();
+        }
+    }
+
+    fn schedule(&self, index: usize) {
+        if let Some(task) = self.tasks.borrow_mut().get_mut(index)
+            && !std::mem::replace(&mut task.queued, true)
+        {
+            self.ready.borrow_mut().push_back(index);
+        }
+    }
+
+    fn run_ready(&self) {
+        loop {
+            let Some(index) = self.ready.borrow_mut().pop_front() else { return };
+            let taken = self.tasks.borrow_mut().get_mut(index).and_then(|task| {
+                task.queued = false;
+                task.future.take()
+            });
+            let Some(mut future) = taken else { continue };
+            let waker = waker(self.id, index);
+            if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+                self.tasks.borrow_mut()[index].future = Some(future);
+            } else {
+                self.tasks.borrow_mut().remove(index);
+            }
+        }
+    }
+}
+
+/// A waker is the two numbers and nothing else, so cloning one is free. It works only while its runtime is
+/// current; other threads use a [`crate::Postbox`]. A stale one causes at worst a needless poll.
+fn waker(runtime: u32, task: usize) -> Waker {
+    fn wake(data: *const ()) {
+        try_with(|core| {
+            if data.addr() >> 32 == core.id as usize {
+                core.schedule(data.addr() & u32::MAX as usize);
+            }
+        });
+    }
+    static VTABLE: RawWakerVTable =
+        RawWakerVTable::new(|data| RawWaker::new(data, &VTABLE), wake, wake, |_| ());
+    // SAFETY: the data is an integer that is never dereferenced, and `wake` touches only thread-local state.
+    unsafe { Waker::new(std::ptr::without_provenance((runtime as usize) << 32 | task), &VTABLE) }
+}
+
+/// Starts a task, which runs until it ends or its runtime is dropped.
+pub fn spawn(future: impl Future<Output = ()> + 'static) {
+    let task = Task { future: Some(Box::pin(future)), queued: false };
+    with(|core| {
+        let index = core.tasks.borrow_mut().insert(task);
+        core.schedule(index);
+    });
+}
+
+/// Resumes in this turn, once no task is ready.
+pub async fn end_of_turn() {
+    suspend(|core, waker| core.at_end_of_turn.borrow_mut().push_back(waker)).await;
+}
+
+/// Resumes after the host has been asked for new events. Long work calls this to let requests through.
+pub async fn next_turn() {
+    suspend(|core, waker| core.at_next_turn.borrow_mut().push(waker)).await;
+}
+
+fn suspend(enlist: impl FnOnce(&Core, Waker)) -> impl Future<Output = ()> {
+    let mut enlist = Some(enlist);
+    poll_fn(move |context| match enlist.take() {
+        Some(enlist) => {
+            with(|core| enlist(core, context.waker().clone()));
+            Poll::Pending
+        }
+        None => Poll::Ready(()),
+    })
+}
