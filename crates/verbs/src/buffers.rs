@@ -1,0 +1,129 @@
+//! A connection's buffers, which grow with its traffic and are reused while they are warm in the CPU's cache.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice};
+
+use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
+use tenure_host::Stream;
+
+const SMALLEST_INBOX: usize = 2 << 10;
+const LARGEST_INBOX: usize = 256 << 10;
+
+/// Below this, copying a payload costs less than giving the kernel two more pieces.
+const SHARED_PAYLOAD_BYTES: usize = 2 << 10;
+const PIECES_PER_WRITE: usize = 256;
+const LARGEST_IDLE_OUTBOX: usize = 1 << 20;
+
+/// Received bytes. A slice split off it keeps its whole allocation alive, so allocations are sized to the
+/// recent reads: a quiet connection's slices pin little.
+#[derive(Default)]
+pub struct Inbox {
+    pub bytes: BytesMut,
+    allocated: usize,
+    /// Twice the longest recent read.
+    appetite: usize,
+}
+
+impl Inbox {
+    /// Reads once, with room for the message at the front to reach `message_bytes`. Returns the count,
+    /// which is zero if the socket had nothing. The stream's end is an error.
+    pub fn fill(&mut self, stream: &Stream, message_bytes: usize) -> io::Result<usize> {
+        self.make_room(message_bytes);
+        let count = match stream.try_read(&mut self.bytes)? {
+            Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            count => count.unwrap_or(0),
+        };
+        self.appetite = (self.appetite - self.appetite / 64).max(2 * count).min(LARGEST_INBOX);
+        Ok(count)
+    }
+
+    fn make_room(&mut self, message_bytes: usize) {
+        let (held, appetite) = (self.bytes.len(), self.appetite.max(SMALLEST_INBOX));
+        let missing = message_bytes.saturating_sub(held);
+        let oversized = self.allocated > 8 * appetite && message_bytes < appetite && held < appetite;
+        if held == 0 {
+            // Rewinds to the allocation's start if no slice of it is alive; failing that costs nothing.
+            let _ = self.bytes.try_reclaim(self.allocated);
+        }
+        if oversized || !self.bytes.try_reclaim(missing.max(appetite * 3 / 4)) {
+            self.allocated = held + missing + appetite;
+            let mut fresh = BytesMut::with_capacity(self.allocated);
+            fresh.extend_from_slice(&self.bytes);
+            self.bytes = fresh;
+        }
+    }
+}
+
+/// Bytes waiting to be sent. Small ones are copied together; large ones are sent from where they are.
+#[derive(Default)]
+pub struct Outbox {
+    pieces: VecDeque<Bytes>,
+    /// Follows the pieces.
+    tail: BytesMut,
+    length: usize,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    #[inline]
+    pub fn copy(&mut self, bytes: &[u8]) {
+        self.length += bytes.len();
+        self.tail.extend_from_slice(bytes);
+    }
+
+    pub fn share(&mut self, bytes: Bytes) {
+        if bytes.len() < SHARED_PAYLOAD_BYTES {
+            return self.copy(&bytes);
+        }
+        self.length += bytes.len();
+        if !self.tail.is_empty() {
+            self.pieces.push_back(self.tail.split().freeze());
+        }
+        self.pieces.push_back(bytes);
+    }
+
+    /// Writes at most `limit` bytes in one system call. Returns the count, zero if the socket is full.
+    pub fn send(&mut self, stream: &Stream, mut limit: usize) -> io::Result<usize> {
+        let mut slices = SmallVec::<[IoSlice<'_>; PIECES_PER_WRITE]>::new();
+        for piece in self.pieces.iter().map(|piece| &piece[..]).chain([&self.tail[..]]) {
+            let piece = &piece[..piece.len().min(limit)];
+            if piece.is_empty() || slices.len() == PIECES_PER_WRITE {
+                break;
+            }
+            limit -= piece.len();
+            slices.push(IoSlice::new(piece));
+        }
+        let count = stream.try_write(&slices)?.unwrap_or(0);
+        drop(slices);
+        self.discard(count);
+        Ok(count)
+    }
+
+    fn discard(&mut self, mut count: usize) {
+        self.length -= count;
+        while let Some(piece) = self.pieces.front_mut() {
+            if count < piece.len() {
+                return piece.advance(count);
+            }
+            count -= piece.len();
+            self.pieces.pop_front();
+        }
+        if count < self.tail.len() {
+            return self.tail.advance(count);
+        }
+        // Asking for more than remains rewinds to the allocation's start, which is the warmest part.
+        self.tail.clear();
+        let _ = self.tail.try_reclaim(self.tail.capacity() + 1);
+        if self.tail.capacity() > LARGEST_IDLE_OUTBOX {
+            self.tail = BytesMut::new();
+        }
+    }
+}

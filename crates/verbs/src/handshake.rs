@@ -1,0 +1,150 @@
+//! How a connection opens: both ends name their version and prove that they hold the cluster secret.
+//!
+//! ```text
+//! client: Hello         node: Hello
+//! client: Credentials   node: Verdict, greeting
+//! ```
+//!
+//! The client proves first, so a stranger learns nothing against which to test guesses.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tenure_host::Stream;
+use zerocopy::little_endian::{U32, U128};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use crate::{Greeting, Proof, Secrets};
+
+pub const VERSION: u32 = 1;
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+
+const MAGIC: [u8; 8] = *b"TNRverbs";
+const CLIENT: &str = "pool client";
+const NODE: &str = "memory node";
+
+/// The same in every version, so that versions can refuse each other by name.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Hello {
+    magic: [u8; 8],
+    version: U32,
+    challenge: U128,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Credentials {
+    proof: Proof,
+    replaces: U128,
+}
+
+/// All zeros if the client's proof was refused.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Verdict {
+    proof: Proof,
+    greeting_bytes: U32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectError {
+    #[error("{0}")]
+    Network(String),
+    #[error("no answer within {PATIENCE:?}")]
+    TimedOut,
+    #[error("the other end does not speak the memory-node protocol")]
+    Foreign,
+    #[error("the other end speaks version {0} of the memory-node protocol, and this one version {VERSION}")]
+    Version(u32),
+    #[error("the two ends do not hold the same cluster secret (see --secret-file)")]
+    Secret,
+}
+
+impl From<io::Error> for ConnectError {
+    fn from(error: io::Error) -> ConnectError {
+        ConnectError::Network(error.to_string())
+    }
+}
+
+impl Hello {
+    fn fresh() -> Hello {
+        Hello { magic: MAGIC, version: VERSION.into(), challenge: tenure_host::random().into() }
+    }
+
+    fn compatible_challenge(&self) -> Result<u128, ConnectError> {
+        match self.version.get() {
+            _ if self.magic != MAGIC => Err(ConnectError::Foreign),
+            VERSION => Ok(self.challenge.get()),
+            other => Err(ConnectError::Version(other)),
+        }
+    }
+}
+
+/// The client's side. Returns the greeting and the name by which a successor can replace this connection.
+pub async fn introduce(
+    stream: &Stream,
+    secrets: &Secrets,
+    replaces: u128,
+) -> Result<(Greeting, u128), ConnectError> {
+    let hello = Hello::fresh();
+    stream.write_all(hello.as_bytes()).await?;
+    let challenges = [hello.challenge.get(), receive::<Hello>(stream).await?.compatible_challenge()?];
+    let credentials = Credentials { proof: secrets.prove(CLIENT, challenges), replaces: replaces.into() };
+    stream.write_all(credentials.as_bytes()).await?;
+    let verdict = receive::<Verdict>(stream).await?;
+    if !secrets.accepts(NODE, challenges, &verdict.proof) {
+        return Err(ConnectError::Secret);
+    }
+    let length = (verdict.greeting_bytes.get() as usize).min(Greeting::MAX_BYTES + 1);
+    let greeting = Greeting::decode(&receive_bytes(stream, length).await?).ok_or(ConnectError::Foreign)?;
+    Ok((greeting, challenges[1]))
+}
+
+/// A client that has proved itself, and waits to be greeted.
+pub struct Admitted {
+    /// This connection's name.
+    pub name: u128,
+    /// The connection that must apply nothing more once this one has been greeted, or zero.
+    pub replaces: u128,
+    proof: Proof,
+}
+
+/// The memory node's side, up to the greeting.
+pub async fn admit(stream: &Stream, secrets: &Secrets) -> Result<Admitted, ConnectError> {
+    let (theirs, hello) = (receive::<Hello>(stream).await?, Hello::fresh());
+    stream.write_all(hello.as_bytes()).await?;
+    let challenges = [theirs.compatible_challenge()?, hello.challenge.get()];
+    let credentials = receive::<Credentials>(stream).await?;
+    if !secrets.accepts(CLIENT, challenges, &credentials.proof) {
+        stream.write_all(Verdict::new_zeroed().as_bytes()).await?;
+        return Err(ConnectError::Secret);
+    }
+    let proof = secrets.prove(NODE, challenges);
+    Ok(Admitted { name: challenges[1], replaces: credentials.replaces.get(), proof })
+}
+
+impl Admitted {
+    /// The handshake's last message.
+    pub fn welcome(&self, greeting: &Greeting) -> Vec<u8> {
+        let mut body = Vec::new();
+        greeting.encode(&mut body);
+        let verdict = Verdict { proof: self.proof, greeting_bytes: (body.len() as u32).into() };
+        [verdict.as_bytes(), &body].concat()
+    }
+}
+
+async fn receive<Message: FromBytes>(stream: &Stream) -> io::Result<Message> {
+    let bytes = receive_bytes(stream, size_of::<Message>()).await?;
+    Ok(Message::read_from_bytes(&bytes).expect("exactly one message was read"))
+}
+
+/// Reads no byte beyond `length`: a read fills only the buffer's capacity, which is exact.
+async fn receive_bytes(stream: &Stream, length: usize) -> io::Result<BytesMut> {
+    let mut bytes = BytesMut::with_capacity(length);
+    while bytes.len() < length {
+        stream.read(&mut bytes).await?;
+    }
+    Ok(bytes)
+}

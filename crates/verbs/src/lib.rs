@@ -1,0 +1,16 @@
+//! The pool's three verbs: `READ`, `WRITE` and `CAS` on a remote, durable byte array.
+//!
+//! A client uses a [`Link`]. The public modules are what a memory node shares with it.
+
+pub mod buffers;
+mod greeting;
+pub mod handshake;
+mod link;
+mod secrets;
+pub mod wire;
+
+pub use greeting::{Greeting, Point};
+pub use handshake::ConnectError;
+pub use link::{Link, LinkLost, Traffic};
+pub use secrets::{Proof, Secrets, SecretsError};
+pub use wire::MAX_VERB_BYTES;

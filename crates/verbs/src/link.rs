@@ -1,0 +1,181 @@
+//! The client's end of one connection to a memory node.
+//!
+//! A verb is queued when it is called, and all the verbs of a turn leave in one frame. Its future only
+//! watches a slot, so it allocates nothing, and dropping it does not withdraw the verb.
+
+mod connection;
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use tenure_host::Stream;
+
+use self::connection::{Answer, Connection};
+use crate::wire::Verb;
+use crate::{ConnectError, Greeting, Secrets, handshake};
+
+/// Cumulative counts over any number of links.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    /// Frames sent.
+    pub round_trips: Cell<u64>,
+    pub verbs: Cell<u64>,
+    pub bytes_in: Cell<u64>,
+    pub bytes_out: Cell<u64>,
+}
+
+/// Why a verb has no answer. A mutation's outcome is then unknown, and must be settled (S3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkLost {
+    #[error("the connection was closed")]
+    Closed,
+    #[error("the memory node stopped answering")]
+    Silent,
+    #[error("the memory node sent a malformed reply")]
+    Garbled,
+    #[error("a verb was longer than its range, or than the protocol allows")]
+    Oversized,
+    /// The one case that fails a single verb and leaves the link working.
+    #[error("the range lies outside the memory node's array")]
+    OutOfRange,
+}
+
+/// Never reconnects by itself. It closes when the last clone and the last verb's future are dropped.
+#[derive(Clone)]
+pub struct Link(Rc<Handle>);
+
+struct Handle {
+    connection: Rc<Connection>,
+    greeting: Greeting,
+    name: u128,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.connection.lose(LinkLost::Closed);
+    }
+}
+
+impl Link {
+    /// Gives up after two seconds.
+    pub async fn connect(
+        address: &str,
+        secrets: &Secrets,
+        traffic: Rc<Traffic>,
+    ) -> Result<Link, ConnectError> {
+        Link::open(address, secrets, traffic, 0).await
+    }
+
+    /// Closes this link and opens its successor. Once that is open, each verb of this link has either been
+    /// ordered before all of the successor's, or will never apply.
+    pub async fn reconnect(&self, address: &str, secrets: &Secrets) -> Result<Link, ConnectError> {
+        self.close();
+        Link::open(address, secrets, self.0.connection.traffic.clone(), self.0.name).await
+    }
+
+    async fn open(
+        address: &str,
+        secrets: &Secrets,
+        traffic: Rc<Traffic>,
+        replaces: u128,
+    ) -> Result<Link, ConnectError> {
+        let stream = Stream::connect(address)?;
+        let introduction = handshake::introduce(&stream, secrets, replaces);
+        let (greeting, name) =
+            tenure_host::timeout(handshake::PATIENCE, introduction).await.ok_or(ConnectError::TimedOut)??;
+        let connection = Connection::start(stream, traffic, greeting.synced_count);
+        Ok(Link(Rc::new(Handle { connection, greeting, name })))
+    }
+
+    pub fn greeting(&self) -> &Greeting {
+        &self.0.greeting
+    }
+
+    /// Sees every mutation that was answered, on any connection, before this call. It does not wait for this
+    /// link's unanswered ones. The bytes share a receive buffer: copy what is kept for long.
+    pub fn read(
+        &self,
+        address: u64,
+        length: u32,
+    ) -> impl Future<Output = Result<Bytes, LinkLost>> + Unpin + use<> {
+        self.issue(Verb::Read, address, length, &[], Bytes::new()).map(|answer| Ok(answer?.bytes))
+    }
+
+    /// `bytes` counts as zero-extended to `length`.
+    pub fn write(
+        &self,
+        address: u64,
+        length: u32,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<(), LinkLost>> + Unpin + use<> {
+        self.issue(Verb::Write, address, length, &[], bytes).map(|answer| answer.map(drop))
+    }
+
+    /// `expected` and `new` count as zero-extended to `length`. True if the swap was made.
+    pub fn cas(
+        &self,
+        address: u64,
+        length: u32,
+        expected: &[u8],
+        new: Bytes,
+    ) -> impl Future<Output = Result<bool, LinkLost>> + Unpin + use<> {
+        self.issue(Verb::Cas, address, length, expected, new).map(|answer| Ok(answer?.done))
+    }
+
+    /// Fails every unanswered verb, and all later ones.
+    pub fn close(&self) {
+        self.0.connection.lose(LinkLost::Closed);
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.0.connection.loss().is_some()
+    }
+
+    /// Resolves once the link is lost. Waiting does not keep it open.
+    pub fn lost(&self) -> impl Future<Output = LinkLost> + use<> {
+        let connection = self.0.connection.clone();
+        async move { connection.lost().await }
+    }
+
+    /// The newest count of synced mutations that the node has reported on this link.
+    pub fn synced_count(&self) -> u64 {
+        self.0.connection.synced_count.get()
+    }
+
+    fn issue(&self, verb: Verb, address: u64, length: u32, expected: &[u8], new: Bytes) -> Outstanding {
+        Outstanding {
+            tag: Some(self.0.connection.queue(verb, address, length, expected, new)),
+            link: self.clone(),
+        }
+    }
+}
+
+/// Owns a verb's slot until its answer has been taken.
+struct Outstanding {
+    link: Link,
+    tag: Option<u32>,
+}
+
+impl Future for Outstanding {
+    type Output = Result<Answer, LinkLost>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let answer = self.link.0.connection.poll_answer(self.tag.expect("polled after its end"), context);
+        if answer.is_ready() {
+            self.tag = None;
+        }
+        answer
+    }
+}
+
+impl Drop for Outstanding {
+    fn drop(&mut self) {
+        if let Some(tag) = self.tag {
+            self.link.0.connection.abandon(tag);
+        }
+    }
+}

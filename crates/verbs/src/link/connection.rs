@@ -1,0 +1,252 @@
+//! The state behind a link, and the three tasks that serve it: sender, receiver and watchdog.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::{Either, select};
+use slab::Slab;
+use tenure_host::{Signal, Stream, hooks};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::{LinkLost, Traffic};
+use crate::buffers::{Inbox, Outbox};
+use crate::wire::{Reply, Request, Status, Verb};
+
+/// Silence is counted in ticks, not by the clock, so that this thread's own pause counts as one tick.
+const TICK: Duration = Duration::from_millis(250);
+const SILENT_TICKS: u32 = 8;
+
+/// After receiving this much in a row, a link lets the thread's other sockets have their turn.
+const RECEIVE_QUANTUM: usize = 512 << 10;
+
+pub struct Answer {
+    /// False for a `CAS` that found other bytes.
+    pub done: bool,
+    pub bytes: Bytes,
+}
+
+/// A slot's index is its verb's tag, so it is not reused before the reply has come.
+enum Slot {
+    Waiting { read_bytes: u32, waker: Option<Waker> },
+    Abandoned,
+    Answered(Result<Answer, LinkLost>),
+}
+
+#[derive(Default)]
+pub struct Connection {
+    pub traffic: Rc<Traffic>,
+    pub synced_count: Cell<u64>,
+    slots: RefCell<Slab<Slot>>,
+    outbox: RefCell<Outbox>,
+    unanswered: Cell<usize>,
+    heard: Cell<bool>,
+    loss: Cell<Option<LinkLost>>,
+    /// Notified when an empty outbox gains a verb.
+    queued: Signal,
+    ended: Signal,
+}
+
+impl Connection {
+    pub fn start(stream: Stream, traffic: Rc<Traffic>, synced_count: u64) -> Rc<Connection> {
+        let connection =
+            Rc::new(Connection { traffic, synced_count: synced_count.into(), ..Default::default() });
+        let (sending, receiving) = {
+            let stream = Rc::new(stream);
+            (stream.clone(), stream)
+        };
+        connection.spawn(async move |connection| connection.send(&sending).await);
+        connection.spawn(async move |connection| connection.receive(&receiving).await);
+        connection.spawn(async move |connection| connection.watch().await);
+        connection
+    }
+
+    /// Runs `work` until it fails or the connection is lost. The socket closes with the last such task.
+    fn spawn(self: &Rc<Self>, work: impl AsyncFnOnce(&Connection) -> Result<Infallible, LinkLost> + 'static) {
+        let connection = self.clone();
+        tenure_host::spawn(async move {
+            if let Either::Right((Err(loss), _)) =
+                select(pin!(connection.lost()), pin!(work(&connection))).await
+            {
+                connection.lose(loss);
+            }
+        });
+    }
+
+    pub fn loss(&self) -> Option<LinkLost> {
+        self.loss.get()
+    }
+
+    pub async fn lost(&self) -> LinkLost {
+        self.ended.until(|| self.loss().is_some()).await;
+        self.loss().expect("a loss is final")
+    }
+
+    pub fn lose(&self, loss: LinkLost) {
+        if self.loss().is_some() {
+            return;
+        }
+        self.loss.set(Some(loss));
+        self.outbox.take();
+        for (_, slot) in self.slots.borrow_mut().iter_mut() {
+            if let Slot::Waiting { waker, .. } = slot {
+                waker.take().into_iter().for_each(Waker::wake);
+                *slot = Slot::Answered(Err(loss));
+            }
+        }
+        self.ended.notify();
+    }
+
+    /// Returns the verb's tag.
+    pub fn queue(&self, verb: Verb, address: u64, length: u32, expected: &[u8], new: Bytes) -> u32 {
+        let saturated = |bytes: &[u8]| u32::try_from(bytes.len()).unwrap_or(u32::MAX).into();
+        let tag = self.slots.borrow().vacant_key() as u32;
+        let request = Request {
+            verb: (verb as u32).into(),
+            tag: tag.into(),
+            address: address.into(),
+            length: length.into(),
+            expected_bytes: saturated(expected),
+            new_bytes: saturated(&new),
+        };
+        // Skipping only this verb would let later mutations apply without it.
+        if request.verb().is_none() {
+            self.lose(LinkLost::Oversized);
+        }
+        let mut slots = self.slots.borrow_mut();
+        if let Some(loss) = self.loss() {
+            return slots.insert(Slot::Answered(Err(loss))) as u32;
+        }
+        slots.insert(Slot::Waiting { read_bytes: if verb == Verb::Read { length } else { 0 }, waker: None });
+        self.unanswered.update(|count| count + 1);
+        self.traffic.verbs.update(|count| count + 1);
+        let mut outbox = self.outbox.borrow_mut();
+        if outbox.is_empty() {
+            self.queued.notify();
+        }
+        outbox.copy(request.as_bytes());
+        if verb != Verb::Read {
+            outbox.copy(expected);
+            outbox.share(new);
+        }
+        tag
+    }
+
+    /// Frees the slot when it returns the answer.
+    pub fn poll_answer(&self, tag: u32, context: &Context<'_>) -> Poll<Result<Answer, LinkLost>> {
+        let mut slots = self.slots.borrow_mut();
+        if let Slot::Waiting { waker, .. } = &mut slots[tag as usize] {
+            *waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        match slots.remove(tag as usize) {
+            Slot::Answered(answer) => Poll::Ready(answer),
+            _ => unreachable!("an abandoned verb has no future"),
+        }
+    }
+
+    pub fn abandon(&self, tag: u32) {
+        let mut slots = self.slots.borrow_mut();
+        match &mut slots[tag as usize] {
+            Slot::Answered(_) => drop(slots.remove(tag as usize)),
+            slot => *slot = Slot::Abandoned,
+        }
+    }
+
+    async fn send(&self, stream: &Stream) -> Result<Infallible, LinkLost> {
+        loop {
+            self.queued.until(|| !self.outbox.borrow().is_empty()).await;
+            tenure_host::end_of_turn().await;
+            self.traffic.round_trips.update(|count| count + 1);
+            while !self.outbox.borrow().is_empty() {
+                poll_fn(|context| stream.poll_writable(context)).await;
+                let sent = self.outbox.borrow_mut().send(stream, usize::MAX).map_err(|_| LinkLost::Closed)?;
+                self.traffic.bytes_out.update(|count| count + sent as u64);
+            }
+        }
+    }
+
+    async fn receive(&self, stream: &Stream) -> Result<Infallible, LinkLost> {
+        let (mut inbox, mut message_bytes, mut in_a_row) = (Inbox::default(), 0, 0);
+        loop {
+            poll_fn(|context| stream.poll_readable(context)).await;
+            let received = inbox.fill(stream, message_bytes).map_err(|_| LinkLost::Closed)?;
+            self.traffic.bytes_in.update(|count| count + received as u64);
+            self.heard.update(|heard| heard || received > 0);
+            let drained = inbox.bytes.len() < inbox.bytes.capacity();
+            message_bytes = self.deliver_all(&mut inbox.bytes)?;
+            in_a_row = if drained { 0 } else { in_a_row + received };
+            if in_a_row >= RECEIVE_QUANTUM {
+                in_a_row = 0;
+                tenure_host::next_turn().await;
+            }
+        }
+    }
+
+    /// Delivers every whole reply in `bytes`, and returns the length of the next if it is known.
+    fn deliver_all(&self, bytes: &mut BytesMut) -> Result<usize, LinkLost> {
+        let mut slots = self.slots.borrow_mut();
+        while let Ok((reply, _)) = Reply::read_from_prefix(bytes) {
+            let status = reply.status().ok_or(LinkLost::Garbled)?;
+            if bytes.len() < reply.message_bytes() {
+                return Ok(reply.message_bytes());
+            }
+            bytes.advance(Reply::BYTES);
+            self.synced_count.update(|count| count.max(reply.synced_count.get()));
+            if status == Status::Heartbeat {
+                continue;
+            }
+            let (tag, payload_bytes) = (reply.tag.get() as usize, reply.payload_bytes.get());
+            match slots.get_mut(tag).ok_or(LinkLost::Garbled)? {
+                Slot::Waiting { read_bytes, waker } if payload_bytes <= *read_bytes => {
+                    waker.take().into_iter().for_each(Waker::wake);
+                    slots[tag] = Slot::Answered(match status {
+                        Status::OutOfRange => Err(LinkLost::OutOfRange),
+                        _ => Ok(Answer {
+                            done: status == Status::Done,
+                            bytes: take_extended(bytes, payload_bytes as usize, *read_bytes as usize),
+                        }),
+                    });
+                }
+                Slot::Abandoned => {
+                    slots.remove(tag);
+                    bytes.advance(payload_bytes as usize);
+                }
+                _ => return Err(LinkLost::Garbled),
+            }
+            self.unanswered.update(|count| count - 1);
+        }
+        Ok(0)
+    }
+
+    /// A node that waits for its disk sends heartbeats, so silence means a dead node or a cut link.
+    async fn watch(&self) -> Result<Infallible, LinkLost> {
+        let mut silent_ticks = 0;
+        while silent_ticks < SILENT_TICKS {
+            self.queued.until(|| self.unanswered.get() > 0).await;
+            tenure_host::sleep(TICK).await;
+            silent_ticks = if self.heard.take() { 0 } else { silent_ticks + 1 };
+        }
+        hooks::probe("link: lost to silence");
+        Err(LinkLost::Silent)
+    }
+}
+
+/// Takes `count` bytes off the front, and restores the trailing zeros that the wire left out.
+fn take_extended(bytes: &mut BytesMut, count: usize, length: usize) -> Bytes {
+    if length == 0 {
+        return Bytes::new();
+    }
+    let payload = bytes.split_to(count);
+    if count == length {
+        return payload.freeze();
+    }
+    let mut extended = BytesMut::zeroed(length);
+    extended[..count].copy_from_slice(&payload);
+    extended.freeze()
+}

@@ -1,0 +1,146 @@
+//! The cluster secret, and proofs of holding it that reveal nothing of it.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock, Weak};
+use std::time::Duration;
+use std::{fmt, fs, io, thread};
+
+use hmac::{Hmac, Mac};
+use sha2::Sha256;
+
+pub type Proof = [u8; 32];
+
+type Accepted = RwLock<Vec<Vec<u8>>>;
+
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
+const UNPOISONED: &str = "no thread panics while it holds the secrets";
+
+/// The secrets that a node accepts. It proves itself with the first. Clones share later replacements.
+///
+/// The default holds none, and agrees only with peers that hold none.
+#[derive(Clone, Default)]
+pub struct Secrets(Arc<Accepted>);
+
+#[derive(Debug, thiserror::Error)]
+pub enum SecretsError {
+    #[error("cannot read the secret file {0:?}: {1}")]
+    Unreadable(PathBuf, io::Error),
+    #[error("the secret file {0:?} is empty: write one secret a line")]
+    Empty(PathBuf),
+}
+
+impl Secrets {
+    pub fn none() -> Secrets {
+        Secrets::default()
+    }
+
+    pub fn new(secrets: impl IntoIterator<Item = impl Into<Vec<u8>>>) -> Secrets {
+        Secrets(Arc::new(RwLock::new(secrets.into_iter().map(Into::into).collect())))
+    }
+
+    /// Reads one secret a line, and rereads the file every second, so that rotation needs no restart.
+    pub fn from_file(path: &Path) -> Result<Secrets, SecretsError> {
+        let secrets = Secrets::new(read_lines(path)?);
+        let (path, accepted) = (path.to_owned(), Arc::downgrade(&secrets.0));
+        thread::spawn(move || follow_file(&path, &accepted));
+        Ok(secrets)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.read().expect(UNPOISONED).is_empty()
+    }
+
+    /// `purpose` names the protocol and the prover's role, so that a proof cannot be reflected or used
+    /// elsewhere. `challenges` holds a fresh random number from each side.
+    pub fn prove(&self, purpose: &str, challenges: [u128; 2]) -> Proof {
+        let accepted = self.0.read().expect(UNPOISONED);
+        digest(accepted.first().map_or(&[], Vec::as_slice), purpose, challenges)
+            .finalize()
+            .into_bytes()
+            .into()
+    }
+
+    pub fn accepts(&self, purpose: &str, challenges: [u128; 2], proof: &[u8]) -> bool {
+        let matches = |secret: &[u8]| digest(secret, purpose, challenges).verify_slice(proof).is_ok();
+        let accepted = self.0.read().expect(UNPOISONED);
+        if accepted.is_empty() { matches(&[]) } else { accepted.iter().any(|secret| matches(secret)) }
+    }
+}
+
+impl fmt::Debug for Secrets {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Secrets").finish_non_exhaustive()
+    }
+}
+
+fn digest(secret: &[u8], purpose: &str, challenges: [u128; 2]) -> Hmac<Sha256> {
+    Hmac::<Sha256>::new_from_slice(secret)
+        .expect("HMAC takes a key of any length")
+        .chain_update(challenges[0].to_le_bytes())
+        .chain_update(challenges[1].to_le_bytes())
+        .chain_update(purpose)
+}
+
+fn read_lines(path: &Path) -> Result<Vec<Vec<u8>>, SecretsError> {
+    let text = fs::read(path).map_err(|error| SecretsError::Unreadable(path.to_owned(), error))?;
+    let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
+    let secrets: Vec<Vec<u8>> = lines.map(Vec::from).collect();
+    if secrets.is_empty() { Err(SecretsError::Empty(path.to_owned())) } else { Ok(secrets) }
+}
+
+fn follow_file(path: &Path, accepted: &Weak<Accepted>) {
+    let mut failing = false;
+    loop {
+        thread::sleep(REREAD_INTERVAL);
+        let Some(accepted) = accepted.upgrade() else { return };
+        let lines = read_lines(path);
+        let was_failing = std::mem::replace(&mut failing, lines.is_err());
+        match lines {
+            Ok(secrets) if *accepted.read().expect(UNPOISONED) != secrets => {
+                tracing::info!(?path, count = secrets.len(), "the secrets changed");
+                *accepted.write().expect(UNPOISONED) = secrets;
+            }
+            Err(error) if !was_failing => tracing::warn!(%error, "keeping the secrets last read"),
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn trusts(verifier: &Secrets, prover: &Secrets) -> bool {
+        verifier.accepts("test", [1, 2], &prover.prove("test", [1, 2]))
+    }
+
+    #[test]
+    fn any_listed_secret_is_accepted_and_the_first_is_used() {
+        let (old, both, new) = (Secrets::new(["old"]), Secrets::new(["old", "new"]), Secrets::new(["new"]));
+        assert!(trusts(&both, &old) && trusts(&both, &new) && trusts(&old, &both));
+        assert!(!trusts(&new, &both) && !trusts(&old, &Secrets::none()) && !trusts(&Secrets::none(), &old));
+        assert!(trusts(&Secrets::none(), &Secrets::none()));
+    }
+
+    #[test]
+    fn a_proof_holds_only_for_its_purpose_and_challenges() {
+        let secrets = Secrets::new(["secret"]);
+        let proof = secrets.prove("client", [1, 2]);
+        assert!(!secrets.accepts("server", [1, 2], &proof) && !secrets.accepts("client", [1, 3], &proof));
+    }
+
+    #[test]
+    fn a_changed_file_takes_effect_and_an_empty_one_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(matches!(Secrets::from_file(file.path()), Err(SecretsError::Empty(_))));
+        fs::write(&file, "old\r\n\n").unwrap();
+        let secrets = Secrets::from_file(file.path()).unwrap();
+        assert!(trusts(&secrets, &Secrets::new(["old"])));
+        fs::write(&file, "new\n").unwrap();
+        let rotated = (0..600).any(|_| {
+            thread::sleep(Duration::from_millis(100));
+            trusts(&secrets, &Secrets::new(["new"]))
+        });
+        assert!(rotated && !trusts(&secrets, &Secrets::new(["old"])));
+    }
+}

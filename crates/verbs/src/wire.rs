@@ -1,0 +1,110 @@
+//! The messages that follow the handshake. All numbers are little-endian.
+//!
+//! Each direction is a stream of messages: a fixed header, then the payload that it announces. A frame is
+//! as many messages as one turn of the sender produced; it has no header, so nothing waits for its end.
+
+use std::time::Duration;
+
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// The longest range that one verb may cover. No message is longer than a header and twice this.
+pub const MAX_VERB_BYTES: u32 = 4 << 20;
+
+/// A memory node that owes a connection replies says something at least this often.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Read = 1,
+    Write = 2,
+    Cas = 3,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// Read, written or swapped.
+    Done = 1,
+    /// A `CAS` found other bytes, and changed nothing.
+    Mismatch = 2,
+    /// The range lies outside the array. Nothing changed.
+    OutOfRange = 3,
+    /// Answers no verb: the node is alive, and is waiting for its disk or for the rest of a message.
+    Heartbeat = 4,
+}
+
+/// Followed by the expected bytes, then the new bytes. Both count as zero-extended to `length`.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Request {
+    pub verb: U32,
+    /// Chosen by the client, and repeated in the reply.
+    pub tag: U32,
+    pub address: U64,
+    pub length: U32,
+    pub expected_bytes: U32,
+    pub new_bytes: U32,
+}
+
+/// Followed by what a `READ` found, which counts as zero-extended to the length that was asked for.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Reply {
+    pub status: U32,
+    pub tag: U32,
+    pub payload_bytes: U32,
+    /// The node's count of synced mutations, which covers everything that this reply reveals (S15).
+    pub synced_count: U64,
+}
+
+impl Request {
+    pub const BYTES: usize = size_of::<Request>();
+
+    /// `None` if the header is malformed, so that nothing after it can be trusted.
+    pub fn verb(&self) -> Option<Verb> {
+        let length = self.length.get();
+        let (verb, most_expected, most_new) = match self.verb.get() {
+            1 => (Verb::Read, 0, 0),
+            2 => (Verb::Write, 0, length),
+            3 => (Verb::Cas, length, length),
+            _ => return None,
+        };
+        let payload_fits = self.expected_bytes.get() <= most_expected && self.new_bytes.get() <= most_new;
+        (length <= MAX_VERB_BYTES && payload_fits).then_some(verb)
+    }
+
+    pub fn message_bytes(&self) -> usize {
+        Request::BYTES + self.expected_bytes.get() as usize + self.new_bytes.get() as usize
+    }
+}
+
+impl Reply {
+    pub const BYTES: usize = size_of::<Reply>();
+
+    pub fn new(status: Status, tag: u32, payload_bytes: u32, synced_count: u64) -> Reply {
+        Reply {
+            status: (status as u32).into(),
+            tag: tag.into(),
+            payload_bytes: payload_bytes.into(),
+            synced_count: synced_count.into(),
+        }
+    }
+
+    /// `None` if the header is malformed, so that nothing after it can be trusted.
+    pub fn status(&self) -> Option<Status> {
+        let (status, most_payload) = match self.status.get() {
+            1 => (Status::Done, MAX_VERB_BYTES),
+            2 => (Status::Mismatch, 0),
+            3 => (Status::OutOfRange, 0),
+            4 => (Status::Heartbeat, 0),
+            _ => return None,
+        };
+        (self.payload_bytes.get() <= most_payload).then_some(status)
+    }
+
+    pub fn message_bytes(&self) -> usize {
+        Reply::BYTES + self.payload_bytes.get() as usize
+    }
+}
+
+const _: () = assert!(Request::BYTES == 28 && Reply::BYTES == 20);
