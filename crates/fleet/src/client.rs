@@ -1,0 +1,160 @@
+//! A blocking RESP2 client for questions to one node: topology, counters, and single commands in tests.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use socket2::{Domain, Socket, Type};
+
+/// The number of Redis Cluster slots.
+pub const SLOTS: usize = 16_384;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Status(String),
+    Error(String),
+    Integer(i64),
+    Bulk(Vec<u8>),
+    Nil,
+    Array(Vec<Reply>),
+}
+
+/// One entry of `CLUSTER SLOTS`. Both ends are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotRange {
+    pub first: u16,
+    pub last: u16,
+    pub owner: SocketAddr,
+}
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// For connecting, and for each read and write.
+    pub timeout: Duration,
+    pub password: Option<String>,
+    pub source: Option<IpAddr>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(10), password: None, source: None }
+    }
+}
+
+pub struct Client {
+    stream: BufReader<TcpStream>,
+}
+
+impl Client {
+    pub fn connect(address: SocketAddr) -> Result<Self> {
+        Self::connect_with(address, &ClientOptions::default())
+    }
+
+    pub fn connect_with(address: SocketAddr, options: &ClientOptions) -> Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        if let Some(source) = options.source {
+            socket.bind(&SocketAddr::new(source, 0).into())?;
+        }
+        socket
+            .connect_timeout(&address.into(), options.timeout)
+            .with_context(|| format!("cannot connect to {address}"))?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_read_timeout(Some(options.timeout))?;
+        socket.set_write_timeout(Some(options.timeout))?;
+        let mut client = Self { stream: BufReader::new(socket.into()) };
+        if let Some(password) = &options.password {
+            let reply = client.call(&["AUTH", password])?;
+            ensure!(matches!(reply, Reply::Status(_)), "{address} refused the password");
+        }
+        Ok(client)
+    }
+
+    /// Sends one command. A refusal is a [`Reply::Error`]; after an `Err` the client is unusable.
+    pub fn call(&mut self, arguments: &[impl AsRef<[u8]>]) -> Result<Reply> {
+        let mut request = format!("*{}\r\n", arguments.len()).into_bytes();
+        for argument in arguments.iter().map(AsRef::as_ref) {
+            write!(request, "${}\r\n", argument.len())?;
+            request.extend_from_slice(argument);
+            request.extend_from_slice(b"\r\n");
+        }
+        self.stream.get_mut().write_all(&request)?;
+        read_reply(&mut self.stream, 0)
+    }
+
+    /// The `name:value` lines of a command such as `INFO` or `CLUSTER INFO`.
+    pub fn fields(&mut self, command: &[&str]) -> Result<BTreeMap<String, String>> {
+        let reply = self.call(command)?;
+        let Reply::Bulk(text) = &reply else { bail!("{} answered {reply:?}", command.join(" ")) };
+        let text = String::from_utf8_lossy(text);
+        let pairs = text.lines().filter_map(|line| line.split_once(':'));
+        Ok(pairs.map(|(name, value)| (name.to_owned(), value.to_owned())).collect())
+    }
+
+    pub fn slots(&mut self) -> Result<Vec<SlotRange>> {
+        let asked = self.stream.get_ref().peer_addr()?.ip();
+        let reply = self.call(&["CLUSTER", "SLOTS"])?;
+        let Reply::Array(entries) = &reply else { bail!("CLUSTER SLOTS answered {reply:?}") };
+        let parse = |entry| slot_range(entry, asked).with_context(|| format!("bad slot range {entry:?}"));
+        entries.iter().map(parse).collect()
+    }
+}
+
+fn slot_range(entry: &Reply, asked: IpAddr) -> Option<SlotRange> {
+    use Reply::{Array, Bulk, Integer};
+    let Array(entry) = entry else { return None };
+    let [Integer(first), Integer(last), Array(node), ..] = &entry[..] else { return None };
+    let [Bulk(host), Integer(port), ..] = &node[..] else { return None };
+    let port = u16::try_from(*port).ok()?;
+    let owner = match str::from_utf8(host).ok()? {
+        "" => SocketAddr::new(asked, port),
+        host => (host, port).to_socket_addrs().ok()?.next()?,
+    };
+    let valid = 0 <= *first && first <= last && *last < SLOTS as i64;
+    valid.then_some(SlotRange { first: *first as u16, last: *last as u16, owner })
+}
+
+fn read_reply(stream: &mut impl BufRead, depth: usize) -> Result<Reply> {
+    ensure!(depth < 16, "the reply nests too deeply");
+    let mut line = String::new();
+    stream.take(64 * 1024).read_line(&mut line).context("no reply")?;
+    let line = line.strip_suffix("\r\n").context("the connection closed")?;
+    Ok(match line.split_at_checked(1) {
+        Some(("+", text)) => Reply::Status(text.to_owned()),
+        Some(("-", text)) => Reply::Error(text.to_owned()),
+        Some((":", number)) => Reply::Integer(number.parse()?),
+        Some(("$" | "*", "-1")) => Reply::Nil,
+        Some(("$", length)) => {
+            let (length, mut bytes) = (length.parse::<u32>()? as usize, Vec::new());
+            stream.take(length as u64 + 2).read_to_end(&mut bytes)?;
+            ensure!(bytes.len() == length + 2, "the connection closed");
+            bytes.truncate(length);
+            Reply::Bulk(bytes)
+        }
+        Some(("*", count)) => {
+            let items = (0..count.parse::<u32>()?).map(|_| read_reply(stream, depth + 1));
+            Reply::Array(items.collect::<Result<_>>()?)
+        }
+        _ => bail!("not a RESP2 reply: {line:?}"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_range_without_a_host_names_the_node_that_was_asked() {
+        let reply = read_reply(&mut &b"*3\r\n:0\r\n:99\r\n*2\r\n$0\r\n\r\n:7000\r\n"[..], 0).unwrap();
+        let range = slot_range(&reply, "127.0.0.9".parse().unwrap());
+        assert_eq!(range, Some(SlotRange { first: 0, last: 99, owner: "127.0.0.9:7000".parse().unwrap() }));
+    }
+
+    #[test]
+    fn truncated_and_foreign_replies_are_errors() {
+        for bytes in ["", "$5\r\nab", "*2\r\n:1\r\n", "HTTP/1.1 400\r\n"] {
+            assert!(read_reply(&mut bytes.as_bytes(), 0).is_err(), "{bytes:?}");
+        }
+    }
+}

@@ -1,0 +1,387 @@
+//! The cluster: which nodes exist, how each is started, and when all are ready.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, fmt, fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::client::{Client, ClientOptions, SLOTS};
+use crate::port::Port;
+use crate::process::{Process, State, Usage};
+use crate::proxy::Proxy;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+pub struct Config {
+    pub binary: PathBuf,
+    /// Holds a directory for each memory node, and `logs/`. A later fleet here finds the same data.
+    pub directory: PathBuf,
+    pub memory_nodes: usize,
+    pub compute_nodes: usize,
+    /// Of each memory node.
+    pub memory_bytes: u64,
+    /// Of each compute node.
+    pub cache_bytes: u64,
+    /// Of each compute node.
+    pub threads: usize,
+    /// Compute node `n` listens on this port plus `n`. `None` picks free ports.
+    pub first_compute_port: Option<u16>,
+    /// Memory node `n` listens on this port plus `n`. `None` picks free ports.
+    pub first_memory_port: Option<u16>,
+    /// The CPUs that all nodes share. Empty means no restriction.
+    pub cpus: Vec<usize>,
+    pub memory_flags: Vec<String>,
+    pub init_flags: Vec<String>,
+    pub compute_flags: Vec<String>,
+    /// The client password, if `compute_flags` set one.
+    pub password: Option<String>,
+    /// Sends pool traffic through proxies in this process, so that [`Fleet::cut`] works. Costs latency.
+    pub cuttable_links: bool,
+    /// How long any wait may last.
+    pub patience: Duration,
+}
+
+impl Config {
+    /// Two memory nodes of 128 MiB and two one-thread compute nodes, on free ports.
+    pub fn new(binary: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            directory: directory.into(),
+            memory_nodes: 2,
+            compute_nodes: 2,
+            memory_bytes: 128 << 20,
+            cache_bytes: 16 << 20,
+            threads: 1,
+            first_compute_port: None,
+            first_memory_port: None,
+            cpus: Vec::new(),
+            memory_flags: Vec::new(),
+            init_flags: Vec::new(),
+            compute_flags: Vec::new(),
+            password: None,
+            cuttable_links: false,
+            patience: Duration::from_secs(60),
+        }
+    }
+}
+
+/// Each kind is numbered from zero in order of adding. A node keeps its number and port when restarted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeId {
+    Memory(usize),
+    Compute(usize),
+}
+
+impl NodeId {
+    pub fn is_compute(self) -> bool {
+        matches!(self, Self::Compute(_))
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Memory(number) => formatter.pad(&format!("memory-{number}")),
+            Self::Compute(number) => formatter.pad(&format!("compute-{number}")),
+        }
+    }
+}
+
+struct Node {
+    process: Process,
+    port: Port,
+    arguments: Vec<String>,
+    /// Spent by the processes that this node ran before its last restart.
+    earlier_cpu_seconds: f64,
+    cut: Arc<AtomicBool>,
+    _proxies: Vec<Proxy>,
+}
+
+/// Dropping it kills every node and leaves the directory.
+pub struct Fleet {
+    config: Config,
+    nodes: BTreeMap<NodeId, Node>,
+}
+
+impl Fleet {
+    /// Starts the memory nodes, runs `init` unless the directory has a pool, starts the compute nodes, and
+    /// waits until the cluster is ready.
+    pub fn start(config: Config) -> Result<Self> {
+        fs::create_dir_all(config.directory.join("logs"))
+            .with_context(|| format!("cannot create {}", config.directory.display()))?;
+        let mut fleet = Self { config, nodes: BTreeMap::new() };
+        for _ in 0..fleet.config.memory_nodes {
+            fleet.add_memory()?;
+        }
+        fleet.wait_until_ready()?;
+        fleet.initialise()?;
+        for _ in 0..fleet.config.compute_nodes {
+            fleet.add_compute()?;
+        }
+        fleet.wait_until_ready()?;
+        Ok(fleet)
+    }
+
+    /// Starts an empty memory node. Making it a member of an existing pool is up to the caller.
+    pub fn add_memory(&mut self) -> Result<NodeId> {
+        let number = self.ids().filter(|id| !id.is_compute()).count();
+        let id = NodeId::Memory(number);
+        let port = numbered_port(self.config.first_memory_port, number)?;
+        let (directory, size) = (self.data_directory(id), self.config.memory_bytes);
+        let mut arguments = words(&[&"memory", &"--dir", &directory.display(), &"--size", &size]);
+        arguments.extend_from_slice(&self.config.memory_flags);
+        self.add(id, port, arguments, Arc::default(), Vec::new())
+    }
+
+    /// Starts a compute node and returns at once.
+    pub fn add_compute(&mut self) -> Result<NodeId> {
+        self.add_compute_with(&[])
+    }
+
+    /// Like [`Self::add_compute`], with more flags for this node only.
+    pub fn add_compute_with(&mut self, flags: &[&str]) -> Result<NodeId> {
+        let number = self.ids().filter(|id| id.is_compute()).count();
+        let port = numbered_port(self.config.first_compute_port, number)?;
+        let (cut, mut proxies) = (Arc::<AtomicBool>::default(), Vec::new());
+        let mut pool = self.memory_addresses();
+        if self.config.cuttable_links {
+            for address in &mut pool {
+                let proxy = Proxy::start(*address, cut.clone())?;
+                *address = proxy.address;
+                proxies.push(proxy);
+            }
+        }
+        let (pool, cache, threads) = (comma_separated(&pool), self.config.cache_bytes, self.config.threads);
+        let mut arguments =
+            words(&[&"compute", &"--pool", &pool, &"--cache", &cache, &"--threads", &threads]);
+        arguments.extend_from_slice(&self.config.compute_flags);
+        arguments.extend(flags.iter().map(ToString::to_string));
+        self.add(NodeId::Compute(number), port, arguments, cut, proxies)
+    }
+
+    /// Sends SIGTERM and returns at once.
+    pub fn terminate(&mut self, id: NodeId) -> Result<()> {
+        self.node_mut(id)?.process.terminate().with_context(|| format!("cannot stop {id}"))
+    }
+
+    /// Sends SIGKILL and waits until the process is gone.
+    pub fn kill(&mut self, id: NodeId) -> Result<()> {
+        self.node_mut(id)?.process.kill()
+    }
+
+    pub fn freeze(&mut self, id: NodeId) -> Result<()> {
+        self.node_mut(id)?.process.freeze().with_context(|| format!("cannot freeze {id}"))
+    }
+
+    pub fn thaw(&mut self, id: NodeId) -> Result<()> {
+        self.node_mut(id)?.process.thaw().with_context(|| format!("cannot thaw {id}"))
+    }
+
+    /// Kills the node if it is alive, starts it again on the same port, and returns at once.
+    pub fn restart(&mut self, id: NodeId) -> Result<()> {
+        self.kill(id)?;
+        let process = self.spawn(&id.to_string(), &self.node(id)?.arguments)?;
+        let node = self.node_mut(id)?;
+        node.earlier_cpu_seconds += node.process.usage().cpu_seconds;
+        node.process = process;
+        Ok(())
+    }
+
+    /// Silences a compute node's links to the pool until [`Self::heal`]. Clients and peers still reach it.
+    pub fn cut(&mut self, id: NodeId) -> Result<()> {
+        ensure!(self.config.cuttable_links && id.is_compute(), "{id} has no links that can be cut");
+        self.node(id)?.cut.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Ends a cut. Whatever was sent during it now arrives.
+    pub fn heal(&mut self, id: NodeId) -> Result<()> {
+        self.node(id)?.cut.store(false, Ordering::SeqCst);
+        Ok(())
+    }
+
+    pub fn wait_for_exit(&mut self, id: NodeId) -> Result<ExitStatus> {
+        let patience = self.config.patience;
+        wait_for_exit(&mut self.node_mut(id)?.process, patience).with_context(|| format!("{id} did not exit"))
+    }
+
+    /// Waits until every running memory node listens, and every running compute node that is not cut off
+    /// says that the cluster is ok and names a running owner for every slot. Fails if a node has crashed.
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + self.config.patience;
+        loop {
+            if let Some(&(id, status)) = self.crashed().first() {
+                bail!("{id} ended ({status}):\n{}", self.log_tail(&id.to_string()));
+            }
+            let (running, owners) = (self.running(), self.compute_addresses());
+            let unready = running.iter().find_map(|&id| Some((id, self.check_ready(id, &owners).err()?)));
+            let Some((id, reason)) = unready else { return Ok(()) };
+            let log = || self.log_tail(&id.to_string());
+            ensure!(Instant::now() < deadline, "{id} is not ready: {reason:#}\n{}", log());
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Every node ever added, memory nodes first.
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.nodes.keys().copied().collect::<Vec<_>>().into_iter()
+    }
+
+    /// The nodes of both kinds that are alive, not frozen and not leaving.
+    pub fn running(&mut self) -> Vec<NodeId> {
+        let nodes = self.nodes.iter_mut();
+        nodes.filter_map(|(&id, node)| (node.process.state() == State::Running).then_some(id)).collect()
+    }
+
+    /// The nodes that ended without being asked to, and have not been restarted.
+    pub fn crashed(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        let crash = |(&id, node): (&NodeId, &mut Node)| match node.process.state() {
+            State::Crashed(status) => Some((id, status)),
+            _ => None,
+        };
+        self.nodes.iter_mut().filter_map(crash).collect()
+    }
+
+    pub fn state(&mut self, id: NodeId) -> Result<State> {
+        Ok(self.node_mut(id)?.process.state())
+    }
+
+    /// CPU time adds up over restarts, and stays after the node has ended.
+    pub fn usage(&mut self, id: NodeId) -> Result<Usage> {
+        let node = self.node_mut(id)?;
+        let usage = node.process.usage();
+        Ok(Usage { cpu_seconds: usage.cpu_seconds + node.earlier_cpu_seconds, ..usage })
+    }
+
+    pub fn pid(&self, id: NodeId) -> Result<u32> {
+        Ok(self.node(id)?.process.pid())
+    }
+
+    pub fn address(&self, id: NodeId) -> Result<SocketAddr> {
+        Ok(self.node(id)?.port.address)
+    }
+
+    /// Of the running compute nodes.
+    pub fn compute_addresses(&mut self) -> Vec<SocketAddr> {
+        self.running().iter().filter(|id| id.is_compute()).map(|id| self.nodes[id].port.address).collect()
+    }
+
+    /// The value for a `--pool` flag.
+    pub fn pool(&self) -> String {
+        comma_separated(&self.memory_addresses())
+    }
+
+    pub fn data_directory(&self, id: NodeId) -> PathBuf {
+        self.config.directory.join(id.to_string())
+    }
+
+    pub fn log_path(&self, id: NodeId) -> PathBuf {
+        self.log_named(&id.to_string())
+    }
+
+    fn memory_addresses(&self) -> Vec<SocketAddr> {
+        self.nodes.iter().filter(|(id, _)| !id.is_compute()).map(|(_, node)| node.port.address).collect()
+    }
+
+    fn node(&self, id: NodeId) -> Result<&Node> {
+        self.nodes.get(&id).with_context(|| format!("there is no {id}"))
+    }
+
+    fn node_mut(&mut self, id: NodeId) -> Result<&mut Node> {
+        self.nodes.get_mut(&id).with_context(|| format!("there is no {id}"))
+    }
+
+    fn add(
+        &mut self,
+        id: NodeId,
+        port: Port,
+        mut arguments: Vec<String>,
+        cut: Arc<AtomicBool>,
+        proxies: Vec<Proxy>,
+    ) -> Result<NodeId> {
+        arguments.extend(words(&[&"--listen", &port.address]));
+        let process = self.spawn(&id.to_string(), &arguments)?;
+        self.nodes
+            .insert(id, Node { process, port, arguments, earlier_cpu_seconds: 0.0, cut, _proxies: proxies });
+        Ok(id)
+    }
+
+    fn spawn(&self, name: &str, arguments: &[String]) -> Result<Process> {
+        let mut command = Command::new(&self.config.binary);
+        // The parent's own flags may have come from the environment, and mean something else to a node.
+        let inherited =
+            |name: &std::ffi::OsStr| name == "TENURE_LOG" || !name.as_encoded_bytes().starts_with(b"TENURE_");
+        command.args(arguments).env_clear().envs(env::vars_os().filter(|(name, _)| inherited(name)));
+        Process::spawn(command, &self.log_named(name), &self.config.cpus)
+    }
+
+    fn initialise(&self) -> Result<()> {
+        let marker = self.config.directory.join("initialised");
+        if marker.exists() {
+            return Ok(());
+        }
+        let mut arguments = words(&[&"init", &"--pool", &self.pool()]);
+        arguments.extend_from_slice(&self.config.init_flags);
+        // Formatting takes time in proportion to the pool.
+        let patience = self.config.patience * (1 + (self.config.memory_bytes >> 32) as u32);
+        let status = wait_for_exit(&mut self.spawn("init", &arguments)?, patience);
+        ensure!(status.is_some_and(|status| status.success()), "init failed:\n{}", self.log_tail("init"));
+        Ok(fs::write(marker, "")?)
+    }
+
+    fn check_ready(&self, id: NodeId, owners: &[SocketAddr]) -> Result<()> {
+        let node = self.node(id)?;
+        if !id.is_compute() {
+            TcpStream::connect(node.port.address)?;
+        } else if !node.cut.load(Ordering::SeqCst) {
+            let password = self.config.password.clone();
+            let options = ClientOptions { timeout: Duration::from_secs(2), password, source: None };
+            let mut client = Client::connect_with(node.port.address, &options)?;
+            let state = client.fields(&["CLUSTER", "INFO"])?.remove("cluster_state").unwrap_or_default();
+            ensure!(state == "ok", "cluster_state is {state:?}");
+            let served = client.slots()?.into_iter().filter(|range| owners.contains(&range.owner));
+            let served: usize = served.map(|range| usize::from(range.last - range.first) + 1).sum();
+            ensure!(served == SLOTS, "{served} of {SLOTS} slots have a running owner");
+        }
+        Ok(())
+    }
+
+    fn log_named(&self, name: &str) -> PathBuf {
+        self.config.directory.join("logs").join(format!("{name}.log"))
+    }
+
+    fn log_tail(&self, name: &str) -> String {
+        let log = fs::read(self.log_named(name)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(12)..].join("\n")
+    }
+}
+
+fn wait_for_exit(process: &mut Process, patience: Duration) -> Option<ExitStatus> {
+    let deadline = Instant::now() + patience;
+    while process.state().exit_status().is_none() && Instant::now() < deadline {
+        thread::sleep(POLL_INTERVAL);
+    }
+    process.state().exit_status()
+}
+
+fn numbered_port(first: Option<u16>, number: usize) -> Result<Port> {
+    let port = first.map_or(0, |first| usize::from(first) + number);
+    Port::reserve(u16::try_from(port).with_context(|| format!("port {port} is out of range"))?)
+}
+
+fn words(words: &[&dyn fmt::Display]) -> Vec<String> {
+    words.iter().map(ToString::to_string).collect()
+}
+
+fn comma_separated(addresses: &[SocketAddr]) -> String {
+    addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,24 @@
+//! A local cluster of real `tenure` processes, for `tenure dev`, `tenure bench` and tests.
+//!
+//! No process outlives its [`Fleet`], even if this one is killed with SIGKILL.
+//!
+//! ```no_run
+//! use tenure_fleet::{Client, Config, Fleet, NodeId};
+//!
+//! let mut fleet = Fleet::start(Config::new("target/debug/tenure", "/tmp/cluster"))?;
+//! fleet.kill(NodeId::Compute(0))?;
+//! let joiner = fleet.add_compute()?;
+//! fleet.wait_until_ready()?;
+//! Client::connect(fleet.address(joiner)?)?.call(&["DBSIZE"])?;
+//! # anyhow::Ok(())
+//! ```
+
+mod client;
+mod fleet;
+mod port;
+mod process;
+mod proxy;
+
+pub use client::{Client, ClientOptions, Reply, SLOTS, SlotRange};
+pub use fleet::{Config, Fleet, NodeId};
+pub use process::{State, Usage};
