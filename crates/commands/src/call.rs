@@ -1,0 +1,132 @@
+use std::fmt::Write;
+
+use bytes::Bytes;
+use tenure_resp::{Reply, Request, key_slot};
+
+use crate::command::Action;
+use crate::keyed::set;
+use crate::{Access, Command, Keyspace, ServerCommand, find_command};
+
+/// How much of a client's input an error quotes.
+const QUOTED_BYTES: usize = 128;
+
+/// Why a request cannot be run at all. Displays as the error reply; inside `MULTI`, it dooms the transaction.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("ERR unknown command {0}")]
+    UnknownCommand(Box<str>),
+    #[error("ERR unknown subcommand {0}")]
+    UnknownSubcommand(Box<str>),
+    #[error("ERR wrong number of arguments for '{0}' command")]
+    WrongArity(&'static str),
+    #[error("CROSSSLOT Keys in request don't hash to the same slot")]
+    CrossSlot,
+}
+
+impl Rejection {
+    #[cold]
+    fn unknown_command(request: &Request) -> Rejection {
+        let mut text = format!("'{}', with args beginning with: ", quote(request.argument(0)));
+        let limit = text.len() + QUOTED_BYTES;
+        for argument in request.arguments_from(1) {
+            if text.len() >= limit {
+                break;
+            }
+            write!(text, "'{}' ", quote(argument)).expect("a string grows");
+        }
+        Rejection::UnknownCommand(text.into())
+    }
+
+    /// For a request whose second argument is not a subcommand of its first.
+    pub fn unknown_subcommand(request: &Request) -> Rejection {
+        Rejection::UnknownSubcommand(format!("'{}'", quote(request.argument(1))).into())
+    }
+}
+
+/// The start of a client's argument, made printable.
+pub(crate) fn quote(argument: &[u8]) -> impl std::fmt::Display {
+    argument[..argument.len().min(QUOTED_BYTES)].escape_ascii()
+}
+
+/// A request for a known command, with an acceptable number of arguments.
+#[derive(Clone)]
+pub struct Call {
+    command: &'static Command,
+    request: Request,
+}
+
+impl Call {
+    #[inline]
+    pub fn new(request: Request) -> Result<Call, Rejection> {
+        match find_command(request.argument(0)) {
+            Some(command) if command.accepts(request.argument_count()) => Ok(Call { command, request }),
+            Some(command) => Err(Rejection::WrongArity(command.name)),
+            None => Err(Rejection::unknown_command(&request)),
+        }
+    }
+
+    #[inline]
+    pub fn command(&self) -> &'static Command {
+        self.command
+    }
+
+    #[inline]
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// `None` for a keyed command.
+    #[inline]
+    pub fn server_command(&self) -> Option<ServerCommand> {
+        if let Action::Server(command) = self.command.action { Some(command) } else { None }
+    }
+
+    /// At least one for a keyed command.
+    #[inline]
+    pub fn key_count(&self) -> usize {
+        self.command.keys.count(self.request.argument_count())
+    }
+
+    #[inline]
+    pub fn key(&self, key: usize) -> &[u8] {
+        self.request.argument(self.command.keys.position(key))
+    }
+
+    /// The key as an owned slice of the request; nothing is copied.
+    #[inline]
+    pub fn key_bytes(&self, key: usize) -> Bytes {
+        self.request.argument_bytes(self.command.keys.position(key))
+    }
+
+    /// The slot that all the keys share. The call must have keys.
+    #[inline]
+    pub fn slot(&self) -> Result<u16, Rejection> {
+        let slot = key_slot(self.key(0));
+        let shared = (1..self.key_count()).all(|key| key_slot(self.key(key)) == slot);
+        if shared { Ok(slot) } else { Err(Rejection::CrossSlot) }
+    }
+
+    #[inline]
+    pub fn access(&self) -> Access {
+        match self.command.action {
+            Action::Keyed(access, _) => access,
+            Action::Set => set::access(&self.request),
+            Action::Server(_) => Access::Read,
+        }
+    }
+
+    /// Runs a keyed command and appends exactly one reply.
+    #[inline]
+    pub fn execute(&self, keys: &mut impl Keyspace, reply: &mut Reply<'_>) {
+        let start = reply.position();
+        let outcome = match self.command.action {
+            Action::Keyed(_, handler) => handler(&self.request, keys, reply),
+            Action::Set => set::set(&self.request, keys, reply),
+            Action::Server(command) => unreachable!("{command:?} is not a keyed command"),
+        };
+        if let Err(failure) = outcome {
+            reply.rewind(start);
+            reply.error(failure);
+        }
+    }
+}

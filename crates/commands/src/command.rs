@@ -1,0 +1,112 @@
+//! What the table says about a command.
+
+use tenure_resp::{Reply, Request};
+
+use crate::Keyspace;
+use crate::failure::Outcome;
+
+/// What a keyed call needs from the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Changes nothing.
+    Read,
+    /// Never looks at the old values, so they need not be fetched.
+    Overwrite,
+    /// Reads its keys and may change them.
+    Update,
+}
+
+/// The commands that concern the connection, the node or the cluster. Those with subcommands check them
+/// themselves. Only `Watch` has keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ServerCommand {
+    Asking,
+    Auth,
+    Client,
+    Cluster,
+    /// Answered by [`describe_commands`](crate::describe_commands).
+    Command,
+    Config,
+    DbSize,
+    Discard,
+    Echo,
+    Exec,
+    /// `FLUSHALL` and `FLUSHDB`.
+    FlushAll,
+    Hello,
+    Info,
+    Multi,
+    Ping,
+    Quit,
+    /// `READONLY` and `READWRITE`.
+    ReadMode,
+    Reset,
+    Scan,
+    /// `TENURE.SCAN slot cursor count`.
+    ScanPartition,
+    Select,
+    Time,
+    Unwatch,
+    Watch,
+}
+
+pub(crate) type Handler = fn(&Request, &mut dyn Keyspace, &mut Reply<'_>) -> Outcome;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Action {
+    Keyed(Access, Handler),
+    /// The access depends on the options.
+    Set,
+    Server(ServerCommand),
+}
+
+/// Which arguments are keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keys {
+    None,
+    First,
+    #[allow(dead_code)]
+    FirstTwo,
+    All,
+    /// Keys and values in turn.
+    Pairs,
+}
+
+pub struct Command {
+    /// In lower case.
+    pub name: &'static str,
+    /// The number of arguments, the name included; if negative, at least that many.
+    pub arity: i8,
+    pub group: &'static str,
+    pub summary: &'static str,
+    pub(crate) keys: Keys,
+    pub(crate) action: Action,
+}
+
+impl Command {
+    #[inline]
+    pub(crate) fn accepts(&self, argument_count: usize) -> bool {
+        let needed = usize::from(self.arity.unsigned_abs());
+        let enough = if self.arity < 0 { argument_count >= needed } else { argument_count == needed };
+        enough && (self.keys != Keys::Pairs || argument_count % 2 == 1)
+    }
+}
+
+impl Keys {
+    #[inline]
+    pub(crate) fn count(self, argument_count: usize) -> usize {
+        match self {
+            Keys::None => 0,
+            Keys::First => 1,
+            Keys::FirstTwo => 2,
+            Keys::All => argument_count - 1,
+            Keys::Pairs => argument_count / 2,
+        }
+    }
+
+    /// The argument that holds key number `key`.
+    #[inline]
+    pub(crate) fn position(self, key: usize) -> usize {
+        1 + if self == Keys::Pairs { key * 2 } else { key }
+    }
+}

@@ -1,0 +1,97 @@
+//! `COMMAND`: the table, as cluster clients read it to find a request's keys.
+
+use tenure_resp::{Reply, Request};
+
+use crate::command::{Action, Keys};
+use crate::{Access, Command, Rejection, commands, find_command};
+
+/// Answers `COMMAND` and its subcommands.
+pub fn describe_commands(request: &Request, reply: &mut Reply<'_>) {
+    let subcommand = request.arguments_from(1).next().unwrap_or(b"info").to_ascii_lowercase();
+    match (&subcommand[..], request.arguments_from(2).len()) {
+        (b"count", 0) => reply.count(commands().count()),
+        (b"list", 0) => {
+            reply.array(commands().count());
+            commands().for_each(|command| reply.bulk(command.name));
+        }
+        (b"info" | b"docs", names) if names > 1024 => reply.error("ERR at most 1024 commands can be named"),
+        (b"info", _) => {
+            let named = named_commands(request);
+            reply.array(named.len());
+            for command in named {
+                match command {
+                    Some(command) => write_info(command, reply),
+                    None => reply.null(),
+                }
+            }
+        }
+        (b"docs", _) => {
+            let named = named_commands(request);
+            reply.map(named.iter().flatten().count());
+            named.iter().flatten().for_each(|command| write_docs(command, reply));
+        }
+        (b"getkeys", 1..) => write_keys(request, reply),
+        (b"count", _) => reply.error(Rejection::WrongArity("command|count")),
+        (b"getkeys", _) => reply.error(Rejection::WrongArity("command|getkeys")),
+        (b"list", _) => reply.error("ERR syntax error"),
+        _ => reply.error(Rejection::unknown_subcommand(request)),
+    }
+}
+
+/// The commands named after the subcommand, or all of them if none is.
+fn named_commands(request: &Request) -> Vec<Option<&'static Command>> {
+    match request.argument_count() {
+        ..=2 => commands().map(Some).collect(),
+        _ => request.arguments_from(2).map(find_command).collect(),
+    }
+}
+
+fn write_info(command: &Command, reply: &mut Reply<'_>) {
+    let (flags, categories): (&[&str], &[&str]) = match command.action {
+        Action::Keyed(Access::Read, _) => (&["readonly"], &["@read"]),
+        Action::Keyed(..) | Action::Set => (&["write"], &["@write"]),
+        Action::Server(_) => (&[], &[]),
+    };
+    let first_last_step = match command.keys {
+        Keys::None => [0, 0, 0],
+        Keys::First => [1, 1, 1],
+        Keys::FirstTwo => [1, 2, 1],
+        Keys::All => [1, -1, 1],
+        Keys::Pairs => [1, -1, 2],
+    };
+    reply.array(10);
+    reply.bulk(command.name);
+    reply.integer(command.arity.into());
+    write_set(flags, reply);
+    first_last_step.into_iter().for_each(|number| reply.integer(number));
+    write_set(categories, reply);
+    // Tips, key specifications and subcommands: the positions above already find every key.
+    (0..3).for_each(|_| reply.set(0));
+}
+
+fn write_set(members: &[&str], reply: &mut Reply<'_>) {
+    reply.set(members.len());
+    members.iter().for_each(|member| reply.status(member));
+}
+
+fn write_docs(command: &Command, reply: &mut Reply<'_>) {
+    reply.bulk(command.name);
+    reply.map(2);
+    ["summary", command.summary, "group", command.group].into_iter().for_each(|text| reply.bulk(text));
+}
+
+fn write_keys(request: &Request, reply: &mut Reply<'_>) {
+    let argument_count = request.argument_count() - 2;
+    match find_command(request.argument(2)) {
+        None => reply.error("ERR Invalid command specified"),
+        Some(command) if command.keys == Keys::None => reply.error("ERR The command has no key arguments"),
+        Some(command) if !command.accepts(argument_count) => {
+            reply.error("ERR Invalid number of arguments specified for command");
+        }
+        Some(command) => {
+            let count = command.keys.count(argument_count);
+            reply.array(count);
+            (0..count).for_each(|key| reply.bulk(request.argument(2 + command.keys.position(key))));
+        }
+    }
+}

@@ -1,0 +1,19 @@
+/// Why a keyed command failed. Displays as the error reply, in Valkey's words where it has them, because
+/// applications match on them.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("ERR syntax error")]
+    Syntax,
+    #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
+    WrongType,
+    #[error("ERR value is not an integer or out of range")]
+    NotAnInteger,
+    #[error("ERR invalid expire time in '{0}' command")]
+    InvalidExpireTime(&'static str),
+    #[error("ERR value is larger than the limit of {0} bytes")]
+    ValueTooLarge(usize),
+    #[error("ERR {0}")]
+    Other(&'static str),
+}
+
+pub(crate) type Outcome<T = ()> = Result<T, Failure>;

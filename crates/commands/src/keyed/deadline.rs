@@ -1,0 +1,49 @@
+//! The four ways to spell a deadline.
+
+use super::{integer, is};
+use crate::failure::{Failure, Outcome};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unit {
+    SecondsFromNow,
+    MillisecondsFromNow,
+    UnixSeconds,
+    UnixMilliseconds,
+}
+
+impl Unit {
+    pub(super) fn of_option(option: &[u8]) -> Option<Unit> {
+        let options = [
+            ("ex", Unit::SecondsFromNow),
+            ("px", Unit::MillisecondsFromNow),
+            ("exat", Unit::UnixSeconds),
+            ("pxat", Unit::UnixMilliseconds),
+        ];
+        options.into_iter().find(|(keyword, _)| is(option, keyword)).map(|(_, unit)| unit)
+    }
+
+    /// Milliseconds in one step of this unit, and the Unix time at which it reads zero.
+    fn scale_and_origin(self, now_ms: u64) -> (i64, i64) {
+        match self {
+            Unit::SecondsFromNow => (1000, now_ms as i64),
+            Unit::MillisecondsFromNow => (1, now_ms as i64),
+            Unit::UnixSeconds => (1000, 0),
+            Unit::UnixMilliseconds => (1, 0),
+        }
+    }
+
+    /// The Unix time that `amount` means, or zero if it is earlier than that.
+    pub(super) fn deadline_ms(self, amount: i64, now_ms: u64, command: &'static str) -> Outcome<u64> {
+        let (scale, origin) = self.scale_and_origin(now_ms);
+        let deadline_ms = amount.checked_mul(scale).and_then(|offset| offset.checked_add(origin));
+        Ok(deadline_ms.ok_or(Failure::InvalidExpireTime(command))?.max(0) as u64)
+    }
+
+    /// The deadline that goes with a write, whose amount must be positive.
+    pub(super) fn parse_positive(self, amount: &[u8], now_ms: u64, command: &'static str) -> Outcome<u64> {
+        match integer(amount)? {
+            ..=0 => Err(Failure::InvalidExpireTime(command)),
+            amount => self.deadline_ms(amount, now_ms, command),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+use bytes::Bytes;
+
+/// The kinds of value. They are stored with it, so the numbers never change.
+pub const STRING: u8 = 0;
+pub const HASH: u8 = 1;
+
+/// The name that `TYPE` and `SCAN ... TYPE` use.
+pub fn kind_name(kind: u8) -> &'static str {
+    match kind {
+        STRING => "string",
+        HASH => "hash",
+        _ => "unknown",
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    /// At most 15.
+    pub kind: u8,
+    /// Unix time.
+    pub deadline_ms: Option<u64>,
+    pub value: &'a [u8],
+}
+
+/// The keys of one call, numbered as [`Call::key`](crate::Call::key) numbers them. A key may appear under
+/// several numbers, and `get` sees every earlier change to it.
+pub trait Keyspace {
+    /// Unix time, the same throughout one execution.
+    fn now_ms(&self) -> u64;
+    /// `None` if the key is absent or has expired. Never called under [`Access::Overwrite`](crate::Access).
+    fn get(&self, key: usize) -> Option<Entry<'_>>;
+    /// The deadline is in the future, and the value within `max_value_bytes`. The value may be a slice of the
+    /// request's buffer.
+    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes);
+    /// Under `Access::Overwrite`, the key may be absent: a write with a past deadline is a blind delete.
+    fn delete(&mut self, key: usize);
+    fn max_value_bytes(&self) -> usize;
+}

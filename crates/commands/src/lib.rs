@@ -1,0 +1,24 @@
+//! What every command is, and what each keyed command does.
+//!
+//! [`Call::new`] finds a request's command in the one table. A keyed call names its keys, its slot and its
+//! [`Access`], and executes against a [`Keyspace`] that holds those keys. Any other call is a
+//! [`ServerCommand`], which the compute node answers.
+//!
+//! Execution is pure: it touches only the keyspace and the reply, so it may be run again. Every command makes
+//! all its checks before its first change, so one that fails changes nothing.
+
+mod call;
+mod command;
+mod describe;
+mod failure;
+mod glob;
+mod keyed;
+mod keyspace;
+mod table;
+
+pub use call::{Call, Rejection};
+pub use command::{Access, Command, ServerCommand};
+pub use describe::describe_commands;
+pub use glob::Pattern;
+pub use keyspace::{Entry, HASH, Keyspace, STRING, kind_name};
+pub use table::{commands, find_command};

@@ -1,0 +1,19 @@
+//! The Redis wire protocol, RESP2 and RESP3. No sockets: bytes in, bytes out.
+//!
+//! A server turns bytes into [`Request`]s with a [`Parser`], routes them by [`key_slot`] and answers through
+//! a [`Reply`]. A tool sends [`write_request`] and reads [`Value`]s with a [`ReplyParser`].
+
+mod inline;
+mod integer;
+mod parser;
+mod reply;
+mod request;
+mod slot;
+mod value;
+
+pub use integer::parse_integer;
+pub use parser::{Limits, MAX_LINE_BYTES, ParseError, Parser};
+pub use reply::{Protocol, Reply};
+pub use request::{Request, write_request};
+pub use slot::{SLOT_COUNT, key_slot};
+pub use value::{MalformedReply, ReplyParser, Value};

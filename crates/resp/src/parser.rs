@@ -1,0 +1,212 @@
+//! The request parser.
+//!
+//! It resumes where it stopped, so a request costs time in proportion to its size however it is cut up, and
+//! it allocates only for arguments that have arrived, never for a declared length or count.
+
+use std::mem;
+
+use bytes::{Buf, BytesMut};
+use memchr::memchr;
+
+use crate::request::{Request, Span, Spans};
+use crate::{inline, parse_integer};
+
+/// The longest inline command.
+pub const MAX_LINE_BYTES: usize = 64 * 1024;
+/// A declared length above this is taken for garbage rather than for a large request, as in Redis.
+const MAX_DECLARED_LENGTH: usize = 512 * 1024 * 1024;
+const MAX_DECLARED_COUNT: i64 = i32::MAX as i64;
+/// A type byte, the longest `i64`, and CRLF.
+const MAX_HEADER_BYTES: usize = 23;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub request_bytes: u32,
+    pub arguments: u32,
+}
+
+impl Limits {
+    pub const DEFAULT: Limits = Limits { request_bytes: 16 * 1024 * 1024, arguments: 64 * 1024 };
+    /// Enough to log in, for connections that have not yet.
+    pub const UNAUTHENTICATED: Limits = Limits { request_bytes: 16 * 1024, arguments: 16 };
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits::DEFAULT
+    }
+}
+
+/// Displays as the error reply to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParseError {
+    #[error("ERR request is larger than the limit of {0} bytes")]
+    TooLarge(u32),
+    #[error("ERR request has more than the limit of {0} arguments")]
+    TooManyArguments(u32),
+    #[error("ERR Protocol error: invalid multibulk length")]
+    InvalidCount,
+    #[error("ERR Protocol error: invalid bulk length")]
+    InvalidLength,
+    #[error("ERR Protocol error: expected '$', got '{}'", .0.escape_ascii())]
+    ExpectedBulk(u8),
+    #[error("ERR Protocol error: invalid CRLF in request")]
+    MissingTerminator,
+    #[error("ERR Protocol error: too big inline request")]
+    InlineTooLong,
+    #[error("ERR Protocol error: unbalanced quotes in request")]
+    UnbalancedQuotes,
+}
+
+impl ParseError {
+    /// Whether the connection must close after the error is sent. If not, the error stands for one request:
+    /// the parser drops the rest of it as it arrives, and then goes on.
+    pub fn is_fatal(self) -> bool {
+        !matches!(self, ParseError::TooLarge(_) | ParseError::TooManyArguments(_))
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Between,
+    /// The first `searched` bytes of the input hold no newline.
+    Inline { searched: usize },
+    /// The next argument's header is at `offset`.
+    Arguments { offset: usize, left: usize },
+    /// Dropping a refused request: first `bytes`, then `left` more arguments.
+    Dropping { bytes: usize, left: usize },
+}
+
+/// One connection's parser.
+#[derive(Default)]
+pub struct Parser {
+    limits: Limits,
+    state: State,
+    spans: Spans,
+}
+
+impl Parser {
+    pub fn new(limits: Limits) -> Parser {
+        Parser { limits, ..Parser::default() }
+    }
+
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
+    /// Takes the next whole request off the front of `input`. Between calls, bytes may only be appended to
+    /// `input`; it may be moved or reallocated.
+    #[inline]
+    pub fn parse(&mut self, input: &mut BytesMut) -> Result<Option<Request>, ParseError> {
+        while let Some(&first) = input.first() {
+            match self.state {
+                State::Between if first == b'*' => {
+                    let Some((count, offset)) = header(input, ParseError::InvalidCount)? else { break };
+                    if count <= 0 {
+                        input.advance(offset);
+                    } else if count <= i64::from(self.limits.arguments) {
+                        return self.arguments(input, offset, count as usize);
+                    } else if count <= MAX_DECLARED_COUNT {
+                        self.state = State::Dropping { bytes: offset, left: count as usize };
+                        return Err(ParseError::TooManyArguments(self.limits.arguments));
+                    } else {
+                        return Err(ParseError::InvalidCount);
+                    }
+                }
+                State::Between => self.state = State::Inline { searched: 0 },
+                State::Arguments { offset, left } => return self.arguments(input, offset, left),
+                State::Inline { searched } => match self.line(input, searched)? {
+                    None => break,
+                    Some(words) if words.is_empty() => {}
+                    Some(words) => return Ok(Some(Request::from_arguments(&words))),
+                },
+                State::Dropping { bytes: 0, left: 0 } => self.state = State::Between,
+                State::Dropping { bytes: 0, left } => {
+                    let Some((_, end)) = bulk_bounds(input, 0)? else { break };
+                    self.state = State::Dropping { bytes: end + 2, left: left - 1 };
+                }
+                State::Dropping { bytes, left } => {
+                    let dropped = bytes.min(input.len());
+                    input.advance(dropped);
+                    self.state = State::Dropping { bytes: bytes - dropped, left };
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    fn arguments(
+        &mut self,
+        input: &mut BytesMut,
+        mut offset: usize,
+        mut left: usize,
+    ) -> Result<Option<Request>, ParseError> {
+        while let Some((start, end)) = bulk_bounds(input, offset)? {
+            if end + 2 > self.limits.request_bytes as usize {
+                self.spans = Spans::new();
+                self.state = State::Dropping { bytes: end + 2, left: left - 1 };
+                return Err(ParseError::TooLarge(self.limits.request_bytes));
+            }
+            match input.get(end..end + 2) {
+                None => break,
+                Some(b"\r\n") => self.spans.push(Span { start: start as u32, end: end as u32 }),
+                Some(_) => return Err(ParseError::MissingTerminator),
+            }
+            (offset, left) = (end + 2, left - 1);
+            if left == 0 {
+                self.state = State::Between;
+                return Ok(Some(Request {
+                    frame: input.split_to(offset).freeze(),
+                    spans: mem::take(&mut self.spans),
+                }));
+            }
+        }
+        self.state = State::Arguments { offset, left };
+        Ok(None)
+    }
+
+    #[cold]
+    fn line(&mut self, input: &mut BytesMut, searched: usize) -> Result<Option<Vec<Vec<u8>>>, ParseError> {
+        let window = &input[..input.len().min(MAX_LINE_BYTES)];
+        let Some(found) = memchr(b'\n', &window[searched..]) else {
+            self.state = State::Inline { searched: window.len() };
+            return if window.len() == MAX_LINE_BYTES { Err(ParseError::InlineTooLong) } else { Ok(None) };
+        };
+        self.state = State::Between;
+        let line = input.split_to(searched + found + 1);
+        inline::split_words(&line).map(Some).ok_or(ParseError::UnbalancedQuotes)
+    }
+}
+
+/// Where the content of the bulk string at `offset` starts and ends, once its header has arrived.
+#[inline]
+fn bulk_bounds(input: &[u8], offset: usize) -> Result<Option<(usize, usize)>, ParseError> {
+    match input.get(offset) {
+        None => return Ok(None),
+        Some(b'$') => {}
+        Some(&other) => return Err(ParseError::ExpectedBulk(other)),
+    }
+    match header(&input[offset..], ParseError::InvalidLength)? {
+        None => Ok(None),
+        Some((length, size)) if (0..=MAX_DECLARED_LENGTH as i64).contains(&length) => {
+            Ok(Some((offset + size, offset + size + length as usize)))
+        }
+        Some(_) => Err(ParseError::InvalidLength),
+    }
+}
+
+/// The number in a `*3\r\n` or `$5\r\n` line, and the line's size.
+#[inline]
+fn header(input: &[u8], invalid: ParseError) -> Result<Option<(i64, usize)>, ParseError> {
+    let window = &input[..input.len().min(MAX_HEADER_BYTES)];
+    match window.iter().position(|&byte| byte == b'\n') {
+        Some(newline) => match &window[..newline] {
+            [_, digits @ .., b'\r'] => Ok(Some((parse_integer(digits).ok_or(invalid)?, newline + 1))),
+            _ => Err(invalid),
+        },
+        None if window.len() == MAX_HEADER_BYTES => Err(invalid),
+        None => Ok(None),
+    }
+}

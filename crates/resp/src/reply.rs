@@ -1,0 +1,150 @@
+use std::fmt::{Display, Write};
+
+use bytes::BytesMut;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2,
+    Resp3,
+}
+
+/// Appends replies to a buffer. An aggregate is written as its header, followed by that many replies.
+pub struct Reply<'a> {
+    output: &'a mut BytesMut,
+    protocol: Protocol,
+}
+
+impl<'a> Reply<'a> {
+    #[inline]
+    pub fn new(output: &'a mut BytesMut, protocol: Protocol) -> Reply<'a> {
+        Reply { output, protocol }
+    }
+
+    #[inline]
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
+    }
+
+    /// The buffer's length, to [`rewind`](Reply::rewind) to.
+    #[inline]
+    pub fn position(&self) -> usize {
+        self.output.len()
+    }
+
+    /// Takes back everything written since `position`.
+    pub fn rewind(&mut self, position: usize) {
+        self.output.truncate(position);
+    }
+
+    /// Appends bytes that are already encoded.
+    #[inline]
+    pub fn raw(&mut self, encoded: &[u8]) {
+        self.output.extend_from_slice(encoded);
+    }
+
+    #[inline]
+    pub fn ok(&mut self) {
+        self.raw(b"+OK\r\n");
+    }
+
+    pub fn status(&mut self, text: impl Display) {
+        self.line(b"+", text);
+    }
+
+    /// `message` starts with its code, such as `ERR` or `MOVED`.
+    pub fn error(&mut self, message: impl Display) {
+        self.line(b"-", message);
+    }
+
+    #[inline]
+    pub fn integer(&mut self, number: i64) {
+        self.header(b":", number);
+    }
+
+    /// An integer that counts something.
+    #[inline]
+    pub fn count(&mut self, count: usize) {
+        self.header(b":", count);
+    }
+
+    #[inline]
+    pub fn bulk(&mut self, content: impl AsRef<[u8]>) {
+        let content = content.as_ref();
+        // One reservation, so that a large value is not moved again to fit its terminator.
+        self.output.reserve(content.len() + 16);
+        self.header(b"$", content.len());
+        self.raw(content);
+        self.raw(b"\r\n");
+    }
+
+    #[inline]
+    pub fn bulk_or_null(&mut self, content: Option<&[u8]>) {
+        match content {
+            Some(content) => self.bulk(content),
+            None => self.null(),
+        }
+    }
+
+    #[inline]
+    pub fn null(&mut self) {
+        self.raw(self.by_protocol(b"$-1\r\n", b"_\r\n"));
+    }
+
+    pub fn null_array(&mut self) {
+        self.raw(self.by_protocol(b"*-1\r\n", b"_\r\n"));
+    }
+
+    #[inline]
+    pub fn array(&mut self, length: usize) {
+        self.header(b"*", length);
+    }
+
+    pub fn set(&mut self, length: usize) {
+        self.header(self.by_protocol(b"*", b"~"), length);
+    }
+
+    /// To be followed by a key and a value for each pair.
+    pub fn map(&mut self, pairs: usize) {
+        match self.protocol {
+            Protocol::Resp2 => self.array(pairs * 2),
+            Protocol::Resp3 => self.header(b"%", pairs),
+        }
+    }
+
+    /// Text for people to read, such as `INFO`'s.
+    pub fn verbatim(&mut self, text: &str) {
+        if self.protocol == Protocol::Resp2 {
+            return self.bulk(text);
+        }
+        self.header(b"=", text.len() + 4);
+        self.raw(b"txt:");
+        self.raw(text.as_bytes());
+        self.raw(b"\r\n");
+    }
+
+    #[inline]
+    fn by_protocol(&self, resp2: &'static [u8], resp3: &'static [u8]) -> &'static [u8] {
+        if self.protocol == Protocol::Resp2 { resp2 } else { resp3 }
+    }
+
+    #[inline]
+    fn header(&mut self, kind: &[u8], number: impl itoa::Integer) {
+        self.raw(kind);
+        self.raw(itoa::Buffer::new().format(number).as_bytes());
+        self.raw(b"\r\n");
+    }
+
+    /// Line breaks become spaces, so that text quoting a client cannot forge a second reply.
+    fn line(&mut self, kind: &[u8], text: impl Display) {
+        self.raw(kind);
+        let start = self.output.len();
+        write!(self.output, "{text}").expect("the buffer grows");
+        for byte in &mut self.output[start..] {
+            if matches!(byte, b'\r' | b'\n') {
+                *byte = b' ';
+            }
+        }
+        self.raw(b"\r\n");
+    }
+}
