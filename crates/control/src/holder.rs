@@ -1,0 +1,49 @@
+//! What the control plane asks of the worker that it steers.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use crate::PartitionId;
+
+/// One worker's partitions. At most one of the asynchronous calls is pending for a partition, and none is
+/// dropped before it ends.
+pub trait Holder: 'static {
+    type Error: Display;
+
+    /// Whether the partition is here: arriving, serving or leaving.
+    fn holds(&self, partition: PartitionId) -> bool;
+
+    /// Every partition for which [`Holder::holds`] is true.
+    fn held(&self) -> Vec<PartitionId>;
+
+    /// Requests run on the partition so far. The count may restart when the partition arrives.
+    fn requests(&self, partition: PartitionId) -> u64;
+
+    /// `(slot, requests)` that clients sent to this worker since the last call, whether it served, relayed
+    /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
+    fn take_slot_requests(&self) -> Vec<(u16, u32)>;
+
+    /// Takes the partition from a dead owner or from none. Fails if its root is past `seen_epoch`.
+    fn take_over(
+        &self,
+        partition: PartitionId,
+        seen_epoch: u32,
+    ) -> impl Future<Output = Result<(), Self::Error>>;
+
+    /// Offers to take the partition from its live owner. Returns the pool bytes that this read.
+    fn receive(
+        &self,
+        partition: PartitionId,
+        patience: Duration,
+    ) -> impl Future<Output = Result<u64, Self::Error>>;
+
+    /// Gives the partition to the worker that offers to take it.
+    fn hand_over(
+        &self,
+        partition: PartitionId,
+        patience: Duration,
+    ) -> impl Future<Output = Result<(), Self::Error>>;
+
+    /// Leaves the partition unowned.
+    fn release(&self, partition: PartitionId) -> impl Future<Output = Result<(), Self::Error>>;
+}

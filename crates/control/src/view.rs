@@ -1,0 +1,139 @@
+//! One version of the plan, indexed for routing.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use crate::plan::{Plan, Transfer, Workers};
+use crate::{CellId, NodeId, PartitionId, Worker};
+
+/// A compute process, as clients see it.
+#[derive(Debug)]
+pub struct Node {
+    pub id: NodeId,
+    /// A dead node and its restarted successor can have the same address.
+    pub address: String,
+    /// Whether any of its workers is.
+    pub alive: bool,
+    pub workers: Vec<Rc<Worker>>,
+}
+
+/// Where a partition's requests should go.
+#[derive(Clone, Copy, Debug)]
+pub struct Route<'a> {
+    /// The worker to name in a slot map: the one in the root, or the heir if the root names nobody known.
+    pub owner: &'a Worker,
+    /// The owner is believed dead, or cut off from the partition.
+    pub failed: bool,
+    /// The heir if the owner has failed, else the receiver of a move under way.
+    pub target: Option<&'a Worker>,
+}
+
+struct Roster {
+    by_cell: Vec<Option<Rc<Worker>>>,
+    /// Sorted by id.
+    nodes: Vec<Node>,
+}
+
+impl Roster {
+    fn new(workers: &Workers) -> Roster {
+        let mut by_cell = vec![None; workers.last_key_value().map_or(0, |(&cell, _)| cell as usize + 1)];
+        let mut nodes = BTreeMap::new();
+        for (&cell, worker) in workers {
+            by_cell[cell as usize] = Some(worker.clone());
+            let node = nodes.entry(worker.identity.node).or_insert_with(|| Node {
+                id: worker.identity.node,
+                address: worker.identity.address.clone(),
+                alive: false,
+                workers: Vec::new(),
+            });
+            node.alive |= worker.is_alive();
+            node.workers.push(worker.clone());
+        }
+        Roster { by_cell, nodes: nodes.into_values().collect() }
+    }
+}
+
+/// Advice only: it trails the roots by some tens of milliseconds, and a worker's own store knows better.
+pub struct View {
+    pub(crate) plan: Plan,
+    roster: Rc<Roster>,
+}
+
+impl View {
+    pub(crate) fn new(plan: Plan) -> View {
+        View { roster: Rc::new(Roster::new(&plan.workers)), plan }
+    }
+
+    /// The view of a later plan, which shares what it can with this one.
+    pub(crate) fn followed_by(&self, plan: Plan) -> View {
+        if Rc::ptr_eq(&plan.workers, &self.plan.workers) {
+            View { roster: self.roster.clone(), plan }
+        } else {
+            View::new(plan)
+        }
+    }
+
+    /// Grows with each plan, and is the same on every node. Zero before the first.
+    pub fn version(&self) -> u64 {
+        self.plan.version.sequence
+    }
+
+    pub fn partitions(&self) -> usize {
+        self.plan.placements.len()
+    }
+
+    /// `None` only while no worker stands ready to take an unowned partition.
+    pub fn route(&self, partition: PartitionId) -> Option<Route<'_>> {
+        let placement = self.plan.placements[usize::from(partition)];
+        let target = placement.transfer.and_then(|transfer| self.worker(transfer.target()));
+        let Some(owner) = placement.owner.and_then(|cell| self.worker(cell)) else {
+            return target.map(|owner| Route { owner, failed: false, target: None });
+        };
+        let failed = !owner.is_alive() || matches!(placement.transfer, Some(Transfer::Takeover { .. }));
+        Some(Route { owner, failed, target })
+    }
+
+    /// Whether every partition has a route. Looks at them all.
+    pub fn is_complete(&self) -> bool {
+        self.plan.placements().all(|(partition, _)| self.route(partition).is_some())
+    }
+
+    /// The worker with this cell or lease word.
+    pub fn worker(&self, cell: CellId) -> Option<&Worker> {
+        self.roster.by_cell.get(cell as usize)?.as_deref()
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = &Worker> {
+        self.plan.workers.values().map(|worker| &**worker)
+    }
+
+    pub fn planner(&self) -> Option<&Worker> {
+        self.plan.planner.and_then(|seat| self.worker(seat.cell))
+    }
+
+    /// Sorted by id.
+    pub fn nodes(&self) -> &[Node] {
+        &self.roster.nodes
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes().binary_search_by_key(&id, |node| node.id).ok().map(|index| &self.nodes()[index])
+    }
+
+    /// The live nodes over which a hot slot's clients are spread; the owner's may be one. Usually empty.
+    pub fn relays(&self, slot: u16) -> &[NodeId] {
+        self.plan.relays.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    /// The slots that have relays, in order.
+    pub fn hot_slots(&self) -> impl Iterator<Item = u16> {
+        self.plan.relays.keys().copied()
+    }
+
+    /// The live nodes, two at most, to which one thread of node `watcher` should keep an idle connection, so
+    /// that it can call [`crate::Control::suspect`] when their process ends.
+    pub fn watched_by(&self, watcher: NodeId) -> impl Iterator<Item = &Node> {
+        let (before, after) = self.nodes().split_at(self.nodes().partition_point(|node| node.id <= watcher));
+        after.iter().chain(before).filter(move |node| node.alive && node.id != watcher).take(2)
+    }
+}

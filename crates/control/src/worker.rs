@@ -1,0 +1,63 @@
+//! Who the members of a cluster are.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The longest advertised address, so that a board cell keeps room for loads.
+pub const MAX_ADDRESS_BYTES: usize = 120;
+
+/// The number of a worker's board cell, which is also the number of its lease word on every memory node.
+pub type CellId = u32;
+
+/// Names one run of one compute process. Displays as the 40 hexadecimal digits that clients expect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u128);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Tools abbreviate an id to its first digits, so the padding goes last.
+        write!(formatter, "{:032x}00000000", self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Random, and the same for all threads of a process.
+    pub node: NodeId,
+    /// `host:port`, at most [`MAX_ADDRESS_BYTES`] long.
+    pub address: String,
+    pub thread: u16,
+    pub threads: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// Has not yet seen itself in a plan, so it is given nothing.
+    Joining,
+    Active,
+    Leaving,
+    /// The planner's verdict. A dead worker stays in the plan while a root names it.
+    Dead,
+}
+
+/// One occupancy of a cell. Of two that claim a cell, the greater generation has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub cell: CellId,
+    pub generation: u64,
+}
+
+/// One thread of a compute node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Worker {
+    pub seat: Seat,
+    pub identity: Identity,
+    pub state: State,
+}
+
+impl Worker {
+    pub fn is_alive(&self) -> bool {
+        self.state != State::Dead
+    }
+}
