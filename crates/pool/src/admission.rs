@@ -1,0 +1,116 @@
+//! S15: a memory node is used only if it is the right disk, and holds all that the cluster has seen there.
+
+use std::rc::Rc;
+
+use futures_util::future::{join, join_all};
+use tenure_host::hooks;
+use tenure_verbs::Link;
+
+use crate::member::{History, Member};
+use crate::records::{ENTRY_BYTES, Entry, SUPERBLOCK_BYTES, Superblock};
+use crate::{Lane, Pool, PoolError, Refusal};
+
+impl Pool {
+    pub(crate) async fn connect_and_admit(self, member: Rc<Member>, lane: Lane) -> Result<Link, PoolError> {
+        let outcome = async {
+            let seen = member.witnessed().map(|history| history.end());
+            let link = self.connect(&member, member.admitted.last(lane as usize)).await?;
+            let greeting = link.greeting();
+            let same_run =
+                seen.is_some_and(|seen| seen.boot == greeting.boot && seen.count <= greeting.synced_count);
+            if !(same_run && member.vouched.get()) {
+                self.admit(&member, &link).await?;
+            }
+            Ok(link)
+        }
+        .await;
+        report_change(&member, &outcome);
+        outcome
+    }
+
+    pub(crate) async fn side_link(&self, member: &Rc<Member>) -> Result<Link, PoolError> {
+        let attempt = || {
+            let (pool, member) = (self.clone(), member.clone());
+            async move {
+                let link = pool.connect(&member, member.side.last(0)).await?;
+                pool.check_superblock(&member, &link).await?;
+                Ok(link)
+            }
+        };
+        member.side.link(0, attempt).await
+    }
+
+    async fn connect(&self, member: &Member, previous: Option<Link>) -> Result<Link, PoolError> {
+        let (address, secrets) = (member.address(), &self.0.secrets);
+        let link = match previous {
+            Some(previous) => previous.reconnect(&address, secrets).await,
+            None => Link::connect(&address, secrets, self.0.traffic.clone()).await,
+        };
+        link.map_err(|error| member.unreachable(error))
+    }
+
+    async fn check_superblock(&self, member: &Member, link: &Link) -> Result<(), PoolError> {
+        let record = link.read(0, SUPERBLOCK_BYTES).await.map_err(|lost| member.unreachable(lost))?;
+        let superblock = Superblock::decode(&record).map_err(|refusal| member.refused(refusal))?;
+        let expected = Superblock {
+            layout: *self.layout(),
+            member: member.id,
+            disk: link.greeting().disk,
+            ..superblock
+        };
+        if superblock == expected { Ok(()) } else { Err(member.refused(Refusal::WrongDisk)) }
+    }
+
+    async fn admit(&self, member: &Rc<Member>, link: &Link) -> Result<(), PoolError> {
+        // The notes come first. The reads that follow show that the same run of the memory node outlived
+        // them, and bring its count up to date, so an honest disk covers every note.
+        let keepers = self.keepers();
+        let others = keepers.iter().filter(|keeper| keeper.id != member.id);
+        join_all(others.map(|keeper| self.consult(keeper))).await;
+        let notes = member.notes.each_ref().map(|note| note.get());
+
+        let own_entry = link.read(self.layout().directory().at(member.id.0.into()), ENTRY_BYTES);
+        let (identity, own_entry) = join(self.check_superblock(member, link), own_entry).await;
+        identity?;
+        let own_entry = own_entry.map_err(|lost| member.unreachable(lost))?;
+        if member.excused.get() {
+            return Ok(());
+        }
+        let own_entry = Entry::decode(&own_entry).ok_or_else(|| member.refused(Refusal::Damaged))?;
+        let history = History::of(link, own_entry.incarnation);
+        self.learn(member.id, own_entry);
+        let entry = member.entry.borrow().clone();
+        if entry.disk != link.greeting().disk {
+            return Err(member.refused(Refusal::WrongDisk));
+        }
+
+        // Links to an earlier run close first, so that nothing more can be witnessed through them.
+        member.doubt();
+        let witnessed = member.witnessed().map(|history| history.end());
+        let covers_all = notes.into_iter().chain([witnessed]).flatten().all(|point| history.covers(point));
+        let is_latest = covers_all && history.incarnation == entry.incarnation;
+        if !is_latest && !hooks::sabotaged("S15") {
+            hooks::probe("pool: refused an old disk");
+            return Err(member.refused(Refusal::OldCopy));
+        }
+        if notes.iter().flatten().all(|note| note.boot != history.greeting.boot) {
+            self.0.unnoted_start.notify();
+        }
+        member.vouch(history);
+        Ok(())
+    }
+}
+
+/// Logs a member's coming and going, but not each attempt.
+fn report_change(member: &Member, outcome: &Result<Link, PoolError>) {
+    match (member.admitted.failure(), outcome) {
+        (Some(_), Ok(_)) => {
+            tracing::info!(member = %member.id, address = %member.address(), "a memory node is back")
+        }
+        (before, Err(error)) if error.is_permanent() && before.as_ref() != Some(error) => {
+            tracing::error!("{error}")
+        }
+        (None, Err(error)) => tracing::warn!("{error}"),
+        _ => {}
+    }
+}

@@ -1,0 +1,85 @@
+//! Following the directory: which members there are, and where.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use tenure_host::{sleep, timeout};
+use tenure_verbs::{Link, LinkLost};
+
+use crate::member::Member;
+use crate::pool::WeakPool;
+use crate::records::{ENTRY_BYTES, Entry};
+use crate::{MemberId, Pool};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+const LOOK_UP_PATIENCE: Duration = Duration::from_millis(500);
+const LEAST_LOOK_UP: Duration = Duration::from_millis(10);
+
+impl Pool {
+    /// Takes in one copy of a member's entry, unless a later one is known.
+    pub(crate) fn learn(&self, id: MemberId, entry: Entry) {
+        let new = || Rc::new(Member::new(id, entry.clone()));
+        let member = self.0.members.borrow_mut().entry(id).or_insert_with(new).clone();
+        let known = member.entry.borrow().clone();
+        if entry <= known {
+            return;
+        }
+        if entry.address != known.address {
+            tracing::info!(member = %id, address = entry.address, "a memory node has moved");
+            member.address.replace(entry.address.as_str().into());
+        }
+        if entry.incarnation != known.incarnation {
+            member.doubt();
+        }
+        member.entry.replace(entry);
+    }
+
+    /// Takes in a member's whole copy of the directory.
+    pub(crate) async fn read_directory(&self, link: &Link) -> Result<(), LinkLost> {
+        let words = self.layout().directory();
+        let directory = link.read(words.address, words.count * ENTRY_BYTES).await?;
+        for (id, record) in (0..).map(MemberId).zip(directory.chunks(ENTRY_BYTES as usize)) {
+            Entry::decode(record).into_iter().for_each(|entry| self.learn(id, entry));
+        }
+        Ok(())
+    }
+
+    /// Asks the keepers for these members' entries. It never ends at once, so that it can be retried.
+    pub(crate) async fn look_up(&self, ids: &[MemberId]) {
+        let words = self.layout().directory();
+        let ask = async |keeper| {
+            let link = self.side_link(keeper).await.ok()?;
+            let ids = ids.iter().filter(|id| u32::from(id.0) < words.count);
+            let reads: Vec<_> = ids.map(|&id| (id, link.read(words.at(id.0.into()), ENTRY_BYTES))).collect();
+            for (id, read) in reads {
+                Entry::decode(&read.await.ok()?).into_iter().for_each(|entry| self.learn(id, entry));
+            }
+            Some(())
+        };
+        let keepers = self.keepers();
+        join(timeout(LOOK_UP_PATIENCE, join_all(keepers.iter().map(ask))), sleep(LEAST_LOOK_UP)).await;
+    }
+
+    /// The lowest id that no known member has.
+    pub(crate) fn vacant_id(&self) -> MemberId {
+        (0..).map(MemberId).find(|&id| self.member(id).is_err()).expect("a pool has few members")
+    }
+
+    /// The entries worth reading: of members that may have moved or finished joining, and the next one's.
+    fn unsettled_ids(&self) -> Vec<MemberId> {
+        let members = self.0.members.borrow();
+        let unsettled = members.values().filter(|member| {
+            !member.entry.borrow().active || member.admitted.failure().or(member.side.failure()).is_some()
+        });
+        unsettled.map(|member| member.id).chain([self.vacant_id()]).collect()
+    }
+}
+
+pub(crate) async fn follow_directory(weak: WeakPool) {
+    loop {
+        sleep(FOLLOW_INTERVAL).await;
+        let Some(pool) = weak.upgrade() else { return };
+        pool.look_up(&pool.unsettled_ids()).await;
+    }
+}

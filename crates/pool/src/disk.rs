@@ -1,0 +1,161 @@
+//! Whatever answers at an address, before it is known to be a member; and making it one.
+//!
+//! Formatting only ever swaps zeros for stamped bytes. So it can be repeated, raced or delayed at will: it
+//! never overwrites anything, and a word that has been stamped is never zero again.
+
+use std::fmt::Display;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_verbs::{ConnectError, Link, Secrets};
+
+use crate::layout::Words;
+use crate::records::{ADDRESS_LIMIT, Entry, SUPERBLOCK_BYTES, Superblock};
+use crate::{AdminError, Layout, MemberId, Refusal, STAMP_BYTES, fresh_stamp};
+
+const WORDS_PER_VERB: u32 = 256;
+
+pub(crate) struct Disk {
+    pub address: String,
+    pub link: Link,
+    record: Bytes,
+}
+
+impl Disk {
+    pub async fn find(address: &str, secrets: &Secrets) -> Result<Disk, ConnectError> {
+        let link = Link::connect(address, secrets, Rc::default()).await?;
+        let record =
+            link.read(0, SUPERBLOCK_BYTES).await.map_err(|lost| ConnectError::Network(lost.to_string()))?;
+        Ok(Disk { address: address.into(), link, record })
+    }
+
+    /// Finds a disk whose address is to go in the directory.
+    pub async fn require(address: &str, secrets: &Secrets) -> Result<Disk, AdminError> {
+        if address.len() > ADDRESS_LIMIT {
+            return Err(AdminError::Invalid(format!("an address may have at most {ADDRESS_LIMIT} bytes")));
+        }
+        let unreachable = |error: ConnectError| AdminError::Unreachable {
+            address: address.into(),
+            cause: error.to_string(),
+        };
+        Disk::find(address, secrets).await.map_err(unreachable)
+    }
+
+    pub fn identity(&self) -> u128 {
+        self.link.greeting().disk
+    }
+
+    pub fn size(&self) -> u64 {
+        self.link.greeting().size
+    }
+
+    pub fn superblock(&self) -> Result<Superblock, Refusal> {
+        Superblock::decode(&self.record)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.superblock() == Err(Refusal::Empty)
+    }
+
+    pub fn first_entry(&self, active: bool) -> Entry {
+        Entry {
+            incarnation: 0,
+            revision: 0,
+            active,
+            disk: self.identity(),
+            size: self.size(),
+            address: self.address.clone(),
+        }
+    }
+
+    pub fn unreachable(&self, cause: impl Display) -> AdminError {
+        AdminError::Unreachable { address: self.address.clone(), cause: cause.to_string() }
+    }
+
+    pub fn holds_data(&self) -> AdminError {
+        AdminError::HoldsData(self.address.clone())
+    }
+
+    async fn cas(&self, address: u64, expected: &[u8], new: Bytes) -> Result<bool, AdminError> {
+        self.link.cas(address, new.len() as u32, expected, new).await.map_err(|lost| self.unreachable(lost))
+    }
+
+    async fn read(&self, address: u64, length: u32) -> Result<Bytes, AdminError> {
+        self.link.read(address, length).await.map_err(|lost| self.unreachable(lost))
+    }
+
+    /// Gives a blank disk its superblock and the directory's first entries, in one step. Returns the
+    /// superblock that it has afterwards, which is another's if it was not blank.
+    pub async fn claim(
+        &mut self,
+        layout: Layout,
+        member: MemberId,
+        entries: &[Entry],
+    ) -> Result<Superblock, AdminError> {
+        let superblock = Superblock { layout, member, disk: self.identity(), ready: false };
+        let records: Vec<Bytes> =
+            [superblock.encode()].into_iter().chain(entries.iter().map(Entry::encode)).collect();
+        self.cas(0, &[], records.concat().into()).await?;
+        self.record = self.read(0, SUPERBLOCK_BYTES).await?;
+        self.superblock().map_err(|_| self.holds_data())
+    }
+
+    /// As [`Disk::claim`], but it must end as this member of this pool.
+    pub async fn claim_exactly(
+        &mut self,
+        layout: Layout,
+        member: MemberId,
+        entries: &[Entry],
+    ) -> Result<(), AdminError> {
+        let superblock = self.claim(layout, member, entries).await?;
+        if (superblock.layout, superblock.member) == (layout, member) {
+            Ok(())
+        } else {
+            Err(self.holds_data())
+        }
+    }
+
+    /// S2: stamps every word of the pool's own that is still zero.
+    pub async fn stamp_blank_words(&self, layout: &Layout) -> Result<(), AdminError> {
+        // The directory is part filled, so each of its words is tried alone.
+        let directory = layout.directory();
+        let entries =
+            (0..directory.count).map(|index| Words { address: directory.at(index), count: 1, ..directory });
+        let runs = [layout.notes(), layout.lease_words(), layout.board()].into_iter().flat_map(runs_of);
+        let swaps = entries.chain(runs).map(|run| self.cas(run.address, &[], stamped(run)));
+        futures_util::future::try_join_all(swaps).await.map(drop)
+    }
+
+    /// S15: replaces the stamps that a rollback may have brought back, which revokes every lease.
+    pub async fn restamp_leases_and_board(&self, layout: &Layout) -> Result<(), AdminError> {
+        for run in [layout.lease_words(), layout.board()].into_iter().flat_map(runs_of) {
+            let length = run.count * run.bytes_each;
+            while !self.cas(run.address, &self.read(run.address, length).await?, stamped(run)).await? {}
+        }
+        Ok(())
+    }
+
+    /// True if this call made the change.
+    pub async fn mark_ready(&self) -> Result<bool, AdminError> {
+        match self.superblock().map_err(|_| self.holds_data())? {
+            Superblock { ready: true, .. } => Ok(false),
+            forming => self.cas(0, &self.record, Superblock { ready: true, ..forming }.encode()).await,
+        }
+    }
+}
+
+fn runs_of(words: Words) -> impl Iterator<Item = Words> {
+    (0..words.count).step_by(WORDS_PER_VERB as usize).map(move |first| Words {
+        address: words.at(first),
+        count: WORDS_PER_VERB.min(words.count - first),
+        ..words
+    })
+}
+
+fn stamped(words: Words) -> Bytes {
+    let mut bytes = vec![0; (words.count * words.bytes_each) as usize];
+    for word in bytes.chunks_mut(words.bytes_each as usize) {
+        word[..STAMP_BYTES as usize].copy_from_slice(&fresh_stamp());
+    }
+    bytes.into()
+}

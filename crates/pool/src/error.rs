@@ -1,0 +1,71 @@
+//! What can go wrong with a pool, in words for its operator.
+
+use std::sync::Arc;
+
+use crate::{FORMAT_VERSION, MemberId};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PoolError {
+    #[error("memory node {member} ({address}) is unreachable: {cause}")]
+    Unreachable { member: MemberId, address: Arc<str>, cause: Arc<str> },
+    #[error(
+        "memory node {member} ({address}) is refused: {refusal}. Bring its latest disk back, or run \
+         `tenure accept-loss --member {member}`"
+    )]
+    Refused { member: MemberId, address: Arc<str>, refusal: Refusal },
+    #[error("the pool has no memory node {0}")]
+    UnknownMember(MemberId),
+    #[error("this worker has no board cell yet, and so no lease word")]
+    NoCell,
+    /// Waiting may mend it.
+    #[error("the pool is not ready: {0}")]
+    NotReady(Arc<str>),
+    /// Only different settings can mend it.
+    #[error("cannot open the pool: {0}")]
+    Misconfigured(Arc<str>),
+}
+
+impl PoolError {
+    /// True if retrying will not help until an operator acts.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, PoolError::Refused { .. } | PoolError::Misconfigured(_))
+    }
+}
+
+/// Why a memory node that answers is not used (S15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("its disk is empty")]
+    Empty,
+    #[error("it has a different disk")]
+    WrongDisk,
+    #[error("its disk is an old copy that lacks acknowledged writes")]
+    OldCopy,
+    #[error("its superblock or directory is damaged")]
+    Damaged,
+    #[error("its format is version {0}, and this release reads version {FORMAT_VERSION}")]
+    OtherVersion(u32),
+}
+
+/// Why `init` or a change of membership stopped. Each can be run again once the cause is gone.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot use the memory node at {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    #[error("{first} and {second} are the same memory node; list each once")]
+    ListedTwice { first: String, second: String },
+    #[error("the pool is already initialised; nothing was changed")]
+    AlreadyInitialised,
+    #[error("the memory node at {0} already holds data, which is never overwritten")]
+    HoldsData(String),
+    #[error(
+        "an unfinished init used other settings ({0}); repeat those, or empty the memory nodes' directories"
+    )]
+    OtherSettings(String),
+    #[error("cannot prepare memory node {member}: {cause}")]
+    Preparing { member: MemberId, cause: String },
+    #[error(transparent)]
+    Pool(#[from] PoolError),
+}

@@ -1,0 +1,44 @@
+//! The memory nodes as one pool.
+//!
+//! [`init`] lays the pool out ([`Layout`]). A [`Pool`] is one thread's handle on it: it finds the members,
+//! keeps links to them, and refuses any whose disk has lost what the cluster saw there (S15). [`Leases`]
+//! are the authority that roots name (S12, S13). [`Pool::swap`] settles a CAS of unknown outcome (S3).
+
+mod admission;
+mod directory;
+mod disk;
+mod error;
+mod init;
+mod layout;
+mod lease;
+mod line;
+mod member;
+mod membership;
+mod notes;
+mod open;
+mod options;
+mod pool;
+mod records;
+mod swap;
+
+pub use error::{AdminError, PoolError, Refusal};
+pub use init::init;
+pub use layout::{CELL_BYTES, Layout, PLANNER_BYTES, RESERVE_BYTES, ROOT_BYTES, SLOTS, STAMP_BYTES};
+pub use lease::{CLOCK_RATE_TOLERANCE_PPM, Lease, LeaseId, Leases};
+pub use membership::{accept_loss, add_member, set_address};
+pub use options::{MIN_SEGMENTS_PER_MEMBER, Options};
+pub use pool::{Lane, Pool};
+pub use records::{FORMAT_VERSION, checksum, checksum_of, fresh_stamp};
+pub use swap::Swapped;
+
+/// Names a memory node for the life of the pool, whatever its address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MemberId(pub u16);
+
+impl std::fmt::Display for MemberId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+pub type PartitionId = u16;

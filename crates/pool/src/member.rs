@@ -1,0 +1,109 @@
+//! What one worker knows of one memory node.
+
+use std::cell::{Cell, RefCell};
+use std::fmt::Display;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tenure_verbs::{Greeting, Link};
+
+use crate::line::Line;
+use crate::pool::KEEPERS;
+use crate::records::{Entry, Point};
+use crate::{MemberId, PoolError, Refusal};
+
+pub(crate) struct Member {
+    pub id: MemberId,
+    pub entry: RefCell<Entry>,
+    /// The address that this worker was given for it, until the directory reports a move.
+    pub address: RefCell<Arc<str>>,
+    /// The links that have passed S15.
+    pub admitted: Rc<Line>,
+    /// A link for notes and the directory only. It needs no admission, which itself depends on them.
+    pub side: Rc<Line>,
+    history: RefCell<Option<History>>,
+    /// Whether `history` was checked against every note seen so far.
+    pub vouched: Cell<bool>,
+    /// The note about this member that each keeper last showed.
+    pub notes: [Cell<Option<Point>>; KEEPERS],
+    /// Set only inside `accept_loss`, which must reach the disk that everybody else refuses.
+    pub excused: Cell<bool>,
+}
+
+/// A disk's history, up to the latest count that it has reported.
+#[derive(Clone)]
+pub(crate) struct History {
+    pub incarnation: u32,
+    pub greeting: Greeting,
+}
+
+impl History {
+    pub fn of(link: &Link, incarnation: u32) -> History {
+        History {
+            incarnation,
+            greeting: Greeting { synced_count: link.synced_count(), ..link.greeting().clone() },
+        }
+    }
+
+    pub fn end(&self) -> Point {
+        Point { incarnation: self.incarnation, boot: self.greeting.boot, count: self.greeting.synced_count }
+    }
+
+    /// Whether the disk owes nothing to a witness of `point`. An accepted loss cancels all earlier debts.
+    pub fn covers(&self, point: Point) -> bool {
+        let Point { incarnation, boot, count } = point;
+        incarnation < self.incarnation
+            || incarnation == self.incarnation && self.greeting.includes(tenure_verbs::Point { boot, count })
+    }
+}
+
+impl Member {
+    pub fn new(id: MemberId, entry: Entry) -> Member {
+        Member {
+            id,
+            address: RefCell::new(entry.address.as_str().into()),
+            entry: RefCell::new(entry),
+            admitted: Rc::default(),
+            side: Rc::default(),
+            history: RefCell::default(),
+            vouched: Cell::default(),
+            notes: Default::default(),
+            excused: Cell::default(),
+        }
+    }
+
+    pub fn address(&self) -> Arc<str> {
+        self.address.borrow().clone()
+    }
+
+    /// All that this worker has seen of the member's history.
+    pub fn witnessed(&self) -> Option<History> {
+        let mut history = self.history.borrow_mut();
+        let greeting = &mut history.as_mut()?.greeting;
+        self.admitted.for_each(|link| {
+            if link.greeting().boot == greeting.boot {
+                greeting.synced_count = greeting.synced_count.max(link.synced_count());
+            }
+        });
+        history.clone()
+    }
+
+    pub fn vouch(&self, history: History) {
+        self.history.replace(Some(history));
+        self.vouched.set(true);
+    }
+
+    /// Stops all use of the member until it has been admitted afresh.
+    pub fn doubt(&self) {
+        self.vouched.set(false);
+        self.admitted.for_each(Link::close);
+    }
+
+    pub fn unreachable(&self, cause: impl Display) -> PoolError {
+        PoolError::Unreachable { member: self.id, address: self.address(), cause: cause.to_string().into() }
+    }
+
+    pub fn refused(&self, refusal: Refusal) -> PoolError {
+        PoolError::Refused { member: self.id, address: self.address(), refusal }
+    }
+}

@@ -1,0 +1,190 @@
+//! An operator's changes to a running pool. Each can be run again if it is interrupted.
+
+use std::fmt::Display;
+
+use futures_util::future::join_all;
+use tenure_host::sleep;
+use tenure_verbs::{Link, LinkLost};
+
+use crate::disk::Disk;
+use crate::init::prepare;
+use crate::lease::outlasting;
+use crate::options::check_member_size;
+use crate::records::{ENTRY_BYTES, Entry};
+use crate::{AdminError, Lane, MemberId, Pool, PoolError};
+
+/// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
+/// Member 0 must be up, because its directory decides between rivals for an id.
+pub async fn add_member<Failure: Display>(
+    pool: &Pool,
+    address: &str,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
+) -> Result<MemberId, AdminError> {
+    let layout = *pool.layout();
+    let mut disk = Disk::require(address, &pool.0.secrets).await?;
+    if !disk.is_blank() && disk.superblock().ok().is_none_or(|superblock| superblock.layout != layout) {
+        return Err(disk.holds_data());
+    }
+    check_member_size(&layout, disk.size())?;
+    let id = reserve_id(pool, &disk).await?;
+    let member = pool.member(id)?;
+    if member.entry.borrow().active && disk.superblock().ok().is_none_or(|superblock| superblock.ready) {
+        return Err(AdminError::Invalid(format!("{address} is already memory node {id} of this pool")));
+    }
+    member.address.replace(address.into());
+    disk.claim_exactly(layout, id, &[]).await?;
+    disk.stamp_blank_words(&layout).await?;
+    copy_directory(pool, &disk).await?;
+    prepare(pool, id, &format_member).await?;
+    let entry = member.entry.borrow().clone();
+    announce(pool, &disk, id, Entry { active: true, ..revised(entry, &disk) }).await?;
+    disk.mark_ready().await?;
+    Ok(id)
+}
+
+/// Records that the member which answers at `address` is to be found there from now on.
+pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminError> {
+    let disk = Disk::require(address, &pool.0.secrets).await?;
+    let superblock = disk.superblock().ok().filter(|superblock| superblock.layout == *pool.layout());
+    let stranger =
+        || AdminError::Invalid(format!("the memory node at {address} is not a member of this pool"));
+    let member = pool.member(superblock.ok_or_else(stranger)?.member)?;
+    member.address.replace(address.into());
+    pool.link(member.id, Lane::Request).await?;
+    pool.look_up(&[member.id]).await;
+    let entry = member.entry.borrow().clone();
+    announce(pool, &disk, member.id, revised(entry, &disk)).await?;
+    Ok(member.id)
+}
+
+/// S15's way forward: takes a refused member's old or empty disk as the truth, and begins a new history.
+///
+/// `address` is where the disk is, if not where the member was. `format_member` runs first and fills in
+/// whatever is blank; `restamp` then gives every root, tail and free header there a new stamp.
+pub async fn accept_loss<Failure: Display>(
+    pool: &Pool,
+    id: MemberId,
+    address: Option<&str>,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
+    restamp: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
+) -> Result<(), AdminError> {
+    let layout = *pool.layout();
+    pool.look_up(&[id]).await;
+    let member = pool.member(id)?;
+    let nothing_lost =
+        || AdminError::Invalid(format!("memory node {id} is not refused, so there is no loss to accept"));
+    for address in [member.address()].into_iter().chain(address.map(Into::into)) {
+        member.address.replace(address);
+        // A lone member has no notes, so running workers may refuse it for a reason that cannot be seen here.
+        if pool.link(id, Lane::Request).await.is_ok() && pool.members().len() > 1 {
+            return Err(nothing_lost());
+        }
+    }
+    if let Some(error @ PoolError::Unreachable { .. }) = pool.failure(id) {
+        return Err(error.into());
+    }
+    let mut disk = Disk::require(&member.address(), &pool.0.secrets).await?;
+    let entry = member.entry.borrow().clone();
+    if disk.size() < entry.size {
+        return Err(AdminError::Invalid(format!(
+            "memory node {id} needs a size of at least {} bytes",
+            entry.size
+        )));
+    }
+
+    disk.claim_exactly(layout, id, &[]).await?;
+    disk.stamp_blank_words(&layout).await?;
+    disk.restamp_leases_and_board(&layout).await?;
+    sleep(outlasting(layout.lease)).await;
+    let excusing = excusing(pool, id, &disk)?;
+    prepare(&excusing, id, &format_member).await?;
+    prepare(&excusing, id, &restamp).await?;
+
+    copy_directory(pool, &disk).await?;
+    let noted = member.notes.iter().filter_map(|note| Some(note.get()?.incarnation));
+    let incarnation = noted.fold(entry.incarnation, u32::max) + 1;
+    announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
+    disk.mark_ready().await.map(drop)
+}
+
+/// A private handle on the pool that admits `disk` as `id`, and writes no notes.
+fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, PoolError> {
+    let private = Pool::new(*pool.layout(), &pool.0.secrets);
+    for member in pool.0.members.borrow().values() {
+        private.learn(member.id, member.entry.borrow().clone());
+        private.member(member.id)?.address.replace(member.address());
+    }
+    let member = private.member(id)?;
+    member.address.replace(disk.address.as_str().into());
+    member.excused.set(true);
+    Ok(private)
+}
+
+fn revised(entry: Entry, disk: &Disk) -> Entry {
+    Entry { revision: entry.revision + 1, address: disk.address.clone(), ..entry }
+}
+
+/// The id that member 0's directory has for this disk, after entering it if need be.
+async fn reserve_id(pool: &Pool, disk: &Disk) -> Result<MemberId, AdminError> {
+    let (arbiter, directory) = (MemberId(0), pool.layout().directory());
+    let link = pool.link(arbiter, Lane::Bulk).await?;
+    let lost = |lost| pool.unreachable(arbiter, lost);
+    loop {
+        pool.read_directory(&link).await.map_err(lost)?;
+        let entered = pool
+            .0
+            .members
+            .borrow()
+            .values()
+            .find(|member| member.entry.borrow().disk == disk.identity())
+            .cloned();
+        if let Some(member) = entered {
+            return Ok(member.id);
+        }
+        let index = u32::from(pool.vacant_id().0);
+        if index >= directory.count {
+            return Err(AdminError::Invalid(format!("this pool can have at most {index} memory nodes")));
+        }
+        let old = link.read(directory.at(index), ENTRY_BYTES).await.map_err(lost)?;
+        if Entry::decode(&old).is_none() {
+            link.cas(directory.at(index), ENTRY_BYTES, &old, disk.first_entry(false).encode())
+                .await
+                .map_err(lost)?;
+        }
+    }
+}
+
+async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
+    let entries: Vec<_> =
+        pool.0.members.borrow().values().map(|member| (member.id, member.entry.borrow().clone())).collect();
+    let copies = join_all(entries.iter().map(|(id, entry)| publish(pool, &disk.link, *id, entry))).await;
+    copies.into_iter().collect::<Result<(), LinkLost>>().map_err(|lost| disk.unreachable(lost))
+}
+
+/// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
+async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
+    publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
+    pool.learn(id, entry.clone());
+    let others: Vec<_> = pool.0.members.borrow().values().filter(|member| member.id != id).cloned().collect();
+    let tell = async |member| {
+        let link = pool.side_link(member).await?;
+        publish(pool, &link, id, &entry).await.map_err(|lost| member.unreachable(lost))
+    };
+    for error in join_all(others.iter().map(tell)).await.into_iter().filter_map(Result::err) {
+        tracing::warn!("one copy of the directory was not updated: {error}");
+    }
+    Ok(())
+}
+
+/// Makes one copy of an entry at least as late as `entry`.
+async fn publish(pool: &Pool, link: &Link, id: MemberId, entry: &Entry) -> Result<(), LinkLost> {
+    let address = pool.layout().directory().at(id.0.into());
+    loop {
+        let old = link.read(address, ENTRY_BYTES).await?;
+        if Entry::decode(&old).is_some_and(|old| old >= *entry)
+            || link.cas(address, ENTRY_BYTES, &old, entry.encode()).await?
+        {
+            return Ok(());
+        }
+    }
+}

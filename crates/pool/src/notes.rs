@@ -1,0 +1,136 @@
+//! S15's witnesses: what workers have seen of each memory node is noted on the keepers, so that it outlives
+//! the workers.
+//!
+//! Any worker may write any note, but one at a time does. A worker that wrote a note keeps it fresh; the
+//! others look less often, and step in only when a note lacks what they saw a while ago. So the writes
+//! follow the number of memory nodes, and each worker's reads are the same in a fleet of any size.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tenure_host::{hooks, random_below, timeout};
+
+use crate::member::Member;
+use crate::pool::WeakPool;
+use crate::records::{NOTE_BYTES, Point};
+use crate::{MemberId, Pool};
+
+const WRITER_INTERVAL: Duration = Duration::from_millis(100);
+/// Well over the writer's interval, so that a live writer is left alone.
+const BYSTANDER_INTERVAL_MS: std::ops::Range<u64> = 250..750;
+/// A keeper that is slower than this counts as a lost witness, so that it cannot stop the others serving.
+const KEEPER_PATIENCE: Duration = Duration::from_millis(500);
+
+type Points = BTreeMap<MemberId, Point>;
+
+impl Pool {
+    /// Notes all that this worker has seen on every keeper in reach. For a worker that is about to exit.
+    pub async fn note_now(&self) {
+        let seen = self.witnessed();
+        let note =
+            async |keeper| timeout(KEEPER_PATIENCE, self.update_notes(keeper, &seen, &Points::new())).await;
+        join_all(self.keepers().iter().map(note)).await;
+    }
+
+    /// Reads the keeper's notes on every member, if it answers in time.
+    pub(crate) async fn consult(&self, keeper: &Rc<Member>) {
+        timeout(KEEPER_PATIENCE, self.read_notes(keeper)).await;
+    }
+
+    fn witnessed(&self) -> Points {
+        let members = self.0.members.borrow();
+        members.values().filter_map(|member| Some((member.id, member.witnessed()?.end()))).collect()
+    }
+
+    async fn read_notes(&self, keeper: &Rc<Member>) -> Option<Vec<(Rc<Member>, Bytes)>> {
+        let members: Vec<Rc<Member>> = self.0.members.borrow().values().cloned().collect();
+        let length = (u32::from(members.last()?.id.0) + 1) * NOTE_BYTES;
+        let notes =
+            self.side_link(keeper).await.ok()?.read(self.layout().notes().address, length).await.ok()?;
+        let others = members.into_iter().filter(|member| member.id != keeper.id);
+        let records = others.map(|member| {
+            let record =
+                notes.slice(usize::from(member.id.0) * NOTE_BYTES as usize..).slice(..NOTE_BYTES as usize);
+            if let Some(note) = Point::decode(&record) {
+                member.notes[usize::from(keeper.id.0)].set(Some(note));
+                doubt_if_contradicted(&member, note);
+            }
+            (member, record)
+        });
+        Some(records.collect())
+    }
+
+    /// Brings up to date the notes that lack a point in `overdue`, and those that this worker wrote last.
+    /// Returns what it wrote. A lost CAS needs no settling: either note is true, and the next round reads.
+    async fn update_notes(&self, keeper: &Rc<Member>, overdue: &Points, own: &Points) -> Option<Points> {
+        let records = self.read_notes(keeper).await?;
+        let link = keeper.side.live(0)?;
+        let writes = records.into_iter().filter_map(|(member, record)| {
+            let (history, note) = (member.witnessed()?, Point::decode(&record));
+            let end = history.end();
+            let due = note.is_none_or(|note| {
+                // S15: a note is replaced only by a later point of the same history.
+                let replaceable = history.covers(note) && note != end;
+                replaceable
+                    && (own.get(&member.id) == Some(&note)
+                        || overdue.get(&member.id).is_some_and(|&seen| lacks(note, seen)))
+            });
+            let write = due.then(|| {
+                link.cas(self.layout().notes().at(member.id.0.into()), NOTE_BYTES, &record, end.encode())
+            })?;
+            Some(async move {
+                write.await.ok()?.then(|| {
+                    member.notes[usize::from(keeper.id.0)].set(Some(end));
+                    (member.id, end)
+                })
+            })
+        });
+        Some(join_all(writes).await.into_iter().flatten().collect())
+    }
+
+    fn has_news_for(&self, keeper: MemberId, seen: &Points) -> bool {
+        let noted = |id| self.member(id).ok()?.notes[usize::from(keeper.0)].get();
+        seen.iter().any(|(&id, &seen)| id != keeper && noted(id).is_none_or(|note| lacks(note, seen)))
+    }
+}
+
+fn lacks(note: Point, seen: Point) -> bool {
+    note.incarnation != seen.incarnation || note.boot != seen.boot || note.count < seen.count
+}
+
+/// A note of a run that this worker never met means that the member has restarted since, or that it is an
+/// old copy that was admitted while this keeper was away. A fresh admission tells which.
+fn doubt_if_contradicted(member: &Member, note: Point) {
+    let contradicted =
+        member.witnessed().is_some_and(|history| note.boot != history.greeting.boot && !history.covers(note));
+    if contradicted && member.vouched.get() {
+        hooks::probe("pool: a note contradicted an admitted member");
+        member.doubt();
+    }
+}
+
+/// Keeps one keeper's notes fresh, for as long as the pool is in use. It is silent while nothing changes.
+pub(crate) async fn keep_notes(weak: WeakPool, keeper: MemberId) {
+    let mut own = Points::new();
+    while let Some((mut seen, start)) =
+        weak.upgrade().map(|pool| (pool.witnessed(), pool.0.unnoted_start.clone()))
+    {
+        let range = BYSTANDER_INTERVAL_MS;
+        let bystander_interval = Duration::from_millis(range.start + random_below(range.end - range.start));
+        let interval = if own.is_empty() { bystander_interval } else { WRITER_INTERVAL };
+        let started = timeout(interval, start.notified()).await.is_some();
+        let Some(pool) = weak.upgrade() else { return };
+        let latest = pool.witnessed();
+        let has_news = pool.has_news_for(keeper, if started || !own.is_empty() { &latest } else { &seen });
+        if started {
+            seen = latest;
+        }
+        own = match pool.member(keeper) {
+            Ok(keeper) if has_news => pool.update_notes(&keeper, &seen, &own).await.unwrap_or_default(),
+            _ => Points::new(),
+        };
+    }
+}

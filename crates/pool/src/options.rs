@@ -1,0 +1,124 @@
+//! What `init` may be told, what it chooses otherwise, and what it refuses.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::{AdminError, Layout, SLOTS};
+
+/// Room for a member's reserve and some data beside it.
+pub const MIN_SEGMENTS_PER_MEMBER: u32 = 32;
+const MIN_SEGMENTS_PER_PARTITION: u64 = 8;
+const BYTES_PER_PARTITION: u64 = 10_000_000;
+const BYTES_PER_CELL: u64 = 4 << 20;
+
+/// The settings that are fixed for the life of a pool. `None` is chosen from the pool's size.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    pub partitions: Option<u32>,
+    pub segment_bytes: u32,
+    /// The most workers (threads of compute nodes) that can be in the cluster at once.
+    pub cells: Option<u32>,
+    pub lease: Duration,
+    pub hash_bits: Option<u32>,
+    /// The most memory nodes that the pool can ever have.
+    pub member_limit: u32,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            partitions: None,
+            segment_bytes: 128 << 10,
+            cells: None,
+            lease: Duration::from_millis(250),
+            hash_bits: None,
+            member_limit: 256,
+        }
+    }
+}
+
+impl Options {
+    /// Lays out a pool whose founding members have these sizes.
+    pub(crate) fn lay_out(&self, sizes: &[u64]) -> Result<Layout, AdminError> {
+        power_of_two("the segment size", self.segment_bytes, 4 << 10..=1 << 20)?;
+        within("the member limit", self.member_limit, 1..=256)?;
+        within("the number of memory nodes", sizes.len(), 1..=self.member_limit as usize)?;
+        within("the lease", self.lease, Duration::from_millis(10)..=Duration::from_secs(4))?;
+        let bytes: u64 = sizes.iter().sum();
+        let cells =
+            self.cells.unwrap_or((bytes / BYTES_PER_CELL).next_power_of_two().clamp(256, 4096) as u32);
+        within("the number of cells", cells, 1..=16384)?;
+
+        if let Some(partitions) = self.partitions {
+            return self.lay_out_with(sizes, cells, partitions);
+        }
+        let mut partitions = 1 << (bytes / BYTES_PER_PARTITION).clamp(16, SLOTS.into()).ilog2();
+        loop {
+            match self.lay_out_with(sizes, cells, partitions) {
+                Err(_) if partitions > 1 => partitions /= 2,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn lay_out_with(&self, sizes: &[u64], cells: u32, partitions: u32) -> Result<Layout, AdminError> {
+        power_of_two("the number of partitions", partitions, 1..=SLOTS)?;
+        // Eight bits more than it takes to number a partition's smallest records.
+        let records = sizes.iter().sum::<u64>() / u64::from(partitions) / 64;
+        let hash_bits = self.hash_bits.unwrap_or((records.max(1).ilog2() + 8).clamp(20, 32));
+        within("the number of hash bits", hash_bits, 1..=32)?;
+        let layout = Layout {
+            pool_id: tenure_host::random(),
+            partitions,
+            segment_bytes: self.segment_bytes,
+            cells,
+            hash_key: tenure_host::random().to_le_bytes(),
+            hash_bits,
+            lease: self.lease,
+            founders: sizes.len() as u32,
+            member_limit: self.member_limit,
+        };
+        sizes.iter().try_for_each(|&size| check_member_size(&layout, size))?;
+        let segments: u64 = sizes.iter().map(|&size| u64::from(layout.segments_in(size))).sum();
+        if segments < u64::from(partitions) * MIN_SEGMENTS_PER_PARTITION {
+            return Err(AdminError::Invalid(format!(
+                "{partitions} partitions need {MIN_SEGMENTS_PER_PARTITION} segments each, and the pool has \
+                 {segments} in all; use fewer partitions, smaller segments or larger memory nodes"
+            )));
+        }
+        Ok(layout)
+    }
+}
+
+pub(crate) fn check_member_size(layout: &Layout, size: u64) -> Result<(), AdminError> {
+    let least = layout.segment_address(MIN_SEGMENTS_PER_MEMBER);
+    if size < least {
+        return Err(AdminError::Invalid(format!(
+            "a memory node of {size} bytes is too small: this pool needs at least {least} bytes on each"
+        )));
+    }
+    Ok(())
+}
+
+fn within<T: PartialOrd + std::fmt::Debug>(
+    what: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), AdminError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(AdminError::Invalid(format!(
+        "{what} must be from {:?} to {:?}, not {value:?}",
+        range.start(),
+        range.end()
+    )))
+}
+
+fn power_of_two(what: &str, value: u32, range: RangeInclusive<u32>) -> Result<(), AdminError> {
+    within(what, value, range)?;
+    if value.is_power_of_two() {
+        return Ok(());
+    }
+    Err(AdminError::Invalid(format!("{what} must be a power of two, not {value}")))
+}
