@@ -28,6 +28,7 @@ pub struct Layout {
     pub partitions: u32,
     pub segment_bytes: u32,
     pub cells: u32,
+    pub plan_bytes: u32,
     /// Keys the hash of users' keys, so that nobody can choose keys that collide.
     pub hash_key: [u8; 16],
     pub hash_bits: u32,
@@ -86,7 +87,7 @@ impl Layout {
     }
 
     pub(crate) fn plan_area(&self) -> (u64, u32) {
-        (self.board().at(self.cells + 1), (512 * self.cells + 64 * self.partitions).max(256 << 10))
+        (self.board().at(self.cells + 1), self.plan_bytes)
     }
 
     pub(crate) fn root_address(&self, index_on_home: u32) -> u64 {
@@ -145,6 +146,7 @@ mod tests {
             partitions,
             segment_bytes: 4096,
             cells: 7,
+            plan_bytes: 4096,
             hash_key: [0; 16],
             hash_bits: 20,
             lease: Duration::from_millis(250),

@@ -8,6 +8,7 @@ use tenure_host::{Instant, Signal, now, random_below, sleep, sleep_until, spawn}
 use tenure_verbs::Link;
 
 use crate::PoolError;
+use crate::pool::LANES;
 
 /// After a failure the next attempt waits between one and two of these.
 const RETRY: Duration = Duration::from_millis(15);
@@ -17,7 +18,7 @@ const RETRY_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Line {
     /// One for each lane. A lost link stays until it is replaced, for the count that it last reported.
-    links: RefCell<[Option<Link>; 3]>,
+    links: RefCell<[Option<Link>; LANES]>,
     attempting: Cell<bool>,
     next_attempt: Cell<Instant>,
     failure: RefCell<Option<PoolError>>,

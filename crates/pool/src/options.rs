@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use tenure_verbs::MAX_VERB_BYTES;
+
 use crate::{AdminError, Layout, SLOTS};
 
 /// Room for a member's reserve and some data beside it.
@@ -18,6 +20,8 @@ pub struct Options {
     pub segment_bytes: u32,
     /// The most workers (threads of compute nodes) that can be in the cluster at once.
     pub cells: Option<u32>,
+    /// The room for the planner's log of plans.
+    pub plan_bytes: Option<u32>,
     pub lease: Duration,
     pub hash_bits: Option<u32>,
     /// The most memory nodes that the pool can ever have.
@@ -30,6 +34,7 @@ impl Default for Options {
             partitions: None,
             segment_bytes: 128 << 10,
             cells: None,
+            plan_bytes: None,
             lease: Duration::from_millis(250),
             hash_bits: None,
             member_limit: 256,
@@ -67,11 +72,15 @@ impl Options {
         let records = sizes.iter().sum::<u64>() / u64::from(partitions) / 64;
         let hash_bits = self.hash_bits.unwrap_or((records.max(1).ilog2() + 8).clamp(20, 32));
         within("the number of hash bits", hash_bits, 1..=32)?;
+        let plan_bytes =
+            self.plan_bytes.unwrap_or((512 * cells + 64 * partitions).clamp(256 << 10, MAX_VERB_BYTES));
+        within("the size of the plan area", plan_bytes, 4 << 10..=MAX_VERB_BYTES)?;
         let layout = Layout {
             pool_id: tenure_host::random(),
             partitions,
             segment_bytes: self.segment_bytes,
             cells,
+            plan_bytes,
             hash_key: tenure_host::random().to_le_bytes(),
             hash_bits,
             lease: self.lease,

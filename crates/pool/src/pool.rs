@@ -23,7 +23,10 @@ pub enum Lane {
     Request,
     Bulk,
     Lease,
+    Control,
 }
+
+pub(crate) const LANES: usize = Lane::Control as usize + 1;
 
 #[derive(Clone)]
 pub struct Pool(pub(crate) Rc<Shared>);
