@@ -1,0 +1,131 @@
+//! From reuse times to the share of reads that a cache of any size would miss.
+//!
+//! Keys are taken to fall into classes, where a key of class `n` is read once in `2^n` reads, at random.
+//! The classes' shares of the traffic are fitted to the measured reuse times by expectation-maximisation,
+//! which also smooths away the sample's noise. A frequency-based cache then behaves much like one that holds
+//! the keys read twice within some window, and each length of window gives one point of the curve.
+
+use std::array::from_fn;
+
+use super::reuse::{OCTAVES, Octave, first_age};
+use crate::values::ENTRY_OVERHEAD_BYTES;
+
+const CLASSES: usize = OCTAVES;
+const FITTING_ROUNDS: usize = 24;
+/// Keeps every class alive, so that the fit can follow a change of traffic.
+const LEAST_SHARE: f64 = 1e-5;
+/// An octave counts as measured once it has been watched for this many times its width.
+const LEAST_COVERAGE: f64 = 4.0;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Point {
+    pub keys: f64,
+    /// What those keys take as cached values.
+    pub bytes: f64,
+    pub miss: f64,
+}
+
+/// Points in order of size, from an empty cache to one that holds every key.
+pub(super) struct Curve(Vec<Point>);
+
+impl Curve {
+    pub fn at(&self, size: f64, measure: fn(&Point) -> f64) -> Point {
+        let after = self.0.partition_point(|point| measure(point) <= size);
+        let low = self.0[after - 1];
+        let Some(high) = self.0.get(after) else { return low };
+        let along = (size - measure(&low)) / (measure(high) - measure(&low));
+        let between = |low: f64, high: f64| low + (high - low) * along;
+        Point {
+            keys: between(low.keys, high.keys),
+            bytes: between(low.bytes, high.bytes),
+            miss: between(low.miss, high.miss),
+        }
+    }
+}
+
+/// The share of reads that goes to each class.
+pub(super) struct Popularity([f64; CLASSES]);
+
+impl Popularity {
+    pub fn new() -> Self {
+        Self([1.0 / CLASSES as f64; CLASSES])
+    }
+
+    /// Refines the last fit.
+    pub fn fit(&mut self, octaves: &[Octave; OCTAVES]) {
+        let outcomes = outcomes(octaves);
+        self.0 = self.0.map(|share| share.max(LEAST_SHARE));
+        for _ in 0..FITTING_ROUNDS {
+            let mut refined = [0.0; CLASSES];
+            for (observed, chances) in &outcomes {
+                let joint: [f64; CLASSES] = from_fn(|class| self.0[class] * chances[class]);
+                let scale = observed / joint.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+                refined = from_fn(|class| refined[class] + joint[class] * scale);
+            }
+            self.0 = refined;
+        }
+    }
+
+    /// `mean_bytes` is the size of the average key and value read.
+    pub fn curve(&self, octaves: &[Octave; OCTAVES], keys: f64, mean_bytes: f64) -> Curve {
+        let overhead = ENTRY_OVERHEAD_BYTES as f64;
+        let sizes =
+            octaves.map(|octave| (octave.returned_bytes + mean_bytes) / (octave.returns + 1.0) + overhead);
+        let mut last = Point { miss: 1.0, ..Point::default() };
+        let mut points = vec![last];
+        for window in (0..2 * CLASSES).map(|half_octaves| (half_octaves as f64 / 2.0).exp2()) {
+            let mut point = Point { miss: 1.0, ..Point::default() };
+            for (class, (share, size)) in self.0.iter().zip(sizes).enumerate() {
+                let held = share * chance_of_two(window / interval(class));
+                point.keys += held * interval(class);
+                point.bytes += held * interval(class) * size;
+                point.miss -= held;
+            }
+            // The keys not yet held cannot do worse than share the remaining reads evenly.
+            if point.keys >= keys || point.miss * (keys - last.keys) > last.miss * (keys - point.keys) {
+                break;
+            }
+            points.push(point);
+            last = point;
+        }
+        points.push(Point {
+            keys,
+            bytes: last.bytes + (keys - last.keys) * (mean_bytes + overhead),
+            miss: 0.0,
+        });
+        Curve(points)
+    }
+}
+
+fn interval(class: usize) -> f64 {
+    (1u64 << class) as f64
+}
+
+/// The chance of at least two reads, where `expected` are due.
+fn chance_of_two(expected: f64) -> f64 {
+    match expected {
+        ..1e-3 => expected * expected / 2.0,
+        30.0.. => 1.0,
+        _ => 1.0 - (-expected).exp() * (1.0 + expected),
+    }
+}
+
+/// For each measured octave, and for all later ages together: the share of keys that return then, and the
+/// chance that a key of each class would.
+fn outcomes(octaves: &[Octave; OCTAVES]) -> Vec<(f64, [f64; CLASSES])> {
+    let mut outcomes = Vec::with_capacity(OCTAVES + 1);
+    let (mut away, mut class_away) = (1.0, [1.0; CLASSES]);
+    for (index, octave) in octaves.iter().enumerate() {
+        let width = interval(index);
+        if octave.reads_watched < width * LEAST_COVERAGE {
+            break;
+        }
+        let returning = away * -(-width * octave.returns / octave.reads_watched).exp_m1();
+        let still_away: [f64; CLASSES] =
+            from_fn(|class| (-(first_age(index + 1) as f64) / interval(class)).exp());
+        outcomes.push((returning, from_fn(|class| class_away[class] - still_away[class])));
+        (away, class_away) = (away - returning, still_away);
+    }
+    outcomes.push((away, class_away));
+    outcomes
+}

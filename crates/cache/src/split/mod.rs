@@ -1,0 +1,244 @@
+//! Divides a worker's budget between values, shortcuts and index pages.
+//!
+//! The cost of a division is not convex: a few pages are worth less than the shortcuts that they displace,
+//! yet all of them together make shortcuts needless. So no local search will do. Instead the split
+//! estimates how the miss ratio falls with size, prices every division on a grid, and moves to the cheapest
+//! once it has been clearly better for a while.
+
+mod curve;
+mod reuse;
+
+use curve::{Curve, Popularity};
+use reuse::Reuse;
+
+use crate::Shortcuts;
+
+const BUDGET_BYTES_PER_WATCH: usize = 2048;
+const WATCHES: std::ops::RangeInclusive<usize> = 8..=2048;
+/// Reads between two estimates, for each watch.
+const READS_PER_ESTIMATE_AND_WATCH: u64 = 8;
+/// Values always get this share, because the hottest keys cost more than their verbs.
+const LEAST_VALUE_SHARE: f64 = 1.0 / 64.0;
+const PAGE_STEPS: u32 = 8;
+const VALUE_STEPS: u32 = 16;
+/// A move must save this share of the verbs, since it loads pages or discards what is cached.
+const WORTHWHILE_SHARE: f64 = 0.03;
+/// And at least this many verbs a read.
+const WORTHWHILE_VERBS: f64 = 0.001;
+/// And do so in this many estimates in a row.
+const PATIENCE: u32 = 5;
+/// A set-associative table with no memory of evicted keys does as well as an ideal one of this size.
+const SHORTCUT_EFFICIENCY: f64 = 0.8;
+
+/// What told the store where a read's answer was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Served {
+    Value,
+    Page,
+    Shortcut,
+    /// The key was written since the last checkpoint.
+    Tail,
+    /// Nothing: the index had to be read from the pool.
+    Missed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    pub budget: usize,
+    /// What the store cannot do without, such as tails and directories.
+    pub fixed_bytes: usize,
+    /// All index pages of all partitions held.
+    pub index_bytes: usize,
+    pub keys: u64,
+}
+
+/// Bytes for each kind. With the fixed bytes and the split's own, they come to at most the budget.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shares {
+    pub values: usize,
+    pub shortcuts: usize,
+    pub pages: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Policy {
+    #[default]
+    Adaptive,
+    ValuesOnly,
+    /// Adapts between values and shortcuts, and keeps no pages.
+    ShortcutsOnly,
+    /// Fractions of the divisible bytes. Values get the rest, and whatever pages cannot use.
+    Fixed {
+        pages: f64,
+        shortcuts: f64,
+    },
+}
+
+/// A division that keeps its meaning as partitions come and go.
+#[derive(Clone, Copy)]
+struct Division {
+    /// Of the most that pages could use.
+    pages: f64,
+    /// Of what pages and the values' least share leave.
+    shortcuts: f64,
+}
+
+impl Division {
+    fn shares(self, divisible: usize, index_bytes: usize) -> Shares {
+        let contested = divisible - part(divisible, LEAST_VALUE_SHARE);
+        let pages = part(index_bytes.min(contested), self.pages);
+        let shortcuts = if pages == index_bytes { 0 } else { part(contested - pages, self.shortcuts) };
+        Shares { values: divisible - pages - shortcuts, shortcuts, pages }
+    }
+}
+
+fn part(bytes: usize, fraction: f64) -> usize {
+    ((bytes as f64 * fraction) as usize).min(bytes)
+}
+
+/// Totals over the reads since the last estimate.
+#[derive(Default)]
+struct Reads {
+    absent: u64,
+    found: u64,
+    found_bytes: u64,
+    uncached: u64,
+    in_tail: u64,
+}
+
+pub struct Split {
+    policy: Policy,
+    reuse: Reuse,
+    popularity: Popularity,
+    reads: Reads,
+    reads_per_estimate: u64,
+    division: Division,
+    /// Estimates in a row that found a clearly better division.
+    outdone: u32,
+}
+
+impl Split {
+    pub fn new(budget: usize) -> Self {
+        Self::with_policy(budget, Policy::Adaptive)
+    }
+
+    pub fn with_policy(budget: usize, policy: Policy) -> Self {
+        let watches = (budget / BUDGET_BYTES_PER_WATCH).clamp(*WATCHES.start(), *WATCHES.end());
+        // With no history, pages are the safe choice: they help at once, whatever the skew.
+        let division = match policy {
+            Policy::ShortcutsOnly => Division { pages: 0.0, shortcuts: 0.5 },
+            _ => Division { pages: 1.0, shortcuts: 0.0 },
+        };
+        Self {
+            policy,
+            reuse: Reuse::new(watches as u16),
+            popularity: Popularity::new(),
+            reads: Reads::default(),
+            reads_per_estimate: watches as u64 * READS_PER_ESTIMATE_AND_WATCH,
+            division,
+            outdone: 0,
+        }
+    }
+
+    /// Notes one read. `found_bytes` is the length of the key and value, or `None` if the key is absent.
+    #[inline]
+    pub fn record(&mut self, hash: u64, found_bytes: Option<u32>, served: Served) {
+        let Some(bytes) = found_bytes else {
+            self.reads.absent += 1;
+            return;
+        };
+        self.reads.found += 1;
+        self.reads.found_bytes += u64::from(bytes);
+        self.reads.uncached += u64::from(served != Served::Value);
+        self.reads.in_tail += u64::from(served == Served::Tail);
+        self.reuse.record(hash, bytes);
+    }
+
+    /// Call about ten times a second while there is traffic, and whenever the demand changes.
+    pub fn advise(&mut self, demand: Demand) -> Shares {
+        let divisible = demand.budget.saturating_sub(demand.fixed_bytes + self.bytes());
+        let page_steps = match self.policy {
+            Policy::Adaptive => PAGE_STEPS,
+            Policy::ShortcutsOnly => 0,
+            Policy::ValuesOnly => return Shares { values: divisible, shortcuts: 0, pages: 0 },
+            Policy::Fixed { pages, shortcuts } => {
+                let pages = part(divisible, pages).min(demand.index_bytes);
+                let shortcuts = part(divisible, shortcuts).min(divisible - pages);
+                return Shares { values: divisible - pages - shortcuts, shortcuts, pages };
+            }
+        };
+        if self.reads.found + self.reads.absent >= self.reads_per_estimate {
+            let model = self.estimate(demand);
+            self.reconsider(page_steps, |division| {
+                model.verbs(division.shares(divisible, demand.index_bytes))
+            });
+        }
+        self.division.shares(divisible, demand.index_bytes)
+    }
+
+    /// The heap memory that the split itself holds. [`advise`](Self::advise) leaves room for it.
+    pub fn bytes(&self) -> usize {
+        self.reuse.bytes()
+    }
+
+    fn estimate(&mut self, demand: Demand) -> CostModel {
+        let reads = std::mem::take(&mut self.reads);
+        let ratio = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        let keys = demand.keys.max(1);
+        self.reuse.settle(keys.saturating_mul(16));
+        self.popularity.fit(&self.reuse.octaves);
+        CostModel {
+            curve: self.popularity.curve(
+                &self.reuse.octaves,
+                keys as f64,
+                ratio(reads.found_bytes, reads.found),
+            ),
+            index_bytes: demand.index_bytes,
+            absent: ratio(reads.absent, reads.absent + reads.found),
+            in_tail: ratio(reads.in_tail, reads.uncached),
+        }
+    }
+
+    fn reconsider(&mut self, page_steps: u32, verbs: impl Fn(Division) -> f64) {
+        // Of equal divisions the first wins: the one with the most pages, then the most values.
+        let grid = (0..=page_steps).rev().flat_map(|pages| {
+            (0..=VALUE_STEPS).map(move |shortcuts| Division {
+                pages: f64::from(pages) / f64::from(PAGE_STEPS),
+                shortcuts: f64::from(shortcuts) / f64::from(VALUE_STEPS),
+            })
+        });
+        let priced = grid.map(|division| (verbs(division), division));
+        let Some((least, best)) = priced.min_by(|a, b| a.0.total_cmp(&b.0)) else { return };
+        let saving = verbs(self.division) - least;
+        self.outdone =
+            if saving > (least * WORTHWHILE_SHARE).max(WORTHWHILE_VERBS) { self.outdone + 1 } else { 0 };
+        if self.outdone == PATIENCE {
+            (self.division, self.outdone) = (best, 0);
+        }
+    }
+}
+
+struct CostModel {
+    curve: Curve,
+    index_bytes: usize,
+    /// The share of reads whose key is absent.
+    absent: f64,
+    /// The share of uncached keys read that a tail points to.
+    in_tail: f64,
+}
+
+impl CostModel {
+    /// Pool verbs per read, once the cache has filled to these shares.
+    fn verbs(&self, shares: Shares) -> f64 {
+        let values = self.curve.at(shares.values as f64, |point| point.bytes);
+        if shares.pages == self.index_bytes {
+            return (1.0 - self.absent) * values.miss;
+        }
+        let unpaged = 1.0 - shares.pages as f64 / self.index_bytes as f64;
+        // Shortcuts are spent only on unpaged keys, so they reach that much further down the ranking.
+        let reach = (shares.shortcuts / Shortcuts::ENTRY_BYTES) as f64 * SHORTCUT_EFFICIENCY / unpaged;
+        let beyond_shortcuts = self.curve.at(values.keys + reach, |point| point.keys).miss;
+        let unlocated = beyond_shortcuts.min(values.miss * (1.0 - self.in_tail));
+        (1.0 - self.absent) * (values.miss + unpaged * unlocated) + self.absent * unpaged
+    }
+}

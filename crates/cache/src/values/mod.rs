@@ -1,0 +1,172 @@
+//! Cached values: a frequency-based cache that charges itself for every byte.
+//!
+//! A hit reads one table slot and the entry. A miss is counted among the ghosts, and its value is copied
+//! in only if there is room, or if it has earned more reads per byte than an entry that it can replace.
+
+mod arena;
+mod entry;
+mod eviction;
+mod frequency;
+mod table;
+
+use arena::{Arena, Location};
+use entry::Candidate;
+use frequency::{Clock, Ghosts};
+use table::{Name, Tables};
+
+/// An entry's header, its padding, and its table slot at the average load.
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = entry::HEADER_BYTES + 13;
+/// A key must be read this often before it may displace another, or be cached by a write.
+const REPEATED: u8 = 2;
+/// Reads between two steps of giving memory back.
+const READS_PER_SHRINK_STEP: u32 = 64;
+/// Steps that `set_budget` takes itself.
+const IMMEDIATE_SHRINK_STEPS: usize = 2;
+const MOST_RANKED_ENTRIES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cached<'a> {
+    pub kind: u8,
+    pub deadline_ms: Option<u64>,
+    pub value: &'a [u8],
+}
+
+/// Keys are filed under an `owner`, a number for one tenure of one partition, and a uniform `hash`.
+///
+/// No call leaves [`bytes`](Self::bytes) above both the budget and what it was before.
+#[derive(Default)]
+pub struct Values {
+    budget: usize,
+    arena: Arena,
+    tables: Tables,
+    ghosts: Ghosts,
+    clock: Clock,
+    /// The usual worth of an eviction's victim. Candidates below it are declined without a search.
+    bar: f32,
+    /// Room being gathered for a large entry, which small ones must leave alone.
+    reserved: usize,
+    reads: u32,
+    declined: u32,
+}
+
+impl Values {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { budget: budget_bytes, ..Self::default() }
+    }
+
+    /// Looks a key up, and counts the read whether it hits or not.
+    pub fn get(&mut self, owner: u32, hash: u64, key: &[u8]) -> Option<Cached<'_>> {
+        self.reads = self.reads.wrapping_add(1);
+        if self.reads.is_multiple_of(READS_PER_SHRINK_STEP) {
+            self.shrink_step();
+        }
+        let name = Name::new(owner, hash);
+        let found = self.find(name, key);
+        // A scan's keys miss once each, and so age nothing. Keys that miss again and again show that the
+        // cached counts are out of date, and age them faster.
+        let weight = if found.is_some() { 1 } else { self.ghosts.add(name, 1, self.clock.epoch) - 1 };
+        if self.clock.advance(weight, self.tables.len()) {
+            self.bar /= 2.0;
+            self.reserved = 0;
+        }
+        let bytes = self.arena.bytes_at(found?);
+        entry::count_read(bytes, self.clock.epoch);
+        Some(entry::Entry(bytes).cached())
+    }
+
+    pub fn peek(&self, owner: u32, hash: u64, key: &[u8]) -> Option<Cached<'_>> {
+        self.find(Name::new(owner, hash), key).map(|location| self.arena.entry(location).cached())
+    }
+
+    /// Offers the current value of a key that missed. The cache may decline it.
+    pub fn offer(&mut self, owner: u32, hash: u64, key: &[u8], cached: Cached<'_>) {
+        self.store(Name::new(owner, hash), key, cached, 0);
+    }
+
+    /// Reports a committed write, and returns whether the key was cached. Its old value is never returned
+    /// again. A key that was not cached is considered only if it is read often.
+    pub fn update(&mut self, owner: u32, hash: u64, key: &[u8], cached: Cached<'_>) -> bool {
+        self.store(Name::new(owner, hash), key, cached, REPEATED)
+    }
+
+    pub fn remove(&mut self, owner: u32, hash: u64, key: &[u8]) -> bool {
+        self.find(Name::new(owner, hash), key).map(|location| self.evict(location)).is_some()
+    }
+
+    /// Drops all of an owner's keys without visiting them. Their space is reused as eviction finds it.
+    pub fn forget(&mut self, owner: u32) {
+        self.tables.forget(owner);
+        self.bar = 0.0;
+    }
+
+    /// An owner's most read keys, hottest first, whose keys and values come to at most `max_bytes`. To
+    /// bound the time taken, an owner with very many entries has only a sample of them ranked.
+    pub fn hottest(&self, owner: u32, max_bytes: usize) -> Vec<&[u8]> {
+        let entries = self.tables.locations(owner).take(MOST_RANKED_ENTRIES).map(|at| self.arena.entry(at));
+        let mut ranked: Vec<_> = entries.map(|entry| (entry.count(self.clock.epoch), entry)).collect();
+        ranked.sort_by_key(|&(count, _)| std::cmp::Reverse(count));
+        let within_limit = ranked.into_iter().scan(max_bytes, |left, (_, entry)| {
+            *left = left.checked_sub(entry.key().len() + entry.cached().value.len())?;
+            Some(entry.key())
+        });
+        within_limit.collect()
+    }
+
+    /// A large cut takes effect gradually, as reads go by or [`shrink_step`](Self::shrink_step) is called.
+    pub fn set_budget(&mut self, bytes: usize) {
+        self.budget = bytes;
+        for _ in 0..IMMEDIATE_SHRINK_STEPS {
+            self.shrink_step();
+        }
+    }
+
+    /// Gives a little memory back if the cache is over its budget. Returns whether it still is.
+    pub fn shrink_step(&mut self) -> bool {
+        if self.bytes() > self.budget {
+            self.release_memory();
+        }
+        self.bytes() > self.budget
+    }
+
+    /// All the heap memory held, with the allocator's rounding.
+    pub fn bytes(&self) -> usize {
+        self.arena.bytes() + self.tables.bytes() + self.ghosts.bytes()
+    }
+
+    /// How many keys are cached.
+    pub fn entries(&self) -> usize {
+        self.tables.len()
+    }
+
+    fn find(&self, name: Name, key: &[u8]) -> Option<Location> {
+        self.tables.find(name, |location| self.arena.entry(location).key() == key)
+    }
+
+    /// Replaces a cached key's value, or considers a new key that has at least `least_count` reads.
+    fn store(&mut self, name: Name, key: &[u8], cached: Cached<'_>, least_count: u8) -> bool {
+        let epoch = self.clock.epoch;
+        let found = self.find(name, key);
+        let count =
+            found.map_or_else(|| self.ghosts.count(name, epoch), |at| self.arena.entry(at).count(epoch));
+        let candidate = Candidate { name, key, cached, count };
+        match found {
+            Some(location) if self.fits_in_place(location, &candidate) => {
+                candidate.write(self.arena.truncate(location, candidate.span()), epoch);
+            }
+            Some(location) => {
+                self.evict(location);
+                self.consider(candidate);
+            }
+            None if count >= least_count => self.consider(candidate),
+            None => {}
+        }
+        found.is_some()
+    }
+
+    fn fits_in_place(&self, location: Location, candidate: &Candidate<'_>) -> bool {
+        let (old, new) = (self.arena.entry(location).span(), candidate.span());
+        // Nothing else can use what a large entry leaves of its own segment.
+        let wasteful = !self.arena.is_shared(location.segment) && new < old - old / 8;
+        candidate.is_encodable() && new <= old && !wasteful
+    }
+}

@@ -1,0 +1,250 @@
+//! Finds entries by hash. Each owner has its own table, so forgetting an owner is dropping its table.
+//!
+//! A table is a set of linear-probing shards. A shard is resized alone and from its slots alone, so no
+//! resize touches an entry or takes long, however large the table.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::arena::Location;
+use crate::footprint::allocated;
+
+pub(super) const TAG_BITS: u32 = u64::BITS - Location::BITS;
+const SHARD_ENTRIES: usize = 4096;
+const EMPTY: u64 = u64::MAX;
+
+/// What an entry is filed under. Different keys can have the same name.
+#[derive(Clone, Copy)]
+pub(super) struct Name {
+    pub owner: u32,
+    pub tag: u32,
+}
+
+impl Name {
+    pub fn new(owner: u32, hash: u64) -> Self {
+        Self { owner, tag: (hash >> Location::BITS) as u32 }
+    }
+
+    fn slot(self, location: Location) -> u64 {
+        u64::from(self.tag) << Location::BITS | location.pack()
+    }
+}
+
+/// Linear hashing: which of `count` parts holds `hash`. A new part takes keys only from its parent.
+pub(super) fn linear_index(hash: usize, count: usize) -> usize {
+    let index = hash & (count.next_power_of_two() - 1);
+    if index < count { index } else { parent_index(index) }
+}
+
+pub(super) fn parent_index(index: usize) -> usize {
+    index - (1 << index.ilog2())
+}
+
+fn tag_in(slot: u64) -> u32 {
+    (slot >> Location::BITS) as u32
+}
+
+/// Slots are `tag:28 | location:36`. At least one is always empty, which ends every probe.
+struct Shard {
+    slots: Box<[u64]>,
+    len: usize,
+}
+
+impl Shard {
+    fn of(slots: impl Iterator<Item = u64> + Clone) -> Self {
+        let capacity = allocated((slots.clone().count() * 4 / 3 + 4) * size_of::<u64>()) / size_of::<u64>();
+        let mut shard = Self { slots: vec![EMPTY; capacity].into(), len: 0 };
+        slots.for_each(|slot| shard.insert(slot));
+        shard
+    }
+
+    fn filled(&self) -> impl Iterator<Item = u64> + Clone {
+        self.slots.iter().copied().filter(|&slot| slot != EMPTY)
+    }
+
+    fn home(&self, tag: u32) -> usize {
+        (tag as usize * self.slots.len()) >> TAG_BITS
+    }
+
+    fn after(&self, index: usize) -> usize {
+        if index + 1 == self.slots.len() { 0 } else { index + 1 }
+    }
+
+    /// The first index on the tag's probe path that is empty or `wanted`.
+    fn probe(&self, tag: u32, mut wanted: impl FnMut(u64) -> bool) -> usize {
+        let mut index = self.home(tag);
+        while self.slots[index] != EMPTY && !wanted(self.slots[index]) {
+            index = self.after(index);
+        }
+        index
+    }
+
+    fn index_of(&self, slot: u64) -> Option<usize> {
+        Some(self.probe(tag_in(slot), |other| other == slot)).filter(|&index| self.slots[index] != EMPTY)
+    }
+
+    fn insert(&mut self, slot: u64) {
+        self.slots[self.probe(tag_in(slot), |_| false)] = slot;
+        self.len += 1;
+    }
+
+    /// Closes the gap by moving back each later slot whose probe path crosses it.
+    fn remove(&mut self, mut gap: usize) {
+        let mut index = self.after(gap);
+        while self.slots[index] != EMPTY {
+            let behind = |from: usize| index.wrapping_sub(from);
+            if behind(self.home(tag_in(self.slots[index]))) >= behind(gap) {
+                self.slots[gap] = self.slots[index];
+                gap = index;
+            }
+            index = self.after(index);
+        }
+        self.slots[gap] = EMPTY;
+        self.len -= 1;
+    }
+
+    fn keep_load_in_range(&mut self) {
+        let capacity = self.slots.len();
+        if (self.len + 1) * 6 > capacity * 5 || (self.len + 4) * 5 < capacity * 2 {
+            *self = Self::of(self.filled());
+        }
+    }
+}
+
+struct Table {
+    shards: SmallVec<[Shard; 1]>,
+    len: usize,
+    slot_bytes: usize,
+}
+
+impl Table {
+    fn new() -> Self {
+        let shard = Shard::of(std::iter::empty());
+        Self { slot_bytes: size_of_val(&*shard.slots), shards: [shard].into(), len: 0 }
+    }
+
+    fn shard_index(&self, tag: u32) -> usize {
+        linear_index(tag as usize, self.shards.len())
+    }
+
+    fn edit<T>(&mut self, index: usize, change: impl FnOnce(&mut Shard) -> T) -> T {
+        let shard = &mut self.shards[index];
+        self.len -= shard.len;
+        self.slot_bytes -= size_of_val(&*shard.slots);
+        let result = change(shard);
+        shard.keep_load_in_range();
+        self.len += shard.len;
+        self.slot_bytes += size_of_val(&*shard.slots);
+        result
+    }
+
+    fn add_shard(&mut self) {
+        let new = self.shards.len();
+        let moves = |slot: &u64| linear_index(tag_in(*slot) as usize, new + 1) == new;
+        let shard = self.edit(parent_index(new), |parent| {
+            let moved = Shard::of(parent.filled().filter(moves));
+            *parent = Shard::of(parent.filled().filter(|slot| !moves(slot)));
+            moved
+        });
+        self.len += shard.len;
+        self.slot_bytes += size_of_val(&*shard.slots);
+        self.shards.push(shard);
+    }
+
+    fn bytes(&self) -> usize {
+        let spilled = if self.shards.spilled() { self.shards.capacity() } else { 0 };
+        self.slot_bytes + allocated(spilled * size_of::<Shard>())
+    }
+}
+
+/// Every owner's table. An owner with no entries has none.
+#[derive(Default)]
+pub(super) struct Tables {
+    by_owner: FxHashMap<u32, Table>,
+    /// The map's capacity when it was last allocated. It reports less once removals leave tombstones.
+    owner_capacity: usize,
+    len: usize,
+    table_bytes: usize,
+}
+
+impl Tables {
+    pub fn find(&self, name: Name, mut is_key: impl FnMut(Location) -> bool) -> Option<Location> {
+        let table = self.by_owner.get(&name.owner)?;
+        let shard = &table.shards[table.shard_index(name.tag)];
+        let index = shard.probe(name.tag, |slot| tag_in(slot) == name.tag && is_key(Location::unpack(slot)));
+        Some(shard.slots[index]).filter(|&slot| slot != EMPTY).map(Location::unpack)
+    }
+
+    pub fn insert(&mut self, name: Name, location: Location) {
+        self.edit(name.owner, |table| {
+            table.edit(table.shard_index(name.tag), |shard| shard.insert(name.slot(location)));
+            if table.len > table.shards.len() * SHARD_ENTRIES {
+                table.add_shard();
+            }
+        });
+    }
+
+    /// Returns false if the entry was not filed: its owner has been forgotten.
+    pub fn remove(&mut self, name: Name, location: Location) -> bool {
+        let remove = |shard: &mut Shard| shard.index_of(name.slot(location)).map(|index| shard.remove(index));
+        self.has_owner(name.owner)
+            && self.edit(name.owner, |table| table.edit(table.shard_index(name.tag), remove)).is_some()
+    }
+
+    pub fn relocate(&mut self, name: Name, from: Location, to: Location) {
+        let Some(table) = self.by_owner.get_mut(&name.owner) else { return };
+        let shard = table.shard_index(name.tag);
+        let shard = &mut table.shards[shard];
+        if let Some(index) = shard.index_of(name.slot(from)) {
+            shard.slots[index] = name.slot(to);
+        }
+    }
+
+    pub fn forget(&mut self, owner: u32) {
+        let Some(table) = self.by_owner.remove(&owner) else { return };
+        self.len -= table.len;
+        self.table_bytes -= table.bytes();
+        if self.by_owner.len() * 4 < self.owner_capacity {
+            self.by_owner.shrink_to_fit();
+            self.owner_capacity = self.by_owner.capacity();
+        }
+    }
+
+    pub fn has_owner(&self, owner: u32) -> bool {
+        self.by_owner.contains_key(&owner)
+    }
+
+    pub fn locations(&self, owner: u32) -> impl Iterator<Item = Location> {
+        let shards = self.by_owner.get(&owner).into_iter().flat_map(|table| &table.shards);
+        shards.flat_map(Shard::filled).map(Location::unpack)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn bytes(&self) -> usize {
+        // The map fills seven buckets in eight, and has a control byte for each and a group to spare.
+        let buckets = (self.owner_capacity * 8).div_ceil(7);
+        self.table_bytes + allocated(buckets * (size_of::<(u32, Table)>() + 1) + buckets.min(1) * 16)
+    }
+
+    fn edit<T>(&mut self, owner: u32, change: impl FnOnce(&mut Table) -> T) -> T {
+        let table = self.by_owner.entry(owner).or_insert_with(|| {
+            let table = Table::new();
+            self.table_bytes += table.bytes();
+            table
+        });
+        self.len -= table.len;
+        self.table_bytes -= table.bytes();
+        let result = change(table);
+        self.len += table.len;
+        self.table_bytes += table.bytes();
+        let emptied = table.len == 0;
+        self.owner_capacity = self.owner_capacity.max(self.by_owner.capacity());
+        if emptied {
+            self.forget(owner);
+        }
+        result
+    }
+}
