@@ -7,6 +7,7 @@
 mod clock;
 pub mod hooks;
 mod mailbox;
+mod names;
 mod net;
 pub mod os;
 mod runtime;

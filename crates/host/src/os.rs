@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
@@ -93,7 +93,7 @@ impl Os {
 }
 
 fn resolve(address: &str) -> io::Result<(Socket, SocketAddr)> {
-    let address = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound)?;
+    let address = crate::names::resolve(address)?;
     Ok((Socket::new(Domain::for_address(address), Type::STREAM, None)?, address))
 }
 
