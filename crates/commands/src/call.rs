@@ -84,7 +84,7 @@ impl Call {
     /// At least one for a keyed command.
     #[inline]
     pub fn key_count(&self) -> usize {
-        self.command.keys.count(self.request.argument_count())
+        self.command.keys.count(&self.request, 0)
     }
 
     #[inline]

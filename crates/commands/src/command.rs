@@ -1,6 +1,6 @@
 //! What the table says about a command.
 
-use tenure_resp::{Reply, Request};
+use tenure_resp::{Reply, Request, parse_integer};
 
 use crate::Keyspace;
 use crate::failure::Outcome;
@@ -65,11 +65,12 @@ pub(crate) enum Action {
 pub(crate) enum Keys {
     None,
     First,
-    #[allow(dead_code)]
     FirstTwo,
     All,
     /// Keys and values in turn.
     Pairs,
+    /// A count, then that many keys and values in turn.
+    CountedPairs,
 }
 
 pub struct Command {
@@ -93,20 +94,34 @@ impl Command {
 }
 
 impl Keys {
+    /// The number of keys of the command whose name is argument `name` of `request`.
     #[inline]
-    pub(crate) fn count(self, argument_count: usize) -> usize {
+    pub(crate) fn count(self, request: &Request, name: usize) -> usize {
+        let operands = request.argument_count() - name - 1;
         match self {
             Keys::None => 0,
             Keys::First => 1,
             Keys::FirstTwo => 2,
-            Keys::All => argument_count - 1,
-            Keys::Pairs => argument_count / 2,
+            Keys::All => operands,
+            Keys::Pairs => operands / 2,
+            // A bad count is the handler's to report, wherever the first key sends the request.
+            Keys::CountedPairs => declared_pairs(request, name).unwrap_or(1),
         }
     }
 
-    /// The argument that holds key number `key`.
+    /// How far after the command's name key number `key` is.
     #[inline]
     pub(crate) fn position(self, key: usize) -> usize {
-        1 + if self == Keys::Pairs { key * 2 } else { key }
+        match self {
+            Keys::Pairs => 1 + key * 2,
+            Keys::CountedPairs => 2 + key * 2,
+            _ => 1 + key,
+        }
     }
+}
+
+/// The count that follows the command's name, if it is positive and that many pairs follow.
+pub(crate) fn declared_pairs(request: &Request, name: usize) -> Option<usize> {
+    let declared = usize::try_from(parse_integer(request.argument(name + 1))?).ok()?;
+    (1..=request.arguments_from(name + 2).len() / 2).contains(&declared).then_some(declared)
 }

@@ -49,11 +49,12 @@ fn named_commands(request: &Request) -> Vec<Option<&'static Command>> {
 fn write_info(command: &Command, reply: &mut Reply<'_>) {
     let (flags, categories): (&[&str], &[&str]) = match command.action {
         Action::Keyed(Access::Read, _) => (&["readonly"], &["@read"]),
+        _ if command.keys == Keys::CountedPairs => (&["write", "movablekeys"], &["@write"]),
         Action::Keyed(..) | Action::Set => (&["write"], &["@write"]),
         Action::Server(_) => (&[], &[]),
     };
     let first_last_step = match command.keys {
-        Keys::None => [0, 0, 0],
+        Keys::None | Keys::CountedPairs => [0, 0, 0],
         Keys::First => [1, 1, 1],
         Keys::FirstTwo => [1, 2, 1],
         Keys::All => [1, -1, 1],
@@ -89,7 +90,7 @@ fn write_keys(request: &Request, reply: &mut Reply<'_>) {
             reply.error("ERR Invalid number of arguments specified for command");
         }
         Some(command) => {
-            let count = command.keys.count(argument_count);
+            let count = command.keys.count(request, 2);
             reply.array(count);
             (0..count).for_each(|key| reply.bulk(request.argument(2 + command.keys.position(key))));
         }

@@ -1,3 +1,7 @@
+use crate::Rejection;
+use crate::fields::UnreadableHash;
+use crate::glob::PatternTooLong;
+
 /// Why a keyed command failed. Displays as the error reply, in Valkey's words where it has them, because
 /// applications match on them.
 #[derive(Debug, thiserror::Error)]
@@ -12,6 +16,18 @@ pub(crate) enum Failure {
     InvalidExpireTime(&'static str),
     #[error("ERR value is larger than the limit of {0} bytes")]
     ValueTooLarge(usize),
+    #[error("ERR value is not a valid float")]
+    NotAFloat,
+    #[error("ERR reply is larger than the limit of {0} bytes")]
+    ReplyTooLarge(usize),
+    #[error("ERR Unsupported option {0}")]
+    UnsupportedOption(Box<str>),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Pattern(#[from] PatternTooLong),
+    #[error(transparent)]
+    Hash(#[from] UnreadableHash),
     #[error("ERR {0}")]
     Other(&'static str),
 }

@@ -12,6 +12,11 @@ const MAX_ITEMS: usize = WORDS * 64 - 1;
 /// Bit `n` is set if the first `n` items can have matched the text so far.
 type States = [u64; WORDS];
 
+/// Displays as the error reply.
+#[derive(Debug, thiserror::Error)]
+#[error("ERR pattern has more than the limit of {MAX_ITEMS} items besides its stars")]
+pub struct PatternTooLong;
+
 pub struct Pattern {
     /// For each byte, the states that it can advance into.
     entered_by: Box<[States; 256]>,
@@ -21,8 +26,7 @@ pub struct Pattern {
 }
 
 impl Pattern {
-    /// Fails, with the error reply, if the pattern has more than 255 items besides its stars.
-    pub fn new(mut text: &[u8]) -> Result<Pattern, &'static str> {
+    pub fn new(mut text: &[u8]) -> Result<Pattern, PatternTooLong> {
         let mut pattern = Pattern { entered_by: Box::new([[0; WORDS]; 256]), starred: [0; WORDS], items: 0 };
         while let [first, rest @ ..] = text {
             text = rest;
@@ -31,7 +35,7 @@ impl Pattern {
                 continue;
             }
             if pattern.items == MAX_ITEMS {
-                return Err("ERR pattern is longer than the limit of 255 characters");
+                return Err(PatternTooLong);
             }
             pattern.items += 1;
             let accepted = take_item(*first, &mut text);

@@ -4,7 +4,7 @@ use super::{integer, is};
 use crate::failure::{Failure, Outcome};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Unit {
+pub(super) enum Unit {
     SecondsFromNow,
     MillisecondsFromNow,
     UnixSeconds,
@@ -37,6 +37,12 @@ impl Unit {
         let (scale, origin) = self.scale_and_origin(now_ms);
         let deadline_ms = amount.checked_mul(scale).and_then(|offset| offset.checked_add(origin));
         Ok(deadline_ms.ok_or(Failure::InvalidExpireTime(command))?.max(0) as u64)
+    }
+
+    /// A deadline in this unit, to the nearest step.
+    pub(super) fn amount(self, deadline_ms: u64, now_ms: u64) -> i64 {
+        let (scale, origin) = self.scale_and_origin(now_ms);
+        ((deadline_ms.saturating_sub(origin as u64) + scale as u64 / 2) / scale as u64) as i64
     }
 
     /// The deadline that goes with a write, whose amount must be positive.

@@ -1,9 +1,11 @@
 //! Commands that work on a key of any kind.
 
+use bytes::Bytes;
 use tenure_resp::{Reply, Request};
 
-use crate::Keyspace;
-use crate::failure::Outcome;
+use super::{integer, is, put_unless_past};
+use crate::failure::{Failure, Outcome};
+use crate::{Keyspace, kind_name};
 
 pub(crate) fn del(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
     let mut deleted = 0;
@@ -15,4 +17,61 @@ pub(crate) fn del(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<
     }
     reply.count(deleted);
     Ok(())
+}
+
+pub(crate) fn exists(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.count((0..request.argument_count() - 1).filter(|&key| keys.get(key).is_some()).count());
+    Ok(())
+}
+
+pub(crate) fn kind(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.status(keys.get(0).map_or("none", |entry| kind_name(entry.kind)));
+    Ok(())
+}
+
+pub(crate) fn rename(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    move_key(request, keys, true)?;
+    reply.ok();
+    Ok(())
+}
+
+pub(crate) fn renamenx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.count(move_key(request, keys, false)?.into());
+    Ok(())
+}
+
+pub(crate) fn copy(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let mut replace = false;
+    let mut arguments = request.arguments_from(3);
+    while let Some(option) = arguments.next() {
+        if is(option, "replace") {
+            replace = true;
+        } else if !is(option, "db") {
+            return Err(Failure::Syntax);
+        } else if integer(arguments.next().ok_or(Failure::Syntax)?)? != 0 {
+            return Err(Failure::Other("DB index is out of range"));
+        }
+    }
+    if request.argument(1) == request.argument(2) {
+        return Err(Failure::Other("source and destination objects are the same"));
+    }
+    reply.count(copy_key(keys, replace).into());
+    Ok(())
+}
+
+fn move_key(request: &Request, keys: &mut dyn Keyspace, replace: bool) -> Outcome<bool> {
+    keys.get(0).ok_or(Failure::Other("no such key"))?;
+    let moved = request.argument(1) != request.argument(2) && copy_key(keys, replace);
+    if moved {
+        keys.delete(0);
+    }
+    Ok(moved)
+}
+
+/// Copies the first key to the second, with its deadline, and says whether it did.
+fn copy_key(keys: &mut dyn Keyspace, replace: bool) -> bool {
+    let Some(source) = keys.get(0).filter(|_| replace || keys.get(1).is_none()) else { return false };
+    let (kind, deadline_ms, value) = (source.kind, source.deadline_ms, Bytes::copy_from_slice(source.value));
+    put_unless_past(keys, 1, kind, deadline_ms, value);
+    true
 }

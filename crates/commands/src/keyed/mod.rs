@@ -1,15 +1,23 @@
 //! The keyed commands, a file for each family, and the checks that they share.
 
+pub(crate) mod counter;
 mod deadline;
+pub(crate) mod dump;
+pub(crate) mod expire;
 pub(crate) mod generic;
+pub(crate) mod hash_read;
+pub(crate) mod hash_write;
 pub(crate) mod set;
 pub(crate) mod string;
 
 use bytes::Bytes;
-use tenure_resp::parse_integer;
+use tenure_resp::{Reply, parse_integer};
 
 use crate::failure::{Failure, Outcome};
 use crate::{Entry, Keyspace};
+
+/// Naming one large value many times would otherwise let a small request ask for a reply of any size.
+const MAX_REPLY_BYTES: usize = 64 * 1024 * 1024;
 
 /// The first key's entry, which must be of `kind` if it exists.
 #[inline]
@@ -26,13 +34,39 @@ fn check_size(keys: &dyn Keyspace, bytes: usize) -> Outcome {
     if bytes <= limit { Ok(()) } else { Err(Failure::ValueTooLarge(limit)) }
 }
 
-/// Writes the first key. A deadline that has already passed deletes it.
+#[inline]
+fn put_unless_past(keys: &mut dyn Keyspace, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+    match deadline_ms {
+        Some(deadline_ms) if deadline_ms <= keys.now_ms() => keys.delete(key),
+        _ => keys.put(key, kind, deadline_ms, value),
+    }
+}
+
+/// Replaces the first key.
 #[inline]
 fn store(keys: &mut dyn Keyspace, kind: u8, deadline_ms: Option<u64>, value: Bytes) -> Outcome {
     check_size(keys, value.len())?;
-    match deadline_ms {
-        Some(deadline_ms) if deadline_ms <= keys.now_ms() => keys.delete(0),
-        _ => keys.put(0, kind, deadline_ms, value),
+    put_unless_past(keys, 0, kind, deadline_ms, value);
+    Ok(())
+}
+
+/// Gives the first key a new value, keeping its deadline.
+fn update(keys: &mut dyn Keyspace, kind: u8, value: Bytes) -> Outcome {
+    let deadline_ms = keys.get(0).and_then(|entry| entry.deadline_ms);
+    store(keys, kind, deadline_ms, value)
+}
+
+fn reply_values<'a>(
+    reply: &mut Reply<'_>,
+    values: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+) -> Outcome {
+    let limit = reply.position() + MAX_REPLY_BYTES;
+    reply.array(values.len());
+    for value in values {
+        if reply.position() + value.map_or(0, <[u8]>::len) > limit {
+            return Err(Failure::ReplyTooLarge(MAX_REPLY_BYTES));
+        }
+        reply.bulk_or_null(value);
     }
     Ok(())
 }

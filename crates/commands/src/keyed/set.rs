@@ -1,12 +1,14 @@
 //! `SET` and the other commands that replace a whole string.
 
 use std::mem::discriminant;
+use std::ops::Range;
 
-use tenure_resp::{Reply, Request};
+use tenure_resp::{Reply, Request, parse_integer};
 
 use super::deadline::Unit;
 use super::string::string_value;
-use super::{check_size, is, store};
+use super::{check_size, is, put_unless_past, store};
+use crate::command::declared_pairs;
 use crate::failure::{Failure, Outcome};
 use crate::{Access, Keyspace, STRING};
 
@@ -28,9 +30,9 @@ struct Options<'a> {
 impl<'a> Options<'a> {
     /// An option may be repeated, but not combined with a rival.
     #[inline]
-    fn parse(request: &'a Request) -> Outcome<Options<'a>> {
+    fn parse(request: &'a Request, first: usize) -> Outcome<Options<'a>> {
         let mut options = Options::default();
-        let mut arguments = request.arguments_from(3);
+        let mut arguments = request.arguments_from(first);
         while let Some(option) = arguments.next() {
             let mut operand = || arguments.next().ok_or(Failure::Syntax);
             if let Some(unit) = Unit::of_option(option) {
@@ -54,6 +56,11 @@ impl<'a> Options<'a> {
         if options.keep_deadline && options.expiry.is_some() { Err(Failure::Syntax) } else { Ok(options) }
     }
 
+    #[inline]
+    fn deadline_ms(&self, now_ms: u64, command: &'static str) -> Outcome<Option<u64>> {
+        self.expiry.map(|(unit, amount)| unit.parse_positive(amount, now_ms, command)).transpose()
+    }
+
     fn require(&mut self, condition: Condition<'a>) -> Outcome {
         match self.condition.replace(condition) {
             Some(Condition::Equals(_)) => Err(Failure::Syntax),
@@ -65,7 +72,7 @@ impl<'a> Options<'a> {
 
 #[inline]
 pub(crate) fn access(request: &Request) -> Access {
-    match Options::parse(request) {
+    match Options::parse(request, 3) {
         Ok(Options { condition: None, keep_deadline: false, return_old: false, .. }) => Access::Overwrite,
         _ => Access::Update,
     }
@@ -73,11 +80,10 @@ pub(crate) fn access(request: &Request) -> Access {
 
 #[inline]
 pub(crate) fn set(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    let options = Options::parse(request)?;
-    let deadline_ms = match options.expiry {
-        Some((unit, amount)) => Some(unit.parse_positive(amount, keys.now_ms(), "set")?),
-        None if options.keep_deadline => keys.get(0).and_then(|entry| entry.deadline_ms),
-        None => None,
+    let options = Options::parse(request, 3)?;
+    let deadline_ms = match options.keep_deadline {
+        true => keys.get(0).and_then(|entry| entry.deadline_ms),
+        false => options.deadline_ms(keys.now_ms(), "set")?,
     };
     let allowed = match options.condition {
         None => true,
@@ -93,15 +99,74 @@ pub(crate) fn set(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<
     if allowed { store(keys, STRING, deadline_ms, request.argument_bytes(2)) } else { Ok(()) }
 }
 
-pub(crate) fn mset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    reply.ok();
-    store_pairs(request, keys)
+pub(crate) fn setnx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let absent = keys.get(0).is_none();
+    reply.count(absent.into());
+    if absent { store(keys, STRING, None, request.argument_bytes(2)) } else { Ok(()) }
 }
 
-fn store_pairs(request: &Request, keys: &mut dyn Keyspace) -> Outcome {
-    request.arguments_from(2).step_by(2).try_for_each(|value| check_size(keys, value.len()))?;
-    for key in 0..request.argument_count() / 2 {
-        keys.put(key, STRING, None, request.argument_bytes(2 + key * 2));
+pub(crate) fn setex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let deadline_ms = Unit::SecondsFromNow.parse_positive(request.argument(2), keys.now_ms(), "setex")?;
+    reply.ok();
+    store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
+}
+
+pub(crate) fn psetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let deadline_ms =
+        Unit::MillisecondsFromNow.parse_positive(request.argument(2), keys.now_ms(), "psetex")?;
+    reply.ok();
+    store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
+}
+
+pub(crate) fn getset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.bulk_or_null(string_value(keys)?);
+    store(keys, STRING, None, request.argument_bytes(2))
+}
+
+pub(crate) fn mset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.ok();
+    store_pairs(request, keys, 1..request.argument_count(), |_| None)
+}
+
+pub(crate) fn msetnx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let absent = (0..request.argument_count() / 2).all(|key| keys.get(key).is_none());
+    reply.count(absent.into());
+    if absent { store_pairs(request, keys, 1..request.argument_count(), |_| None) } else { Ok(()) }
+}
+
+pub(crate) fn msetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    if !matches!(parse_integer(request.argument(1)), Some(1..=0x7fff_ffff)) {
+        return Err(Failure::Other("invalid numkeys value or out of range"));
+    }
+    let count = declared_pairs(request, 0).ok_or(Failure::Syntax)?;
+    let options = Options::parse(request, 2 + count * 2)?;
+    if options.return_old || matches!(options.condition, Some(Condition::Equals(_))) {
+        return Err(Failure::Syntax);
+    }
+    let deadline_ms = options.deadline_ms(keys.now_ms(), "msetex")?;
+    let allowed = options.condition.is_none_or(|condition| {
+        (0..count).all(|key| keys.get(key).is_some() == matches!(condition, Condition::Present))
+    });
+    reply.count(allowed.into());
+    if !allowed {
+        return Ok(());
+    }
+    let kept: Vec<_> =
+        (0..count).map(|key| keys.get(key)?.deadline_ms.filter(|_| options.keep_deadline)).collect();
+    store_pairs(request, keys, 2..2 + count * 2, |key| deadline_ms.or(kept[key]))
+}
+
+/// Writes the keys and values that alternate in `arguments`: all, or none if one is too large.
+fn store_pairs(
+    request: &Request,
+    keys: &mut dyn Keyspace,
+    arguments: Range<usize>,
+    deadline_ms: impl Fn(usize) -> Option<u64>,
+) -> Outcome {
+    let values = arguments.skip(1).step_by(2);
+    values.clone().try_for_each(|value| check_size(keys, request.argument(value).len()))?;
+    for (key, value) in values.enumerate() {
+        put_unless_past(keys, key, STRING, deadline_ms(key), request.argument_bytes(value));
     }
     Ok(())
 }

@@ -1,0 +1,36 @@
+//! `TENURE.DUMP` and `TENURE.LOAD`: a whole key in one step, for backup, restore and import. A deadline of 0
+//! means none.
+
+use tenure_resp::{Reply, Request};
+
+use super::{integer, store};
+use crate::failure::{Failure, Outcome};
+use crate::fields::{Fields, UnreadableHash};
+use crate::{HASH, Keyspace, STRING};
+
+/// Answers `[kind, deadline in Unix milliseconds, value]`, or null.
+pub(crate) fn dump(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let Some(entry) = keys.get(0) else {
+        reply.null();
+        return Ok(());
+    };
+    reply.array(3);
+    reply.integer(entry.kind.into());
+    reply.integer(entry.deadline_ms.unwrap_or(0) as i64);
+    reply.bulk(entry.value);
+    Ok(())
+}
+
+/// `TENURE.LOAD key kind deadline value`
+pub(crate) fn load(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let deadline_ms = u64::try_from(integer(request.argument(3))?);
+    let deadline_ms = deadline_ms.map_err(|_| Failure::InvalidExpireTime("tenure.load"))?;
+    let kind = match u8::try_from(integer(request.argument(2))?) {
+        Ok(STRING) => STRING,
+        Ok(HASH) if Fields::decode(request.argument(4))?.has_distinct_names() => HASH,
+        Ok(HASH) => return Err(UnreadableHash.into()),
+        _ => return Err(Failure::Other("this release does not know that kind of value")),
+    };
+    reply.ok();
+    store(keys, kind, Some(deadline_ms).filter(|&deadline_ms| deadline_ms != 0), request.argument_bytes(4))
+}

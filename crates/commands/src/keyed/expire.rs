@@ -1,0 +1,143 @@
+//! Setting and reading deadlines.
+
+use bytes::Bytes;
+use tenure_resp::{Reply, Request};
+
+use super::deadline::Unit;
+use super::string::string_value;
+use super::{integer, is, put_unless_past};
+use crate::Keyspace;
+use crate::call::quote;
+use crate::failure::{Failure, Outcome};
+
+pub(crate) fn expire(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    expire_in(Unit::SecondsFromNow, "expire", request, keys, reply)
+}
+
+pub(crate) fn pexpire(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    expire_in(Unit::MillisecondsFromNow, "pexpire", request, keys, reply)
+}
+
+pub(crate) fn expireat(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    expire_in(Unit::UnixSeconds, "expireat", request, keys, reply)
+}
+
+pub(crate) fn pexpireat(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    expire_in(Unit::UnixMilliseconds, "pexpireat", request, keys, reply)
+}
+
+pub(crate) fn ttl(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    report_in(Unit::SecondsFromNow, keys, reply)
+}
+
+pub(crate) fn pttl(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    report_in(Unit::MillisecondsFromNow, keys, reply)
+}
+
+pub(crate) fn expiretime(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    report_in(Unit::UnixSeconds, keys, reply)
+}
+
+pub(crate) fn pexpiretime(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    report_in(Unit::UnixMilliseconds, keys, reply)
+}
+
+pub(crate) fn persist(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.count(keys.get(0).is_some_and(|entry| entry.deadline_ms.is_some()).into());
+    change_deadline(keys, None);
+    Ok(())
+}
+
+pub(crate) fn getex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    let (mut persist, mut expiry) = (false, None);
+    let mut arguments = request.arguments_from(2);
+    while let Some(option) = arguments.next() {
+        match Unit::of_option(option) {
+            Some(unit) if !persist && expiry.is_none_or(|(earlier, _)| earlier == unit) => {
+                expiry = Some((unit, arguments.next().ok_or(Failure::Syntax)?));
+            }
+            None if is(option, "persist") && expiry.is_none() => persist = true,
+            _ => return Err(Failure::Syntax),
+        }
+    }
+    let deadline_ms =
+        expiry.map(|(unit, amount)| unit.parse_positive(amount, keys.now_ms(), "getex")).transpose()?;
+    reply.bulk_or_null(string_value(keys)?);
+    if persist || deadline_ms.is_some() {
+        change_deadline(keys, deadline_ms);
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct Conditions {
+    without_deadline: bool,
+    with_deadline: bool,
+    later: bool,
+    earlier: bool,
+}
+
+impl Conditions {
+    fn parse(request: &Request) -> Outcome<Conditions> {
+        let mut conditions = Conditions::default();
+        for option in request.arguments_from(3) {
+            match option {
+                _ if is(option, "nx") => conditions.without_deadline = true,
+                _ if is(option, "xx") => conditions.with_deadline = true,
+                _ if is(option, "gt") => conditions.later = true,
+                _ if is(option, "lt") => conditions.earlier = true,
+                _ => return Err(Failure::UnsupportedOption(quote(option).to_string().into())),
+            }
+        }
+        if conditions.without_deadline && (conditions.with_deadline || conditions.later || conditions.earlier)
+        {
+            Err(Failure::Other("NX and XX, GT or LT options at the same time are not compatible"))
+        } else if conditions.later && conditions.earlier {
+            Err(Failure::Other("GT and LT options at the same time are not compatible"))
+        } else {
+            Ok(conditions)
+        }
+    }
+
+    /// No deadline counts as later than any.
+    fn allow(&self, old: Option<u64>, new: u64) -> bool {
+        match old {
+            None => !self.with_deadline && !self.later,
+            Some(old) => !self.without_deadline && (!self.later || new > old) && (!self.earlier || new < old),
+        }
+    }
+}
+
+fn expire_in(
+    unit: Unit,
+    command: &'static str,
+    request: &Request,
+    keys: &mut dyn Keyspace,
+    reply: &mut Reply<'_>,
+) -> Outcome {
+    let conditions = Conditions::parse(request)?;
+    let deadline_ms = unit.deadline_ms(integer(request.argument(2))?, keys.now_ms(), command)?;
+    let allowed = keys.get(0).is_some_and(|entry| conditions.allow(entry.deadline_ms, deadline_ms));
+    if allowed {
+        change_deadline(keys, Some(deadline_ms));
+    }
+    reply.count(allowed.into());
+    Ok(())
+}
+
+/// The deadline is part of the key's record, so changing it writes the value again.
+fn change_deadline(keys: &mut dyn Keyspace, deadline_ms: Option<u64>) {
+    if let Some(entry) = keys.get(0).filter(|entry| entry.deadline_ms != deadline_ms) {
+        let (kind, value) = (entry.kind, Bytes::copy_from_slice(entry.value));
+        put_unless_past(keys, 0, kind, deadline_ms, value);
+    }
+}
+
+fn report_in(unit: Unit, keys: &dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+    reply.integer(match keys.get(0).map(|entry| entry.deadline_ms) {
+        None => -2,
+        Some(None) => -1,
+        Some(Some(deadline_ms)) => unit.amount(deadline_ms, keys.now_ms()),
+    });
+    Ok(())
+}

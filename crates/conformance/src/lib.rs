@@ -1,0 +1,17 @@
+//! Test support: does Tenure answer as Valkey does?
+//!
+//! A [`Script`] draws commands, valid and not, from a seed. [`compare`] sends them to two [`Server`]s: a real
+//! [`Valkey`], and either a [`Model`] (the command crate over a map) or a [`Connection`] to a real cluster.
+//! Everything here panics on failure.
+
+mod compare;
+mod connection;
+mod model;
+mod script;
+mod valkey;
+
+pub use compare::compare;
+pub use connection::{Answer, Connection, Server};
+pub use model::Model;
+pub use script::Script;
+pub use valkey::Valkey;

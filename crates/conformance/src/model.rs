@@ -1,0 +1,93 @@
+use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
+
+use bytes::{Bytes, BytesMut};
+use tenure_commands::{Access, Call, Entry, Keyspace, ServerCommand, describe_commands};
+use tenure_resp::{Protocol, Reply, ReplyParser, Request};
+
+use crate::{Answer, Server};
+
+type Map = BTreeMap<Bytes, (u8, Option<u64>, Bytes)>;
+
+/// The keyed commands over a plain map, with a clock that stands still unless moved. It panics if a command
+/// breaks its contract with the store: doing more than its access class allows, or failing after a change.
+pub struct Model {
+    pub protocol: Protocol,
+    pub now_ms: u64,
+    pub max_value_bytes: usize,
+    map: Map,
+}
+
+impl Model {
+    pub fn new(protocol: Protocol) -> Model {
+        let now_ms = UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64;
+        Model { protocol, now_ms, max_value_bytes: 1 << 20, map: Map::new() }
+    }
+}
+
+impl Server for Model {
+    fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer {
+        let mut output = BytesMut::new();
+        let mut reply = Reply::new(&mut output, self.protocol);
+        match Call::new(Request::from_arguments(command)) {
+            Err(rejection) => reply.error(rejection),
+            Ok(call) if call.server_command() == Some(ServerCommand::Command) => {
+                describe_commands(call.request(), &mut reply);
+            }
+            Ok(call) => {
+                let mut keys = CheckedKeys { model: self, call: &call, changed: false };
+                call.execute(&mut keys, &mut reply);
+                assert!(!keys.changed || output[0] != b'-', "{:?} failed after a change", call.request());
+            }
+        }
+        let marker = char::from(output[0]);
+        let value =
+            ReplyParser::default().parse(&mut output).expect("the reply is RESP").expect("it is whole");
+        assert!(output.is_empty(), "one command got more than one reply");
+        Answer { marker, value }
+    }
+}
+
+struct CheckedKeys<'a> {
+    model: &'a mut Model,
+    call: &'a Call,
+    changed: bool,
+}
+
+impl CheckedKeys<'_> {
+    fn name(&self, key: usize, forbidden: Access) -> Bytes {
+        assert!(key < self.call.key_count(), "{:?} used a key that it did not declare", self.call.request());
+        assert_ne!(self.call.access(), forbidden, "{:?} overstepped its access", self.call.request());
+        self.call.key_bytes(key)
+    }
+}
+
+impl Keyspace for CheckedKeys<'_> {
+    fn now_ms(&self) -> u64 {
+        self.model.now_ms
+    }
+
+    fn get(&self, key: usize) -> Option<Entry<'_>> {
+        let &(kind, deadline_ms, ref value) = self.model.map.get(&self.name(key, Access::Overwrite))?;
+        deadline_ms.is_none_or(|deadline_ms| deadline_ms > self.now_ms()).then_some(Entry {
+            kind,
+            deadline_ms,
+            value,
+        })
+    }
+
+    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+        assert!(value.len() <= self.max_value_bytes() && deadline_ms.is_none_or(|ms| ms > self.now_ms()));
+        self.changed = true;
+        self.model.map.insert(self.name(key, Access::Read), (kind, deadline_ms, value));
+    }
+
+    fn delete(&mut self, key: usize) {
+        self.changed = true;
+        self.model.map.remove(&self.name(key, Access::Read));
+    }
+
+    fn max_value_bytes(&self) -> usize {
+        self.model.max_value_bytes
+    }
+}

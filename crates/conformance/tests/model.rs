@@ -1,0 +1,101 @@
+//! What needs no Valkey: the commands' contract with the store, time, limits, and Tenure's own commands.
+
+use tenure_commands::{Call, Rejection, encode_hash};
+use tenure_conformance::{Model, Script, Server};
+use tenure_resp::{Protocol, Request, Value};
+
+fn error_of(value: Value) -> String {
+    let Value::Error(text) = value else { panic!("{value:?} is not an error") };
+    String::from_utf8_lossy(&text).into_owned()
+}
+
+#[test]
+fn commands_keep_their_contract_at_any_value_limit() {
+    for (seed, limit) in [0, 1, 4, 12, 30, 1000].into_iter().enumerate() {
+        let mut model = Model::new(Protocol::Resp3);
+        model.max_value_bytes = limit;
+        let refusal = Value::Error(format!("ERR value is larger than the limit of {limit} bytes").into());
+        let refused =
+            Script::new(seed as u64).take(20_000).filter(|command| model.ask(command).value == refusal);
+        assert_eq!(refused.count() > 0, limit < 1000);
+    }
+}
+
+#[test]
+fn deadlines_are_kept_to_the_millisecond() {
+    let mut model = Model::new(Protocol::Resp2);
+    model.now_ms = 1_000_000;
+    model.say("SET trip 1 PX 2500");
+    model.say("INCR trip");
+    model.now_ms += 1000;
+    for (question, expected) in [("PTTL", 1500), ("TTL", 2), ("PEXPIRETIME", 1_002_500), ("EXPIRETIME", 1003)]
+    {
+        assert_eq!(model.say(&format!("{question} trip")), Value::Integer(expected), "{question}");
+    }
+    model.now_ms += 1500;
+    assert_eq!(model.say("GET trip"), Value::Null);
+}
+
+#[test]
+fn decimal_sums_print_as_people_expect() {
+    let mut model = Model::new(Protocol::Resp2);
+    for (step, sum) in [("0.1", "0.1"), ("0.2", "0.3"), ("-0.3", "0"), ("1e20", "100000000000000000000")] {
+        assert_eq!(model.say(&format!("INCRBYFLOAT fare {step}")).as_text(), Some(sum));
+    }
+}
+
+#[test]
+fn small_requests_cannot_ask_for_huge_values_or_replies() {
+    let mut model = Model::new(Protocol::Resp2);
+    assert!(error_of(model.say("SETRANGE key 9223372036854775807 x")).contains("limit"));
+    assert_eq!(model.say("SETRANGE key 1048575 x"), Value::Integer(1 << 20));
+    assert!(error_of(model.say(&format!("MGET{}", " key".repeat(100)))).contains("reply is larger"));
+}
+
+#[test]
+fn a_dumped_key_loads_under_another_name() {
+    let mut model = Model::new(Protocol::Resp2);
+    model.say("HSET trip rider ana fare 12");
+    model.say("PEXPIREAT trip 90000000000000");
+    let value = encode_hash([(&b"rider"[..], &b"ana"[..]), (b"fare", b"12")].into_iter());
+    assert_eq!(value, &b"\x01\x05\0\0\0\x03\0\0\0riderana\x04\0\0\0\x02\0\0\0fare12"[..]);
+    let dumped = vec![Value::Integer(1), Value::Integer(90_000_000_000_000), Value::Bulk(value.clone())];
+    assert_eq!(model.say("TENURE.DUMP trip"), Value::Array(dumped));
+    model.ask(&[&b"TENURE.LOAD"[..], b"copy", b"1", b"90000000000000", &value]);
+    assert_eq!(model.say("TENURE.DUMP copy"), model.say("TENURE.DUMP trip"));
+}
+
+#[test]
+fn a_malformed_hash_is_never_loaded() {
+    let mut model = Model::new(Protocol::Resp2);
+    let good = encode_hash([(&b"name"[..], &b"value"[..])].into_iter());
+    let truncated = (0..good.len()).map(|length| good[..length].to_vec());
+    for bad in truncated.chain([[&good[..], &good[1..]].concat(), [&[2], &good[1..]].concat()]) {
+        assert!(
+            error_of(model.ask(&[&b"TENURE.LOAD"[..], b"key", b"1", b"0", &bad]).value).contains("damaged")
+        );
+    }
+    assert!(error_of(model.say("TENURE.LOAD key 9 0 value")).contains("kind"));
+}
+
+#[test]
+fn keys_must_share_a_slot() {
+    let slot = |arguments: &[&str]| Call::new(Request::from_arguments(arguments)).unwrap().slot();
+    assert_eq!(slot(&["MSET", "{a}1", "x", "{a}2", "y"]), slot(&["GET", "a"]));
+    assert_eq!(slot(&["MSET", "a", "x", "b", "y"]), Err(Rejection::CrossSlot));
+}
+
+#[test]
+fn errors_quote_little_and_escape_it() {
+    let name = "\r\n+OK\x1b".repeat(1000);
+    let error = error_of(Model::new(Protocol::Resp2).ask(&[&name, &name, &name]).value);
+    assert!(error.len() < 1000 && !error.contains(|letter: char| letter.is_control()), "{error}");
+}
+
+#[test]
+fn the_manual_lists_every_command() {
+    let manual = include_str!("../../../docs/commands.md");
+    for name in tenure_commands::commands().map(|command| command.name.to_uppercase()) {
+        assert!(manual.contains(&format!("`{name}`")), "{name}");
+    }
+}
