@@ -30,8 +30,8 @@ pub(crate) struct Core {
     pub host: Rc<dyn Host>,
     tasks: RefCell<Slab<Task>>,
     ready: RefCell<VecDeque<usize>>,
-    at_end_of_turn: RefCell<VecDeque<Waker>>,
-    at_next_turn: RefCell<Vec<Waker>>,
+    at_end_of_turn: Suspended,
+    at_next_turn: Suspended,
     pub timers: RefCell<BTreeMap<TimerKey, Waker>>,
     pub sockets: RefCell<Vec<Readiness>>,
     pub doorbell: Signal,
@@ -64,8 +64,8 @@ impl Runtime {
             host,
             tasks: RefCell::default(),
             ready: RefCell::default(),
-            at_end_of_turn: RefCell::default(),
-            at_next_turn: RefCell::default(),
+            at_end_of_turn: Suspended::default(),
+            at_next_turn: Suspended::default(),
             timers: RefCell::default(),
             sockets: RefCell::default(),
             doorbell: Signal::default(),
@@ -91,15 +91,16 @@ impl Runtime {
         let core = &*self.core;
         self.enter(|| {
             events.into_iter().for_each(|event| core.deliver(event));
-            core.at_next_turn.borrow_mut().drain(..).for_each(Waker::wake);
+            while core.at_next_turn.resume_one() {}
             let began = core.host.now();
             core.fire_timers(began);
             loop {
                 core.run_ready();
-                let Some(waker) = core.at_end_of_turn.borrow_mut().pop_front() else { break };
-                waker.wake();
+                if !core.at_end_of_turn.resume_one() {
+                    break;
+                }
             }
-            if core.at_next_turn.borrow().is_empty() {
+            if core.at_next_turn.wakers.borrow().is_empty() {
                 core.timers.borrow().first_key_value().map(|(key, _)| key.0)
             } else {
                 Some(began)
@@ -191,21 +192,42 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
 
 /// Resumes in this turn, once no task is ready.
 pub async fn end_of_turn() {
-    suspend(|core, waker| core.at_end_of_turn.borrow_mut().push_back(waker)).await;
+    suspend(|core| &core.at_end_of_turn).await;
 }
 
 /// Resumes after the host has been asked for new events. Long work calls this to let requests through.
 pub async fn next_turn() {
-    suspend(|core, waker| core.at_next_turn.borrow_mut().push(waker)).await;
+    suspend(|core| &core.at_next_turn).await;
 }
 
-fn suspend(enlist: impl FnOnce(&Core, Waker)) -> impl Future<Output = ()> {
-    let mut enlist = Some(enlist);
-    poll_fn(move |context| match enlist.take() {
-        Some(enlist) => {
-            with(|core| enlist(core, context.waker().clone()));
-            Poll::Pending
-        }
-        None => Poll::Ready(()),
+fn suspend(queue: fn(&Core) -> &Suspended) -> impl Future<Output = ()> {
+    let mut place = None;
+    poll_fn(move |context| {
+        with(|core| {
+            let Suspended { wakers, resumed } = queue(core);
+            let place = *place.get_or_insert_with(|| {
+                wakers.borrow_mut().push_back(context.waker().clone());
+                resumed.get() + wakers.borrow().len()
+            });
+            if resumed.get() >= place { Poll::Ready(()) } else { Poll::Pending }
+        })
     })
+}
+
+/// Futures that wait for a point in the turn. Each knows its place, so it stays suspended if its task is woken
+/// for the sake of another future.
+#[derive(Default)]
+struct Suspended {
+    wakers: RefCell<VecDeque<Waker>>,
+    resumed: Cell<usize>,
+}
+
+impl Suspended {
+    /// False if none is waiting.
+    fn resume_one(&self) -> bool {
+        let Some(waker) = self.wakers.borrow_mut().pop_front() else { return false };
+        self.resumed.update(|count| count + 1);
+        waker.wake();
+        true
+    }
 }

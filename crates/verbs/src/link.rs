@@ -71,7 +71,7 @@ impl Link {
     }
 
     /// Closes this link and opens its successor. Once that is open, each verb of this link has either been
-    /// ordered before all of the successor's, or will never apply.
+    /// ordered before all of the successor's mutations, or will never apply.
     pub async fn reconnect(&self, address: &str, secrets: &Secrets) -> Result<Link, ConnectError> {
         self.close();
         Link::open(address, secrets, self.0.connection.traffic.clone(), self.0.name).await

@@ -83,6 +83,7 @@ fn digest(secret: &[u8], purpose: &str, challenges: [u128; 2]) -> Hmac<Sha256> {
 
 fn read_lines(path: &Path) -> Result<Vec<Vec<u8>>, SecretsError> {
     let text = fs::read(path).map_err(|error| SecretsError::Unreadable(path.to_owned(), error))?;
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
     let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
     let secrets: Vec<Vec<u8>> = lines.map(Vec::from).collect();
     if secrets.is_empty() { Err(SecretsError::Empty(path.to_owned())) } else { Ok(secrets) }

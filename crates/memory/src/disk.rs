@@ -1,0 +1,49 @@
+//! All that a memory node asks of its disk.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::Pages;
+
+/// Every transfer starts and ends at a multiple of this.
+pub const BLOCK_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Area {
+    Journal,
+    Image,
+}
+
+/// A range of an area's bytes.
+pub type Extent = Range<u64>;
+
+/// Two areas of fixed length, which hold zeros when new. Several calls may be in progress, but none overlaps
+/// a write.
+///
+/// If a write fails or the power does, any of its bytes may be old, new or garbage, except that a byte
+/// rewritten with the value it had keeps it.
+pub trait Disk: 'static {
+    fn length(&self, area: Area) -> u64;
+
+    /// Fills the front of `buffer` with the extents, one after another.
+    fn read(&self, area: Area, extents: &[Extent], buffer: Pages) -> impl Future<Output = io::Result<Pages>>;
+
+    /// Writes the front of `buffer` to the extents, then syncs the whole area, even if there are no extents.
+    /// Keeps no clone of `buffer` after it returns.
+    fn write(
+        &self,
+        area: Area,
+        extents: &[Extent],
+        buffer: &Arc<Pages>,
+    ) -> impl Future<Output = io::Result<()>>;
+}
+
+/// Each extent's offset in its area, with its place in the transfer's buffer.
+pub fn pieces(extents: &[Extent]) -> impl Iterator<Item = (u64, Range<usize>)> {
+    extents.iter().scan(0, |filled, extent| {
+        let start = *filled;
+        *filled += (extent.end - extent.start) as usize;
+        Some((extent.start, start..*filled))
+    })
+}

@@ -1,0 +1,31 @@
+//! The memory node: a durable byte array with three verbs. It knows nothing of what the bytes mean.
+//!
+//! One thread serves every connection and owns all state; other threads only make the disk's system calls.
+//!
+//! ```text
+//! READ ─────────────────────────────────────────────► image (memory) ──► reply
+//! WRITE, CAS ──► open batch ──► journal, one sync ──► image (memory) ──► reply
+//!                                                       │ ▲
+//!                                            write-back ▼ │ loading, after a restart
+//!                                                     image file
+//! ```
+//!
+//! [`run`] is the whole process. [`serve`] is the same node over any [`Disk`], which is how the simulator
+//! runs it.
+
+mod disk;
+mod error;
+mod files;
+mod pages;
+mod process;
+mod serving;
+mod storage;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use disk::{Area, BLOCK_BYTES, Disk, Extent, pieces};
+pub use error::Error;
+pub use pages::Pages;
+pub use process::{Config, run};
+pub use serving::{Options, serve};
+pub use storage::image_area_bytes;

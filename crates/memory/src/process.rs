@@ -1,0 +1,76 @@
+//! A memory node on the real machine.
+
+use std::convert::Infallible;
+use std::net::ToSocketAddrs;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tenure_host::Listener;
+use tenure_verbs::Secrets;
+
+use crate::files::Files;
+use crate::{Error, Options, serve};
+
+/// About what it costs to sleep and wake.
+const LONGEST_SPIN: Duration = Duration::from_micros(20);
+const LONGEST_DELAY: Duration = Duration::from_millis(500);
+const SLOWEST_BANDWIDTH_BITS: u64 = 100_000;
+const LARGEST_SIZE: u64 = 1 << 46;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub listen: String,
+    pub dir: PathBuf,
+    /// The array's length in bytes, fixed at the first start.
+    pub size: u64,
+    pub delay: Duration,
+    /// Bits a second, in each direction.
+    pub bandwidth_bits: Option<u64>,
+    pub secrets: Secrets,
+}
+
+impl Config {
+    pub fn new(listen: String, dir: PathBuf, size: u64) -> Config {
+        Config { listen, dir, size, delay: Duration::ZERO, bandwidth_bits: None, secrets: Secrets::none() }
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        let mut addresses =
+            self.listen.to_socket_addrs().map_err(|cause| Error::Listen(self.listen.clone(), cause))?;
+        if self.secrets.is_empty() && addresses.any(|address| !address.ip().to_canonical().is_loopback()) {
+            Err(Error::SecretNeeded(self.listen.clone()))
+        } else if !(1..=LARGEST_SIZE).contains(&self.size) {
+            Err(Error::Setting("--size must be above zero, and at most 64TiB"))
+        } else if self.delay > LONGEST_DELAY {
+            Err(Error::Setting("--delay must be at most 500ms, or clients would take the node for dead"))
+        } else if self.bandwidth_bits.is_some_and(|bits| bits < SLOWEST_BANDWIDTH_BITS) {
+            Err(Error::Setting("--bandwidth must be at least 100Kbit"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Runs a memory node on this thread, and returns only if it fails. It needs no shutdown: to kill the process
+/// at any moment is safe.
+pub fn run(config: Config) -> Result<(), Error> {
+    let Err(error) = tenure_host::os::block_on(start(config)).map_err(Error::Events)?;
+    Err(error)
+}
+
+pub(crate) async fn start(config: Config) -> Result<Infallible, Error> {
+    config.check()?;
+    let listener =
+        Listener::bind(&config.listen).map_err(|cause| Error::Listen(config.listen.clone(), cause))?;
+    let files = Files::open(&config.dir, config.size)?;
+    if config.delay > LONGEST_SPIN {
+        // By default the kernel may add 50 µs to a sleep.
+        rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN))
+            .map_err(|cause| Error::Events(cause.into()))?;
+    }
+    tracing::info!(listen = ?config.listen, dir = ?config.dir, size = config.size, "memory node starting");
+    let Config { size, delay, bandwidth_bits, secrets, .. } = config;
+    serve(listener, files, Options { size, delay, spin: delay <= LONGEST_SPIN, bandwidth_bits, secrets })
+        .await
+}

@@ -1,0 +1,139 @@
+//! The node's network side: accepts connections, and ties them to the storage.
+
+mod pacer;
+mod replies;
+mod requests;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use tenure_host::{Instant, Listener, Stream, hooks};
+use tenure_verbs::wire::HEARTBEAT_INTERVAL;
+use tenure_verbs::{ConnectError, Secrets, handshake};
+
+use self::pacer::Pacer;
+use self::replies::Replies;
+use crate::storage::{self, Storage};
+use crate::{Disk, Error};
+
+const MOST_CONNECTIONS: usize = 32_768;
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+/// After a failed `accept`, which mostly means that the process is out of descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub size: u64,
+    pub delay: Duration,
+    /// Whether to wait out the delay by watching the clock, which must then move by itself.
+    pub spin: bool,
+    pub bandwidth_bits: Option<u64>,
+    pub secrets: Secrets,
+}
+
+struct Node {
+    options: Options,
+    storage: Storage,
+    inbound: Option<Pacer>,
+    outbound: Option<Pacer>,
+    /// Admitted connections, by name.
+    connections: RefCell<BTreeMap<u128, Rc<Replies>>>,
+    quiet_until: Cell<Instant>,
+}
+
+/// Recovers the array and serves it, on the current runtime, until the disk fails. The caller must then drop
+/// the runtime, which closes the connections.
+///
+/// A new disk's areas hold zeros: [`crate::image_area_bytes`] in the image, and eight blocks or more in the
+/// journal. A mutation that carries more than a quarter of the journal is refused as out of range.
+pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Result<Infallible, Error> {
+    let node = Rc::new(Node {
+        storage: storage::recover(&disk, options.size).await?,
+        inbound: options.bandwidth_bits.map(Pacer::new),
+        outbound: options.bandwidth_bits.map(Pacer::new),
+        options,
+        connections: RefCell::default(),
+        quiet_until: Cell::default(),
+    });
+    let network = pin!(futures_util::future::join(node.accept_forever(&listener), node.beat_forever()));
+    match select(pin!(node.storage.run(&disk)), network).await {
+        Either::Left((failure, _)) => failure,
+        Either::Right(((never, _), _)) => Ok(never),
+    }
+}
+
+impl Node {
+    async fn accept_forever(self: &Rc<Node>, listener: &Listener) -> Infallible {
+        loop {
+            match listener.accept().await {
+                // Each connection's task holds the node.
+                Ok((_, peer)) if Rc::strong_count(self) > MOST_CONNECTIONS => {
+                    self.warn(Some(peer), &"too many connections")
+                }
+                Ok((stream, peer)) => {
+                    let node = self.clone();
+                    tenure_host::spawn(async move {
+                        if let Err(error) = node.attend(&stream, peer).await {
+                            node.warn(Some(peer), &error);
+                        }
+                    });
+                }
+                Err(error) => {
+                    self.warn(None, &error);
+                    tenure_host::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn attend(&self, stream: &Stream, peer: IpAddr) -> Result<(), ConnectError> {
+        let admission =
+            tenure_host::timeout(HANDSHAKE_PATIENCE, handshake::admit(stream, &self.options.secrets));
+        let admitted = match admission.await.ok_or(ConnectError::TimedOut)? {
+            // Port probes and health checks connect and leave.
+            Err(ConnectError::Network(_)) => return Ok(()),
+            admitted => admitted?,
+        };
+        if let Some(predecessor) = self.connections.borrow().get(&admitted.replaces) {
+            hooks::probe("memory: a connection replaced one that was still open");
+            predecessor.close();
+        }
+        let replies = Rc::new(Replies::new(&admitted.welcome(&self.storage.greeting())));
+        self.connections.borrow_mut().insert(admitted.name, replies.clone());
+        let work = futures_util::future::try_join(
+            requests::receive(self, stream, &replies),
+            replies.send(self, stream),
+        );
+        // The flag is tested first, so a replaced connection applies nothing more.
+        if let Either::Right((Err(error), _)) = select(pin!(replies.closed()), pin!(work)).await
+            && error.kind() == std::io::ErrorKind::InvalidData
+        {
+            self.warn(Some(peer), &error);
+        }
+        replies.close();
+        self.connections.borrow_mut().remove(&admitted.name);
+        Ok(())
+    }
+
+    async fn beat_forever(&self) -> Infallible {
+        loop {
+            tenure_host::sleep(HEARTBEAT_INTERVAL).await;
+            self.connections.borrow().values().for_each(|replies| replies.beat(self.storage.synced_count()));
+        }
+    }
+
+    /// At most once a second, so that a stranger cannot fill the log.
+    fn warn(&self, peer: Option<IpAddr>, reason: &dyn std::fmt::Display) {
+        if tenure_host::now() >= self.quiet_until.get() {
+            self.quiet_until.set(tenure_host::now() + WARNING_INTERVAL);
+            tracing::warn!(peer = peer.map(tracing::field::display), %reason, "dropped a connection");
+        }
+    }
+}

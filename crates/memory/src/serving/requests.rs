@@ -1,0 +1,243 @@
+//! A connection's incoming half: parses verbs, answers reads, and offers mutations to the storage in order.
+//!
+//! A verb that cannot go on (its chunk is still on disk, or the batch is full) is set aside, so that reads
+//! behind it do not wait.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::{Buf, BytesMut};
+use futures_util::future::try_join;
+use tenure_host::{Signal, Stream, hooks};
+use tenure_verbs::buffers::Inbox;
+use tenure_verbs::wire::{Request, Status, Verb};
+use zerocopy::FromBytes;
+
+use super::Node;
+use super::replies::Replies;
+use crate::pages::without_trailing_zeros;
+use crate::storage::{Mutation, Storage};
+
+// With this much set aside, the connection is not read.
+const MOST_PARKED_READS: usize = 4096;
+const MOST_DEFERRED_BYTES: usize = 4 << 20;
+
+/// How many of its parked reads a connection may have the disk working on, so that connections take turns.
+const DEMANDS_AT_ONCE: usize = 16;
+/// How many verbs ahead of the one being served have their bytes on the way from memory.
+const PREFETCH_DISTANCE: usize = 8;
+/// A shorter read is sent whole: restoring its zeros would cost the client more than receiving them.
+const SHORTEST_TRIMMED_READ: usize = 16 << 10;
+/// After verbs that cover this much, the connection lets the others have a turn.
+const QUANTUM_BYTES: usize = 256 << 10;
+
+struct Requests<'a> {
+    storage: &'a Storage,
+    replies: &'a Rc<Replies>,
+    /// Reads, by tag, that wait for a chunk.
+    parked: RefCell<VecDeque<(u32, Range<usize>)>>,
+    /// Whole messages of mutations that wait, in order.
+    deferred: RefCell<BytesMut>,
+    set_aside: Signal,
+}
+
+/// Why serving stopped.
+enum Pause {
+    /// The next message, of this length if that is known, has not all come.
+    Input(usize),
+    Turn,
+}
+
+pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io::Result<Infallible> {
+    let requests = Requests {
+        storage: &node.storage,
+        replies,
+        parked: RefCell::default(),
+        deferred: RefCell::default(),
+        set_aside: Signal::default(),
+    };
+    Ok(try_join(requests.serve_forever(node, stream), requests.retry_forever()).await?.0)
+}
+
+/// The message at the front of `bytes`, if its header has come.
+fn header(bytes: &[u8]) -> Option<Request> {
+    Request::read_from_prefix(bytes).ok().map(|(request, _)| request)
+}
+
+impl Requests<'_> {
+    async fn serve_forever(&self, node: &Node, stream: &Stream) -> io::Result<Infallible> {
+        let (mut inbox, mut covered, mut received) = (Inbox::default(), 0, 0);
+        loop {
+            self.replies.drained.until(|| self.has_room()).await;
+            let Pause::Input(message_bytes) = self.serve(&mut inbox.bytes, &mut covered)? else {
+                covered = 0;
+                tenure_host::next_turn().await;
+                continue;
+            };
+            received = match &node.inbound {
+                None => {
+                    poll_fn(|context| {
+                        let readable = stream.poll_readable(context);
+                        if readable.is_pending() {
+                            covered = 0;
+                        }
+                        readable
+                    })
+                    .await;
+                    inbox.fill(stream, message_bytes)?
+                }
+                Some(pacer) => {
+                    pacer.pay(received).await;
+                    let mut quantum = BytesMut::with_capacity(pacer.quantum_bytes());
+                    stream.read(&mut quantum).await?;
+                    inbox.bytes.extend_from_slice(&quantum);
+                    quantum.len()
+                }
+            };
+            if received > 0 {
+                self.replies.note_input();
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.replies.has_room()
+            && self.parked.borrow().len() < MOST_PARKED_READS
+            && self.deferred.borrow().len() < MOST_DEFERRED_BYTES
+    }
+
+    /// Serves the whole messages at the front of `input`, adding their work to `covered`.
+    fn serve(&self, input: &mut BytesMut, covered: &mut usize) -> io::Result<Pause> {
+        let (mut served, mut prefetched) = (0, 0);
+        (0..PREFETCH_DISTANCE).for_each(|_| self.prefetch(input, &mut prefetched));
+        let pause = loop {
+            let Some(request) = header(&input[served..]) else { break Pause::Input(0) };
+            let verb =
+                request.verb().ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "malformed request"))?;
+            let Some(message) = input.get(served..served + request.message_bytes()) else {
+                break Pause::Input(request.message_bytes());
+            };
+            if *covered >= QUANTUM_BYTES || !self.has_room() {
+                break Pause::Turn;
+            }
+            self.prefetch(input, &mut prefetched);
+            self.replies.owe();
+            match verb {
+                Verb::Read => self.read(&request),
+                Verb::Write | Verb::Cas => self.mutate(&request, message),
+            }
+            served += message.len();
+            *covered += Request::BYTES + request.length.get() as usize;
+        };
+        input.advance(served);
+        Ok(pause)
+    }
+
+    fn range(&self, request: &Request) -> Option<Range<usize>> {
+        self.storage.range(request.address.get(), request.length.get())
+    }
+
+    fn prefetch(&self, input: &[u8], cursor: &mut usize) {
+        if let Some(request) = input.get(*cursor..).and_then(header) {
+            *cursor += request.message_bytes();
+            self.range(&request).inspect(|range| self.storage.image().prefetch(range));
+        }
+    }
+
+    fn refuse(&self, request: &Request) {
+        self.replies.reply(request.tag.get(), Status::OutOfRange, &[], self.storage.synced_count());
+    }
+
+    fn read(&self, request: &Request) {
+        match self.range(request) {
+            None => self.refuse(request),
+            Some(range) if self.storage.is_loaded(&range) => self.answer_read(request.tag.get(), &range),
+            Some(range) => {
+                hooks::probe("memory: a read waited for its chunk");
+                self.parked.borrow_mut().push_back((request.tag.get(), range));
+                self.set_aside.notify();
+            }
+        }
+    }
+
+    /// S1: the copy is made at one instant, from an image that holds only whole, synced mutations.
+    fn answer_read(&self, tag: u32, range: &Range<usize>) {
+        let image = self.storage.image();
+        let bytes = image.bytes(range);
+        let payload = if bytes.len() < SHORTEST_TRIMMED_READ { bytes } else { without_trailing_zeros(bytes) };
+        self.replies.reply(tag, Status::Done, payload, self.storage.synced_count());
+    }
+
+    /// S1: a mutation never passes one of its own connection that is waiting.
+    fn mutate(&self, request: &Request, message: &[u8]) {
+        let mut deferred = self.deferred.borrow_mut();
+        if !deferred.is_empty() || !self.offer(request, message) {
+            deferred.extend_from_slice(message);
+            self.set_aside.notify();
+        }
+    }
+
+    /// False if the mutation must wait.
+    fn offer(&self, request: &Request, message: &[u8]) -> bool {
+        let (expected, new) = message[Request::BYTES..].split_at(request.expected_bytes.get() as usize);
+        let mutation =
+            self.range(request).map(|range| Mutation { range, bytes: without_trailing_zeros(new) });
+        let Some(mutation) = mutation.filter(|mutation| self.storage.can_journal(mutation)) else {
+            self.refuse(request);
+            return true;
+        };
+        let expected = (request.verb() == Some(Verb::Cas)).then_some(expected);
+        self.storage.offer(&mutation, expected, self.replies, request.tag.get())
+    }
+
+    async fn retry_forever(&self) -> io::Result<Infallible> {
+        let is_clear = || self.parked.borrow().is_empty() && self.deferred.borrow().is_empty();
+        loop {
+            self.set_aside.until(|| !is_clear()).await;
+            self.retry_mutations();
+            let retried_all = self.retry_reads();
+            self.replies.drained.notify();
+            if !retried_all {
+                self.replies.drained.until(|| self.replies.has_room()).await;
+            } else if !is_clear() {
+                let (progress, more) = (self.storage.progress.notified(), self.set_aside.notified());
+                futures_util::future::select(std::pin::pin!(progress), std::pin::pin!(more)).await;
+            }
+        }
+    }
+
+    fn retry_mutations(&self) {
+        let mut deferred = self.deferred.borrow_mut();
+        while let Some(request) = header(&deferred) {
+            if !self.offer(&request, &deferred[..request.message_bytes()]) {
+                return;
+            }
+            deferred.advance(request.message_bytes());
+        }
+        *deferred = BytesMut::new();
+    }
+
+    /// False if some were left for want of room for their replies.
+    fn retry_reads(&self) -> bool {
+        let mut waiting = 0;
+        self.parked.borrow_mut().retain(|(tag, range)| {
+            let loaded = if waiting < DEMANDS_AT_ONCE {
+                self.storage.demand(range)
+            } else {
+                self.storage.is_loaded(range)
+            };
+            waiting += usize::from(!loaded);
+            let answered = loaded && self.replies.has_room();
+            if answered {
+                self.answer_read(*tag, range);
+            }
+            !answered
+        });
+        waiting == self.parked.borrow().len()
+    }
+}

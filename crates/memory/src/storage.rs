@@ -1,0 +1,155 @@
+//! The durable array, which enforces S1.
+//!
+//! - The image in memory holds synced bytes only, so a read needs no check and never waits for a sync.
+//! - Unsynced mutations lie in two batches: the one being synced, and the open one. A `CAS` compares against
+//!   the image overlaid with both, and is answered, whatever it found, only when all that it saw is synced.
+//! - The image file, with the journal from the checkpoint on replayed over it, equals the image in memory.
+
+mod batch;
+mod commit;
+mod image;
+mod journal;
+mod load;
+mod recovery;
+mod superblock;
+mod write_back;
+
+use std::cell::{Cell, Ref, RefCell};
+use std::convert::Infallible;
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures_util::future::try_join3;
+use tenure_host::{Signal, hooks};
+use tenure_verbs::Greeting;
+use tenure_verbs::wire::Status;
+
+use self::batch::Batch;
+pub use self::image::Image;
+pub use self::journal::Mutation;
+use self::load::Loading;
+pub use self::recovery::recover;
+use self::superblock::Superblock;
+use crate::pages::is_zero;
+use crate::{Disk, Error};
+
+/// The unit in which the image is loaded, and in which unsynced and dirty bytes are indexed.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// The length of the image area that an array of `size` bytes needs.
+pub fn image_area_bytes(size: u64) -> u64 {
+    superblock::AREA_BYTES + size.next_multiple_of(CHUNK_BYTES as u64)
+}
+
+fn chunks(range: &Range<usize>) -> Range<usize> {
+    if range.is_empty() { 0..0 } else { range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) }
+}
+
+fn chunk_range(chunk: usize) -> Range<usize> {
+    chunk * CHUNK_BYTES..(chunk + 1) * CHUNK_BYTES
+}
+
+/// Whoever waits for a mutation's outcome.
+pub trait Asker {
+    fn answer(&self, tag: u32, status: Status, synced_count: u64);
+}
+
+pub struct Storage {
+    size: u64,
+    journal_bytes: u64,
+    /// As last written.
+    superblock: RefCell<Superblock>,
+    image: RefCell<Image>,
+    loading: Loading,
+    syncing: RefCell<Batch>,
+    open: RefCell<Batch>,
+    /// Where the next batch goes. Everything before it is synced, and is in the image or waits for its chunk.
+    journal_end: Cell<u64>,
+    synced_count: Cell<u64>,
+    /// Where a `CAS` assembles the bytes that it compares.
+    overlaid: RefCell<Vec<u8>>,
+    batch_opened: Signal,
+    write_back_due: Signal,
+    checkpointed: Signal,
+    /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
+    pub progress: Signal,
+}
+
+impl Storage {
+    /// Commits, writes back and loads, until the disk fails.
+    pub async fn run(&self, disk: &impl Disk) -> Result<Infallible, Error> {
+        let (never, ..) =
+            try_join3(self.commit_forever(disk), self.write_back_forever(disk), self.load_all(disk)).await?;
+        Ok(never)
+    }
+
+    pub fn greeting(&self) -> Greeting {
+        Greeting { synced_count: self.synced_count(), ..self.superblock.borrow().greeting.clone() }
+    }
+
+    pub fn synced_count(&self) -> u64 {
+        self.synced_count.get()
+    }
+
+    /// `None` if the range leaves the array.
+    pub fn range(&self, address: u64, length: u32) -> Option<Range<usize>> {
+        let end = address.checked_add(length.into()).filter(|&end| end <= self.size)?;
+        Some(address as usize..end as usize)
+    }
+
+    /// Only ranges that are loaded may be read.
+    pub fn image(&self) -> Ref<'_, Image> {
+        self.image.borrow()
+    }
+
+    /// False only on a journal far smaller than any that `run` creates.
+    pub fn can_journal(&self, mutation: &Mutation<'_>) -> bool {
+        mutation.bytes.len() <= batch::longest_mutation(self.journal_bytes)
+    }
+
+    /// Orders a `WRITE`, or a `CAS` if there is an expectation, after all earlier ones. Returns false, having
+    /// done nothing, if it must be offered again after some [`Self::progress`].
+    pub fn offer<A: Asker + 'static>(
+        &self,
+        mutation: &Mutation<'_>,
+        expected: Option<&[u8]>,
+        asker: &Rc<A>,
+        tag: u32,
+    ) -> bool {
+        if self.open.borrow().is_full() {
+            hooks::probe("memory: a mutation waited for room in the batch");
+            return false;
+        }
+        if !self.demand(&mutation.range) {
+            hooks::probe("memory: a mutation waited for its chunk");
+            return false;
+        }
+        let applies =
+            expected.is_none_or(|expected| self.holds(Mutation { bytes: expected, ..mutation.clone() }));
+        let mut open = self.open.borrow_mut();
+        if applies {
+            open.push(mutation);
+        } else if open.is_empty() && self.syncing.borrow().is_empty() || hooks::sabotaged("S1.mismatch") {
+            asker.answer(tag, Status::Mismatch, self.synced_count());
+            return true;
+        }
+        if open.is_empty() {
+            self.batch_opened.notify();
+        }
+        open.answer_later(asker.clone(), tag, if applies { Status::Done } else { Status::Mismatch });
+        true
+    }
+
+    /// Whether the array will hold `expected` once every accepted mutation is synced.
+    fn holds(&self, expected: Mutation<'_>) -> bool {
+        let (image, syncing, open) = (self.image(), self.syncing.borrow(), self.open.borrow());
+        let mut overlaid = self.overlaid.borrow_mut();
+        chunks(&expected.range).all(|chunk| {
+            let part = expected.within(&chunk_range(chunk));
+            let newest_first = open.touching(&part.range).chain(syncing.touching(&part.range));
+            let actual = batch::overlay(image.bytes(&part.range), &part.range, newest_first, &mut overlaid);
+            let (front, rest) = actual.split_at(part.bytes.len());
+            front == part.bytes && is_zero(rest)
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! Mutations that share one sync: their journal bytes, an index of what they touch, and who waits for them.
+
+use std::iter::successors;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tenure_verbs::wire::Status;
+use zerocopy::IntoBytes;
+
+use super::journal::{HEADER_BYTES, Header, MUTATION_HEADER_BYTES, Mutation};
+use super::{Asker, CHUNK_BYTES, chunks};
+use crate::{BLOCK_BYTES, Error, Pages};
+
+// These bound how long applying a batch keeps reads waiting, and how far a CAS searches.
+const MOST_VERBS: usize = 4096;
+const MOST_COVERED_BYTES: usize = 8 << 20;
+
+/// A batch closes at an eighth of the journal, so with one more mutation it is still under half.
+pub fn longest_mutation(journal_bytes: u64) -> usize {
+    journal_bytes as usize / 4
+}
+
+/// One mutation's presence in one chunk.
+struct Touch {
+    range: Range<usize>,
+    encoded_at: u32,
+    earlier: Option<u32>,
+}
+
+pub struct Batch {
+    /// Shared with the disk only while the batch is being written.
+    buffer: Arc<Pages>,
+    filled: usize,
+    full_at: usize,
+    covered_bytes: usize,
+    touches: Vec<Touch>,
+    newest_touch: FxHashMap<usize, u32>,
+    waiting: Vec<(Rc<dyn Asker>, u32, Status)>,
+}
+
+impl Batch {
+    pub fn new(journal_bytes: u64) -> Result<Batch, Error> {
+        let full_at = journal_bytes as usize / 8;
+        let capacity = full_at + MUTATION_HEADER_BYTES + longest_mutation(journal_bytes);
+        Ok(Batch {
+            buffer: Arc::new(Pages::zeroed(capacity.next_multiple_of(BLOCK_BYTES))?),
+            filled: HEADER_BYTES,
+            full_at,
+            covered_bytes: 0,
+            touches: Vec::new(),
+            newest_touch: FxHashMap::default(),
+            waiting: Vec::new(),
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.filled >= self.full_at
+            || self.waiting.len() >= MOST_VERBS
+            || self.covered_bytes >= MOST_COVERED_BYTES
+    }
+
+    pub fn has_mutations(&self) -> bool {
+        self.filled > HEADER_BYTES
+    }
+
+    pub fn push(&mut self, mutation: &Mutation<'_>) {
+        let encoded_at = self.filled;
+        mutation.encode(&mut self.buffer_mut()[encoded_at..]);
+        self.filled += mutation.encoded_bytes();
+        self.covered_bytes += mutation.range.len();
+        for chunk in chunks(&mutation.range) {
+            let earlier = self.newest_touch.insert(chunk, self.touches.len() as u32);
+            self.touches.push(Touch {
+                range: mutation.range.clone(),
+                encoded_at: encoded_at as u32,
+                earlier,
+            });
+        }
+    }
+
+    pub fn answer_later(&mut self, asker: Rc<dyn Asker>, tag: u32, status: Status) {
+        self.waiting.push((asker, tag, status));
+    }
+
+    /// The mutations that overlap `range`, which lies in one chunk, newest first.
+    pub fn touching(&self, range: &Range<usize>) -> impl Iterator<Item = Mutation<'_>> {
+        let touch = |index: u32| &self.touches[index as usize];
+        let newest = self.newest_touch.get(&(range.start / CHUNK_BYTES)).copied().map(touch);
+        successors(newest, move |later| later.earlier.map(touch))
+            .filter(|touch| touch.range.start < range.end && range.start < touch.range.end)
+            .filter_map(|touch| Mutation::decode(&self.buffer[touch.encoded_at as usize..]))
+    }
+
+    /// Oldest first.
+    pub fn mutations(&self) -> impl Iterator<Item = Mutation<'_>> {
+        let mut rest = &self.buffer[HEADER_BYTES..self.filled];
+        std::iter::from_fn(move || {
+            Mutation::decode(rest).inspect(|mutation| rest = &rest[mutation.encoded_bytes()..])
+        })
+    }
+
+    /// Finishes the journal bytes. Returns them, and how many there are.
+    pub fn seal(&mut self, disk: u128, position: u64) -> (Arc<Pages>, u64) {
+        let filled = self.filled;
+        let buffer = self.buffer_mut();
+        let header = Header::new(disk, position, &buffer[HEADER_BYTES..filled]);
+        buffer[..HEADER_BYTES].copy_from_slice(header.as_bytes());
+        buffer[filled..header.batch_bytes()].fill(0);
+        (self.buffer.clone(), header.batch_bytes() as u64)
+    }
+
+    pub fn answer_all(&mut self, synced_count: u64) {
+        self.waiting.drain(..).for_each(|(asker, tag, status)| asker.answer(tag, status, synced_count));
+    }
+
+    pub fn clear(&mut self) {
+        self.filled = HEADER_BYTES;
+        self.covered_bytes = 0;
+        self.touches.clear();
+        self.newest_touch.clear();
+    }
+
+    fn buffer_mut(&mut self) -> &mut [u8] {
+        Arc::get_mut(&mut self.buffer).expect("the disk has finished with this batch")
+    }
+}
+
+/// The contents of `range`, now `synced`, after the mutations. Built in `scratch` only if there are any.
+pub fn overlay<'a, 'batch>(
+    synced: &'a [u8],
+    range: &Range<usize>,
+    newest_first: impl Iterator<Item = Mutation<'batch>>,
+    scratch: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    let mut visible = SmallVec::<[Mutation<'batch>; 8]>::new();
+    for mutation in newest_first.map(|mutation| mutation.within(range)) {
+        let hides_the_rest = mutation.range == *range;
+        visible.push(mutation);
+        if hides_the_rest {
+            break;
+        }
+    }
+    if visible.is_empty() {
+        return synced;
+    }
+    scratch.clear();
+    scratch.extend_from_slice(synced);
+    for mutation in visible.iter().rev() {
+        let target = &mut scratch[mutation.range.start - range.start..][..mutation.range.len()];
+        let (front, rest) = target.split_at_mut(mutation.bytes.len());
+        front.copy_from_slice(mutation.bytes);
+        rest.fill(0);
+    }
+    scratch
+}

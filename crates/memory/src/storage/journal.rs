@@ -1,0 +1,135 @@
+//! The journal's format: batches of mutations, in a ring.
+//!
+//! A *position* counts bytes since the disk was formatted, and lies at `position % length` in the area. A batch
+//! starts on a block, so writing one never touches a block that holds an acknowledged one.
+//!
+//! ```text
+//! batch:    header | mutation ... | padding to a block
+//! mutation: address u64 | length u32 | stored u32 | `stored` bytes, zero-extended to `length`
+//! ```
+
+use std::ops::Range;
+
+use crc_fast::CrcAlgorithm;
+use zerocopy::little_endian::{U32, U64, U128};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::{BLOCK_BYTES, Extent};
+
+pub const FORMAT_VERSION: u32 = 1;
+pub const HEADER_BYTES: usize = size_of::<Header>();
+pub const MUTATION_HEADER_BYTES: usize = size_of::<MutationHeader>();
+
+const MAGIC: [u8; 8] = *b"TNRbatch";
+
+pub fn checksum(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+/// The one or two extents of a ring that hold `length` bytes from `position`.
+pub fn extents(ring_bytes: u64, position: u64, length: u64) -> impl Iterator<Item = Extent> {
+    let (start, end) = (position % ring_bytes, position % ring_bytes + length);
+    [start..end.min(ring_bytes), 0..end.saturating_sub(ring_bytes)]
+        .into_iter()
+        .filter(|extent| !extent.is_empty())
+}
+
+/// It has a checksum of its own, so that it can be recognised without its body.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Header {
+    checksum: U64,
+    magic: [u8; 8],
+    version: U32,
+    body_bytes: U32,
+    /// Also keeps stored values, which cannot know it, from passing for headers.
+    pub disk: U128,
+    pub position: U64,
+    body_checksum: U64,
+}
+
+impl Header {
+    pub fn new(disk: u128, position: u64, body: &[u8]) -> Header {
+        let mut header = Header {
+            checksum: 0.into(),
+            magic: MAGIC,
+            version: FORMAT_VERSION.into(),
+            body_bytes: (body.len() as u32).into(),
+            disk: disk.into(),
+            position: position.into(),
+            body_checksum: checksum(body).into(),
+        };
+        header.checksum = header.own_checksum().into();
+        header
+    }
+
+    fn own_checksum(&self) -> u64 {
+        checksum(&self.as_bytes()[size_of::<U64>()..])
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Header> {
+        let (header, _) = Header::read_from_prefix(bytes).ok()?;
+        (header.magic == MAGIC
+            && header.version == FORMAT_VERSION
+            && header.checksum == header.own_checksum())
+        .then_some(header)
+    }
+
+    /// The body in `batch`, which starts with this header, if it is whole.
+    pub fn body<'a>(&self, batch: &'a [u8]) -> Option<&'a [u8]> {
+        let body = batch.get(HEADER_BYTES..HEADER_BYTES + self.body_bytes.get() as usize)?;
+        (self.body_checksum == checksum(body)).then_some(body)
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        (HEADER_BYTES + self.body_bytes.get() as usize).next_multiple_of(BLOCK_BYTES)
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct MutationHeader {
+    address: U64,
+    length: U32,
+    stored: U32,
+}
+
+const _: () = assert!(HEADER_BYTES == 56 && MUTATION_HEADER_BYTES == 16);
+
+/// The contents of a range: `bytes`, then zeros.
+#[derive(Clone, Debug)]
+pub struct Mutation<'a> {
+    pub range: Range<usize>,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Mutation<'a> {
+    pub fn encoded_bytes(&self) -> usize {
+        MUTATION_HEADER_BYTES + self.bytes.len()
+    }
+
+    pub fn encode(&self, output: &mut [u8]) {
+        let header = MutationHeader {
+            address: (self.range.start as u64).into(),
+            length: (self.range.len() as u32).into(),
+            stored: (self.bytes.len() as u32).into(),
+        };
+        output[..MUTATION_HEADER_BYTES].copy_from_slice(header.as_bytes());
+        output[MUTATION_HEADER_BYTES..self.encoded_bytes()].copy_from_slice(self.bytes);
+    }
+
+    pub fn decode(encoded: &'a [u8]) -> Option<Mutation<'a>> {
+        let (header, rest) = MutationHeader::read_from_prefix(encoded).ok()?;
+        let start = header.address.get() as usize;
+        let range = start..start.checked_add(header.length.get() as usize)?;
+        let bytes = rest.get(..header.stored.get() as usize)?;
+        (bytes.len() <= range.len()).then_some(Mutation { range, bytes })
+    }
+
+    /// The part that lies in `bounds`, which it must overlap.
+    pub fn within(&self, bounds: &Range<usize>) -> Mutation<'a> {
+        let range = self.range.start.max(bounds.start)..self.range.end.min(bounds.end);
+        let stored = |address: usize| (address - self.range.start).min(self.bytes.len());
+        Mutation { bytes: &self.bytes[stored(range.start)..stored(range.end)], range }
+    }
+}

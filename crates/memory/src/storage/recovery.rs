@@ -1,0 +1,156 @@
+//! A start: read the superblock and the journal, judge them, and record the new boot.
+//!
+//! | Superblock | Journal | Verdict |
+//! |---|---|---|
+//! | no valid copy | all zeros | nothing was ever acknowledged: format |
+//! | no valid copy | anything else | damaged, or foreign |
+//! | valid | holds only another disk's batches | foreign |
+//! | valid | valid batches stop, and a later one was begun or recorded | damaged: the one that is missing was synced |
+//! | valid | valid batches stop, and nothing is later | the end, or a torn write that nobody was told of: serve |
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tenure_host::{Signal, hooks};
+use tenure_verbs::{Greeting, Point};
+
+use super::batch::Batch;
+use super::journal::{self, HEADER_BYTES, Header};
+use super::load::{Loading, Replay};
+use super::superblock::{self, Checkpoint, Superblock};
+use super::{CHUNK_BYTES, Image, Mutation, Storage, chunks, image_area_bytes};
+use crate::pages::is_zero;
+use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
+
+const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 8 * BLOCK_BYTES as u64..=1 << 30;
+
+pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
+    let journal_bytes = disk.length(Area::Journal);
+    let has_shape =
+        JOURNAL_BYTES.contains(&journal_bytes) && journal_bytes.is_multiple_of(BLOCK_BYTES as u64);
+    if !has_shape || disk.length(Area::Image) < superblock::AREA_BYTES {
+        return Err(Error::Foreign("their lengths are impossible"));
+    }
+    let found = Superblock::fetch(disk).await?;
+    check_lengths(disk, size, found.as_ref().map(|(superblock, _)| superblock))?;
+    let chunk_count = (size as usize).div_ceil(CHUNK_BYTES);
+    let image = Image::zeroed(chunk_count)?;
+
+    let checkpoint = found.as_ref().map_or_else(Checkpoint::default, |(superblock, _)| superblock.checkpoint);
+    let extents: Vec<Extent> = journal::extents(journal_bytes, checkpoint.position, journal_bytes).collect();
+    let ring = disk
+        .read(Area::Journal, &extents, Pages::zeroed(journal_bytes as usize)?)
+        .await
+        .map_err(Error::Disk)?;
+    let (mut superblock, first_copy, end, loading) = match found {
+        Some((superblock, other_copy)) => {
+            let (end, replay) = scan(ring, &superblock)?;
+            (superblock, other_copy, end, Loading::all_on_disk(chunk_count, replay))
+        }
+        None if is_zero(&ring) => (format(size, journal_bytes), 0, checkpoint, Loading::default()),
+        None if headers(&ring).next().is_none() => return Err(Error::Foreign("neither has a valid header")),
+        None => return Err(Error::Damaged("both copies of the superblock are invalid".to_owned())),
+    };
+
+    // S1: a killed process may have written its last batch without syncing it.
+    disk.write(Area::Journal, &[], &Arc::new(Pages::zeroed(BLOCK_BYTES)?)).await.map_err(Error::Disk)?;
+    begin_boot(&mut superblock, end);
+    superblock.store(disk, first_copy).await?;
+    let Greeting { disk: identity, boot, .. } = superblock.greeting;
+    tracing::info!(disk = %format_args!("{identity:032x}"), boot = %format_args!("{boot:032x}"), synced_count = end.count, "serving");
+    Ok(Storage {
+        size,
+        journal_bytes,
+        superblock: RefCell::new(superblock),
+        image: RefCell::new(image),
+        loading,
+        syncing: RefCell::new(Batch::new(journal_bytes)?),
+        open: RefCell::new(Batch::new(journal_bytes)?),
+        journal_end: Cell::new(end.position),
+        synced_count: Cell::new(end.count),
+        overlaid: RefCell::default(),
+        batch_opened: Signal::default(),
+        write_back_due: Signal::default(),
+        checkpointed: Signal::default(),
+        progress: Signal::default(),
+    })
+}
+
+fn check_lengths(disk: &impl Disk, asked: u64, superblock: Option<&Superblock>) -> Result<(), Error> {
+    let image_fits = disk.length(Area::Image) == image_area_bytes(asked);
+    match superblock {
+        Some(Superblock { greeting, .. }) if greeting.size != asked => {
+            Err(Error::SizeChanged { stored: greeting.size, asked })
+        }
+        Some(superblock) if !image_fits || superblock.journal_bytes != disk.length(Area::Journal) => {
+            Err(Error::Damaged("a file's length has changed".to_owned()))
+        }
+        None if !image_fits => Err(Error::Foreign("the image has no valid header, and does not fit --size")),
+        _ => Ok(()),
+    }
+}
+
+fn format(size: u64, journal_bytes: u64) -> Superblock {
+    let greeting =
+        Greeting { disk: tenure_host::random(), size, boot: 0, starts: Vec::new(), synced_count: 0 };
+    Superblock { greeting, sequence: 0, journal_bytes, journal_reaches: 0, checkpoint: Checkpoint::default() }
+}
+
+fn begin_boot(superblock: &mut Superblock, end: Checkpoint) {
+    superblock.journal_reaches = end.position;
+    let greeting = &mut superblock.greeting;
+    (greeting.boot, greeting.synced_count) = (tenure_host::random(), end.count);
+    if greeting.starts.len() == Greeting::MAX_STARTS {
+        greeting.starts.remove(0);
+    }
+    greeting.starts.push(Point { boot: greeting.boot, count: end.count });
+}
+
+fn headers(ring: &[u8]) -> impl Iterator<Item = Header> {
+    ring.chunks(BLOCK_BYTES).filter_map(Header::decode)
+}
+
+/// Finds the journal's end. `ring` is the whole journal, turned so that it starts at the checkpoint.
+fn scan(ring: Pages, superblock: &Superblock) -> Result<(Checkpoint, Replay), Error> {
+    let (disk, size) = (superblock.greeting.disk, superblock.greeting.size as usize);
+    let (mut end, mut offset) = (superblock.checkpoint, 0);
+    let mut mutations = BTreeMap::<usize, Vec<u32>>::new();
+    while let Some(header) = Header::decode(&ring[offset..])
+        && (header.disk.get(), header.position.get()) == (disk, end.position)
+    {
+        let Some(body) = header.body(&ring[offset..]) else {
+            hooks::probe("memory: the last batch was not whole");
+            tracing::warn!(position = end.position, "the journal's last batch is not whole");
+            break;
+        };
+        let mut decoded = 0;
+        while decoded < body.len() {
+            let mutation = Mutation::decode(&body[decoded..]).filter(|mutation| mutation.range.end <= size);
+            let mutation = mutation.ok_or_else(|| damaged_batch(end.position, superblock))?;
+            for chunk in chunks(&mutation.range) {
+                mutations.entry(chunk).or_default().push((offset + HEADER_BYTES + decoded) as u32);
+            }
+            decoded += mutation.encoded_bytes();
+            end.count += 1;
+        }
+        offset += header.batch_bytes();
+        end.position += header.batch_bytes() as u64;
+    }
+
+    // One foreign header proves nothing, since a stored value may look like one.
+    if headers(&ring).next().is_some() && headers(&ring).all(|header| header.disk != disk) {
+        return Err(Error::Foreign("the journal belongs to another disk"));
+    }
+    let goes_on = headers(&ring).any(|header| header.disk == disk && header.position > end.position);
+    if goes_on || end.position < superblock.journal_reaches {
+        hooks::probe("memory: refused a damaged journal");
+        return Err(damaged_batch(end.position, superblock));
+    }
+    Ok((end, Replay { journal: ring, mutations }))
+}
+
+fn damaged_batch(position: u64, superblock: &Superblock) -> Error {
+    let offset = position % superblock.journal_bytes;
+    Error::Damaged(format!("the batch at byte {offset} of the journal was synced, but is now invalid"))
+}
