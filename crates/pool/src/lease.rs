@@ -104,10 +104,13 @@ impl Leases {
         Leases(Rc::new(Shared { pool, cell: Cell::new(None), tenancies: RefCell::default() }))
     }
 
-    /// Names the word for later claims. Leases that are already held stay where they are.
+    /// Names this worker's lease word. Leases on any other word are given up, as if revoked.
     pub fn set_cell(&self, cell: u32) {
         assert!(cell < self.0.pool.layout().cells, "the board has no cell {cell}");
         self.0.cell.set(Some(cell));
+        let tenancies = self.0.tenancies.borrow();
+        let held = tenancies.values().filter_map(|tenancy| tenancy.unrevoked());
+        held.filter(|lease| lease.id.word != cell).for_each(|lease| lease.mark_revoked());
     }
 
     pub fn cell(&self) -> Option<u32> {
@@ -198,9 +201,9 @@ impl Leases {
             let id = LeaseId { word: self.cell().ok_or(PoolError::NoCell)?, stamp: tenure_host::random() };
             let address = pool.layout().lease_words().at(id.word);
             let old = pool.read(member, Lane::Request, address, STAMP_BYTES).await?;
-            if pool.swap(member, Lane::Request, address, STAMP_BYTES, &old, stored(id.stamp)).await?
-                == Swapped::Applied
-            {
+            let swapped =
+                pool.swap(member, Lane::Request, address, STAMP_BYTES, &old, stored(id.stamp)).await?;
+            if swapped == Swapped::Applied && self.cell() == Some(id.word) {
                 let (valid_until, revoked, changed) = Default::default();
                 return Ok(Rc::new(Lease { id, valid_until, revoked, changed }));
             }

@@ -1,0 +1,8 @@
+//! The pool over real memory nodes.
+
+mod init;
+mod leases;
+mod membership;
+mod old_disks;
+mod support;
+mod swaps;

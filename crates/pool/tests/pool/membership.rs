@@ -1,0 +1,66 @@
+use futures_util::future::join;
+use tenure_pool::{AdminError, MemberId, add_member, set_address};
+
+use crate::support::{
+    copy_disk, eventually, format, initialised, open, replace_disk, run, start, word, write,
+};
+
+#[test]
+fn running_workers_learn_of_added_members() {
+    run(async {
+        let (nodes, added) = (initialised(1).await, start(2));
+        let (running, admin, rival) = (open(&nodes).await, open(&nodes).await, open(&nodes).await);
+        let adding = add_member(&admin, added[0].address(), format);
+        let (first, second) = join(adding, add_member(&rival, added[1].address(), format)).await;
+        let (first, second) = (first.unwrap(), second.unwrap());
+        assert_ne!(first, second);
+
+        eventually(async || (running.members().len() == 3).then_some(())).await;
+        assert_eq!(running.segment_count(first), running.segment_count(MemberId(0)));
+        let written = write(&running, second).await;
+        assert_eq!(word(&open(&added[1..]).await, second).await.unwrap(), written);
+    });
+}
+
+#[test]
+fn an_interrupted_addition_is_invisible_and_can_be_run_again() {
+    run(async {
+        let (nodes, added) = (initialised(2).await, start(1));
+        let pool = open(&nodes).await;
+        add_member(&pool, added[0].address(), async |_, _| Err("interrupted")).await.unwrap_err();
+        assert_eq!(open(&nodes).await.members().len(), 2);
+        assert_eq!(add_member(&open(&nodes).await, added[0].address(), format).await, Ok(MemberId(2)));
+        assert_eq!(open(&nodes).await.members().len(), 3);
+    });
+}
+
+#[test]
+fn only_an_empty_memory_node_can_be_added() {
+    run(async {
+        let (nodes, foreign) = (initialised(1).await, initialised(1).await);
+        let pool = open(&nodes).await;
+        assert!(matches!(
+            add_member(&pool, foreign[0].address(), format).await,
+            Err(AdminError::HoldsData(_))
+        ));
+        assert!(matches!(add_member(&pool, nodes[0].address(), format).await, Err(AdminError::Invalid(_))));
+        assert!(matches!(set_address(&pool, foreign[0].address()).await, Err(AdminError::Invalid(_))));
+        assert_eq!(open(&nodes).await.members(), [MemberId(0)]);
+    });
+}
+
+#[test]
+fn running_workers_follow_a_member_to_its_new_address() {
+    run(async {
+        let (mut nodes, mut elsewhere) = (initialised(2).await, start(1));
+        let (running, moved) = (open(&nodes).await, MemberId(0));
+        let written = write(&running, moved).await;
+        let disk = copy_disk(&mut nodes[0]);
+        nodes[0].stop();
+        replace_disk(&mut elsewhere[0], &disk);
+
+        assert_eq!(set_address(&open(&nodes).await, elsewhere[0].address()).await, Ok(moved));
+        assert_eq!(eventually(async || word(&running, moved).await.ok()).await, written);
+        assert_eq!(word(&open(&nodes).await, moved).await.unwrap(), written);
+    });
+}

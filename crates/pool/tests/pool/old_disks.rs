@@ -1,0 +1,122 @@
+//! S15.
+
+use tempfile::TempDir;
+use tenure_pool::{AdminError, Leases, MemberId, Pool, Refusal, accept_loss};
+
+use crate::support::{
+    copy_disk, eventually, format, initialised, open, replace_disk, run, verdict, word, write,
+};
+
+const VICTIM: MemberId = MemberId(1);
+
+async fn accept(pool: &Pool) -> Result<(), AdminError> {
+    let restamp = async |pool: &Pool, member| {
+        write(pool, member).await;
+        Ok(())
+    };
+    accept_loss(pool, VICTIM, None, format, restamp).await
+}
+
+#[test]
+fn a_witness_refuses_an_old_copy_until_the_latest_disk_is_back() {
+    run(async {
+        let mut nodes = initialised(1).await;
+        let (pool, member) = (open(&nodes).await, MemberId(0));
+        let old = copy_disk(&mut nodes[0]);
+        let written = write(&pool, member).await;
+        let latest = copy_disk(&mut nodes[0]);
+        replace_disk(&mut nodes[0], &old);
+        assert_eq!(verdict(&pool, member).await, Some(Refusal::OldCopy));
+        let error = word(&pool, member).await.unwrap_err();
+        assert!(error.is_permanent() && error.to_string().contains(nodes[0].address()));
+
+        replace_disk(&mut nodes[0], &latest);
+        assert_eq!(eventually(async || word(&pool, member).await.ok()).await, written);
+    });
+}
+
+#[test]
+fn notes_outlive_their_witness() {
+    run(async {
+        let mut nodes = initialised(2).await;
+        let old = copy_disk(&mut nodes[1]);
+        let witness = open(&nodes).await;
+        write(&witness, VICTIM).await;
+        replace_disk(&mut nodes[1], &old);
+        // Nobody asks the witness to note anything.
+        eventually(async || {
+            let newcomer = open(&nodes).await;
+            verdict(&newcomer, VICTIM).await
+        })
+        .await;
+        drop(witness);
+        assert_eq!(verdict(&open(&nodes).await, VICTIM).await, Some(Refusal::OldCopy));
+    });
+}
+
+#[test]
+fn an_old_copy_admitted_while_its_witness_was_down_is_refused_later() {
+    run(async {
+        let mut nodes = initialised(2).await;
+        let old = copy_disk(&mut nodes[1]);
+        let witness = open(&nodes).await;
+        write(&witness, VICTIM).await;
+        witness.note_now().await;
+        drop(witness);
+        nodes[0].stop();
+        replace_disk(&mut nodes[1], &old);
+
+        let newcomer = open(&nodes).await;
+        assert_eq!(verdict(&newcomer, VICTIM).await, None);
+        nodes[0].restart();
+        assert_eq!(eventually(async || verdict(&newcomer, VICTIM).await).await, Refusal::OldCopy);
+    });
+}
+
+#[test]
+fn honest_restarts_are_never_refused() {
+    run(async {
+        let mut nodes = initialised(3).await;
+        let pools = [open(&nodes).await, open(&nodes).await];
+        for round in 0..12 {
+            let member = MemberId(round % 3);
+            write(&pools[usize::from(round % 2)], member).await;
+            pools[0].note_now().await;
+            nodes[usize::from(member.0)].stop();
+            nodes[usize::from(member.0)].restart();
+            for pool in pools.iter().chain([&open(&nodes).await]) {
+                assert_eq!(verdict(pool, member).await, None);
+            }
+        }
+    });
+}
+
+#[test]
+fn accepting_a_loss_begins_a_new_history() {
+    for (empty, refusal) in [(false, Refusal::OldCopy), (true, Refusal::Empty)] {
+        run(async move {
+            let mut nodes = initialised(2).await;
+            let running = open(&nodes).await;
+            let leases = Leases::new(running.clone());
+            leases.set_cell(0);
+            let lease = eventually(async || leases.hold(VICTIM).await.ok()).await;
+            let old = copy_disk(&mut nodes[1]);
+            write(&running, VICTIM).await;
+            running.note_now().await;
+            assert!(matches!(accept(&open(&nodes).await).await, Err(AdminError::Invalid(_))));
+            let latest = copy_disk(&mut nodes[1]);
+
+            replace_disk(&mut nodes[1], &if empty { TempDir::new().unwrap() } else { old });
+            assert_eq!(verdict(&running, VICTIM).await, Some(refusal));
+            accept(&open(&nodes).await).await.unwrap();
+            lease.changed().until(|| lease.is_revoked()).await;
+            let written = write(&running, VICTIM).await;
+            assert_eq!(word(&open(&nodes[1..]).await, VICTIM).await.unwrap(), written);
+
+            // What was once the latest disk now lacks that write.
+            replace_disk(&mut nodes[1], &latest);
+            assert!(verdict(&running, VICTIM).await.is_some());
+            assert!(verdict(&open(&nodes).await, VICTIM).await.is_some());
+        });
+    }
+}

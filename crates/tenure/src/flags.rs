@@ -1,0 +1,126 @@
+//! What the subcommands' flags have in common.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
+use clap::{ArgAction, Command};
+use tenure_pool::Pool;
+use tenure_verbs::Secrets;
+
+/// Lets every `--some-flag` be set by `TENURE_SOME_FLAG`.
+pub fn also_from_environment(command: Command) -> Command {
+    let command = command.mut_args(|flag| {
+        let Some(long) = flag.get_long() else { return flag };
+        let variable = format!("TENURE_{}", long.to_uppercase().replace('-', "_"));
+        let flag = flag.env(variable).hide_env_values(true);
+        if matches!(flag.get_action(), ArgAction::SetTrue) {
+            flag.value_parser(BoolishValueParser::new())
+        } else {
+            flag
+        }
+    });
+    command.mut_subcommands(also_from_environment)
+}
+
+#[derive(clap::Args)]
+pub struct SecretArgs {
+    /// A file with the cluster secret. Each further line is accepted too, and changes apply within a second
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+}
+
+impl SecretArgs {
+    pub fn load(&self) -> Result<Secrets> {
+        load_secrets(self.secret_file.as_deref())
+    }
+}
+
+pub fn load_secrets(file: Option<&Path>) -> Result<Secrets> {
+    Ok(file.map(Secrets::from_file).transpose()?.unwrap_or_default())
+}
+
+#[derive(clap::Args)]
+pub struct PoolArgs {
+    /// The memory nodes' addresses, in any order
+    #[arg(long, value_name = "ADDR,...", required = true, value_delimiter = ',', value_parser = address)]
+    pub pool: Vec<String>,
+    #[command(flatten)]
+    pub secret: SecretArgs,
+}
+
+impl PoolArgs {
+    pub fn with_pool<T: 'static>(self, work: impl AsyncFnOnce(Pool) -> Result<T> + 'static) -> Result<T> {
+        with_pool(self.pool, self.secret.load()?, work)
+    }
+}
+
+/// Runs `work` on the pool, which must be ready now.
+pub fn with_pool<T: 'static>(
+    addresses: Vec<String>,
+    secrets: Secrets,
+    work: impl AsyncFnOnce(Pool) -> Result<T> + 'static,
+) -> Result<T> {
+    tenure_host::os::block_on(async move { work(Pool::open_now(&addresses, &secrets).await?).await })?
+}
+
+pub fn address(text: &str) -> Result<String> {
+    let text = text.trim();
+    let (host, port) = text.rsplit_once(':').context("expected HOST:PORT, such as 127.0.0.1:7000")?;
+    let plain = |character: char| character.is_ascii_alphanumeric() || ".-_:[]%".contains(character);
+    ensure!(
+        !host.is_empty() && host.chars().all(plain),
+        "expected a host name or an IP address before the port"
+    );
+    ensure!(
+        !host.contains(':') || host.starts_with('['),
+        "write an IPv6 address in brackets, such as [::1]:7000"
+    );
+    ensure!(port.parse::<u16>().is_ok_and(|port| port != 0), "the port must be from 1 to 65535");
+    Ok(text.to_owned())
+}
+
+pub fn size(text: &str) -> Result<u64> {
+    quantity(text).ok_or_else(|| anyhow!("expected a size such as 640KiB, 4GiB or 1048576"))
+}
+
+/// Bits a second.
+pub fn rate(text: &str) -> Result<u64> {
+    let bits = text.trim_end_matches("/s").strip_suffix("bit").and_then(quantity);
+    bits.filter(|&bits| bits > 0).ok_or_else(|| anyhow!("expected a rate such as 500Mbit or 2Gbit"))
+}
+
+fn quantity(text: &str) -> Option<u64> {
+    // The library saturates where it overflows.
+    text.parse().ok().map(|ByteSize(bytes)| bytes).filter(|&bytes| bytes != u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_and_rates_read_as_people_write_them() {
+        let sizes = ["640KiB", "512MiB", "4GiB", "1.5 GiB", "1GB", "12345"].map(|text| size(text).unwrap());
+        assert_eq!(sizes, [640 << 10, 512 << 20, 4 << 30, 3 << 29, 1_000_000_000, 12345]);
+        let rates = ["2Gbit", "500Mbit/s", "8000bit"].map(|text| rate(text).unwrap());
+        assert_eq!(rates, [2_000_000_000, 500_000_000, 8000]);
+        assert!(
+            ["", "-1", "GiB", "4 giraffes", "99999999999999999999PiB"].iter().all(|text| size(text).is_err())
+        );
+        assert!(["2GB", "2", "0bit", "bit"].iter().all(|text| rate(text).is_err()));
+    }
+
+    #[test]
+    fn an_address_needs_a_host_and_a_port() {
+        assert!(
+            ["127.0.0.1:1", "[::1]:7000", " memory-0.pool:65535"].iter().all(|text| address(text).is_ok())
+        );
+        assert!(
+            ["", "7000", ":7000", "host", "host:0", "host:65536", "::1:7000", "a b:1"]
+                .iter()
+                .all(|text| address(text).is_err())
+        );
+    }
+}

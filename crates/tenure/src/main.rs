@@ -1,0 +1,38 @@
+//! The `tenure` binary: flags, signals and output. Each subcommand's work is another crate's.
+
+mod flags;
+mod logging;
+mod process;
+mod subcommands;
+
+use std::io::{self, ErrorKind};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A durable, elastic key-value store over remote memory that speaks Redis Cluster.
+#[derive(Parser)]
+#[command(name = "tenure", version, after_help = "To try it, run `tenure dev`.")]
+struct Cli {
+    #[command(subcommand)]
+    subcommand: subcommands::Subcommand,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+fn main() -> ExitCode {
+    let matches = flags::also_from_environment(Cli::command()).get_matches();
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let outcome =
+        logging::start(cli.logging).and_then(|()| process::prepare()).and_then(|()| cli.subcommand.run());
+    outcome.unwrap_or_else(|error| {
+        if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+            return ExitCode::SUCCESS;
+        }
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

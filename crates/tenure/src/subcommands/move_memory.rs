@@ -1,0 +1,24 @@
+//! `tenure move-memory`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+
+use crate::flags::{self, PoolArgs};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolArgs,
+    /// Where the memory node is now running. Its disk says which member it is
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    address: String,
+}
+
+pub fn run(mut args: Args) -> Result<()> {
+    args.pool.pool.push(args.address.clone());
+    args.pool.with_pool(async move |pool| {
+        let member = tenure_pool::set_address(&pool, &args.address).await?;
+        Ok(writeln!(io::stdout(), "Memory node {member} is now at {}.", args.address)?)
+    })
+}
