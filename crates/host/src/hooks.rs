@@ -1,7 +1,11 @@
 //! Where the simulator looks into, and interferes with, the shipped code.
 //!
-//! Without the `simulation` feature every hook is a constant that the compiler removes. With it, hooks do
+//! Unless they are [`ENABLED`], hooks are constants that the compiler removes. When they are, they do
 //! nothing until a thread installs an [`Observer`], which only the simulator does.
+
+/// Never in a release build, even one of the whole workspace, where Cargo gives every crate the simulator's
+/// features.
+pub const ENABLED: bool = cfg!(all(feature = "simulation", debug_assertions));
 
 /// The simulator's side of the hooks.
 pub trait Observer {
@@ -23,7 +27,7 @@ pub fn observe(observer: Option<std::rc::Rc<dyn Observer>>) {
 #[inline(always)]
 fn ask(_question: impl FnOnce(&dyn Observer) -> bool) -> bool {
     #[cfg(feature = "simulation")]
-    return OBSERVER.with_borrow(Clone::clone).is_some_and(|observer| _question(&*observer));
+    return ENABLED && OBSERVER.with_borrow(Clone::clone).is_some_and(|observer| _question(&*observer));
     #[cfg(not(feature = "simulation"))]
     false
 }
