@@ -1,0 +1,228 @@
+//! Verifying a pool's structures and accounting for its space. It only reads.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+
+use crate::Error;
+use crate::authority::Recovery;
+use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::place::{Location, Segment};
+use crate::format::record::{Kind, Record};
+use crate::format::root::Root;
+use crate::segments::Segments;
+
+const PARTITIONS_AT_ONCE: usize = 8;
+const READS_AT_ONCE: usize = 1024;
+/// A partition that is in use may write a checkpoint while it is being checked.
+const ATTEMPTS: usize = 8;
+
+/// One memory node's segments. The counts add up to `total`, and are exact when nothing is being written.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SpaceReport {
+    pub total: u32,
+    pub free: u32,
+    pub reserved: u32,
+    /// Reachable from a root.
+    pub used: u32,
+    /// Claimed by a partition's present owner, for use soon.
+    pub pending: u32,
+    /// Left by an earlier owner, and waiting for a sweep.
+    pub orphaned: u32,
+    /// Condemned but not yet zeroed. After a crash these stay until the memory node restarts.
+    pub stranded: u32,
+    pub invalid: u32,
+    /// Of the records on this node that checkpoints point at.
+    pub live_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub segment_bytes: u32,
+    /// By memory node.
+    pub space: BTreeMap<u16, SpaceReport>,
+    /// As of each partition's checkpoint.
+    pub checkpointed_keys: u64,
+    /// In the logs after the checkpoints.
+    pub logged_records: u64,
+    /// Empty if the pool is sound.
+    pub problems: Vec<String>,
+}
+
+struct Verified {
+    epoch: u32,
+    recovery: Recovery,
+    logged_records: usize,
+}
+
+/// Reads and validates every root, manifest, page, log, live record and segment header.
+pub async fn check(pool: &Pool) -> Result<Report, Error> {
+    let segments = Segments::new(pool.clone());
+    let mut report = Report { segment_bytes: pool.layout().segment_bytes, ..Report::default() };
+    let (mut epochs, mut reachable) = (FxHashMap::default(), FxHashMap::default());
+    let partitions = (0..pool.layout().partitions).map(|id| id as PartitionId);
+    let mut checks = stream::iter(partitions)
+        .map(async |id| (id, verify_live(&segments, id).await))
+        .buffered(PARTITIONS_AT_ONCE);
+    while let Some((id, outcome)) = checks.next().await {
+        match outcome {
+            Ok(Verified { epoch, recovery: Recovery { checkpoint, replay, .. }, logged_records }) => {
+                epochs.insert(id, epoch);
+                reachable.extend(
+                    checkpoint.segments().chain(replay.chain.segments()).map(|segment| (segment, id)),
+                );
+                for holding in &checkpoint.manifest.table {
+                    report.space.entry(holding.segment.member.0).or_default().live_bytes +=
+                        u64::from(holding.live_bytes);
+                }
+                report.checkpointed_keys += checkpoint.manifest.keys;
+                report.logged_records += logged_records as u64;
+            }
+            Err(damage @ Error::Damaged { .. }) => report.problems.push(damage.to_string()),
+            Err(error) => return Err(error),
+        }
+    }
+    for member in pool.members() {
+        let space = report.space.entry(member.0).or_default();
+        for (header, index) in all_headers(&segments, member).await?.into_iter().zip(0..) {
+            space.total += 1;
+            *match header
+                .map(|header| (header.state, Segment { member, index, generation: header.generation() }))
+            {
+                Some((State::Free, _)) => &mut space.free,
+                Some((State::Reserved, _)) => &mut space.reserved,
+                Some((State::Condemned { .. }, _)) => &mut space.stranded,
+                Some((State::Claimed { partition, .. }, segment))
+                    if reachable.get(&segment) == Some(&partition) =>
+                {
+                    &mut space.used
+                }
+                Some((State::Claimed { partition, epoch }, _))
+                    if epochs.get(&partition).is_some_and(|&now| epoch < now) =>
+                {
+                    &mut space.orphaned
+                }
+                Some((State::Claimed { .. }, _)) => &mut space.pending,
+                None => {
+                    report
+                        .problems
+                        .push(format!("the header of segment {index} on memory node {member} is invalid"));
+                    &mut space.invalid
+                }
+            } += 1;
+        }
+    }
+    Ok(report)
+}
+
+pub(crate) async fn all_headers(segments: &Segments, member: MemberId) -> Result<Vec<Option<Header>>, Error> {
+    segments.pool.link(member, Lane::Bulk).await?;
+    read_headers(segments, member, 0..segments.pool.segment_count(member)).await
+}
+
+async fn read_headers(
+    segments: &Segments,
+    member: MemberId,
+    indices: impl Iterator<Item = u32>,
+) -> Result<Vec<Option<Header>>, Error> {
+    let locations: Vec<_> =
+        indices.map(|index| Segment { member, index, generation: 0 }.at(0, HEADER_BYTES)).collect();
+    let mut headers = Vec::with_capacity(locations.len());
+    for locations in locations.chunks(READS_AT_ONCE) {
+        let read = locations.iter().zip(segments.read_many(locations, Lane::Bulk).await?.0);
+        headers.extend(read.map(|(location, bytes)| Header::decode(&bytes, member, location.segment.index)));
+    }
+    Ok(headers)
+}
+
+async fn verify_live(segments: &Segments, id: PartitionId) -> Result<Verified, Error> {
+    for _ in 0..ATTEMPTS {
+        let root = segments.read_root(id).await?;
+        match verify(segments, id, root).await {
+            Err(Error::Damaged { .. }) if !segments.read_root(id).await?.has_checkpoint_of(&root) => {}
+            outcome => return outcome,
+        }
+    }
+    Err(Error::TimedOut("a partition to stay still for long enough to be checked"))
+}
+
+async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Verified, Error> {
+    let mut recovery = Recovery::begin(segments, id, root).await?;
+    recovery.replay.advance(segments).await?;
+    let Recovery { checkpoint, replay, .. } = &recovery;
+
+    let headers: Vec<_> = checkpoint
+        .segments()
+        .chain(replay.chain.segments())
+        .map(|segment| segment.at(0, HEADER_BYTES))
+        .collect();
+    for (Location { segment, .. }, bytes) in
+        headers.iter().zip(segments.read_many(&headers, Lane::Bulk).await?.0)
+    {
+        let Segment { member, index, generation } = *segment;
+        if Header::decode(&bytes, member, index).is_some_and(|header| header.generation() != generation) {
+            return Err(Error::damaged(
+                id,
+                format_args!("segment {index} on memory node {member} was freed while in use"),
+            ));
+        }
+    }
+
+    let entries = checkpoint.entries(segments, 0..checkpoint.manifest.pages.len()).await?;
+    let mut live_bytes = vec![0; checkpoint.manifest.table.len()];
+    for pointer in entries.iter().map(|entry| entry.pointer) {
+        *live_bytes
+            .get_mut(pointer.slot as usize)
+            .ok_or_else(|| Error::damaged(id, "a page names no segment"))? += pointer.length() as u32;
+    }
+    if !checkpoint.manifest.table.iter().map(|holding| holding.live_bytes).eq(live_bytes) {
+        return Err(Error::damaged(id, "its segment table disagrees with its pages"));
+    }
+
+    let logged = replay.committed();
+    let mut records: Vec<_> =
+        entries.iter().map(|entry| (checkpoint.locate(entry.pointer), entry.hash, true)).collect();
+    records.extend(
+        logged
+            .all()
+            .iter()
+            .map(|&(slot, listing)| (replay.chain.locate(listing.pointer(slot)), listing.hash(), false)),
+    );
+    records.sort_unstable();
+    let mut keys = 0;
+    for records in records.chunks(READS_AT_ONCE) {
+        let locations: Vec<_> = records.iter().map(|&(location, ..)| location).collect();
+        for (&(location, hash, paged), bytes) in
+            records.iter().zip(segments.read_many(&locations, Lane::Bulk).await?.0)
+        {
+            let record = Record::decode(&bytes, location.place(id))
+                .filter(|record| {
+                    record.value().is_some() && segments.geometry.hash(record.head.key).filed == hash
+                })
+                .filter(|record| record.head.kind == Kind::Value || !paged)
+                .ok_or_else(|| Error::damaged(id, format_args!("its record at {location} is invalid")))?;
+            keys += u64::from(paged && record.head.starts_value());
+        }
+    }
+    if keys != checkpoint.manifest.keys {
+        return Err(Error::damaged(
+            id,
+            format_args!("it counts {} keys but has {keys}", checkpoint.manifest.keys),
+        ));
+    }
+    Ok(Verified { epoch: root.claim.epoch, logged_records: logged.all().len(), recovery })
+}
+
+/// An estimate, from up to a thousand headers, of the segments that are neither free nor reserved.
+pub async fn used_segments(pool: &Pool, member: MemberId) -> Result<u32, Error> {
+    pool.link(member, Lane::Bulk).await?;
+    let total = pool.segment_count(member);
+    let indices = (0..total).step_by((total as usize).div_ceil(READS_AT_ONCE));
+    let headers = read_headers(&Segments::new(pool.clone()), member, indices).await?;
+    let unused = |header: &Header| matches!(header.state, State::Free | State::Reserved);
+    let used = headers.len() - headers.iter().flatten().filter(|header| unused(header)).count();
+    Ok((used as u64 * u64::from(total) / headers.len() as u64) as u32)
+}

@@ -1,0 +1,233 @@
+//! Merging the log into the checkpoint, so that each key has exactly one version (S5, S7).
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tenure_host::hooks;
+
+use super::Snapshot;
+use crate::format::footer::Listing;
+use crate::format::manifest::Holding;
+use crate::format::page::Entry;
+use crate::format::place::{Location, Pointer};
+use crate::format::record::{Kind, Record};
+use crate::index::Newest;
+use crate::{Error, Partition};
+
+/// Bounds the memory that heads pin, and the time between two turns.
+const HEADS_AT_ONCE: usize = 512;
+
+/// The next checkpoint while it is being made.
+pub(super) struct Draft {
+    /// The old table, then the log's segments, then the survivors'. Rows may have no live bytes.
+    pub table: Vec<Holding>,
+    pub entries: Vec<Entry>,
+    pub keys: u64,
+    /// Entries of the old checkpoint that died, each with its key's new pointer if that is known.
+    pub replaced: Vec<(Pointer, Option<Pointer>)>,
+    /// Some record's key could not be read.
+    pub unreadable: bool,
+}
+
+/// Every record with one hash, of which at least one is in the log.
+struct Group<'a> {
+    hash: u32,
+    tail: &'a [Newest<'a>],
+    inherited: &'a [(u32, Listing)],
+    /// In the old entries.
+    old: Range<usize>,
+}
+
+impl Group<'_> {
+    /// Whether it is known without reading any key that every old entry dies and every inherited one lives.
+    fn is_plain(&self) -> bool {
+        match (self.tail, self.inherited.len(), self.old.len()) {
+            (_, 0, 0) | ([], 1, 0) => true,
+            // The key is known to have had a value, and this is the only candidate.
+            ([only], 0, 1) => only.had_value || hooks::sabotaged("S5.resolve"),
+            _ => false,
+        }
+    }
+}
+
+struct Merge<'a> {
+    partition: &'a Partition,
+    snapshot: &'a Snapshot,
+    old: Vec<Entry>,
+    /// The draft's slot for each segment of the log's chain.
+    slots: Vec<u32>,
+    /// Old entries before this one have been copied or dropped.
+    copied: usize,
+    draft: Draft,
+}
+
+impl Partition {
+    pub(super) async fn resolve(&self, snapshot: &Snapshot) -> Result<Draft, Error> {
+        let manifest = &snapshot.checkpoint.manifest;
+        let old = snapshot.checkpoint.entries(self.segments(), 0..manifest.pages.len()).await?;
+        let mut tail: Vec<_> = snapshot.tail.iter().collect();
+        tail.sort_unstable_by_key(|newest| newest.hash);
+        let groups = group_by_hash(&tail, snapshot.inherited.all(), &old);
+
+        let mut merge = Merge::new(self, snapshot, old);
+        for groups in groups.chunks(HEADS_AT_ONCE) {
+            let unclear = groups.iter().filter(|group| !group.is_plain());
+            let locations: Vec<_> = unclear.flat_map(|group| merge.locations(group)).collect();
+            let heads = self.segments().read_heads(&locations).await?;
+            let mut heads = locations.iter().zip(&heads);
+            for group in groups {
+                merge.add(group, &mut heads);
+            }
+        }
+        merge.copy_old_until(merge.old.len());
+        Ok(merge.draft)
+    }
+}
+
+fn group_by_hash<'a>(
+    mut tail: &'a [Newest<'a>],
+    mut inherited: &'a [(u32, Listing)],
+    old: &[Entry],
+) -> Vec<Group<'a>> {
+    fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {
+        let count = items.iter().take_while(|item| wanted(item)).count();
+        items.split_off(..count).expect("they were counted")
+    }
+    let (mut groups, mut rest) = (Vec::with_capacity(tail.len()), old);
+    loop {
+        let firsts =
+            [tail.first().map(|newest| newest.hash), inherited.first().map(|(_, listing)| listing.hash())];
+        let Some(hash) = firsts.into_iter().flatten().min() else { return groups };
+        take_while(&mut rest, |entry| entry.hash < hash);
+        let start = old.len() - rest.len();
+        groups.push(Group {
+            hash,
+            tail: take_while(&mut tail, |newest| newest.hash == hash),
+            inherited: take_while(&mut inherited, |(_, listing)| listing.hash() == hash),
+            old: start..start + take_while(&mut rest, |entry| entry.hash == hash).len(),
+        });
+    }
+}
+
+impl<'a> Merge<'a> {
+    fn new(partition: &'a Partition, snapshot: &'a Snapshot, old: Vec<Entry>) -> Merge<'a> {
+        let mut table = snapshot.checkpoint.manifest.table.clone();
+        let mut slots = Vec::new();
+        for (link, written_at) in snapshot.chain.links.iter().zip(snapshot.chain.first_slot..) {
+            // The old replay point's segment is in the table already, if anything before that point lives.
+            let slot =
+                table.iter().position(|holding| holding.segment == link.segment).unwrap_or_else(|| {
+                    table.push(Holding {
+                        segment: link.segment,
+                        live_bytes: 0,
+                        written_at,
+                        review_at_ms: u64::MAX.into(),
+                    });
+                    table.len() - 1
+                });
+            table[slot].review_at_ms.update(|at_ms| at_ms.min(link.review_at_ms));
+            slots.push(slot as u32);
+        }
+        let entries = Vec::with_capacity(old.len() + snapshot.tail.len());
+        let keys = snapshot.checkpoint.manifest.keys;
+        let draft = Draft { table, entries, keys, replaced: Vec::new(), unreadable: false };
+        Merge { partition, snapshot, old, slots, copied: 0, draft }
+    }
+
+    /// The records whose keys are unknown, newest first.
+    fn locations(&self, group: &Group<'a>) -> impl Iterator<Item = Location> {
+        let inherited =
+            group.inherited.iter().map(|&(slot, listing)| self.snapshot.chain.locate(listing.pointer(slot)));
+        inherited.chain(
+            self.old[group.old.clone()].iter().map(|entry| self.snapshot.checkpoint.locate(entry.pointer)),
+        )
+    }
+
+    fn add<'h>(&mut self, group: &Group<'a>, heads: &mut impl Iterator<Item = (&'h Location, &'h Bytes)>) {
+        self.copy_old_until(group.old.start);
+        self.copied = group.old.end;
+        for newest in group.tail.iter().filter(|newest| !newest.deleted) {
+            self.draft.keys += 1;
+            newest.pointers.iter().for_each(|&pointer| self.keep_logged(group.hash, pointer));
+        }
+        if !group.is_plain() {
+            return self.add_by_key(group, heads);
+        }
+        if let [(slot, listing)] = *group.inherited
+            && !listing.is_tombstone()
+        {
+            self.draft.keys += u64::from(listing.starts_value());
+            self.keep_logged(group.hash, listing.pointer(slot));
+        }
+        for old in group.old.clone() {
+            self.drop_old(old, true, group.tail.first());
+        }
+    }
+
+    fn add_by_key<'h>(
+        &mut self,
+        group: &Group<'a>,
+        heads: &mut impl Iterator<Item = (&'h Location, &'h Bytes)>,
+    ) {
+        // Each key that has been met, with the version of its fragments if more of them may follow.
+        let mut met: SmallVec<[(&[u8], Option<u64>); 4]> =
+            group.tail.iter().map(|newest| (newest.key, None)).collect();
+        // An unreadable inherited record may be any key's newest version. Older ones must not outlive it,
+        // or a read would return one of them instead of an error.
+        let mut shadowed = false;
+        for (position, (location, bytes)) in heads.take(group.inherited.len() + group.old.len()).enumerate() {
+            let head = Record::decode(bytes, location.place(self.partition.id)).map(|record| record.head);
+            let newest = head.is_none_or(|head| {
+                let version = head.fragment.map(|fragment| fragment.version);
+                let earlier = met.iter().find(|(key, _)| *key == head.key).map(|&(_, version)| version);
+                met.extend(earlier.is_none().then_some((head.key, version)));
+                earlier.is_none_or(|earlier| earlier.is_some() && earlier == version)
+            });
+            let lives = newest && !shadowed && head.is_none_or(|head| head.kind == Kind::Value);
+            let starts_value = head.is_none_or(|head| head.starts_value());
+            if head.is_none() {
+                hooks::probe("cycle: a record's key was unreadable");
+                self.draft.unreadable = true;
+            }
+            if let Some(&(slot, listing)) = group.inherited.get(position) {
+                shadowed |= head.is_none();
+                if lives {
+                    self.draft.keys += u64::from(starts_value);
+                    self.keep_logged(group.hash, listing.pointer(slot));
+                }
+                continue;
+            }
+            let old = group.old.start + position - group.inherited.len();
+            if lives {
+                self.draft.entries.push(self.old[old]);
+            } else {
+                let heir = group.tail.iter().find(|newest| head.is_some_and(|head| head.key == newest.key));
+                self.drop_old(old, starts_value, heir);
+            }
+        }
+    }
+
+    fn copy_old_until(&mut self, end: usize) {
+        self.draft.entries.extend_from_slice(&self.old[self.copied..end]);
+        self.copied = end;
+    }
+
+    fn in_draft(&self, logged: Pointer) -> Pointer {
+        Pointer { slot: self.slots[(logged.slot - self.snapshot.chain.first_slot) as usize], ..logged }
+    }
+
+    fn keep_logged(&mut self, hash: u32, logged: Pointer) {
+        let pointer = self.in_draft(logged);
+        self.draft.table[pointer.slot as usize].live_bytes += pointer.length() as u32;
+        self.draft.entries.push(Entry { hash, pointer });
+    }
+
+    fn drop_old(&mut self, old: usize, starts_value: bool, heir: Option<&Newest<'_>>) {
+        let pointer = self.old[old].pointer;
+        self.draft.table[pointer.slot as usize].live_bytes -= pointer.length() as u32;
+        self.draft.keys = self.draft.keys.saturating_sub(starts_value.into());
+        let heir = heir.filter(|heir| !heir.deleted).map(|heir| self.in_draft(heir.pointers[0]));
+        self.draft.replaced.push((pointer, heir));
+    }
+}

@@ -1,0 +1,127 @@
+//! Copying the live records out of victims. They stay on their memory node (promise 3).
+
+use tenure_host::hooks;
+use tenure_pool::{Lane, MemberId};
+
+use super::Snapshot;
+use super::resolve::Draft;
+use super::spool::Spool;
+use crate::format::manifest::Holding;
+use crate::format::place::{Place, Pointer, Segment};
+use crate::format::record::{self, Record};
+use crate::segments::add;
+use crate::{Error, Partition};
+
+const RECORDS_AT_ONCE_BYTES: usize = 256 << 10;
+
+pub(super) struct Survivors {
+    pub spool: Spool,
+    /// Where the victims are. `None` if there were none.
+    pub member: Option<MemberId>,
+    /// The draft's row for each run of the spool. The rows of unclaimed segments name no segment yet.
+    pub slots: Vec<u32>,
+    pub moved: Vec<(Pointer, Pointer)>,
+}
+
+impl Partition {
+    pub(super) async fn copy_survivors(
+        &self,
+        snapshot: &Snapshot,
+        draft: &mut Draft,
+    ) -> Result<Survivors, Error> {
+        let clock = snapshot.chain.open_slot();
+        let open = self.cleaner.borrow().survivors;
+        // S7: victims lie wholly before the replay point.
+        let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
+        let victims =
+            self.choose_victims(&draft.table, clock, [replay_segment, open.map(|open| open.segment)]);
+        self.cleaner.borrow_mut().left_victims = victims.cut_short;
+        let member = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.member);
+        let open = open.filter(|open| member.is_none_or(|member| open.segment.member == member));
+        let spool = Spool::new(self.segments().geometry.segment_bytes, open);
+        let mut survivors = Survivors { spool, member, slots: Vec::new(), moved: Vec::new() };
+
+        // Oldest victims first, so that records of one age stay together.
+        let mut rank = vec![None; draft.table.len()];
+        victims
+            .slots
+            .iter()
+            .for_each(|&slot| rank[slot as usize] = Some(draft.table[slot as usize].written_at));
+        let mut live: Vec<_> = (draft.entries.iter().enumerate())
+            .filter_map(|(position, entry)| {
+                Some((rank[entry.pointer.slot as usize]?, entry.pointer, position))
+            })
+            .collect();
+        live.sort_unstable();
+
+        let mut rest = &live[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let within_bound = |(_, pointer, _): &&(_, Pointer, _)| {
+                bytes += pointer.length();
+                bytes <= RECORDS_AT_ONCE_BYTES
+            };
+            let count = rest.iter().take_while(within_bound).count();
+            let batch = rest.split_off(..count).expect("they were counted");
+            let locate = |&(_, pointer, _): &(_, Pointer, _)| {
+                pointer.within(draft.table[pointer.slot as usize].segment)
+            };
+            let locations: Vec<_> = batch.iter().map(locate).collect();
+            let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
+            for ((&(_, _, position), location), bytes) in batch.iter().zip(locations).zip(records) {
+                let place = location.place(self.id);
+                match Record::decode(&bytes, place).and_then(|record| Some((record, record.bytes()?))) {
+                    Some((record, bytes)) => {
+                        survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
+                        add(&self.segments().counters.survivor_bytes, bytes.len());
+                    }
+                    // It stays, and keeps its segment, so that reading it goes on giving an error.
+                    None => hooks::probe("cycle: a victim's record was unreadable"),
+                }
+            }
+        }
+        Ok(survivors)
+    }
+}
+
+impl Survivors {
+    fn copy(
+        &mut self,
+        draft: &mut Draft,
+        position: usize,
+        (record, place): (&[u8], Place),
+        deadline_ms: Option<u64>,
+    ) {
+        let (run, offset, output) = self.spool.place(record.len());
+        let start = output.len();
+        output.extend_from_slice(record);
+        record::relocate(&mut output[start..], place, Place::NOWHERE);
+
+        let from = draft.entries[position].pointer;
+        let (source, written_at) =
+            (draft.table[from.slot as usize].segment, draft.table[from.slot as usize].written_at);
+        if run == self.slots.len() {
+            let open = self.spool.open().filter(|_| run == 0).map(|open| open.segment);
+            let row =
+                draft.table.iter().position(|holding| Some(holding.segment) == open).unwrap_or_else(|| {
+                    let segment = Segment { generation: 0, ..source };
+                    draft.table.push(Holding {
+                        segment,
+                        live_bytes: 0,
+                        written_at,
+                        review_at_ms: u64::MAX.into(),
+                    });
+                    draft.table.len() - 1
+                });
+            self.slots.push(row as u32);
+        }
+        let to = Pointer::new(self.slots[run], offset, record.len());
+        draft.table[from.slot as usize].live_bytes -= from.length() as u32;
+        let holding = &mut draft.table[to.slot as usize];
+        holding.live_bytes += to.length() as u32;
+        holding.written_at = holding.written_at.max(written_at);
+        holding.review_at_ms.update(|at_ms| at_ms.min(deadline_ms.unwrap_or(u64::MAX)));
+        draft.entries[position].pointer = to;
+        self.moved.push((from, to));
+    }
+}

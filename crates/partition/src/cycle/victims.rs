@@ -1,0 +1,99 @@
+//! Which segments are worth cleaning.
+//!
+//! No partition has a quota. Each sets its bar by how full it measures the memory node to be, so all of
+//! them settle at the same bar, and garbage stays where it is dearest to remove.
+
+use tenure_host::hooks;
+use tenure_pool::MemberId;
+
+use super::Cleaner;
+use crate::Partition;
+use crate::format::manifest::Holding;
+use crate::format::place::Segment;
+
+/// With this share of a node free, only segments that are almost dead are cleaned.
+const RELAXED_FREE_SHARE: f32 = 0.1;
+const LEAST_LIVE_BAR: f32 = 0.04;
+const MOST_LIVE_BAR: f32 = 0.93;
+/// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
+const SURVIVOR_SEGMENTS: usize = 10;
+
+#[derive(Default)]
+pub(super) struct Victims {
+    /// All on one memory node.
+    pub slots: Vec<u32>,
+    pub garbage_bytes: usize,
+    /// More would have been worth it.
+    pub cut_short: bool,
+}
+
+impl Partition {
+    /// `spared` segments are still being written to. `clock` counts log segments, as `written_at` does.
+    pub(super) fn choose_victims(
+        &self,
+        table: &[Holding],
+        clock: u32,
+        spared: [Option<Segment>; 2],
+    ) -> Victims {
+        let size = self.segments().geometry.segment_bytes;
+        let mut bar: Option<(MemberId, f32, bool)> = None;
+        let mut worthy = Vec::new();
+        for (holding, slot) in table.iter().zip(0u32..) {
+            if holding.live_bytes == 0 || spared.contains(&Some(holding.segment)) {
+                continue;
+            }
+            let member = holding.segment.member;
+            let (_, bar, starved) =
+                *bar.insert(bar.filter(|bar| bar.0 == member).unwrap_or_else(|| self.bar(member)));
+            // What has lasted is likely to go on lasting, so old garbage is worth more than young.
+            let age = clock.saturating_sub(holding.written_at) as f32 / table.len() as f32;
+            let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
+            let live = holding.live_bytes as f32 / size as f32;
+            let worth = weight * (1.0 - live) / live / bar;
+            if worth >= 1.0 && live <= MOST_LIVE_BAR || hooks::provoke("cycle: any victim") {
+                worthy.push((worth, slot, starved));
+            }
+        }
+        worthy.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let Some(&(_, best, starved)) = worthy.first() else { return Victims::default() };
+
+        let member = table[best as usize].segment.member;
+        let index_segments = self.index.borrow().checkpoint.page_bytes() / size;
+        let mut room = size
+            * match starved {
+                true => self.site.space.bundle(member).saturating_sub(index_segments + 2).max(1),
+                false => SURVIVOR_SEGMENTS + 4 * index_segments,
+            };
+        let mut victims = Victims::default();
+        for (_, slot, _) in worthy {
+            let holding = &table[slot as usize];
+            match room.checked_sub(holding.live_bytes as usize).filter(|_| holding.segment.member == member) {
+                Some(left) => {
+                    room = left;
+                    victims.slots.push(slot);
+                    victims.garbage_bytes += size.saturating_sub(holding.live_bytes as usize);
+                }
+                None => victims.cut_short = true,
+            }
+        }
+        victims
+    }
+
+    /// Whether cleaning alone would pay for rewriting the index.
+    pub(super) fn has_worthwhile_victims(&self, cleaner: &Cleaner) -> bool {
+        let (checkpoint, log) = (self.index.borrow().checkpoint.clone(), self.log.borrow());
+        let spared = [Some(log.cursor.segment), cleaner.survivors.map(|cursor| cursor.segment)];
+        let victims = self.choose_victims(&checkpoint.manifest.table, log.chain.open_slot(), spared);
+        victims.cut_short
+            || victims.garbage_bytes
+                >= self.segments().geometry.segment_bytes * 3 / 2 + checkpoint.page_bytes()
+    }
+
+    /// The least garbage per live byte that is worth cleaning on this node, and whether it is starved.
+    fn bar(&self, member: MemberId) -> (MemberId, f32, bool) {
+        let (space, starved) = (&self.site.space, self.site.space.is_starved(member));
+        let free = if starved { 0.0 } else { space.free_share(member) };
+        let live = (1.0 - free / RELAXED_FREE_SHARE).clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
+        (member, (1.0 - live) / live, starved)
+    }
+}

@@ -1,0 +1,31 @@
+//! Why work on a partition stopped.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use tenure_pool::{PartitionId, PoolError};
+
+/// Every error but [`Error::InDoubt`] means that the work had no effect on any key.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Pool(#[from] PoolError),
+    /// Bytes failed validation. For the rightful owner that means damage; anyone else may simply be
+    /// following pointers into space that has been reused (S5).
+    #[error("partition {partition} is damaged: {what}")]
+    Damaged { partition: PartitionId, what: Arc<str> },
+    #[error("the pool is full")]
+    Full,
+    #[error("the partition has another owner")]
+    Deposed,
+    #[error("timed out waiting for {0}")]
+    TimedOut(&'static str),
+    #[error("ownership was lost while a write's outcome was unknown")]
+    InDoubt,
+}
+
+impl Error {
+    pub(crate) fn damaged(partition: PartitionId, what: impl Display) -> Error {
+        Error::Damaged { partition, what: what.to_string().into() }
+    }
+}

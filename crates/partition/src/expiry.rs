@@ -1,0 +1,90 @@
+//! Finding expired keys that nobody reads (S11).
+//!
+//! The index holds no deadlines. Instead each segment has a time at which it is next worth reading.
+
+use bytes::Bytes;
+use tenure_pool::Lane;
+
+use crate::format::header::HEADER_BYTES;
+use crate::format::place::{Place, Segment};
+use crate::format::record;
+use crate::format::root::LogPosition;
+use crate::{Error, Partition};
+
+/// A segment is read again after a quarter of the time until its last deadline, within these bounds.
+const SOONEST_AGAIN_MS: u64 = 1000;
+const LATEST_AGAIN_MS: u64 = 60_000;
+
+/// What one segment was found to hold.
+pub struct Review {
+    /// Keys that may have expired. Each must be looked up: it may have been written since.
+    pub suspects: Vec<Bytes>,
+    segment: Segment,
+    again_at_ms: u64,
+    root_stamp: u128,
+    log_end: LogPosition,
+}
+
+impl Partition {
+    pub fn review_is_due(&self, now_ms: u64) -> bool {
+        self.most_overdue(now_ms).is_some()
+    }
+
+    /// Reads the segment whose review is most overdue.
+    pub async fn review(&self, now_ms: u64) -> Result<Option<Review>, Error> {
+        let Some(segment) = self.most_overdue(now_ms) else { return Ok(None) };
+        let (root_stamp, log_end) = (self.root.get().stamp, self.log.borrow().end());
+        let bytes = self.segments().read(segment.at(HEADER_BYTES, u32::MAX as usize), Lane::Bulk).await?;
+        let (mut suspects, mut earliest, mut latest) = (Vec::new(), u64::MAX, now_ms);
+        for (offset, record) in
+            record::walk(&bytes, HEADER_BYTES, |offset| Place::new(self.id, segment, offset))
+        {
+            let Some(deadline_ms) = record.head.deadline_ms.filter(|_| record.head.starts_value()) else {
+                continue;
+            };
+            if !self.may_be_current(record.head.key, segment.at(offset, 0)) {
+                continue;
+            }
+            if deadline_ms <= now_ms {
+                suspects.push(Bytes::copy_from_slice(record.head.key));
+            } else {
+                (earliest, latest) = (earliest.min(deadline_ms), latest.max(deadline_ms));
+            }
+        }
+        let again_at_ms =
+            earliest.max(now_ms + ((latest - now_ms) / 4).clamp(SOONEST_AGAIN_MS, LATEST_AGAIN_MS));
+        Ok(Some(Review { suspects, segment, again_at_ms, root_stamp, log_end }))
+    }
+
+    /// Call once every suspect has been looked up, and deleted if it had expired.
+    pub fn conclude_review(&self, review: Review) {
+        let (index, mut log) = (self.index.borrow(), self.log.borrow_mut());
+        // A segment that has grown since it was read may hold deadlines that the review did not see.
+        let grew = review.root_stamp != self.root.get().stamp
+            || review.segment == review.log_end.segment && review.log_end != log.end();
+        let again_at_ms = match grew {
+            true => review.again_at_ms.min(tenure_host::wall_ms() + SOONEST_AGAIN_MS),
+            false => review.again_at_ms,
+        };
+        for holding in
+            index.checkpoint.manifest.table.iter().filter(|holding| holding.segment == review.segment)
+        {
+            holding.review_at_ms.set(again_at_ms);
+        }
+        for link in log.chain.links.iter_mut().filter(|link| link.segment == review.segment) {
+            link.review_at_ms = again_at_ms;
+        }
+    }
+
+    fn most_overdue(&self, now_ms: u64) -> Option<Segment> {
+        let (index, log) = (self.index.borrow(), self.log.borrow());
+        let table = index
+            .checkpoint
+            .manifest
+            .table
+            .iter()
+            .map(|holding| (holding.review_at_ms.get(), holding.segment));
+        let chain = log.chain.links.iter().map(|link| (link.review_at_ms, link.segment));
+        table.chain(chain).filter(|&(at_ms, _)| at_ms <= now_ms).min().map(|(_, segment)| segment)
+    }
+}

@@ -1,0 +1,118 @@
+//! The description of a checkpoint: its segment table and the directory of its pages.
+//!
+//! It is stored as a chain of records, each of which names the next in its key.
+
+use std::cell::Cell;
+
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::place::{Segment, StoredSegment};
+
+/// A row of the segment table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub segment: Segment,
+    /// Of records that the pages point at. Zero for a segment of pages.
+    pub live_bytes: u32,
+    /// The manifest's `clock` when the segment was last written.
+    pub written_at: u32,
+    /// When the segment should next be searched for expired keys; `u64::MAX` for never.
+    pub review_at_ms: Cell<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageRef {
+    pub first_hash: u32,
+    pub slot: u32,
+    pub unit: u16,
+    /// Of the page itself, without its record's framing.
+    pub length: u16,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Manifest {
+    pub keys: u64,
+    /// Log segments that the partition has ever filled.
+    pub clock: u32,
+    pub table: Vec<Holding>,
+    pub pages: Vec<PageRef>,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredCounts {
+    keys: U64,
+    clock: U32,
+    holdings: U32,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredHolding {
+    segment: StoredSegment,
+    live_bytes: U32,
+    written_at: U32,
+    review_at_ms: U64,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredPage {
+    first_hash: U32,
+    slot: U32,
+    unit: U16,
+    length: U16,
+}
+
+impl Manifest {
+    pub fn length(holdings: usize, pages: usize) -> usize {
+        size_of::<StoredCounts>() + holdings * size_of::<StoredHolding>() + pages * size_of::<StoredPage>()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(Manifest::length(self.table.len(), self.pages.len()));
+        let holdings = (self.table.len() as u32).into();
+        bytes.extend(StoredCounts { keys: self.keys.into(), clock: self.clock.into(), holdings }.as_bytes());
+        for holding in &self.table {
+            let stored = StoredHolding {
+                segment: holding.segment.into(),
+                live_bytes: holding.live_bytes.into(),
+                written_at: holding.written_at.into(),
+                review_at_ms: holding.review_at_ms.get().into(),
+            };
+            bytes.extend(stored.as_bytes());
+        }
+        for &PageRef { first_hash, slot, unit, length } in &self.pages {
+            let (first_hash, slot, unit, length) =
+                (first_hash.into(), slot.into(), unit.into(), length.into());
+            bytes.extend(StoredPage { first_hash, slot, unit, length }.as_bytes());
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Manifest> {
+        let (counts, rest) = StoredCounts::ref_from_prefix(bytes).ok()?;
+        let (table, rest) =
+            <[StoredHolding]>::ref_from_prefix_with_elems(rest, counts.holdings.get() as usize).ok()?;
+        let pages = <[StoredPage]>::ref_from_bytes(rest).ok()?;
+        let holding = |stored: &StoredHolding| Holding {
+            segment: stored.segment.into(),
+            live_bytes: stored.live_bytes.get(),
+            written_at: stored.written_at.get(),
+            review_at_ms: stored.review_at_ms.get().into(),
+        };
+        let page = |stored: &StoredPage| PageRef {
+            first_hash: stored.first_hash.get(),
+            slot: stored.slot.get(),
+            unit: stored.unit.get(),
+            length: stored.length.get(),
+        };
+        pages.iter().all(|page| page.slot < counts.holdings).then(|| Manifest {
+            keys: counts.keys.get(),
+            clock: counts.clock.get(),
+            table: table.iter().map(holding).collect(),
+            pages: pages.iter().map(page).collect(),
+        })
+    }
+}

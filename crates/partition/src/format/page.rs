@@ -1,0 +1,277 @@
+//! A page of the index: about 128 sorted (hash, pointer) entries, in under five bytes each.
+//!
+//! ```text
+//! | header 10 | high hash bits, in unary | for each entry: low hash bits, slot, unit, class |
+//! ```
+//!
+//! Hashes are Elias-Fano coded as distances from the page's first hash, which the manifest holds. Each
+//! field takes only the bits that this page needs.
+
+use zerocopy::little_endian::U16;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::place::Pointer;
+
+const PAGE_ENTRIES: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub hash: u32,
+    pub pointer: Pointer,
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    count: U16,
+    unary_bytes: U16,
+    /// Low bits that are zero in every distance.
+    shift: u8,
+    low_bits: u8,
+    slot_bits: u8,
+    unit_bits: u8,
+    class_bits: u8,
+    least_class: u8,
+}
+
+impl Header {
+    fn pointer_bits(self) -> usize {
+        usize::from(self.slot_bits) + usize::from(self.unit_bits) + usize::from(self.class_bits)
+    }
+
+    fn entry_bits(self) -> usize {
+        usize::from(self.low_bits) + self.pointer_bits()
+    }
+}
+
+/// Cuts sorted entries into pages. Equal hashes stay together, so a lookup needs one page.
+pub fn paginate(mut entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    std::iter::from_fn(move || {
+        let last = entries.get(PAGE_ENTRIES - 1).or(entries.last())?.hash;
+        let mut end = PAGE_ENTRIES.min(entries.len());
+        end += entries[end..].iter().take_while(|entry| entry.hash == last).count();
+        entries.split_off(..end)
+    })
+}
+
+pub fn encode(entries: &[Entry], output: &mut Vec<u8>) {
+    let first = entries[0].hash;
+    let (mut distances, mut slots, mut units, mut least_class, mut most_class) = (0, 0, 0, u8::MAX, 0);
+    for Entry { hash, pointer } in entries {
+        (distances, slots, units) = (distances | (hash - first), slots | pointer.slot, units | pointer.unit);
+        (least_class, most_class) = (least_class.min(pointer.class), most_class.max(pointer.class));
+    }
+    let width = |value: u32| (u32::BITS - value.leading_zeros()) as u8;
+    let shift = distances.trailing_zeros() % 32;
+    let span = (entries[entries.len() - 1].hash - first) >> shift;
+    let low_bits = width(span / entries.len() as u32).saturating_sub(1);
+    let unary_bytes = (entries.len() + (span >> low_bits) as usize).div_ceil(8);
+    let header = Header {
+        count: (entries.len() as u16).into(),
+        unary_bytes: (unary_bytes as u16).into(),
+        shift: shift as u8,
+        low_bits,
+        slot_bits: width(slots),
+        unit_bits: width(units.into()),
+        class_bits: width((most_class - least_class).into()),
+        least_class,
+    };
+    output.extend_from_slice(header.as_bytes());
+    let unary_at = output.len();
+    output.resize(unary_at + unary_bytes, 0);
+    let mut pending = Pending::default();
+    for (position, Entry { hash, pointer }) in entries.iter().enumerate() {
+        let distance = (hash - first) >> shift;
+        let bit = position + (distance >> low_bits) as usize;
+        output[unary_at + bit / 8] |= 1 << (bit % 8);
+        let class_and_unit =
+            u64::from(pointer.class - least_class) << header.unit_bits | u64::from(pointer.unit);
+        pending.push(u64::from(distance) & mask(low_bits.into()), low_bits.into(), output);
+        pending.push(
+            class_and_unit << header.slot_bits | u64::from(pointer.slot),
+            header.pointer_bits(),
+            output,
+        );
+    }
+    output.extend_from_slice(&pending.bits.to_le_bytes()[..pending.count.div_ceil(8)]);
+}
+
+#[derive(Default)]
+struct Pending {
+    bits: u128,
+    count: usize,
+}
+
+impl Pending {
+    fn push(&mut self, value: u64, width: usize, output: &mut Vec<u8>) {
+        self.bits |= u128::from(value) << self.count;
+        self.count += width;
+        if self.count >= 64 {
+            output.extend_from_slice(&(self.bits as u64).to_le_bytes());
+            (self.bits, self.count) = (self.bits >> 64, self.count - 64);
+        }
+    }
+}
+
+pub struct Page<'a> {
+    first_hash: u32,
+    header: Header,
+    unary: &'a [u8],
+    fields: &'a [u8],
+}
+
+impl<'a> Page<'a> {
+    pub fn new(bytes: &'a [u8], first_hash: u32) -> Option<Page<'a>> {
+        let (header, rest) = Header::read_from_prefix(bytes).ok()?;
+        let (unary, fields) = rest.split_at_checked(header.unary_bytes.get().into())?;
+        let fits = header.shift.max(header.low_bits) < 32 && header.pointer_bits() <= 56;
+        fits.then_some(Page { first_hash, header, unary, fields })
+    }
+
+    /// The pointers filed under `hash`.
+    pub fn find(&self, hash: u32) -> impl Iterator<Item = Pointer> {
+        let high = ((hash - self.first_hash) >> self.header.shift >> self.header.low_bits) as usize;
+        let start = self.after_zeros(high);
+        (start..)
+            .take_while(|&bit| bits(self.unary, bit, 1) == 1)
+            .map(move |bit| self.entry(bit - high, high))
+            .filter(move |entry| entry.hash == hash)
+            .map(|entry| entry.pointer)
+    }
+
+    pub fn decode_into(&self, entries: &mut Vec<Entry>) {
+        let mut position = 0;
+        entries.reserve(self.header.count.get().into());
+        for base in (0..self.unary.len() * 8).step_by(32) {
+            let mut word = bits(self.unary, base, 32);
+            while word != 0 {
+                entries.push(self.entry(position, base + word.trailing_zeros() as usize - position));
+                (position, word) = (position + 1, word & (word - 1));
+            }
+        }
+    }
+
+    /// The position in the unary part just after its first `zeros` zero bits.
+    fn after_zeros(&self, mut zeros: usize) -> usize {
+        let mut base = 0;
+        while zeros > 0 && base < self.unary.len() * 8 {
+            let mut gaps = !bits(self.unary, base, 32) as u32;
+            if zeros <= gaps.count_ones() as usize {
+                (1..zeros).for_each(|_| gaps &= gaps - 1);
+                return base + gaps.trailing_zeros() as usize + 1;
+            }
+            (base, zeros) = (base + 32, zeros - gaps.count_ones() as usize);
+        }
+        base
+    }
+
+    #[inline]
+    fn entry(&self, position: usize, high: usize) -> Entry {
+        let header = self.header;
+        let (at, low_bits) = (position * header.entry_bits(), usize::from(header.low_bits));
+        let distance = (high as u32) << low_bits | bits(self.fields, at, low_bits) as u32;
+        let packed = bits(self.fields, at + low_bits, header.pointer_bits());
+        let class_and_unit = packed >> header.slot_bits;
+        let pointer = Pointer {
+            slot: (packed & mask(header.slot_bits.into())) as u32,
+            unit: (class_and_unit & mask(header.unit_bits.into())) as u16,
+            class: header.least_class.wrapping_add((class_and_unit >> header.unit_bits) as u8),
+        };
+        Entry { hash: self.first_hash.wrapping_add(distance << header.shift), pointer }
+    }
+}
+
+fn mask(width: usize) -> u64 {
+    (1 << width) - 1
+}
+
+/// Up to 56 bits from bit `at`. Bits past the end read as zero.
+#[inline]
+fn bits(bytes: &[u8], at: usize, width: usize) -> u64 {
+    let rest = bytes.get(at / 8..).unwrap_or_default();
+    let word = match rest.first_chunk() {
+        Some(chunk) => u64::from_le_bytes(*chunk),
+        None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    word >> (at % 8) & mask(width)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn sorted_entries(
+        random: &mut ChaCha8Rng,
+        count: usize,
+        hash_bits: u32,
+        slots: u32,
+        classes: u8,
+    ) -> Vec<Entry> {
+        let mut entries: Vec<_> = (0..count)
+            .map(|_| Entry {
+                hash: random.random::<u32>() >> (32 - hash_bits) << (32 - hash_bits),
+                pointer: Pointer {
+                    slot: random.random_range(0..slots),
+                    unit: random.random_range(0..8192),
+                    class: 255 - random.random_range(0..classes),
+                },
+            })
+            .collect();
+        entries.sort_by_key(|entry| entry.hash);
+        entries
+    }
+
+    #[test]
+    fn pages_give_back_exactly_their_entries() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..300 {
+            let (count, hash_bits) = (random.random_range(1..700), random.random_range(1..=32));
+            let slots = 1 << random.random_range(0..31);
+            let entries = sorted_entries(&mut random, count, hash_bits, slots, 255);
+            let mut decoded = Vec::new();
+            for run in paginate(&entries) {
+                let mut bytes = Vec::new();
+                encode(run, &mut bytes);
+                let page = Page::new(&bytes, run[0].hash).unwrap();
+                page.decode_into(&mut decoded);
+                let last = run[run.len() - 1].hash;
+                let absent = [last.saturating_add(1), u32::MAX, random.random_range(run[0].hash..=last)];
+                for hash in run.iter().map(|entry| entry.hash).chain(absent) {
+                    let expected = run.iter().filter(|entry| entry.hash == hash).map(|entry| entry.pointer);
+                    assert!(page.find(hash).eq(expected));
+                }
+                assert_eq!(
+                    run.iter().filter(|entry| entry.hash == last).count(),
+                    entries.iter().filter(|entry| entry.hash == last).count()
+                );
+            }
+            assert_eq!(decoded, entries);
+        }
+    }
+
+    #[test]
+    fn a_typical_index_takes_under_five_bytes_a_key() {
+        let entries = sorted_entries(&mut ChaCha8Rng::seed_from_u64(2), 8000, 26, 100, 1);
+        let mut bytes = Vec::new();
+        paginate(&entries).for_each(|run| encode(run, &mut bytes));
+        assert!(bytes.len() < 8000 * 46 / 10, "{} bytes", bytes.len());
+    }
+
+    #[test]
+    fn arbitrary_bytes_never_panic() {
+        let mut random = ChaCha8Rng::seed_from_u64(3);
+        for _ in 0..50_000 {
+            let mut bytes: Vec<u8> =
+                (0..random.random_range(0..60)).map(|_| random.random::<u8>() % 40).collect();
+            bytes.iter_mut().skip(3).take(1).for_each(|byte| *byte = 0);
+            if let Some(page) = Page::new(&bytes, 5) {
+                let mut entries = Vec::new();
+                page.decode_into(&mut entries);
+                assert!(page.find(random.random_range(5..4000)).count() <= entries.len());
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Names for places in the pool.
+
+use std::fmt;
+
+use tenure_host::hooks;
+use tenure_pool::{MemberId, PartitionId};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// Records start and end on multiples of this.
+pub const UNIT: usize = 16;
+
+/// One use of a segment, from its claim until it is freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Segment {
+    pub member: MemberId,
+    pub index: u32,
+    /// The low half of the claim's stamp.
+    pub generation: u64,
+}
+
+impl Segment {
+    pub fn at(self, offset: usize, length: usize) -> Location {
+        Location { segment: self, offset: offset as u32, length: length as u32 }
+    }
+}
+
+/// A range that starts with a record and is at least as long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location {
+    pub segment: Segment,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn place(self, partition: PartitionId) -> Place {
+        Place::new(partition, self.segment, self.offset as usize)
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Segment { member, index, .. } = self.segment;
+        write!(formatter, "offset {} of segment {index} on memory node {}", self.offset, member.0)
+    }
+}
+
+/// Mixed into a record's check, so that it validates only in the partition, segment generation and offset
+/// that it was written to (S5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place(pub(super) u64);
+
+impl Place {
+    /// For a record that is encoded before its segment is known.
+    pub const NOWHERE: Place = Place(0);
+
+    pub fn new(partition: PartitionId, segment: Segment, offset: usize) -> Place {
+        if hooks::sabotaged("S5.place") {
+            return Place::NOWHERE;
+        }
+        let position = u64::from(partition) << 32 | offset as u64;
+        Place(xxhash_rust::xxh3::xxh3_64_with_seed(&position.to_le_bytes(), segment.generation))
+    }
+}
+
+/// A short form of a location. The slot means something only with its own segment table (S5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Pointer {
+    pub slot: u32,
+    pub unit: u16,
+    /// The length, rounded up: exact to 1 KiB, then within 1/32.
+    pub class: u8,
+}
+
+impl Pointer {
+    pub fn new(slot: u32, offset: usize, length: usize) -> Pointer {
+        let units = length.div_ceil(UNIT) as u32;
+        let shift = (u32::BITS - units.leading_zeros()).saturating_sub(6);
+        let class = u8::try_from(32 * shift + units.div_ceil(1 << shift)).expect("records are under 63 KiB");
+        Pointer { slot, unit: (offset / UNIT) as u16, class }
+    }
+
+    pub fn offset(self) -> usize {
+        usize::from(self.unit) * UNIT
+    }
+
+    pub fn length(self) -> usize {
+        let class = usize::from(self.class);
+        let shift = (class / 32).saturating_sub(1);
+        ((class - 32 * shift) << shift) * UNIT
+    }
+
+    pub fn within(self, segment: Segment) -> Location {
+        segment.at(self.offset(), self.length())
+    }
+
+    /// The form that a shortcut holds, if the slot is small enough.
+    pub fn pack(self) -> Option<u64> {
+        let slot = u16::try_from(self.slot).ok()?;
+        Some(u64::from(slot) << 24 | u64::from(self.unit) << 8 | u64::from(self.class))
+    }
+
+    pub fn unpack(packed: u64) -> Pointer {
+        Pointer { slot: (packed >> 24) as u32, unit: (packed >> 8) as u16, class: packed as u8 }
+    }
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct StoredSegment {
+    member: U16,
+    index: U32,
+    generation: U64,
+}
+
+impl From<Segment> for StoredSegment {
+    fn from(segment: Segment) -> Self {
+        let Segment { member, index, generation } = segment;
+        StoredSegment { member: member.0.into(), index: index.into(), generation: generation.into() }
+    }
+}
+
+impl From<StoredSegment> for Segment {
+    fn from(stored: StoredSegment) -> Self {
+        let StoredSegment { member, index, generation } = stored;
+        Segment { member: MemberId(member.get()), index: index.get(), generation: generation.get() }
+    }
+}
+
+/// A length of zero stands for none.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct StoredLocation {
+    segment: StoredSegment,
+    offset: U32,
+    length: U32,
+}
+
+impl StoredLocation {
+    pub fn new(location: Option<Location>) -> Self {
+        location.map_or_else(zerocopy::FromZeros::new_zeroed, |location| StoredLocation {
+            segment: location.segment.into(),
+            offset: location.offset.into(),
+            length: location.length.into(),
+        })
+    }
+
+    pub fn get(self) -> Option<Location> {
+        let location =
+            Location { segment: self.segment.into(), offset: self.offset.get(), length: self.length.get() };
+        (location.length > 0).then_some(location)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_length_class_covers_its_length_closely() {
+        for length in (UNIT..=60 * 1024).step_by(UNIT) {
+            let covered = Pointer::new(0, 0, length).length();
+            assert!(covered >= length && covered - length <= length / 32, "{length} became {covered}");
+        }
+    }
+}

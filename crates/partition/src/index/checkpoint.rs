@@ -1,0 +1,186 @@
+//! A committed checkpoint: its manifest, and as many of its pages as the cache's budget allows.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use tenure_host::next_turn;
+use tenure_pool::{Lane, PartitionId};
+use zerocopy::FromBytes;
+
+use crate::Error;
+use crate::format::manifest::{Manifest, PageRef};
+use crate::format::page::{Entry, Page};
+use crate::format::place::{Location, Pointer, Segment, StoredLocation, UNIT};
+use crate::format::record::{HEADER_BYTES, Kind, Record};
+use crate::format::root::Root;
+use crate::segments::Segments;
+
+/// Bounds both the size of a read and the time between two turns.
+const PAGES_AT_ONCE: usize = 128;
+
+pub(crate) type Pointers = SmallVec<[Pointer; 2]>;
+
+pub(crate) struct Checkpoint {
+    partition: PartitionId,
+    pub manifest: Manifest,
+    /// The segments that hold the manifest itself.
+    manifest_segments: Vec<Segment>,
+    /// Where each page would start if all were laid end to end, and where the last would end.
+    starts: Vec<u32>,
+    /// The first pages, so laid. Keys are spread evenly over pages, so any are as good as any others.
+    resident: RefCell<Vec<u8>>,
+}
+
+impl Checkpoint {
+    pub fn new(
+        partition: PartitionId,
+        manifest: Manifest,
+        manifest_segments: Vec<Segment>,
+        resident: Vec<u8>,
+    ) -> Checkpoint {
+        let ends = manifest.pages.iter().scan(0, |end, page| {
+            *end += u32::from(page.length);
+            Some(*end)
+        });
+        let starts = [0].into_iter().chain(ends).collect();
+        Checkpoint { partition, manifest, manifest_segments, starts, resident: resident.into() }
+    }
+
+    pub async fn load(segments: &Segments, partition: PartitionId, root: &Root) -> Result<Checkpoint, Error> {
+        let (mut next, mut encoded, mut manifest_segments) = (root.manifest, Vec::new(), Vec::new());
+        while let Some(location) = next {
+            let bytes = segments.read(location, Lane::Bulk).await?;
+            let (link, part) = Record::decode_as(Kind::Manifest, &bytes, location.place(partition))
+                .and_then(|(link, part)| Some((StoredLocation::read_from_bytes(link).ok()?, part)))
+                .ok_or_else(|| {
+                    Error::damaged(partition, format_args!("its manifest at {location} is invalid"))
+                })?;
+            encoded.extend_from_slice(part);
+            manifest_segments.push(location.segment);
+            next = link.get();
+        }
+        let manifest =
+            if root.manifest.is_some() { Manifest::decode(&encoded) } else { Some(Manifest::default()) };
+        let manifest = manifest.ok_or_else(|| Error::damaged(partition, "its manifest is malformed"))?;
+        Ok(Checkpoint::new(partition, manifest, manifest_segments, Vec::new()))
+    }
+
+    /// Every segment that this checkpoint needs, apart from the log. One may come twice.
+    pub fn segments(&self) -> impl Iterator<Item = Segment> {
+        self.manifest
+            .table
+            .iter()
+            .map(|holding| holding.segment)
+            .chain(self.manifest_segments.iter().copied())
+    }
+
+    /// S5: a packed pointer takes its generation from its own checkpoint's table.
+    pub fn locate(&self, pointer: Pointer) -> Location {
+        pointer.within(self.manifest.table[pointer.slot as usize].segment)
+    }
+
+    pub fn directory_bytes(&self) -> usize {
+        size_of_val(&*self.manifest.table) + size_of_val(&*self.manifest.pages) + size_of_val(&*self.starts)
+    }
+
+    pub fn page_bytes(&self) -> usize {
+        self.starts[self.manifest.pages.len()] as usize
+    }
+
+    pub fn resident_bytes(&self) -> usize {
+        self.resident.borrow().len()
+    }
+
+    /// The only page that can hold `hash`.
+    pub fn page_of(&self, hash: u32) -> Option<usize> {
+        self.manifest.pages.partition_point(|page| page.first_hash <= hash).checked_sub(1)
+    }
+
+    /// `None` if the page is not in memory.
+    pub fn find_resident(&self, page: usize, hash: u32) -> Option<Pointers> {
+        let resident = self.resident.borrow();
+        let bytes = resident.get(self.span(page..page + 1))?;
+        Some(Page::new(bytes, self.manifest.pages[page].first_hash)?.find(hash).collect())
+    }
+
+    pub async fn find_in_pool(&self, segments: &Segments, page: usize, hash: u32) -> Result<Pointers, Error> {
+        let page = self.manifest.pages[page];
+        let bytes = segments.read(self.page_location(page), Lane::Request).await?;
+        Ok(self.validate(page, &bytes)?.1.find(hash).collect())
+    }
+
+    /// The entries of these pages, in order.
+    pub async fn entries(&self, segments: &Segments, pages: Range<usize>) -> Result<Vec<Entry>, Error> {
+        let mut entries = Vec::new();
+        for first in pages.clone().step_by(PAGES_AT_ONCE) {
+            let run = first..pages.end.min(first + PAGES_AT_ONCE);
+            let bytes = self.page_run(segments, run.clone()).await?;
+            for page in run {
+                let span = self.span(page..page + 1);
+                let bytes = &bytes[span.start - self.starts[first] as usize..][..span.len()];
+                let page = Page::new(bytes, self.manifest.pages[page].first_hash).expect("it was validated");
+                page.decode_into(&mut entries);
+            }
+            next_turn().await;
+        }
+        Ok(entries)
+    }
+
+    pub fn drop_pages_beyond(&self, bytes: usize) {
+        let mut resident = self.resident.borrow_mut();
+        resident.truncate(self.starts[self.pages_within(bytes)] as usize);
+        resident.shrink_to_fit();
+    }
+
+    pub async fn load_pages_up_to(&self, segments: &Segments, bytes: usize) -> Result<(), Error> {
+        let (had, wanted) = (self.resident_bytes(), self.pages_within(bytes));
+        let mut loaded = Vec::new();
+        for first in (self.pages_within(had)..wanted).step_by(PAGES_AT_ONCE) {
+            loaded.extend(self.page_run(segments, first..wanted.min(first + PAGES_AT_ONCE)).await?);
+        }
+        let mut resident = self.resident.borrow_mut();
+        if resident.len() == had {
+            resident.reserve_exact(loaded.len());
+            resident.extend(loaded);
+        }
+        Ok(())
+    }
+
+    /// The pages laid end to end, from memory as far as they are there.
+    async fn page_run(&self, segments: &Segments, pages: Range<usize>) -> Result<Vec<u8>, Error> {
+        let first_missing = self.pages_within(self.resident_bytes()).clamp(pages.start, pages.end);
+        let mut bytes = Vec::with_capacity(self.span(pages.clone()).len());
+        bytes.extend_from_slice(
+            self.resident.borrow().get(self.span(pages.start..first_missing)).unwrap_or_default(),
+        );
+        let missing = &self.manifest.pages[first_missing..pages.end];
+        let locations: Vec<_> = missing.iter().map(|&page| self.page_location(page)).collect();
+        for (&page, record) in missing.iter().zip(segments.read_many(&locations, Lane::Bulk).await?.0) {
+            bytes.extend_from_slice(self.validate(page, &record)?.0);
+        }
+        Ok(bytes)
+    }
+
+    fn validate<'a>(&self, page: PageRef, record: &'a [u8]) -> Result<(&'a [u8], Page<'a>), Error> {
+        let location = self.page_location(page);
+        Record::decode_as(Kind::Page, record, location.place(self.partition))
+            .and_then(|(_, bytes)| Some((bytes, Page::new(bytes, page.first_hash)?)))
+            .ok_or_else(|| {
+                Error::damaged(self.partition, format_args!("its index page at {location} is invalid"))
+            })
+    }
+
+    fn page_location(&self, page: PageRef) -> Location {
+        let segment = self.manifest.table[page.slot as usize].segment;
+        segment.at(usize::from(page.unit) * UNIT, HEADER_BYTES + usize::from(page.length))
+    }
+
+    fn span(&self, pages: Range<usize>) -> Range<usize> {
+        self.starts[pages.start] as usize..self.starts[pages.end] as usize
+    }
+
+    fn pages_within(&self, bytes: usize) -> usize {
+        self.starts.partition_point(|&start| start as usize <= bytes) - 1
+    }
+}

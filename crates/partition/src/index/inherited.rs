@@ -1,0 +1,31 @@
+//! The records that earlier owners wrote since the checkpoint. Footers give their hashes but not their keys,
+//! so overwritten ones are still here.
+
+use std::cmp::Reverse;
+
+use crate::format::footer::Listing;
+
+/// Each listing with its segment's slot in the log's chain; by hash, then newest first.
+#[derive(Default)]
+pub(crate) struct Inherited(Vec<(u32, Listing)>);
+
+impl Inherited {
+    pub fn new(mut records: Vec<(u32, Listing)>) -> Inherited {
+        records.sort_unstable_by_key(|&(slot, listing)| (listing.hash(), Reverse(listing.pointer(slot))));
+        records.shrink_to_fit();
+        Inherited(records)
+    }
+
+    pub fn all(&self) -> &[(u32, Listing)] {
+        &self.0
+    }
+
+    pub fn find(&self, hash: u32) -> &[(u32, Listing)] {
+        let rest = &self.0[self.0.partition_point(|(_, listing)| listing.hash() < hash)..];
+        &rest[..rest.iter().take_while(|(_, listing)| listing.hash() == hash).count()]
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(self.all())
+    }
+}

@@ -1,0 +1,92 @@
+//! The owner's index, in three layers. The newest that knows a key decides (S5):
+//!
+//! 1. the [`Tail`]: what this owner wrote since the checkpoint, by full key;
+//! 2. the [`Inherited`] records that earlier owners wrote since the checkpoint, by hash;
+//! 3. the [`Checkpoint`]'s pages, by hash, with shortcuts into those that are not in memory.
+
+mod checkpoint;
+mod inherited;
+mod listing;
+mod lookup;
+mod tail;
+
+use std::rc::Rc;
+
+pub(crate) use checkpoint::Checkpoint;
+pub(crate) use inherited::Inherited;
+pub use listing::Listed;
+pub use lookup::Found;
+pub(crate) use tail::{Newest, Tail};
+use tenure_cache::Shortcuts;
+
+use crate::{Error, Partition};
+
+pub(crate) struct Index {
+    pub tail: Tail,
+    pub inherited: Rc<Inherited>,
+    pub checkpoint: Rc<Checkpoint>,
+    /// Entries of this very checkpoint's pages (S6).
+    pub shortcuts: Shortcuts,
+}
+
+/// A partition's index, as the cache's budget sees it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Footprint {
+    /// As of the checkpoint.
+    pub keys: u64,
+    /// Memory that cannot be given up: the tail, the segment table and the page directory.
+    pub fixed_bytes: usize,
+    pub page_bytes: usize,
+    pub resident_page_bytes: usize,
+    pub shortcut_bytes: usize,
+}
+
+impl Partition {
+    pub fn footprint(&self) -> Footprint {
+        let Index { tail, inherited, checkpoint, shortcuts } = &*self.index.borrow();
+        Footprint {
+            keys: checkpoint.manifest.keys,
+            fixed_bytes: size_of::<Partition>()
+                + tail.bytes()
+                + inherited.bytes()
+                + checkpoint.directory_bytes(),
+            page_bytes: checkpoint.page_bytes(),
+            resident_page_bytes: checkpoint.resident_bytes(),
+            shortcut_bytes: shortcuts.bytes(),
+        }
+    }
+
+    pub fn drop_pages_beyond(&self, bytes: usize) {
+        self.index.borrow().checkpoint.drop_pages_beyond(bytes);
+    }
+
+    /// Brings pages into memory until they take `bytes`, or all are there.
+    pub async fn load_pages_up_to(&self, bytes: usize) -> Result<(), Error> {
+        self.checkpoint_now().load_pages_up_to(self.segments(), bytes).await
+    }
+
+    pub fn resize_shortcuts(&self, bytes: usize) {
+        self.index.borrow_mut().shortcuts.resize(bytes);
+    }
+
+    fn checkpoint_now(&self) -> Rc<Checkpoint> {
+        self.index.borrow().checkpoint.clone()
+    }
+
+    /// S5: a failed validation is damage only if no checkpoint was committed meanwhile. If one was, the
+    /// cleaner may have freed what `attempt` was reading, and it runs again.
+    pub(crate) async fn despite_cleaning<T>(
+        &self,
+        attempt: impl AsyncFn() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            let stamp = self.root.get().stamp;
+            match attempt().await {
+                Err(Error::Damaged { .. }) if self.root.get().stamp != stamp => {
+                    tenure_host::hooks::probe("index: a lookup was overtaken by the cleaner");
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! One partition in the pool: a small, self-contained, log-structured store that only its owner changes.
+//!
+//! ```text
+//! root ──> manifest ──> pages ──> records in older segments
+//!   └────> replay point ──> log segment ──> log segment ──> open segment ... tail marker
+//! ```
+//!
+//! - [`log`] appends batches by CAS on the tail marker, and replays them for a new owner.
+//! - [`index`] finds a key: the owner's tail first, then what it inherited, then the checkpoint's pages.
+//! - [`cycle`] cleans segments and writes the next checkpoint.
+//! - [`space`] claims and frees segments, and sweeps up orphans.
+//! - [`authority`] changes owners.
+//!
+//! This crate does not order requests or cache values; `tenure-store` does. Its caller runs at most one
+//! append at a time on a partition, and at most one cycle or handover.
+
+mod authority;
+mod check;
+mod cycle;
+mod error;
+mod expiry;
+mod format;
+mod geometry;
+mod index;
+mod log;
+mod partition;
+mod prepare;
+mod segments;
+mod space;
+
+pub use authority::{Arrival, Offering};
+pub use check::{Report, SpaceReport, check, used_segments};
+pub use cycle::Urgency;
+pub use error::Error;
+pub use expiry::Review;
+pub use format::root::{Claim, claim_in};
+pub use geometry::{KeyHash, Limits};
+pub use index::{Footprint, Found, Listed};
+pub use log::Write;
+pub use partition::{Partition, Site, Value};
+pub use prepare::format_member;
+pub use segments::Counters;

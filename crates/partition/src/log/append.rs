@@ -1,0 +1,193 @@
+//! Committing a batch of writes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tenure_host::{Instant, hooks, now, sleep, spawn};
+use tenure_pool::Lane;
+
+use super::layout::{Step, lay_out};
+use super::{Log, Write};
+use crate::format::footer::{Footer, Listing};
+use crate::format::place::{Place, Pointer};
+use crate::format::record::MARKER_BYTES;
+use crate::segments::{Piece, RETRY_PAUSE};
+use crate::{Error, Partition};
+
+/// How long an unsent batch may wait for space, for a checkpoint or for its lease.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+impl Partition {
+    /// Commits `writes`, whose keys are distinct and within the limits, all or none.
+    ///
+    /// At the moment that they become visible, `committed` is called for each. It returns true if it knows
+    /// that the key had a value until now, which spares the next checkpoint a read.
+    pub async fn append(
+        self: &Rc<Self>,
+        writes: &[Write],
+        committed: impl FnMut(&Write) -> bool,
+    ) -> Result<(), Error> {
+        let segments = self.segments();
+        let steps = {
+            let log = self.log.borrow();
+            lay_out(&segments.geometry, log.cursor.offset, log.listings.len(), writes)
+        };
+        let new_segments = steps.iter().filter(|step| step.opens_segment).count();
+        let deadline = now() + PATIENCE;
+        let has_puts = writes.iter().any(|write| write.value.is_some());
+        if self.log.borrow().spares.len() < new_segments || has_puts && self.tail_is_at_limit() {
+            Box::pin(self.make_room(new_segments, has_puts, deadline)).await.inspect_err(|_| {
+                self.log.borrow_mut().spares.truncate(1);
+            })?;
+        }
+
+        let members: SmallVec<[_; 2]> = {
+            let log = self.log.borrow();
+            let spares = log.spares[..new_segments].iter().map(|spare| spare.cursor());
+            [log.cursor].into_iter().chain(spares).map(|cursor| cursor.segment.member).collect()
+        };
+        let links =
+            segments.clear_to_send(members.iter().copied(), Lane::Request, &self.lease, deadline).await;
+        // A spare on a memory node that is down must not hold up the next batch too.
+        let links = links.inspect_err(|_| self.log.borrow_mut().spares.clear())?;
+        if self.deposed.get() {
+            return Err(Error::Deposed);
+        }
+        let encoded = self.encode(&steps, writes, new_segments);
+        // S4: after any failure this log is never extended, so nothing can link what was refused.
+        let written = segments.write(self.id, &encoded.pieces, &links, Lane::Request, &self.lease).await;
+        written.inspect_err(|_| {
+            hooks::probe("log: an append was fenced");
+            self.deposed.set(true);
+        })?;
+        self.publish(&steps, writes, encoded, committed);
+        self.fetch_spare_in_time();
+        Ok(())
+    }
+
+    async fn make_room(&self, new_segments: usize, has_puts: bool, deadline: Instant) -> Result<(), Error> {
+        let space = &self.site.space;
+        // S10: a takeover must stay quick, so puts wait rather than outrun the checkpoints.
+        while has_puts && self.tail_is_at_limit() {
+            hooks::probe("log: puts were throttled by the tail's length");
+            if now() >= deadline {
+                return Err(self.cleaner.borrow().last_failure().unwrap_or(Error::TimedOut("a checkpoint")));
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        loop {
+            let missing = new_segments.saturating_sub(self.log.borrow().spares.len());
+            if missing == 0 {
+                return Ok(());
+            }
+            let mut claimed = space.claim_anywhere(self.claimant(), missing).await;
+            if claimed.is_empty() && !has_puts && !hooks::sabotaged("S10") {
+                claimed = space.claim_for_deletes(self.claimant(), missing).await;
+            }
+            if claimed.is_empty() {
+                if self.is_deposed() {
+                    return Err(Error::Deposed);
+                }
+                if now() >= deadline {
+                    return Err(space.explain_shortage());
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            self.log.borrow_mut().spares.extend(claimed);
+        }
+    }
+
+    fn encode(&self, steps: &[Step<'_>], writes: &[Write], new_segments: usize) -> Encoded {
+        let log = &mut *self.log.borrow_mut();
+        let segment_bytes = self.segments().geometry.segment_bytes;
+        let mut spares = log.spares.drain(..new_segments).map(|spare| spare.keep());
+        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
+        let mut bytes =
+            bytes::BytesMut::with_capacity(length + MARKER_BYTES + new_segments * segment_bytes / 16);
+        let (mut at, mut slot) = (log.cursor, log.chain.open_slot());
+        let mut earliest_deadline_ms = log.chain.open().review_at_ms;
+        let mut pieces = SmallVec::new();
+        let mut pointers = Vec::with_capacity(steps.len());
+        for step in steps {
+            if step.opens_segment {
+                let (next, offset) = (spares.next().expect("room was made"), at.offset + bytes.len());
+                let footer = Footer { next: next.segment, earliest_deadline_ms, listings: &log.listings };
+                footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, &mut bytes);
+                pieces.push(Piece { at, bytes: bytes.split().freeze() });
+                log.listings.clear();
+                (at, slot, earliest_deadline_ms) = (next, slot + 1, u64::MAX);
+            }
+            let (write, offset) = (&writes[step.write], at.offset + bytes.len());
+            let value = write.value.as_ref().map_or(&[][..], |value| &value.bytes[step.part.clone()]);
+            step.head.encode(value, Place::new(self.id, at.segment, offset), &mut bytes);
+            let pointer = Pointer::new(slot, offset, step.head.record_length(value.len()));
+            log.listings.push(Listing::new(write.hash.filed, pointer, &step.head));
+            earliest_deadline_ms = earliest_deadline_ms.min(step.head.deadline_ms.unwrap_or(u64::MAX));
+            pointers.push(pointer);
+        }
+        let end = at.advance(self.id, self.epoch(), &mut bytes);
+        pieces.push(Piece { at, bytes: bytes.freeze() });
+        Encoded { pieces, pointers, end }
+    }
+
+    /// S4: only now, with every piece and link acknowledged, can a lookup see the batch.
+    fn publish(
+        &self,
+        steps: &[Step<'_>],
+        writes: &[Write],
+        encoded: Encoded,
+        mut committed: impl FnMut(&Write) -> bool,
+    ) {
+        let (log, index) = (&mut *self.log.borrow_mut(), &mut *self.index.borrow_mut());
+        let mut opened = encoded.pieces[1..].iter();
+        for step in steps {
+            if step.opens_segment {
+                log.chain.push(opened.next().expect("a piece for each segment").at.segment);
+            }
+            let review_at_ms = &mut log.chain.open().review_at_ms;
+            *review_at_ms = step.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
+        }
+        let mut pointers = &encoded.pointers[..];
+        for records in steps.chunk_by(|left, right| left.write == right.write) {
+            let write = &writes[records[0].write];
+            let pointers = pointers.split_off(..records.len()).expect("a pointer for each record");
+            index.tail.insert(
+                write.hash.filed,
+                &write.key,
+                write.value.is_none(),
+                pointers,
+                committed(write),
+            );
+        }
+        log.cursor = encoded.end;
+        log.records += steps.len();
+    }
+
+    /// Claims the next segment shortly before it is needed: no append waits, and few segments sit empty.
+    fn fetch_spare_in_time(self: &Rc<Self>) {
+        let mut log = self.log.borrow_mut();
+        let wanted = |log: &Log| log.spares.is_empty() && !log.fetching_spare;
+        if log.cursor.offset < self.segments().geometry.segment_bytes / 8 * 7
+            || !wanted(&log)
+            || self.site.is_full()
+        {
+            return;
+        }
+        log.fetching_spare = true;
+        let partition = self.clone();
+        spawn(async move {
+            let claimed = partition.site.space.claim_anywhere(partition.claimant(), 1).await;
+            let mut log = partition.log.borrow_mut();
+            log.spares.extend(claimed);
+            log.fetching_spare = false;
+        });
+    }
+}
+
+struct Encoded {
+    pieces: SmallVec<[Piece; 2]>,
+    /// One for each step.
+    pointers: Vec<Pointer>,
+    end: crate::segments::Cursor,
+}

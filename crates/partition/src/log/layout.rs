@@ -1,0 +1,77 @@
+//! How a batch is cut into records and spread over segments.
+
+use std::ops::Range;
+
+use super::Write;
+use crate::format::footer::Footer;
+use crate::format::header::HEADER_BYTES;
+use crate::format::record::{Fragment, Head, Kind};
+use crate::geometry::Geometry;
+
+/// One record of a batch.
+pub(super) struct Step<'a> {
+    pub write: usize,
+    pub head: Head<'a>,
+    /// The part of the value that it holds.
+    pub part: Range<usize>,
+    /// The open segment is closed first.
+    pub opens_segment: bool,
+}
+
+/// `offset` and `listed` describe the open segment.
+pub(super) fn lay_out<'a>(
+    geometry: &Geometry,
+    mut offset: usize,
+    mut listed: usize,
+    writes: &'a [Write],
+) -> Vec<Step<'a>> {
+    let mut steps = Vec::with_capacity(writes.len());
+    let mut opens_segment = false;
+    for (position, write) in writes.iter().enumerate() {
+        let (whole, total) = match &write.value {
+            Some(value) => (
+                Head {
+                    value_kind: value.kind,
+                    deadline_ms: value.deadline_ms,
+                    ..Head::new(Kind::Value, &write.key)
+                },
+                value.bytes.len(),
+            ),
+            None => (Head::new(Kind::Tombstone, &write.key), 0),
+        };
+        let (mut done, mut version) = (0, None);
+        loop {
+            let room = geometry.segment_bytes.saturating_sub(offset + Footer::room(listed + 1));
+            let fitting =
+                if done == 0 && total <= geometry.largest_fragment() && whole.record_length(total) <= room {
+                    Some((whole, total))
+                } else if total > geometry.largest_unsplit() {
+                    let version = *version.get_or_insert_with(|| tenure_host::random() as u64);
+                    let head = Head {
+                        fragment: Some(Fragment { version, total: total as u32, offset: done as u32 }),
+                        ..whole
+                    };
+                    let length = (total - done)
+                        .min(geometry.largest_fragment())
+                        .min(room.saturating_sub(head.length()));
+                    (length >= (total - done).min(geometry.smallest_fragment())).then_some((head, length))
+                } else {
+                    None
+                };
+            let Some((head, length)) = fitting else {
+                assert!(!opens_segment, "a key within the limits fits an empty segment");
+                (offset, listed, opens_segment) = (HEADER_BYTES, 0, true);
+                continue;
+            };
+            steps.push(Step { write: position, head, part: done..done + length, opens_segment });
+            (offset, listed, opens_segment) = (offset + head.record_length(length), listed + 1, false);
+            done += length;
+            if done == total {
+                break;
+            }
+        }
+    }
+    steps.first_mut().expect("a batch has a write").head.starts_batch = true;
+    steps.last_mut().expect("a batch has a write").head.ends_batch = true;
+    steps
+}

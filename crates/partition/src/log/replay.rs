@@ -1,0 +1,173 @@
+//! Reading a log that another worker wrote, and fencing it.
+
+use bytes::BytesMut;
+use tenure_host::hooks;
+use tenure_pool::{Lane, PartitionId, Swapped};
+
+use super::{Chain, Log};
+use crate::Error;
+use crate::format::footer::{Footer, Listing};
+use crate::format::header::HEADER_BYTES;
+use crate::format::place::{Place, Pointer, Segment};
+use crate::format::record::{self, Kind, MARKER_BYTES, Marker};
+use crate::format::root::LogPosition;
+use crate::index::Inherited;
+use crate::segments::{Cursor, Segments};
+
+/// Holds the footer of a segment of 1 KB records.
+const FOOTER_GUESS: usize = 2048;
+
+pub(crate) struct Replay {
+    partition: PartitionId,
+    pub chain: Chain,
+    /// Where reading of the open segment began, and how far it has come.
+    start: usize,
+    offset: usize,
+    closed: Vec<(u32, Listing)>,
+    open: Vec<Listing>,
+}
+
+/// The end of the log as last read.
+pub(crate) struct Ending {
+    pub marker: Marker,
+    /// The marker, and after it any stray bits that would make every append fail.
+    bytes: Vec<u8>,
+}
+
+impl Replay {
+    pub fn new(partition: PartitionId, from: LogPosition, slot: u32) -> Replay {
+        let (chain, offset) = (Chain::new(slot, from.segment), from.offset as usize);
+        Replay { partition, chain, start: offset, offset, closed: Vec::new(), open: Vec::new() }
+    }
+
+    /// Reads on to the tail marker. S5: bytes that do not validate are an error, never the end of the log.
+    pub async fn advance(&mut self, segments: &Segments) -> Result<Ending, Error> {
+        let size = segments.geometry.segment_bytes;
+        loop {
+            let segment = self.chain.open().segment;
+            let mut from = (size - FOOTER_GUESS).max(self.offset);
+            let mut bytes = segments.read(segment.at(from, size), Lane::Bulk).await?;
+            let hint = Footer::hint(&bytes).filter(|hint| (self.offset..size).contains(hint));
+            if let Some(hint) = hint {
+                if hint < from {
+                    (from, bytes) = (hint, segments.read(segment.at(hint, size), Lane::Bulk).await?);
+                }
+                if let Some(footer) =
+                    Footer::decode(&bytes[hint - from..], Place::new(self.partition, segment, hint))
+                {
+                    self.close(&footer);
+                    continue;
+                }
+            }
+            if from > self.offset {
+                bytes = segments.read(segment.at(self.offset, size), Lane::Bulk).await?;
+            } else {
+                bytes = bytes.slice(self.offset - from..);
+            }
+            if let Some(ending) = self.read_records(segments, segment, &bytes)? {
+                return Ok(ending);
+            }
+        }
+    }
+
+    /// `bytes` run from `self.offset` to the segment's end. `None` if they end in a footer.
+    fn read_records(
+        &mut self,
+        segments: &Segments,
+        segment: Segment,
+        bytes: &[u8],
+    ) -> Result<Option<Ending>, Error> {
+        let (partition, from) = (self.partition, self.offset);
+        let place = |offset| Place::new(partition, segment, offset);
+        for (offset, record) in record::walk(bytes, from, place) {
+            let rest = &bytes[offset - from..];
+            if let Some(marker) = record.as_marker() {
+                let used = rest.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+                return Ok(Some(Ending { marker, bytes: rest[..used.max(MARKER_BYTES)].to_vec() }));
+            }
+            if let Some(footer) = Footer::decode(rest, place(offset)) {
+                hooks::probe("replay: a segment was closed while it was being read");
+                self.close(&footer);
+                return Ok(None);
+            }
+            if !matches!(record.head.kind, Kind::Value | Kind::Tombstone) {
+                break;
+            }
+            let hash = segments.geometry.hash(record.head.key).filed;
+            self.open.push(Listing::new(hash, Pointer::new(0, offset, record.length()), &record.head));
+            let review_at_ms = &mut self.chain.open().review_at_ms;
+            *review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
+            self.offset = offset + record.length();
+        }
+        Err(Error::damaged(partition, format_args!("its log breaks off at {}", segment.at(self.offset, 0))))
+    }
+
+    fn close(&mut self, footer: &Footer<'_>) {
+        let slot = self.chain.open_slot();
+        let wanted = footer.listings.iter().filter(|listing| listing.pointer(slot).offset() >= self.start);
+        self.closed.extend(wanted.map(|&listing| (slot, listing)));
+        self.chain.open().review_at_ms = footer.earliest_deadline_ms;
+        self.chain.push(footer.next);
+        self.open.clear();
+        (self.start, self.offset) = (HEADER_BYTES, HEADER_BYTES);
+    }
+
+    /// S14, step 3: replaces the tail marker, so that no append of an earlier epoch can follow it.
+    pub async fn fence(&mut self, segments: &Segments, epoch: u32) -> Result<Cursor, Error> {
+        loop {
+            let ending = self.advance(segments).await?;
+            if ending.marker.epoch > epoch {
+                hooks::probe("replay: a rival had fenced the log");
+                return Err(Error::Deposed);
+            }
+            let found =
+                Cursor { segment: self.chain.open().segment, offset: self.offset, marker: ending.marker };
+            if hooks::sabotaged("S14.restamp") {
+                return Ok(found);
+            }
+            let mut marker = BytesMut::new();
+            let cursor = found.advance(self.partition, epoch, &mut marker);
+            let (member, address) = (found.segment.member, segments.address(found.segment, found.offset));
+            let length = ending.bytes.len() as u32;
+            match segments
+                .pool
+                .swap(member, Lane::Request, address, length, &ending.bytes, marker.freeze())
+                .await?
+            {
+                Swapped::Applied => return Ok(cursor),
+                _ => hooks::probe("replay: the log grew before it was fenced"),
+            }
+        }
+    }
+
+    /// The records of complete batches. One that its owner left unfinished is followed by the start of
+    /// another, or by nothing.
+    pub fn committed(&self) -> Inherited {
+        let open = self.open.iter().map(|&listing| (self.chain.open_slot(), listing));
+        let (mut records, mut complete) = (Vec::new(), 0);
+        for (slot, listing) in self.closed.iter().copied().chain(open) {
+            if listing.starts_batch() && records.len() > complete {
+                hooks::probe("replay: an unfinished batch was dropped");
+                records.truncate(complete);
+            }
+            records.push((slot, listing));
+            if listing.ends_batch() {
+                complete = records.len();
+            }
+        }
+        records.truncate(complete);
+        Inherited::new(records)
+    }
+
+    pub fn into_log(self, cursor: Cursor) -> Log {
+        let records = self.closed.len() + self.open.len();
+        Log {
+            chain: self.chain,
+            cursor,
+            listings: self.open,
+            records,
+            spares: Vec::new(),
+            fetching_spare: false,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Returning segments to the pool: the one place where a plain write is sent (S9).
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tenure_host::{hooks, sleep, spawn};
+use tenure_pool::MemberId;
+use tenure_verbs::{Link, LinkLost};
+
+use super::Space;
+use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::place::Segment;
+use crate::segments::{RETRY_PAUSE, add};
+
+/// A crash strands the segments that are condemned but whose write is unsent, so these are kept few.
+const MOST_CONDEMNING: usize = 4;
+
+impl Space {
+    /// Frees segments that have been judged dead, in the background. The reserve is repaid first (S10).
+    pub fn free(self: &Rc<Self>, mut dead: Vec<Segment>) {
+        dead.sort_unstable();
+        dead.dedup();
+        for on_member in dead.chunk_by(|left, right| left.member == right.member) {
+            let (space, member, dead) = (self.clone(), on_member[0].member, on_member.to_vec());
+            spawn(async move {
+                let owed = space.reserve_shortfall(member).await.min(dead.len());
+                let state = |position: usize| if position < owed { State::Reserved } else { State::Free };
+                join_all(
+                    dead.iter()
+                        .enumerate()
+                        .map(|(position, &segment)| space.free_one(segment, state(position))),
+                )
+                .await;
+                space.enlist(member, dead[..owed].iter().map(|segment| segment.index).collect()).await;
+            });
+        }
+    }
+
+    async fn free_one(&self, segment: Segment, state: State) {
+        let Segment { member, index, generation } = segment;
+        loop {
+            if let Some((link, headers)) = self.read_headers(member, &[index]).await {
+                // S8: only the very use of the segment that was judged dead.
+                let is_it = |header: &Header| {
+                    matches!(header.state, State::Claimed { .. })
+                        && (header.generation() == generation || hooks::sabotaged("S8.generation"))
+                };
+                let Some(header) = headers[0].filter(is_it) else { return };
+                if self.wipe(&link, member, index, header, state).await.is_ok() {
+                    return;
+                }
+                hooks::probe("space: a free lost its connection");
+            }
+            sleep(5 * RETRY_PAUSE).await;
+        }
+    }
+
+    /// S9: the write that a condemned segment waits for may still arrive, unless its boot has ended.
+    pub(super) fn free_if_stranded(
+        self: &Rc<Self>,
+        link: &Link,
+        member: MemberId,
+        index: u32,
+        header: Header,
+        boot: u128,
+    ) {
+        if boot != link.greeting().boot || hooks::sabotaged("S9.boot") {
+            hooks::probe("space: a stranded free was finished");
+            let (space, link) = (self.clone(), link.clone());
+            spawn(async move { _ = space.wipe(&link, member, index, header, State::Free).await });
+        }
+    }
+
+    /// S9: condemns the segment, and on success sends one write on the same link, never to be repeated.
+    /// Nobody can claim the segment before that write has landed, so it cannot land on a later use.
+    async fn wipe(
+        &self,
+        link: &Link,
+        member: MemberId,
+        index: u32,
+        seen: Header,
+        state: State,
+    ) -> Result<(), LinkLost> {
+        let address = self.segments.pool.segment_address(member, index);
+        let encoded = |header: Header| Bytes::copy_from_slice(&header.encode(member, index));
+        self.condemned.until(|| self.condemning.get() < MOST_CONDEMNING).await;
+        self.condemning.set(self.condemning.get() + 1);
+        let condemned = encoded(Header::fresh(State::Condemned { boot: link.greeting().boot }));
+        let won = link.cas(address, HEADER_BYTES as u32, &seen.encode(member, index), condemned).await;
+        self.condemning.set(self.condemning.get() - 1);
+        self.condemned.notify();
+        if won? {
+            let header = Header::fresh(state);
+            link.write(address, self.segments.geometry.segment_bytes as u32, encoded(header)).await?;
+            add(&self.segments.counters.segments_freed, 1);
+            if state == State::Free {
+                self.note_free(member, index, header);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,215 @@
+//! The pool's free space, as one worker sees it.
+//!
+//! There is no allocator to ask and no shared free list: each segment's header says who holds it. A worker
+//! keeps sampling headers ([`survey`]), and that one activity finds free segments to claim, measures how
+//! full each memory node is, and sweeps up what crashes have left behind.
+
+mod free;
+mod reserve;
+mod survey;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures_channel::oneshot;
+use futures_util::future::join_all;
+use tenure_host::{Signal, hooks, now, spawn, timeout};
+use tenure_pool::{Lane, MemberId, PartitionId, Swapped};
+
+pub(crate) use self::reserve::quota;
+use self::survey::Knowledge;
+use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::place::Segment;
+use crate::format::record::Marker;
+use crate::segments::{Cursor, Segments};
+use crate::{Error, Partition};
+
+/// A claim that takes longer is left to settle by itself.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
+/// A memory node counts as having no free segment after this many headers showed none.
+const LONGEST_SEARCH: u32 = 4096;
+/// New segments go elsewhere when the home has less free than this and another node has plenty.
+const CROWDED: f32 = 0.04;
+const PLENTY: f32 = 0.2;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Claimant {
+    pub partition: PartitionId,
+    pub epoch: u32,
+}
+
+impl Claimant {
+    /// The header and first marker that claim a segment, and the cursor that they leave.
+    pub fn first_bytes(self, member: MemberId, index: u32) -> (BytesMut, Cursor) {
+        let Claimant { partition, epoch } = self;
+        let header = Header::fresh(State::Claimed { partition, epoch });
+        let segment = Segment { member, index, generation: header.generation() };
+        let cursor =
+            Cursor { segment, offset: HEADER_BYTES, marker: Marker { epoch, stamp: tenure_host::random() } };
+        let mut bytes = BytesMut::from(&header.encode(member, index)[..]);
+        bytes.extend_from_slice(&cursor.marker_bytes(partition));
+        (bytes, cursor)
+    }
+}
+
+impl Partition {
+    pub(crate) fn claimant(&self) -> Claimant {
+        Claimant { partition: self.id, epoch: self.epoch() }
+    }
+}
+
+/// A segment that nothing in the pool refers to yet. Dropping it frees it.
+pub(crate) struct Claimed {
+    space: Option<Rc<Space>>,
+    cursor: Cursor,
+}
+
+impl Claimed {
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Must be called before any CAS that would make the segment reachable is sent.
+    pub fn keep(mut self) -> Cursor {
+        self.space = None;
+        self.cursor
+    }
+}
+
+impl Drop for Claimed {
+    fn drop(&mut self) {
+        if let Some(space) = &self.space {
+            space.free(vec![self.cursor.segment]);
+        }
+    }
+}
+
+pub(crate) struct Space {
+    segments: Rc<Segments>,
+    members: RefCell<BTreeMap<MemberId, Rc<Knowledge>>>,
+    /// The partitions whose orphans this worker may sweep: those it has fenced (S8).
+    fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
+    full: Cell<bool>,
+    condemning: Cell<usize>,
+    condemned: Signal,
+}
+
+impl Space {
+    pub fn start(segments: Rc<Segments>) -> Rc<Space> {
+        let space = Rc::new(Space {
+            segments,
+            members: RefCell::default(),
+            fenced: RefCell::default(),
+            full: Cell::new(false),
+            condemning: Cell::new(0),
+            condemned: Signal::default(),
+        });
+        spawn(survey::patrol(Rc::downgrade(&space)));
+        space
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.full.get()
+    }
+
+    /// Up to `count` segments: on the home while it has room, else on the emptiest other node.
+    pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        let home = self.segments.pool.home(claimant.partition);
+        let mut members = self.segments.pool.members();
+        let preference = |&member: &MemberId| match self.free_share(member) {
+            free if member == home => {
+                if free < CROWDED {
+                    PLENTY
+                } else {
+                    f32::INFINITY
+                }
+            }
+            free => free,
+        };
+        members.sort_by(|left, right| preference(right).total_cmp(&preference(left)));
+        let mut claimed = Vec::new();
+        for member in members {
+            if claimed.len() < count {
+                claimed.extend(self.claim_on(member, claimant, count - claimed.len()).await);
+            }
+        }
+        claimed
+    }
+
+    /// Up to `count` free segments of one memory node.
+    pub async fn claim_on(
+        self: &Rc<Self>,
+        member: MemberId,
+        claimant: Claimant,
+        count: usize,
+    ) -> Vec<Claimed> {
+        let knowledge = self.knowledge(member);
+        let longest = LONGEST_SEARCH.min(self.segments.pool.segment_count(member));
+        let (mut claimed, mut fruitless) = (Vec::new(), 0);
+        while claimed.len() < count {
+            let candidates = knowledge.take_candidates(count - claimed.len());
+            if !candidates.is_empty() {
+                let attempts =
+                    candidates.into_iter().map(|(index, header)| self.claim(member, index, header, claimant));
+                let won: Vec<_> = join_all(attempts).await.into_iter().flatten().collect();
+                fruitless = if won.is_empty() { fruitless + 1 } else { 0 };
+                claimed.extend(won);
+            } else if knowledge.was_just_exhausted() {
+                break;
+            } else if fruitless >= longest {
+                hooks::probe("space: a memory node had no free segment");
+                knowledge.exhausted_at.set(Some(now()));
+                break;
+            } else {
+                let headers = fruitless.clamp(32, 512);
+                if timeout(CLAIM_PATIENCE, self.survey(member, headers)).await.flatten().is_none() {
+                    break;
+                }
+                fruitless += headers;
+            }
+        }
+        self.survey_after_claims(member, claimed.len());
+        claimed
+    }
+
+    /// One CAS on a header that was seen to be free or reserved.
+    async fn claim(
+        self: &Rc<Self>,
+        member: MemberId,
+        index: u32,
+        seen: Header,
+        claimant: Claimant,
+    ) -> Option<Claimed> {
+        let (space, (sender, receiver)) = (self.clone(), oneshot::channel());
+        // S3: the task outlives a caller that gives up, and then frees what it turns out to have won.
+        spawn(async move {
+            let (bytes, cursor) = claimant.first_bytes(member, index);
+            let (address, length) = (space.segments.address(cursor.segment, 0), bytes.len() as u32);
+            let expected = seen.encode(member, index);
+            match space
+                .segments
+                .pool
+                .swap(member, Lane::Request, address, length, &expected, bytes.freeze())
+                .await
+            {
+                Ok(Swapped::Applied) => drop(sender.send(Claimed { space: Some(space), cursor })),
+                _ => hooks::probe("space: a claim lost a race"),
+            }
+        });
+        timeout(CLAIM_PATIENCE, receiver).await?.ok()
+    }
+
+    /// Why nothing could be claimed. If the pool is full, puts are refused at once until space is seen.
+    pub fn explain_shortage(&self) -> Error {
+        let members = self.segments.pool.members();
+        if members.iter().any(|&member| self.is_starved(member)) {
+            hooks::probe("space: the pool was full");
+            self.full.set(true);
+            return Error::Full;
+        }
+        Error::TimedOut("a free segment")
+    }
+}

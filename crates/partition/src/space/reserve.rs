@@ -1,0 +1,130 @@
+//! The segments that each memory node keeps for deletes and for cleaning, so that a full pool can always
+//! make room (S10). Puts never take them.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tenure_host::hooks;
+use tenure_pool::{Lane, MemberId, Pool, Swapped};
+
+use super::{Claimant, Claimed, Space};
+use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::reserve::{Quota, decode_list, encode_list};
+
+const ATTEMPTS: usize = 4;
+
+pub(crate) fn quota(pool: &Pool, member: MemberId) -> Quota {
+    Quota::new(pool.segment_count(member), pool.layout().partitions, pool.layout().founders as usize)
+}
+
+struct List {
+    bytes: Bytes,
+    indices: Vec<u32>,
+}
+
+impl Space {
+    pub fn bundle(&self, member: MemberId) -> usize {
+        quota(&self.segments.pool, member).bundle
+    }
+
+    /// Deletes leave a whole bundle behind, for the cycle that turns them into free space.
+    pub async fn claim_for_deletes(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        let mut members = self.segments.pool.members();
+        members.sort_by_key(|&member| member != self.segments.pool.home(claimant.partition));
+        for member in members {
+            if let Some(claimed) = self.claim_reserved(member, claimant, count, self.bundle(member)).await {
+                hooks::probe("space: deletes drew on the reserve");
+                return claimed;
+            }
+        }
+        Vec::new()
+    }
+
+    /// Takes `count` segments off the list with one CAS, if `leave` remain. It is all or nothing, so that
+    /// two cycles cannot each hold half of what they need.
+    pub async fn claim_reserved(
+        self: &Rc<Self>,
+        member: MemberId,
+        claimant: Claimant,
+        count: usize,
+        leave: usize,
+    ) -> Option<Vec<Claimed>> {
+        for _ in 0..ATTEMPTS {
+            let mut list = self.read_list(member).await?;
+            let mut chosen = Vec::new();
+            while chosen.len() < count {
+                let missing = count - chosen.len();
+                let kept = list.indices.len().checked_sub(missing).filter(|&kept| kept >= leave)?;
+                chosen.extend(self.still_reserved(member, list.indices.split_off(kept)).await?);
+            }
+            if self.write_list(member, &list).await {
+                let claims =
+                    chosen.into_iter().map(|(index, header)| self.claim(member, index, header, claimant));
+                return join_all(claims).await.into_iter().collect();
+            }
+        }
+        None
+    }
+
+    pub(super) async fn reserve_shortfall(&self, member: MemberId) -> usize {
+        let list = self.read_list(member).await;
+        list.map_or(0, |list| quota(&self.segments.pool, member).total.saturating_sub(list.indices.len()))
+    }
+
+    /// Lists reserved segments that the list lacks, and makes those that it has no room for free.
+    pub(super) async fn enlist(&self, member: MemberId, mut indices: Vec<u32>) -> Option<()> {
+        while !indices.is_empty() {
+            let mut list = self.read_list(member).await?;
+            indices.retain(|index| !list.indices.contains(index));
+            let mut reserved = self.still_reserved(member, indices.clone()).await?;
+            let room = quota(&self.segments.pool, member).total.saturating_sub(list.indices.len());
+            let surplus = reserved.split_off(room.min(reserved.len()));
+            list.indices.extend(reserved.iter().map(|&(index, _)| index));
+            if reserved.is_empty() || self.write_list(member, &list).await {
+                join_all(surplus.into_iter().map(|(index, header)| self.unreserve(member, index, header)))
+                    .await;
+                break;
+            }
+        }
+        Some(())
+    }
+
+    async fn unreserve(&self, member: MemberId, index: u32, seen: Header) {
+        let (pool, free) = (&self.segments.pool, Header::fresh(State::Free));
+        let (expected, new) =
+            (seen.encode(member, index), Bytes::copy_from_slice(&free.encode(member, index)));
+        let address = pool.segment_address(member, index);
+        if pool.swap(member, Lane::Request, address, HEADER_BYTES as u32, &expected, new).await
+            == Ok(Swapped::Applied)
+        {
+            hooks::probe("space: a surplus reserved segment was released");
+            self.note_free(member, index, free);
+        }
+    }
+
+    async fn still_reserved(&self, member: MemberId, indices: Vec<u32>) -> Option<Vec<(u32, Header)>> {
+        let headers = indices.iter().zip(self.read_headers(member, &indices).await?.1);
+        let reserved = headers.filter_map(|(&index, header)| {
+            Some((index, header.filter(|header| header.state == State::Reserved)?))
+        });
+        Some(reserved.collect())
+    }
+
+    /// A damaged list counts as empty; surveys fill it again.
+    async fn read_list(&self, member: MemberId) -> Option<List> {
+        let pool = &self.segments.pool;
+        pool.link(member, Lane::Request).await.ok()?;
+        let length = quota(pool, member).list_bytes() as u32;
+        let bytes = pool.read(member, Lane::Request, pool.reserve_address(member), length).await.ok()?;
+        Some(List { indices: decode_list(&bytes, member).unwrap_or_default(), bytes })
+    }
+
+    async fn write_list(&self, member: MemberId, list: &List) -> bool {
+        let pool = &self.segments.pool;
+        let new = encode_list(&list.indices, quota(pool, member), member);
+        let (address, length) = (pool.reserve_address(member), new.len() as u32);
+        pool.swap(member, Lane::Request, address, length, &list.bytes, new.into()).await
+            == Ok(Swapped::Applied)
+    }
+}

@@ -1,0 +1,239 @@
+//! Sampling segment headers: to find free segments, to measure fullness, and to sweep.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use tenure_host::{Instant, hooks, random_below, sleep, spawn};
+use tenure_pool::{Lane, MemberId};
+use tenure_verbs::Link;
+
+use super::Space;
+use crate::Partition;
+use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::place::Segment;
+
+/// The estimates rest on about this many of the latest headers.
+const WINDOW: u32 = 512;
+/// Other workers claim the same segments, so old candidates are mostly gone.
+const MOST_CANDIDATES: usize = 24;
+const HEADERS_PER_CLAIM: u32 = 12;
+const PATROL_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_TICKS: u32 = 10;
+const IDLE_HEADERS: u32 = 32;
+const HEADERS_PER_TICK: u32 = 128;
+/// After a takeover, this many of the home's headers are swept at the faster pace.
+const SWEEP_AFTER_TAKEOVER: u32 = 8192;
+/// Larger than any count of segments and prime, so stepping by it visits each once, in scattered order.
+const STRIDE: u64 = 679_535_556_937;
+
+/// What this worker knows of one memory node's segments.
+#[derive(Default)]
+pub(super) struct Knowledge {
+    position: Cell<u32>,
+    sampled: Cell<u32>,
+    free_share: Cell<f32>,
+    condemned_share: Cell<f32>,
+    candidates: RefCell<VecDeque<(u32, Header)>>,
+    pub exhausted_at: Cell<Option<Instant>>,
+    /// Headers that the patrol still has to read.
+    owed: Cell<u32>,
+    owed_for_claims: Cell<u32>,
+    patrolling: Cell<bool>,
+}
+
+impl Knowledge {
+    pub fn take_candidates(&self, count: usize) -> Vec<(u32, Header)> {
+        let mut candidates = self.candidates.borrow_mut();
+        let kept = candidates.len().saturating_sub(count);
+        candidates.drain(kept..).collect()
+    }
+
+    pub fn was_just_exhausted(&self) -> bool {
+        self.exhausted_at.get().is_some_and(|at| at.elapsed() < Duration::from_millis(50))
+    }
+
+    fn owe(&self, headers: u32) {
+        self.owed.set(self.owed.get().max(headers));
+    }
+}
+
+impl Space {
+    pub(super) fn knowledge(&self, member: MemberId) -> Rc<Knowledge> {
+        let start = || Knowledge { position: (random_below(1 << 32) as u32).into(), ..Knowledge::default() };
+        self.members.borrow_mut().entry(member).or_insert_with(|| Rc::new(start())).clone()
+    }
+
+    /// The estimated share of the node's segments that are free. Until it is sampled, enough not to clean.
+    pub fn free_share(&self, member: MemberId) -> f32 {
+        let knowledge = self.knowledge(member);
+        if knowledge.sampled.get() == 0 { 0.15 } else { knowledge.free_share.get() }
+    }
+
+    pub fn is_starved(&self, member: MemberId) -> bool {
+        let exhausted_at = self.knowledge(member).exhausted_at.get();
+        self.free_share(member) < 0.005
+            || exhausted_at.is_some_and(|at| at.elapsed() < Duration::from_secs(1))
+    }
+
+    pub fn estimates(&self) -> (f32, u64) {
+        let (mut least_free, mut stranded_segments) = (1f32, 0.0);
+        for (&member, knowledge) in
+            self.members.borrow().iter().filter(|(_, knowledge)| knowledge.sampled.get() > 0)
+        {
+            least_free = least_free.min(knowledge.free_share.get());
+            stranded_segments +=
+                knowledge.condemned_share.get() * self.segments.pool.segment_count(member) as f32;
+        }
+        (least_free, stranded_segments as u64 * self.segments.geometry.segment_bytes as u64)
+    }
+
+    /// Lets this worker sweep the partition's orphans, from now until it drops the partition.
+    pub fn watch_over(&self, partition: &Rc<Partition>) {
+        self.fenced.borrow_mut().insert(partition.id, Rc::downgrade(partition));
+        if !partition.root.get().handed_over {
+            let home = self.segments.pool.home(partition.id);
+            self.knowledge(home).owe(SWEEP_AFTER_TAKEOVER.min(self.segments.pool.segment_count(home)));
+        }
+    }
+
+    pub(super) fn note_free(&self, member: MemberId, index: u32, header: Header) {
+        let knowledge = self.knowledge(member);
+        let mut candidates = knowledge.candidates.borrow_mut();
+        candidates.retain(|&(known, _)| known != index);
+        if candidates.len() == MOST_CANDIDATES {
+            candidates.pop_front();
+        }
+        candidates.push_back((index, header));
+        self.full.set(false);
+    }
+
+    /// Keeps the estimate as fresh as this worker's own use of space demands.
+    pub(super) fn survey_after_claims(self: &Rc<Self>, member: MemberId, claims: usize) {
+        let knowledge = self.knowledge(member);
+        let owed = knowledge.owed_for_claims.take() + claims as u32 * HEADERS_PER_CLAIM;
+        if owed < IDLE_HEADERS {
+            return knowledge.owed_for_claims.set(owed);
+        }
+        let space = self.clone();
+        spawn(async move { _ = space.survey(member, owed.min(WINDOW)).await });
+    }
+
+    /// Reads these headers on one link. An invalid one comes back as `None`.
+    pub(super) async fn read_headers(
+        &self,
+        member: MemberId,
+        indices: &[u32],
+    ) -> Option<(Link, Vec<Option<Header>>)> {
+        let pool = &self.segments.pool;
+        let link = pool.link(member, Lane::Request).await.ok()?;
+        let read = |&index: &u32| link.read(pool.segment_address(member, index), HEADER_BYTES as u32);
+        let reads: Vec<_> = indices.iter().map(read).collect();
+        let mut headers = Vec::with_capacity(indices.len());
+        for (&index, read) in indices.iter().zip(reads) {
+            headers.push(Header::decode(&read.await.ok()?, member, index));
+        }
+        Some((link, headers))
+    }
+
+    /// Reads the next `count` headers and acts on them. `None` if the node cannot be reached.
+    pub(super) async fn survey(self: &Rc<Self>, member: MemberId, count: u32) -> Option<Sample> {
+        let knowledge = self.knowledge(member);
+        self.segments.pool.link(member, Lane::Request).await.ok()?;
+        let total = self.segments.pool.segment_count(member);
+        let step = |_| {
+            knowledge
+                .position
+                .set(((u64::from(knowledge.position.get()) + STRIDE) % u64::from(total)) as u32);
+            knowledge.position.get()
+        };
+        let indices: Vec<u32> = (0..count.min(total)).map(step).collect();
+        let (link, headers) = self.read_headers(member, &indices).await?;
+
+        let (mut sample, mut condemned, mut orphans) =
+            (Sample { free: 0, reserved: Vec::new() }, 0, Vec::new());
+        for (index, header) in
+            indices.iter().zip(headers).filter_map(|(&index, header)| Some((index, header?)))
+        {
+            match header.state {
+                State::Free => {
+                    sample.free += 1;
+                    self.note_free(member, index, header);
+                }
+                State::Reserved => sample.reserved.push(index),
+                State::Claimed { .. } if self.is_orphan(header) => {
+                    hooks::probe("space: an orphan was swept");
+                    orphans.push(Segment { member, index, generation: header.generation() });
+                }
+                State::Claimed { .. } => {}
+                State::Condemned { boot } => {
+                    condemned += 1;
+                    self.free_if_stranded(&link, member, index, header, boot);
+                }
+            }
+        }
+        self.free(orphans);
+
+        let count = indices.len() as u32;
+        let sampled = (knowledge.sampled.get() + count).min(WINDOW.min(total).max(count));
+        knowledge.sampled.set(sampled);
+        for (share, seen) in [(&knowledge.free_share, sample.free), (&knowledge.condemned_share, condemned)] {
+            share.set((share.get() * (sampled - count) as f32 + seen as f32) / sampled as f32);
+        }
+        Some(sample)
+    }
+
+    /// S8: only a segment of an earlier epoch that the fenced log and its checkpoint do not reach. No later
+    /// owner can reach it either, since none adopts anything.
+    fn is_orphan(&self, header: Header) -> bool {
+        let State::Claimed { partition, epoch } = header.state else { return false };
+        let owned = self.fenced.borrow().get(&partition).and_then(Weak::upgrade);
+        owned.is_some_and(|owned| {
+            (epoch < owned.epoch() || hooks::sabotaged("S8.epoch")) && !owned.reaches(header.generation())
+        })
+    }
+
+    async fn patrol_member(self: Rc<Self>, member: MemberId, knowledge: Rc<Knowledge>) {
+        let (count, expected) = (knowledge.owed.get().min(HEADERS_PER_TICK), self.free_share(member));
+        knowledge.owed.set(knowledge.owed.get() - count);
+        if let Some(sample) = self.survey(member, count).await {
+            // An idle worker must notice soon that others have filled the node: it may hold the garbage.
+            let expected = expected * count as f32;
+            if (sample.free as f32) < (expected - 3.0 * expected.sqrt()).max(0.5) && expected > 2.0 {
+                knowledge.owe(WINDOW);
+            }
+            self.enlist(member, sample.reserved).await;
+        }
+        knowledge.patrolling.set(false);
+    }
+}
+
+pub(super) struct Sample {
+    free: u32,
+    reserved: Vec<u32>,
+}
+
+/// Surveys even when nothing is being claimed. Sweeps must repeat, because claims arrive late (S8).
+pub(super) async fn patrol(space: Weak<Space>) {
+    for tick in 0u32.. {
+        sleep(PATROL_INTERVAL).await;
+        let Some(space) = space.upgrade() else { return };
+        let pool = &space.segments.pool;
+        if space.is_full() {
+            pool.members().into_iter().for_each(|member| space.knowledge(member).owe(HEADERS_PER_TICK));
+        } else if tick % IDLE_TICKS == 0 {
+            space.fenced.borrow_mut().retain(|_, partition| partition.strong_count() > 0);
+            let mut due: BTreeSet<_> =
+                space.fenced.borrow().keys().map(|&partition| pool.home(partition)).collect();
+            let members = pool.members();
+            due.insert(members[(tick / IDLE_TICKS) as usize % members.len()]);
+            due.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));
+        }
+        for (&member, knowledge) in space.members.borrow().iter() {
+            if knowledge.owed.get() > 0 && !knowledge.patrolling.replace(true) {
+                spawn(space.clone().patrol_member(member, knowledge.clone()));
+            }
+        }
+    }
+}
