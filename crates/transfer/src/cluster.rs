@@ -1,0 +1,163 @@
+//! A cluster client for commands that are safe to repeat.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tenure_resp::Value;
+
+use crate::connection::{Connection, Endpoint, printable};
+
+/// How long one batch is retried.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const RETRIED_ERRORS: [&[u8]; 4] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING"];
+
+/// Each range's first slot, and its owner's address.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct SlotMap(BTreeMap<u16, String>);
+
+impl SlotMap {
+    pub fn fetch(connection: &mut Connection, asked: &str) -> Result<SlotMap> {
+        let reply = connection.call(&["CLUSTER", "SLOTS"])?;
+        let ranges = reply
+            .as_array()
+            .and_then(|ranges| ranges.iter().map(|range| parse_range(range, asked)).collect());
+        let map = SlotMap(ranges.with_context(|| format!("{asked} sent a malformed slot map"))?);
+        ensure!(map.0.contains_key(&0), "the cluster at {asked} is not ready: it does not serve every slot");
+        Ok(map)
+    }
+
+    pub fn nodes(&self) -> BTreeSet<&str> {
+        self.0.values().map(String::as_str).collect()
+    }
+
+    fn owner(&self, slot: u16) -> &str {
+        self.0.range(..=slot).next_back().expect("a range starts at slot 0").1
+    }
+}
+
+fn parse_range(range: &Value, asked: &str) -> Option<(u16, String)> {
+    let [Value::Integer(first), _, Value::Array(node), ..] = range.as_array()? else { return None };
+    let [host, Value::Integer(port), ..] = &node[..] else { return None };
+    let address = match host.as_text().unwrap_or_default() {
+        "" => format!("{}:{port}", asked.rsplit_once(':')?.0),
+        host if host.contains(':') => format!("[{host}]:{port}"),
+        host => format!("{host}:{port}"),
+    };
+    Some((u16::try_from(*first).ok()?, printable(address.as_bytes())))
+}
+
+pub(crate) struct Cluster {
+    seed: Endpoint,
+    map: SlotMap,
+    connections: BTreeMap<String, Connection>,
+    refreshes: usize,
+}
+
+/// A client of the same cluster, with connections of its own.
+impl Clone for Cluster {
+    fn clone(&self) -> Cluster {
+        Cluster { seed: self.seed.clone(), map: self.map.clone(), connections: BTreeMap::new(), refreshes: 0 }
+    }
+}
+
+impl Cluster {
+    pub fn open(seed: Endpoint) -> Result<Cluster> {
+        let mut connection = Connection::open(&seed)?;
+        let known = connection.call(&["COMMAND", "INFO", "TENURE.LOAD"])?;
+        ensure!(known != Value::Array(vec![Value::Null]), "{} is not a Tenure node", seed.address);
+        let map = SlotMap::fetch(&mut connection, &seed.address)?;
+        Ok(Cluster { seed, map, connections: BTreeMap::new(), refreshes: 0 })
+    }
+
+    /// The sum of the nodes' counts, which is approximate while partitions move.
+    pub fn key_count(&mut self) -> Result<u64> {
+        self.retry(|cluster| {
+            let map = cluster.map.clone();
+            let counts = map.nodes().into_iter().map(|node| {
+                let count = cluster.using(node, |connection| connection.call(&["DBSIZE"]))?;
+                Ok(count.as_integer().context("DBSIZE is not a number")? as u64)
+            });
+            counts.sum()
+        })
+    }
+
+    /// Runs one command for each slot, written by `queue(index, connection)`, and returns the replies in order.
+    /// Redirects, passing refusals and lost connections are retried; other error replies are returned.
+    pub fn pipeline(&mut self, slots: &[u16], queue: impl Fn(usize, &mut Connection)) -> Result<Vec<Value>> {
+        let mut replies = vec![None; slots.len()];
+        self.retry(|cluster| cluster.attempt(slots, &queue, &mut replies))?;
+        Ok(replies.into_iter().flatten().collect())
+    }
+
+    fn attempt(
+        &mut self,
+        slots: &[u16],
+        queue: &impl Fn(usize, &mut Connection),
+        replies: &mut [Option<Value>],
+    ) -> Result<()> {
+        let mut by_node = BTreeMap::<&str, Vec<usize>>::new();
+        for index in (0..slots.len()).filter(|&index| replies[index].is_none()) {
+            by_node.entry(self.map.owner(slots[index])).or_default().push(index);
+        }
+        let mut batches: Vec<_> =
+            by_node.into_iter().map(|(node, indices)| (node.to_owned(), indices)).collect();
+
+        let mut trouble = None;
+        batches.retain(|(node, indices)| {
+            let sent = self.using(node, |connection| {
+                indices.iter().for_each(|&index| queue(index, connection));
+                connection.flush()
+            });
+            sent.map_err(|error| trouble = Some(error)).is_ok()
+        });
+        for (node, indices) in batches {
+            let received = self.using(&node, |connection| {
+                for index in indices {
+                    match connection.receive()? {
+                        Value::Error(text) if RETRIED_ERRORS.iter().any(|code| text.starts_with(code)) => {
+                            trouble = Some(anyhow!("{node} answered: {}", printable(&text)));
+                        }
+                        reply => replies[index] = Some(reply),
+                    }
+                }
+                Ok(())
+            });
+            trouble = received.err().or(trouble);
+        }
+        trouble.map_or(Ok(()), Err)
+    }
+
+    fn retry<T>(&mut self, mut attempt: impl FnMut(&mut Cluster) -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match attempt(self) {
+                Err(_) if Instant::now() < deadline => sleep(RETRY_PAUSE),
+                result => return result.with_context(|| format!("gave up after {PATIENCE:?}")),
+            }
+            self.refresh();
+        }
+    }
+
+    /// Asks for the map, a different node each time, as any of them may be the one that failed.
+    fn refresh(&mut self) {
+        let mut nodes = self.map.nodes();
+        nodes.insert(&self.seed.address);
+        self.refreshes += 1;
+        let node = nodes.iter().nth(self.refreshes % nodes.len()).expect("it is in range").to_string();
+        if let Ok(map) = self.using(&node, |connection| SlotMap::fetch(connection, &node)) {
+            self.map = map;
+        }
+    }
+
+    fn using<T>(&mut self, node: &str, action: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+        let connection = match self.connections.entry(node.to_owned()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Connection::open(&self.seed.at(node))?),
+        };
+        action(connection).inspect_err(|_| drop(self.connections.remove(node)))
+    }
+}

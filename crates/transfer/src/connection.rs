@@ -1,0 +1,113 @@
+//! One blocking, pipelined connection.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::BytesMut;
+use tenure_resp::{ReplyParser, Value, write_request};
+
+/// Longer than a node may hold a request for a key that is moving.
+const TIMEOUT: Duration = Duration::from_secs(6);
+const READ_BYTES: usize = 256 * 1024;
+
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub address: String,
+    pub user: Option<String>,
+    pub password: Option<String>,
+}
+
+impl Endpoint {
+    /// Another node, with the same credentials.
+    pub fn at(&self, address: &str) -> Endpoint {
+        Endpoint { address: address.to_owned(), ..self.clone() }
+    }
+}
+
+/// After an error, a connection is out of step and must be dropped.
+pub(crate) struct Connection {
+    address: String,
+    stream: TcpStream,
+    output: BytesMut,
+    input: BytesMut,
+    chunk: Box<[u8]>,
+    parser: ReplyParser,
+}
+
+impl Connection {
+    pub fn open(endpoint: &Endpoint) -> Result<Connection> {
+        let address = endpoint.address.clone();
+        let stream = connect(&address).with_context(|| format!("cannot connect to {address}"))?;
+        let (output, input, parser) = Default::default();
+        let mut connection =
+            Connection { address, stream, output, input, chunk: vec![0; READ_BYTES].into(), parser };
+        if let Some(password) = &endpoint.password {
+            let login = ["AUTH"].into_iter().chain(endpoint.user.as_deref()).chain([password.as_str()]);
+            connection.queue(&login.collect::<Vec<_>>());
+            // The reply is not shown: a server that does not know AUTH would quote the password.
+            if let Value::Error(_) = connection.receive()? {
+                bail!("{} refused the password", endpoint.address);
+            }
+        }
+        Ok(connection)
+    }
+
+    pub fn queue(&mut self, command: &[impl AsRef<[u8]>]) {
+        write_request(&mut self.output, command);
+    }
+
+    /// Sends what is queued. Nothing is read meanwhile, so either the requests or their replies must be small
+    /// enough for the sockets' buffers.
+    pub fn flush(&mut self) -> Result<()> {
+        self.stream.write_all(&self.output).with_context(|| format!("cannot send to {}", self.address))?;
+        self.output.clear();
+        Ok(())
+    }
+
+    /// The next reply, which may be an error reply.
+    pub fn receive(&mut self) -> Result<Value> {
+        self.flush()?;
+        loop {
+            let context = || format!("no answer from {}", self.address);
+            if let Some(value) = self.parser.parse(&mut self.input).with_context(context)? {
+                return Ok(value);
+            }
+            match self.stream.read(&mut self.chunk) {
+                Ok(0) => bail!("{} closed the connection", self.address),
+                Ok(received) => self.input.extend_from_slice(&self.chunk[..received]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error).with_context(context),
+            }
+        }
+    }
+
+    /// Runs one command, which must succeed.
+    pub fn call(&mut self, command: &[&str]) -> Result<Value> {
+        self.queue(command);
+        match self.receive()? {
+            Value::Error(text) => {
+                bail!("{} answered {} with: {}", self.address, command[0], printable(&text))
+            }
+            value => Ok(value),
+        }
+    }
+}
+
+/// A server's words, safe to print.
+pub(crate) fn printable(text: &[u8]) -> String {
+    String::from_utf8_lossy(text).replace(char::is_control, "?")
+}
+
+fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the name has no address"));
+    for candidate in address.to_socket_addrs()? {
+        result = result.or_else(|_| TcpStream::connect_timeout(&candidate, TIMEOUT));
+    }
+    let stream = result?;
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
+    Ok(stream)
+}

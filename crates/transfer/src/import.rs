@@ -1,0 +1,114 @@
+//! `tenure import`.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::iter;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+
+use crate::cluster::{Cluster, SlotMap};
+use crate::connection::{Connection, Endpoint};
+use crate::destination::{Loader, open_destination};
+use crate::options::{Options, read_password};
+use crate::pace::{Batcher, Pace};
+use crate::source::Source;
+use crate::workers::run_jobs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A Redis or Valkey server, or any node of a cluster of them
+    #[arg(long, env = "TENURE_FROM", value_name = "HOST:PORT")]
+    from: String,
+    /// The source's user, if not the default one
+    #[arg(long, env = "TENURE_FROM_USER", value_name = "NAME", requires = "from_password_file")]
+    from_user: Option<String>,
+    /// A file whose first line is the source's password
+    #[arg(long, env = "TENURE_FROM_PASSWORD_FILE", value_name = "FILE")]
+    from_password_file: Option<PathBuf>,
+    /// Write into a cluster that already holds keys, replacing those of the same name
+    #[arg(long, env = "TENURE_OVERWRITE")]
+    overwrite: bool,
+    #[command(flatten)]
+    options: Options,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let password = args.from_password_file.as_deref().map(read_password).transpose()?;
+    let seed = Endpoint { address: args.from, user: args.from_user, password };
+    let slots = slot_map(&seed)?;
+    let nodes: Vec<_> = match &slots {
+        Some(slots) => slots.nodes().into_iter().map(|node| seed.at(node)).collect(),
+        None => vec![seed.clone()],
+    };
+    let cluster = open_destination(&args.options, args.overwrite)?;
+
+    let mut sources = nodes.iter().map(Source::open).collect::<Result<Vec<_>>>()?;
+    let mut databases = BTreeMap::<String, u64>::new();
+    for source in &mut sources {
+        source.databases()?.into_iter().for_each(|(name, keys)| *databases.entry(name).or_default() += keys);
+    }
+    let loader = Loader::new(Pace::new(args.options.rate, databases.remove("db0").unwrap_or(0)));
+    for (name, keys) in databases {
+        loader.omit_keys(keys, &format!("{keys} keys in {name}"), "Tenure has only database 0")?;
+    }
+
+    let worker = Worker { cluster, sources: BTreeMap::new(), batcher: Batcher::default() };
+    let copy =
+        |worker: &mut Worker, (node, keys): (usize, Vec<Bytes>)| worker.copy(&nodes[node], &keys, &loader);
+    run_jobs(args.options.jobs, &worker, pages(sources), copy)?;
+    // SCAN misses keys that move to a node whose scan has passed them.
+    ensure!(slot_map(&seed)? == slots, "the source's slots moved meanwhile; import again, with --overwrite");
+    loader.finish("Imported")
+}
+
+/// `None` if the source is not a cluster.
+fn slot_map(seed: &Endpoint) -> Result<Option<SlotMap>> {
+    let mut connection = Connection::open(seed)?;
+    let info = connection.call(&["INFO", "cluster"])?;
+    let clustered = info.as_text().is_some_and(|text| text.contains("cluster_enabled:1"));
+    clustered.then(|| SlotMap::fetch(&mut connection, &seed.address)).transpose()
+}
+
+/// Pages of keys from each source in turn, with the source's number.
+fn pages(sources: Vec<Source>) -> impl Iterator<Item = Result<(usize, Vec<Bytes>)>> {
+    let mut unfinished: VecDeque<_> =
+        sources.into_iter().enumerate().zip(iter::repeat("0".to_owned())).collect();
+    iter::from_fn(move || {
+        let ((node, mut source), cursor) = unfinished.pop_front()?;
+        Some(source.scan(&cursor).map(|(keys, next)| {
+            unfinished.extend(next.map(|next| ((node, source), next)));
+            (node, keys)
+        }))
+    })
+}
+
+struct Worker {
+    cluster: Cluster,
+    sources: BTreeMap<String, Source>,
+    batcher: Batcher,
+}
+
+/// A worker with connections of its own.
+impl Clone for Worker {
+    fn clone(&self) -> Worker {
+        Worker { cluster: self.cluster.clone(), sources: BTreeMap::new(), batcher: Batcher::default() }
+    }
+}
+
+impl Worker {
+    fn copy(&mut self, node: &Endpoint, mut keys: &[Bytes], loader: &Loader) -> Result<()> {
+        let source = match self.sources.entry(node.address.clone()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Source::open(node)?),
+        };
+        while let Some(batch) = self.batcher.take(&mut keys) {
+            let batch = source.read(batch)?;
+            self.batcher.observe(&batch.records);
+            batch.omissions.into_iter().try_for_each(|omission| loader.omit(omission))?;
+            loader.load(&mut self.cluster, batch.records)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+//! `tenure backup`, `tenure restore` and `tenure import`.
+//!
+//! All three are ordinary cluster clients, so they work on a live cluster, through moves and crashes, and can
+//! break none of its rules. Several threads each pipeline one small batch at a time, under one shared rate.
+
+mod archive;
+pub mod backup;
+mod cluster;
+mod connection;
+mod destination;
+pub mod import;
+mod options;
+mod pace;
+mod record;
+pub mod restore;
+mod source;
+mod workers;

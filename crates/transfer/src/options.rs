@@ -1,0 +1,40 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use crate::connection::Endpoint;
+
+/// The flags that all three commands take.
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    /// Any compute node of the Tenure cluster
+    #[arg(long, env = "TENURE_CLUSTER", value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    cluster: String,
+    /// A file whose first line is the cluster's client password
+    #[arg(long, env = "TENURE_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// The most bytes to move in a second; a key counts as at least 1KiB
+    #[arg(long, env = "TENURE_RATE", value_name = "SIZE", default_value = "256MiB", value_parser = parse_rate)]
+    pub rate: u64,
+    /// How many batches to have in flight
+    #[arg(long, env = "TENURE_JOBS", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub jobs: u16,
+}
+
+impl Options {
+    pub fn endpoint(&self) -> Result<Endpoint> {
+        let password = self.password_file.as_deref().map(read_password).transpose()?;
+        Ok(Endpoint { address: self.cluster.clone(), user: None, password })
+    }
+}
+
+pub(crate) fn read_password(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let password = text.trim_start_matches('\u{feff}').lines().map(str::trim).find(|line| !line.is_empty());
+    password.map(str::to_owned).with_context(|| format!("{} holds no password", path.display()))
+}
+
+fn parse_rate(text: &str) -> Result<u64> {
+    parse_size::parse_size(text).ok().filter(|&rate| rate > 0).context("expected a size such as 64MiB")
+}

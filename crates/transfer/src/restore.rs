@@ -1,0 +1,54 @@
+//! `tenure restore`.
+
+use std::fs::File;
+use std::io::Seek;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use indicatif::HumanCount;
+
+use crate::archive::Reader;
+use crate::destination::{Loader, open_destination};
+use crate::options::Options;
+use crate::pace::{Pace, progress_bar};
+use crate::workers::run_jobs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file made by `tenure backup`
+    #[arg(env = "TENURE_FILE")]
+    file: PathBuf,
+    /// Only check that the file is whole; needs no cluster
+    #[arg(long, env = "TENURE_CHECK")]
+    check: bool,
+    /// Write into a cluster that already holds keys, replacing those of the same name
+    #[arg(long, env = "TENURE_OVERWRITE")]
+    overwrite: bool,
+    #[command(flatten)]
+    options: Options,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let unusable = || format!("cannot restore {}", args.file.display());
+    let mut file = File::open(&args.file).with_context(unusable)?;
+    // The destination is looked at first, because checking a large file takes a while.
+    let cluster = if args.check { None } else { Some(open_destination(&args.options, args.overwrite)?) };
+    let keys = check(&file).with_context(unusable)?;
+    let Some(cluster) = cluster else {
+        eprintln!("{} is whole, and holds {} keys", args.file.display(), HumanCount(keys));
+        return Ok(());
+    };
+
+    file.rewind().with_context(unusable)?;
+    let loader = Loader::new(Pace::new(args.options.rate, keys));
+    run_jobs(args.options.jobs, &cluster, Reader::new(file)?, |cluster, records| {
+        loader.load(cluster, records)
+    })?;
+    loader.finish("Restored")
+}
+
+/// Reads the whole file, so that a bad one is refused before anything is written. Returns its number of keys.
+fn check(file: &File) -> Result<u64> {
+    let bar = progress_bar(file.metadata()?.len(), "checking {wide_bar} {bytes}/{total_bytes}");
+    Reader::new(bar.wrap_read(file))?.map(|records| Ok(records?.len() as u64)).sum()
+}

@@ -1,0 +1,179 @@
+//! Reading one Redis or Valkey server. Nothing here writes to it.
+
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use tenure_commands::{HASH, STRING, encode_hash};
+use tenure_resp::{Limits, Value};
+
+use crate::connection::{Connection, Endpoint, printable};
+use crate::record::{Omission, Record};
+
+const SCAN_KEYS: &str = "1000";
+/// More fields than this cannot fit in a request, so the source is not asked to send them.
+const MAX_FIELDS: i64 = Limits::DEFAULT.request_bytes as i64 / 8;
+
+pub(crate) struct Source {
+    connection: Connection,
+    /// Before Redis 7 there is only `PTTL`, which is added to this machine's clock.
+    has_absolute_deadlines: bool,
+    has_field_deadlines: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub records: Vec<Record>,
+    pub omissions: Vec<Omission>,
+}
+
+impl Source {
+    pub fn open(endpoint: &Endpoint) -> Result<Source> {
+        let mut connection = Connection::open(endpoint)?;
+        let known = connection.call(&["COMMAND", "INFO", "PEXPIRETIME", "HPEXPIRETIME"])?;
+        let Some([absolute, fields]) = known.as_array() else {
+            bail!("the reply to COMMAND INFO is malformed")
+        };
+        let (has_absolute_deadlines, has_field_deadlines) =
+            (*absolute != Value::Null, *fields != Value::Null);
+        Ok(Source { connection, has_absolute_deadlines, has_field_deadlines })
+    }
+
+    /// Each database that holds keys, such as `db0`, and how many.
+    pub fn databases(&mut self) -> Result<Vec<(String, u64)>> {
+        let info = self.connection.call(&["INFO", "keyspace"])?;
+        let databases = info.as_text().unwrap_or_default().lines().filter_map(|line| {
+            let (name, counts) = line.split_once(":keys=")?;
+            Some((printable(name.as_bytes()), counts.split(',').next()?.parse().ok()?))
+        });
+        Ok(databases.collect())
+    }
+
+    /// A page of keys, and the next cursor unless this is the last page.
+    pub fn scan(&mut self, cursor: &str) -> Result<(Vec<Bytes>, Option<String>)> {
+        let reply = self.connection.call(&["SCAN", cursor, "COUNT", SCAN_KEYS])?;
+        let Some([next, Value::Array(keys)]) = reply.as_array() else {
+            bail!("the reply to SCAN is malformed")
+        };
+        let next = next.as_text().context("the SCAN cursor is malformed")?;
+        Ok((
+            keys.iter().filter_map(Value::as_bytes).cloned().collect(),
+            (next != "0").then(|| next.to_owned()),
+        ))
+    }
+
+    /// Reads every key as a string first, so that only other types cost more round trips.
+    pub fn read(&mut self, keys: &[Bytes]) -> Result<Batch> {
+        let mut batch = Batch::default();
+        let mut others = Vec::new();
+        for (key, deadline_ms, reply) in self.with_deadlines("GET", keys)? {
+            match reply {
+                Value::Bulk(value) => batch.records.push(Record { key, kind: STRING, deadline_ms, value }),
+                Value::Null => {}
+                _ => others.push(key),
+            }
+        }
+        let hashes = self.keep_hashes(others, &mut batch)?;
+        self.read_hashes(&hashes, &mut batch)?;
+        Ok(batch)
+    }
+
+    fn keep_hashes(&mut self, keys: Vec<Bytes>, batch: &mut Batch) -> Result<Vec<Bytes>> {
+        for key in &keys {
+            self.connection.queue(&[b"TYPE", &key[..]]);
+            self.connection.queue(&[b"HLEN", &key[..]]);
+        }
+        let mut hashes = Vec::new();
+        for key in keys {
+            let (kind, length) = (self.receive()?, self.receive()?);
+            match (kind.as_text().context("the reply to TYPE is malformed")?, length.as_integer()) {
+                ("none", _) => {}
+                ("hash", Some(MAX_FIELDS..)) => batch.omit(key, "the hash has too many fields"),
+                ("hash", _) => hashes.push(key),
+                ("string", _) => batch.omit(key, "its type changed while it was read"),
+                (kind, _) => batch.omit(key, &format!("Tenure has no {} type", printable(kind.as_bytes()))),
+            }
+        }
+        Ok(hashes)
+    }
+
+    fn read_hashes(&mut self, keys: &[Bytes], batch: &mut Batch) -> Result<()> {
+        let mut hashes = Vec::new();
+        for (key, deadline_ms, reply) in self.with_deadlines("HGETALL", keys)? {
+            let Some(items) = reply.as_array() else {
+                batch.omit(key, "its type changed while it was read");
+                continue;
+            };
+            let items: Vec<&[u8]> = items.iter().filter_map(Value::as_bytes).map(|item| &item[..]).collect();
+            let pairs = items.as_chunks().0.iter().map(|&[name, value]| (name, value));
+            if pairs.len() == 0 {
+                continue;
+            }
+            if self.has_field_deadlines {
+                let count = pairs.len().to_string();
+                let head = [b"HPEXPIRETIME", &key[..], b"FIELDS", count.as_bytes()];
+                self.connection
+                    .queue(&head.into_iter().chain(pairs.clone().map(|(name, _)| name)).collect::<Vec<_>>());
+            }
+            hashes.push(Record { key, kind: HASH, deadline_ms, value: encode_hash(pairs) });
+        }
+        for hash in hashes {
+            if self.has_field_deadlines && self.receive_any_deadline()? {
+                batch.omit(hash.key, "some of its fields have deadlines of their own");
+            } else {
+                batch.records.push(hash);
+            }
+        }
+        Ok(())
+    }
+
+    fn receive_any_deadline(&mut self) -> Result<bool> {
+        let deadlines = self.receive()?;
+        Ok(deadlines.as_array().unwrap_or_default().iter().any(|deadline| deadline.as_integer() >= Some(0)))
+    }
+
+    /// Runs `command` on each key, in one transaction with a read of its deadline.
+    fn with_deadlines(&mut self, command: &str, keys: &[Bytes]) -> Result<Vec<(Bytes, u64, Value)>> {
+        let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
+            true => ("PEXPIRETIME", 0),
+            false => ("PTTL", UNIX_EPOCH.elapsed()?.as_millis() as u64),
+        };
+        for key in keys {
+            self.connection.queue(&["MULTI"]);
+            self.connection.queue(&[deadline_command.as_bytes(), key]);
+            self.connection.queue(&[command.as_bytes(), key]);
+            self.connection.queue(&["EXEC"]);
+        }
+        let mut results = Vec::with_capacity(keys.len());
+        for key in keys {
+            (0..3).try_for_each(|_| self.receive().map(drop))?;
+            let Value::Array(replies) = self.receive()? else {
+                bail!("the source did not run a transaction")
+            };
+            let Ok([Value::Integer(deadline), reply]) = <[Value; 2]>::try_from(replies) else {
+                bail!("the reply to EXEC is malformed");
+            };
+            results.push((key.clone(), u64::try_from(deadline).map_or(0, |ms| origin_ms + ms), reply));
+        }
+        Ok(results)
+    }
+
+    /// The next reply. Only `WRONGTYPE` is an answer; any other error ends the import.
+    fn receive(&mut self) -> Result<Value> {
+        match self.connection.receive()? {
+            Value::Error(text) if text.starts_with(b"MOVED") || text.starts_with(b"ASK") => {
+                bail!("the source cluster is moving slots; import again when it has finished")
+            }
+            Value::Error(text) if !text.starts_with(b"WRONGTYPE") => {
+                bail!("the source answered: {}", printable(&text))
+            }
+            reply => Ok(reply),
+        }
+    }
+}
+
+impl Batch {
+    fn omit(&mut self, key: Bytes, reason: &str) {
+        self.omissions.push(Omission { key, reason: reason.to_owned() });
+    }
+}
