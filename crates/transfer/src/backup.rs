@@ -25,7 +25,6 @@ const PAGE_KEYS: usize = 128;
 #[derive(clap::Args)]
 pub struct Args {
     /// The file to create; it appears only once it is whole
-    #[arg(env = "TENURE_FILE")]
     file: PathBuf,
     #[command(flatten)]
     options: Options,

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::BytesMut;
 use tenure_resp::{ReplyParser, Value, write_request};
 
@@ -61,7 +61,10 @@ impl Connection {
     /// Sends what is queued. Nothing is read meanwhile, so either the requests or their replies must be small
     /// enough for the sockets' buffers.
     pub fn flush(&mut self) -> Result<()> {
-        self.stream.write_all(&self.output).with_context(|| format!("cannot send to {}", self.address))?;
+        // Not kept as an `io::Error`: the binary takes a broken pipe to mean that its output was closed.
+        self.stream
+            .write_all(&self.output)
+            .map_err(|error| anyhow!("cannot send to {}: {error}", self.address))?;
         self.output.clear();
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::io::{Write, stdout};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tenure_resp::{Value, key_slot};
 
 use crate::cluster::Cluster;
@@ -62,7 +62,8 @@ impl Loader {
     /// Names what is left out on standard output, a line each.
     pub fn omit_keys(&self, count: u64, what: &str, reason: &str) -> Result<()> {
         self.omitted.fetch_add(count, Relaxed);
-        Ok(self.pace.without_bar(|| writeln!(stdout(), "{what}\t{reason}"))?)
+        let named = self.pace.without_bar(|| writeln!(stdout(), "{what}\t{reason}"));
+        named.map_err(|error| anyhow!("stopped, as the keys that are left out cannot be named: {error}"))
     }
 
     pub fn finish(self, verb: &str) -> Result<()> {

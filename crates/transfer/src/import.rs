@@ -19,16 +19,16 @@ use crate::workers::run_jobs;
 #[derive(clap::Args)]
 pub struct Args {
     /// A Redis or Valkey server, or any node of a cluster of them
-    #[arg(long, env = "TENURE_FROM", value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     from: String,
     /// The source's user, if not the default one
-    #[arg(long, env = "TENURE_FROM_USER", value_name = "NAME", requires = "from_password_file")]
+    #[arg(long, value_name = "NAME", requires = "from_password_file")]
     from_user: Option<String>,
     /// A file whose first line is the source's password
-    #[arg(long, env = "TENURE_FROM_PASSWORD_FILE", value_name = "FILE")]
+    #[arg(long, value_name = "FILE")]
     from_password_file: Option<PathBuf>,
     /// Write into a cluster that already holds keys, replacing those of the same name
-    #[arg(long, env = "TENURE_OVERWRITE")]
+    #[arg(long)]
     overwrite: bool,
     #[command(flatten)]
     options: Options,

@@ -2,6 +2,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 
 use crate::connection::Endpoint;
 
@@ -9,16 +10,16 @@ use crate::connection::Endpoint;
 #[derive(clap::Args)]
 pub(crate) struct Options {
     /// Any compute node of the Tenure cluster
-    #[arg(long, env = "TENURE_CLUSTER", value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
     cluster: String,
     /// A file whose first line is the cluster's client password
-    #[arg(long, env = "TENURE_PASSWORD_FILE", value_name = "FILE")]
+    #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
     /// The most bytes to move in a second; a key counts as at least 1KiB
-    #[arg(long, env = "TENURE_RATE", value_name = "SIZE", default_value = "256MiB", value_parser = parse_rate)]
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_rate)]
     pub rate: u64,
     /// How many batches to have in flight
-    #[arg(long, env = "TENURE_JOBS", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub jobs: u16,
 }
 
@@ -36,5 +37,9 @@ pub(crate) fn read_password(path: &Path) -> Result<String> {
 }
 
 fn parse_rate(text: &str) -> Result<u64> {
-    parse_size::parse_size(text).ok().filter(|&rate| rate > 0).context("expected a size such as 64MiB")
+    text.parse()
+        .ok()
+        .map(|ByteSize(bytes)| bytes)
+        .filter(|&rate| rate > 0)
+        .context("expected a size such as 64MiB")
 }

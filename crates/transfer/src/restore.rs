@@ -16,13 +16,12 @@ use crate::workers::run_jobs;
 #[derive(clap::Args)]
 pub struct Args {
     /// A file made by `tenure backup`
-    #[arg(env = "TENURE_FILE")]
     file: PathBuf,
     /// Only check that the file is whole; needs no cluster
-    #[arg(long, env = "TENURE_CHECK")]
+    #[arg(long)]
     check: bool,
     /// Write into a cluster that already holds keys, replacing those of the same name
-    #[arg(long, env = "TENURE_OVERWRITE")]
+    #[arg(long)]
     overwrite: bool,
     #[command(flatten)]
     options: Options,
