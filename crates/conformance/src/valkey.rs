@@ -61,7 +61,8 @@ impl Drop for Valkey {
     }
 }
 
-fn free_address() -> SocketAddr {
+/// A loopback address that nothing listened on a moment ago.
+pub fn free_address() -> SocketAddr {
     TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr()).expect("a port is free")
 }
 
