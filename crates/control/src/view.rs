@@ -73,7 +73,8 @@ impl View {
         }
     }
 
-    /// Grows with each plan, and is the same on every node. Zero before the first.
+    /// Differs for each plan, and is the same on every node. Zero before the first. It grows, except when
+    /// rival planners meet.
     pub fn version(&self) -> u64 {
         self.plan.version.sequence
     }

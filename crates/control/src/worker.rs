@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The longest advertised address, so that a board cell keeps room for loads.
-pub const MAX_ADDRESS_BYTES: usize = 120;
+pub const MAX_ADDRESS_BYTES: usize = 100;
 
 /// The number of a worker's board cell, which is also the number of its lease word on every memory node.
 pub type CellId = u32;
@@ -59,5 +59,22 @@ pub struct Worker {
 impl Worker {
     pub fn is_alive(&self) -> bool {
         self.state != State::Dead
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// The only thread of node `cell`.
+    pub fn worker(cell: CellId, state: State) -> Worker {
+        let identity =
+            Identity { node: NodeId(cell.into()), address: format!("n{cell}:7000"), thread: 0, threads: 1 };
+        Worker { seat: Seat { cell, generation: 1 << 32 }, identity, state }
+    }
+
+    #[test]
+    fn a_node_id_has_forty_digits() {
+        assert_eq!(NodeId(0xab).to_string().len(), 40);
     }
 }

@@ -1,5 +1,9 @@
 //! The plan: the workers, where each partition is and where it is going, and the relays of hot slots.
 
+pub mod delta;
+pub mod entry;
+pub mod log;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 

@@ -1,0 +1,178 @@
+//! This worker's cell: claiming one, beating it on every member, and giving it up.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Signal, hooks, now, sleep, spawn, timeout};
+use tenure_pool::{Leases, MemberId, Pool, PoolError};
+
+use super::cell::{BoardCell, Mark};
+use super::silence::{BeatClock, BeatTime};
+use crate::ticker::{BEAT, RESPITE, TICK, Ticker};
+use crate::{CellId, Report, Seat, State, board};
+
+/// The latest beat that a member has accepted from this worker.
+#[derive(Clone, Copy, Default)]
+struct Landing {
+    beat: u32,
+    sent: BeatTime,
+}
+
+pub struct Heartbeat {
+    pool: Pool,
+    seat: Cell<Option<Seat>>,
+    /// What the next beat will say.
+    pub report: RefCell<Report>,
+    beat: Cell<u32>,
+    retired: Cell<bool>,
+    clock: Cell<BeatClock>,
+    landings: RefCell<BTreeMap<MemberId, Landing>>,
+    /// Notified when a beat is due or has landed, and when the seat changes.
+    progress: Signal,
+}
+
+impl Heartbeat {
+    pub fn start(pool: Pool, leases: Leases, ticker: Ticker, report: Report) -> Rc<Heartbeat> {
+        let heartbeat = Rc::new(Heartbeat {
+            pool,
+            seat: Cell::new(None),
+            report: RefCell::new(report),
+            beat: Cell::new(0),
+            retired: Cell::new(false),
+            clock: Cell::default(),
+            landings: RefCell::default(),
+            progress: Signal::default(),
+        });
+        spawn(heartbeat.clone().keep_seat(leases, ticker));
+        for member in heartbeat.pool.board_members() {
+            spawn(heartbeat.clone().beat_on(member));
+        }
+        heartbeat
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.seat.get()
+    }
+
+    pub fn state(&self) -> State {
+        self.report.borrow().state
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.retired.get()
+    }
+
+    pub fn time(&self) -> BeatTime {
+        self.clock.get().at(now())
+    }
+
+    pub fn beat_now(&self) {
+        self.beat.set(self.beat.get().wrapping_add(1));
+        self.progress.notify();
+    }
+
+    /// A time by which a healthy worker's beat would have reached `member`, because one of ours has. A read
+    /// sent after this call proves silence until then. If a verdict is `urgent`, beats first to make it late.
+    pub async fn witness(&self, member: MemberId, urgent: bool) -> BeatTime {
+        let landing = || self.landings.borrow().get(&member).copied().unwrap_or_default();
+        if urgent {
+            self.beat_now();
+            let beat = self.beat.get();
+            timeout(TICK, self.progress.until(|| landing().beat >= beat)).await;
+        }
+        landing().sent
+    }
+
+    /// Frees the cell and stops for good.
+    pub async fn retire(&self) {
+        self.retired.set(true);
+        let Some(seat) = self.seat.take() else { return };
+        self.progress.notify();
+        let vacate = |member| async move {
+            // A beat that is still in flight can beat the first attempt.
+            board::reclaim(&self.pool, member, seat).await?;
+            board::reclaim(&self.pool, member, seat).await
+        };
+        timeout(RESPITE, futures_util::future::join_all(self.pool.board_members().into_iter().map(vacate)))
+            .await;
+    }
+
+    async fn keep_seat(self: Rc<Self>, leases: Leases, ticker: Ticker) {
+        while !self.retired.get() {
+            if self.seat.get().is_none() {
+                self.join(&leases).await;
+            }
+            self.beat_now();
+            ticker.next(BEAT).await;
+        }
+    }
+
+    async fn join(&self, leases: &Leases) {
+        let report = self.report.borrow().clone();
+        match board::claim(&self.pool, &report).await {
+            Ok(Some(_)) if self.retired.get() => {}
+            Ok(Some(seat)) => {
+                tracing::info!(cell = seat.cell, node = %report.identity.node, "joined the board");
+                leases.set_cell(seat.cell);
+                self.seat.set(Some(seat));
+            }
+            Ok(None) => {
+                tracing::warn!(cells = self.pool.layout().cells, "waiting for a cell: the board is full");
+                sleep(Duration::from_secs(1)).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "waiting for a memory node that keeps the board");
+                sleep(RESPITE).await;
+            }
+        }
+    }
+
+    /// Each member has a task of its own, so that a slow one delays no beat to the others.
+    async fn beat_on(self: Rc<Self>, member: MemberId) {
+        let (mut sent, mut written) = (0, None);
+        loop {
+            self.progress.until(|| self.beat.get() != sent).await;
+            let beat = self.beat.get();
+            match self.send(member, beat, &mut written).await {
+                Ok(true) => sent = beat,
+                Ok(false) => {}
+                Err(_) => sleep(BEAT).await,
+            }
+        }
+    }
+
+    /// False if the cell was not as expected, and the beat should be sent again.
+    async fn send(
+        &self,
+        member: MemberId,
+        beat: u32,
+        written: &mut Option<(CellId, BoardCell)>,
+    ) -> Result<bool, PoolError> {
+        let Some(seat) = self.seat.get() else { return Ok(true) };
+        let old = match written.take() {
+            Some((cell, old)) if cell == seat.cell => old,
+            _ => board::read_one(&self.pool, member, seat.cell).await?,
+        };
+        if self.seat.get() != Some(seat) {
+            return Ok(false);
+        }
+        if old.mark().generation > seat.generation {
+            hooks::probe("control: evicted from the board");
+            tracing::warn!(cell = seat.cell, "this worker was thought dead and lost its cell; joining again");
+            self.seat.set(None);
+            return Ok(true);
+        }
+        let sent = self.time();
+        let new = BoardCell::encode(Mark { generation: seat.generation, beat }, Some(&self.report.borrow()));
+        let landed = board::replace(&self.pool, member, seat.cell, &old, &new).await?;
+        if landed {
+            *written = Some((seat.cell, new));
+            self.clock.set(self.clock.get().after_landing(now()));
+            self.landings.borrow_mut().insert(member, Landing { beat, sent });
+            self.progress.notify();
+        }
+        Ok(landed)
+    }
+}

@@ -1,0 +1,164 @@
+//! The board: one cell for each worker, copied on up to three memory nodes.
+//!
+//! The copies need no agreement. Whoever reads several takes, cell by cell, the greatest generation and
+//! then the latest beat; whoever writes one replaces only a lesser generation or its own.
+
+pub mod cell;
+pub mod heartbeat;
+pub mod report;
+pub mod silence;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tenure_host::{hooks, random_below, timeout};
+use tenure_pool::{CELL_BYTES, Lane, MemberId, Pool, PoolError};
+
+use crate::ticker::RESPITE;
+use crate::{CellId, Report, Seat};
+use cell::{BoardCell, Mark};
+
+/// A joiner takes one of this many lowest free cells, so the planner reads only this far past the last
+/// worker that it knows.
+pub const JOINING_WINDOW: u32 = 64;
+
+pub async fn read(pool: &Pool, member: MemberId, cells: Range<CellId>) -> Result<Vec<BoardCell>, PoolError> {
+    let length = cells.len() as u32 * CELL_BYTES;
+    let bytes = pool.read(member, Lane::Control, pool.board_address(cells.start), length).await?;
+    let starts = (0..bytes.len()).step_by(CELL_BYTES as usize);
+    Ok(starts.map(|start| BoardCell::new(bytes.slice(start..start + CELL_BYTES as usize))).collect())
+}
+
+pub async fn read_one(pool: &Pool, member: MemberId, cell: CellId) -> Result<BoardCell, PoolError> {
+    pool.read(member, Lane::Control, pool.board_address(cell), CELL_BYTES).await.map(BoardCell::new)
+}
+
+/// S2: the expected bytes begin with a stamp. A lost reply needs no settling, because every caller reads
+/// the cell again and a late copy can only fail.
+pub async fn replace(
+    pool: &Pool,
+    member: MemberId,
+    cell: CellId,
+    old: &BoardCell,
+    new: &BoardCell,
+) -> Result<bool, PoolError> {
+    let link = pool.link(member, Lane::Control).await?;
+    let swap = link.cas(pool.board_address(cell), CELL_BYTES, old.bytes(), Bytes::clone(new.bytes()));
+    swap.await.map_err(|lost| pool.unreachable(member, lost))
+}
+
+/// Frees a dead worker's cell on one member.
+pub async fn reclaim(pool: &Pool, member: MemberId, seat: Seat) -> Result<(), PoolError> {
+    let old = read_one(pool, member, seat.cell).await?;
+    if old.mark().generation <= seat.generation {
+        replace(pool, member, seat.cell, &old, &BoardCell::encode(Mark::vacated(seat.generation), None))
+            .await?;
+    }
+    Ok(())
+}
+
+/// A stretch of the board, as the members that answered promptly have it.
+pub struct Copies {
+    /// In the order of the members' ids.
+    copies: Vec<(MemberId, Vec<BoardCell>)>,
+}
+
+impl Copies {
+    /// Drops from `members` those that fail or lag. Fails only if all do.
+    pub async fn read(
+        pool: &Pool,
+        members: &mut Vec<MemberId>,
+        cells: Range<CellId>,
+    ) -> Result<Copies, PoolError> {
+        let mut failure = None;
+        for patience in [RESPITE, 20 * RESPITE] {
+            let reads = members.iter().map(|&member| timeout(patience, read(pool, member, cells.clone())));
+            let mut copies = Vec::new();
+            for (&member, reply) in members.iter().zip(join_all(reads).await) {
+                match reply.unwrap_or_else(|| Err(pool.unreachable(member, "no reply"))) {
+                    Ok(copy) => copies.push((member, copy)),
+                    Err(error) => failure = Some(error),
+                }
+            }
+            if !copies.is_empty() {
+                *members = copies.iter().map(|(member, _)| *member).collect();
+                return Ok(Copies { copies });
+            }
+        }
+        Err(failure.expect("a board has a member"))
+    }
+
+    /// The latest copy of each cell.
+    pub fn latest(&self) -> impl Iterator<Item = &BoardCell> {
+        (0..self.copies[0].1.len()).filter_map(|index| {
+            self.copies.iter().map(|(_, cells)| &cells[index]).max_by_key(|cell| cell.mark())
+        })
+    }
+}
+
+/// Claims a low free cell. `None` if the board is full. Rivals meet on the first member that answers; those
+/// that see different members are parted later, when the lesser generation finds itself evicted.
+pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Seat>, PoolError> {
+    let (mut members, cells) = (pool.board_members(), pool.layout().cells);
+    let (mut start, mut choices) = (0, 1);
+    while start < cells {
+        let stretch = start..cells.min(start + JOINING_WINDOW);
+        let copies = Copies::read(pool, &mut members, stretch.clone()).await?;
+        let free = stretch.clone().zip(copies.latest()).filter(|(_, cell)| cell.is_free());
+        let free: Vec<_> = free.take(choices).collect();
+        if free.is_empty() {
+            start = stretch.end;
+            continue;
+        }
+        let (cell, latest) = free[random_below(free.len() as u64) as usize];
+        let (mark, (member, copy)) = (latest.mark().successor(), &copies.copies[0]);
+        let (old, new) = (&copy[(cell - start) as usize], BoardCell::encode(mark, Some(report)));
+        if replace(pool, *member, cell, old, &new).await? {
+            return Ok(Some(Seat { cell, generation: mark.generation }));
+        }
+        hooks::probe("control: lost the race for a cell");
+        choices = (choices * 8).min(JOINING_WINDOW as usize);
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::State;
+    use crate::testing::with_pool;
+    use crate::worker::tests::worker;
+
+    fn report() -> Report {
+        Report::new(worker(0, State::Joining).identity)
+    }
+
+    #[test]
+    fn a_crowd_of_joiners_fills_the_board_with_one_each() {
+        with_pool(async |pool, _| {
+            let report = report();
+            let seats = join_all((0..103).map(|_| claim(&pool, &report))).await;
+            let cells: Vec<_> = seats.into_iter().filter_map(|seat| Some(seat.unwrap()?.cell)).collect();
+            assert_eq!((cells.len(), BTreeSet::from_iter(cells)), (100, (0..100).collect()));
+        });
+    }
+
+    #[test]
+    fn a_reclaimed_cell_is_reused_with_any_one_member_alive() {
+        with_pool(async |pool, nodes| {
+            let first = claim(&pool, &report()).await.unwrap().unwrap();
+            reclaim(&pool, MemberId(2), first).await.unwrap();
+            nodes[..2].iter_mut().for_each(|node| node.stop());
+            let second = claim(&pool, &report()).await.unwrap().unwrap();
+            assert!(second.cell == first.cell && second.generation > first.generation);
+            reclaim(&pool, MemberId(2), first).await.unwrap();
+            assert!(
+                !read_one(&pool, MemberId(2), 0).await.unwrap().is_free(),
+                "a late reclaim evicted the heir"
+            );
+        });
+    }
+}

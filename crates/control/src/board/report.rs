@@ -1,0 +1,119 @@
+//! What a worker says in its cell.
+
+use serde::{Deserialize, Serialize};
+
+use super::cell::REPORT_BYTES;
+use crate::{CellId, Identity, PartitionId, State};
+
+/// The most entries in each of a report's short lists.
+pub const LIST_LIMIT: usize = 4;
+
+/// Requests a second in one byte: ten steps to a doubling, so within 4% from 1 to 44 million.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rate(u8);
+
+impl Rate {
+    pub fn new(per_second: f32) -> Rate {
+        Rate((per_second.log2() * 10.0 + 1.5) as u8)
+    }
+
+    pub fn per_second(self) -> f32 {
+        self.0.checked_sub(1).map_or(0.0, |step| (f32::from(step) / 10.0).exp2())
+    }
+}
+
+/// The order of the fields is the stored format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub identity: Identity,
+    pub state: State,
+    pub partitions: u32,
+    pub requests_per_second: u32,
+    pub pool_bytes_per_second: u64,
+    /// What receiving a partition has lately read from the pool. Zero if it has received none.
+    pub bytes_per_move: u32,
+    /// `(slot, requests a second)` from this worker's own clients, busiest first.
+    pub busy_slots: Vec<(u16, u32)>,
+    /// A worker of each node to which a connection has just broken.
+    pub suspects: Vec<CellId>,
+    /// Homes on which this worker needs a lease and cannot keep one.
+    pub unreachable: Vec<u16>,
+    /// Partitions that the plan has in the wrong place, by what this worker knows.
+    pub disputed: Vec<PartitionId>,
+    /// The mean of the partitions that are not in `busiest`.
+    pub other_rate: Rate,
+    /// Busiest first. A cell takes as many as fit.
+    pub busiest: Vec<(PartitionId, Rate)>,
+}
+
+impl Report {
+    pub(crate) fn new(identity: Identity) -> Report {
+        Report {
+            identity,
+            state: State::Joining,
+            partitions: 0,
+            requests_per_second: 0,
+            pool_bytes_per_second: 0,
+            bytes_per_move: 0,
+            busy_slots: Vec::new(),
+            suspects: Vec::new(),
+            unreachable: Vec::new(),
+            disputed: Vec::new(),
+            other_rate: Rate::default(),
+            busiest: Vec::new(),
+        }
+    }
+
+    /// How many entries of `busiest` a cell usually has room for.
+    pub(crate) fn room_for_busiest(&self) -> usize {
+        const OTHER_FIELDS_BYTES: usize = 64;
+        (REPORT_BYTES - OTHER_FIELDS_BYTES - self.identity.address.len()) / 3
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(self).expect("a report has only plain fields");
+        if bytes.len() <= REPORT_BYTES {
+            return bytes;
+        }
+        // An entry takes two bytes or more.
+        let mut shorter = self.clone();
+        assert!(!shorter.busiest.is_empty(), "the other fields are bounded");
+        shorter.busiest.truncate(self.busiest.len().saturating_sub((bytes.len() - REPORT_BYTES).div_ceil(2)));
+        shorter.encode()
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::{MAX_ADDRESS_BYTES, NodeId};
+
+    pub fn largest_report() -> Report {
+        let address = "a".repeat(MAX_ADDRESS_BYTES);
+        Report {
+            partitions: 16384,
+            requests_per_second: u32::MAX,
+            pool_bytes_per_second: 1 << 40,
+            bytes_per_move: u32::MAX,
+            busy_slots: vec![(16383, u32::MAX); LIST_LIMIT],
+            suspects: vec![1 << 20; LIST_LIMIT],
+            unreachable: vec![u16::MAX; LIST_LIMIT],
+            disputed: vec![16383; LIST_LIMIT],
+            busiest: vec![(16383, Rate(200)); 100],
+            ..Report::new(Identity { node: NodeId(u128::MAX), address, thread: u16::MAX, threads: u16::MAX })
+        }
+    }
+
+    #[test]
+    fn the_largest_report_is_cut_to_fit() {
+        assert!(largest_report().encode().len() <= REPORT_BYTES);
+    }
+
+    #[test]
+    fn rates_are_close() {
+        assert_eq!(Rate::new(0.0).per_second(), 0.0);
+        for rate in [1.0, 7.0, 1234.0, 200_000.0, 40e6] {
+            assert!((Rate::new(rate).per_second() / rate - 1.0).abs() < 0.04, "{rate}");
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Every worker polls the plan, listens for the planner's beat, and stands for election when it stops.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use tenure_host::{Instant, hooks, now, random_below, timeout};
+use tenure_pool::{MemberId, PoolError};
+
+use crate::board::cell::Mark;
+use crate::board::silence::{Hearing, fatal_silence};
+use crate::control::Shared;
+use crate::plan::{Plan, Version};
+use crate::ticker::{BEAT, RESPITE, Rota, TICK};
+use crate::{Seat, State, Worker, board};
+
+/// How long a planner that has resigned leaves the post to others.
+const ABSTENTION: Duration = Duration::from_secs(1);
+
+/// Why the post is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Vacancy {
+    NoPlanner,
+    /// The planner's cell is free or has a new occupant.
+    Departed,
+    Silent,
+    /// Silent for a beat, and a connection to its process has broken.
+    Killed,
+}
+
+struct Follower {
+    shared: Rc<Shared>,
+    /// The planner's latest beat, and the ballot that elected it.
+    hearing: Cell<Option<(Seat, u32, Hearing)>>,
+    last_in_office: Cell<Option<Instant>>,
+    standing: Cell<bool>,
+}
+
+pub async fn follow(shared: Rc<Shared>) {
+    let members = shared.pool.board_members();
+    // One member's copy may be old, and nobody should stand for election on the strength of it.
+    join_all(members.iter().map(|&member| timeout(RESPITE, shared.log.catch_up(member)))).await;
+    let (hearing, last_in_office, standing) = Default::default();
+    let follower = Rc::new(Follower { shared: shared.clone(), hearing, last_in_office, standing });
+    let mut rota = Rota::new(members);
+    while !shared.heartbeat.is_retired() {
+        rota.visit_next(|member| follower.clone().visit(member));
+        shared.ticker.next(TICK).await;
+    }
+}
+
+impl Follower {
+    async fn visit(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
+        let judged = self.shared.log.view().plan.version;
+        let (cursor, vacancy) = join(self.shared.log.catch_up(member), self.listen(member)).await;
+        cursor?;
+        let view = self.shared.log.view();
+        if let (Some(vacancy), Some(seat)) = (vacancy?, self.shared.heartbeat.seat())
+            && view.plan.version == judged
+            && !self.standing.replace(true)
+        {
+            self.stand(candidacy(&view.plan, seat, vacancy), vacancy).await;
+            self.standing.set(false);
+        }
+        Ok(())
+    }
+
+    async fn listen(&self, member: MemberId) -> Result<Option<Vacancy>, PoolError> {
+        let (view, heartbeat) = (self.shared.log.view(), &self.shared.heartbeat);
+        let Some(planner) = view.plan.planner else {
+            let abstaining = self.last_in_office.get().is_some_and(|then| then.elapsed() < ABSTENTION);
+            return Ok((!abstaining).then_some(Vacancy::NoPlanner));
+        };
+        if heartbeat.seat() == Some(planner) {
+            self.last_in_office.set(Some(now()));
+            return Ok(None);
+        }
+        let ballot = view.plan.version.ballot;
+        let latest = || match self.hearing.get() {
+            Some((seat, elected_by, hearing)) if (seat, elected_by) == (planner, ballot) => hearing,
+            _ => Hearing::new(Mark::default(), heartbeat.time()),
+        };
+        let suspected = view.planner().is_some_and(|worker| self.shared.suspects(worker.identity.node));
+        let limit = fatal_silence(suspected);
+        let witnessed = heartbeat.witness(member, latest().silence_until(heartbeat.time()) >= limit).await;
+        let mark = board::read_one(&self.shared.pool, member, planner.cell).await?.mark();
+        if mark.generation > planner.generation {
+            return Ok(Some(Vacancy::Departed));
+        }
+        let mut hearing = latest();
+        hearing.observe(mark, heartbeat.time());
+        self.hearing.set(Some((planner, ballot, hearing)));
+        let cause = if suspected { Vacancy::Killed } else { Vacancy::Silent };
+        Ok((hearing.silence_until(witnessed) >= limit).then_some(cause))
+    }
+
+    /// Candidates meet on the first member that answers. The winner learns it from the log, like everyone.
+    async fn stand(&self, plan: Plan, vacancy: Vacancy) {
+        let log = &self.shared.log;
+        for member in self.shared.pool.board_members() {
+            let attempt = async {
+                let cursor = log.catch_up(member).await?;
+                if log.view().plan.version.term < plan.version.term
+                    && log.extend(member, cursor, &plan).await?
+                {
+                    tracing::info!(term = plan.version.term, cause = ?vacancy, "elected planner");
+                } else {
+                    hooks::probe("control: lost an election");
+                }
+                log.catch_up(member).await
+            };
+            if let Some(Ok(_)) = timeout(BEAT, attempt).await {
+                return;
+            }
+        }
+    }
+}
+
+/// The first plan of a new term. It carries the verdict on the old planner, so that its partitions need not
+/// wait for the new one to count the same silence again.
+fn candidacy(old: &Plan, seat: Seat, vacancy: Vacancy) -> Plan {
+    let mut plan = old.clone();
+    if let Some(planner) = old.planner.and_then(|planner| old.workers.get(&planner.cell)) {
+        let fell = |worker: &Worker| match vacancy {
+            Vacancy::Killed => worker.identity.node == planner.identity.node,
+            Vacancy::Silent => worker.seat == planner.seat,
+            Vacancy::NoPlanner | Vacancy::Departed => false,
+        };
+        for worker in Rc::make_mut(&mut plan.workers).values_mut().filter(|worker| fell(worker)) {
+            Rc::make_mut(worker).state = State::Dead;
+        }
+    }
+    plan.planner = Some(seat);
+    plan.version = Version {
+        term: old.version.term + 1,
+        ballot: random_below(1 << 32) as u32,
+        // A jump, so that no number is shared with a rival's plan or one that was never published.
+        sequence: old.version.sequence + (1 << 16) + random_below(1 << 16),
+    };
+    plan
+}

@@ -1,0 +1,42 @@
+//! Looking at a cluster without joining it.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use tenure_host::timeout;
+use tenure_pool::{Pool, PoolError};
+
+use crate::board::Copies;
+use crate::plan::log::PlanLog;
+use crate::ticker::RESPITE;
+use crate::{CellId, Report, View};
+
+pub struct Overview {
+    /// The latest plan. After the whole fleet has crashed, it still lists the workers as they were.
+    pub view: View,
+    /// What each occupied cell says.
+    pub reports: BTreeMap<CellId, Report>,
+    /// The count of each occupied cell's beats. It grows about ten times a second while the worker lives.
+    pub beats: BTreeMap<CellId, u32>,
+}
+
+/// Changes nothing. Needs one of the memory nodes that keep the board.
+pub async fn inspect(pool: &Pool) -> Result<Overview, PoolError> {
+    const CELLS_A_READ: u32 = 1024;
+    let (mut members, cells) = (pool.board_members(), pool.layout().cells);
+    let (mut reports, mut beats) = (BTreeMap::new(), BTreeMap::new());
+    for start in (0..cells).step_by(CELLS_A_READ as usize) {
+        let copies = Copies::read(pool, &mut members, start..cells.min(start + CELLS_A_READ)).await?;
+        for (number, cell) in (start..).zip(copies.latest()) {
+            if let Some(report) = cell.report() {
+                reports.insert(number, report);
+                beats.insert(number, cell.mark().beat);
+            }
+        }
+    }
+    let log = PlanLog::new(pool.clone());
+    let reads = join_all(members.iter().map(|&member| timeout(10 * RESPITE, log.catch_up(member)))).await;
+    let reads = reads.into_iter().flatten().reduce(Result::or);
+    reads.unwrap_or_else(|| Err(pool.unreachable(members[0], "no reply")))?;
+    Ok(Overview { view: log.into_view(), reports, beats })
+}

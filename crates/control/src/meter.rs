@@ -1,0 +1,126 @@
+//! Measures what a worker reports: its load, and the homes that it cannot reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tenure_host::{now, timeout};
+use tenure_pool::MemberId;
+
+use crate::board::report::LIST_LIMIT;
+use crate::control::Shared;
+use crate::{Holder, PartitionId, Rate, Report};
+
+const PERIOD: Duration = Duration::from_millis(200);
+/// The weight of the newest sample in a running mean.
+const SMOOTHING: f32 = 0.3;
+
+#[derive(Clone, Copy)]
+struct Gauge {
+    count: u64,
+    samples: u32,
+    per_second: f32,
+}
+
+impl Gauge {
+    fn new(count: u64) -> Gauge {
+        Gauge { count, samples: 0, per_second: 0.0 }
+    }
+
+    fn sample(self, count: u64, seconds: f32) -> Gauge {
+        let rate = count.checked_sub(self.count).unwrap_or(count) as f32 / seconds;
+        let samples = self.samples.saturating_add(1);
+        // A plain mean at first, so that a partition that has just arrived does not seem quiet.
+        let weight = SMOOTHING.max(1.0 / samples as f32);
+        Gauge { count, samples, per_second: self.per_second + weight * (rate - self.per_second) }
+    }
+}
+
+pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
+    let pool_bytes = || shared.pool.traffic().bytes_in.get() + shared.pool.traffic().bytes_out.get();
+    let (mut sampled_at, mut traffic) = (now(), Gauge::new(pool_bytes()));
+    let mut gauges: Vec<(PartitionId, Gauge)> = Vec::new();
+    while !shared.heartbeat.is_retired() {
+        shared.ticker.next(PERIOD).await;
+        let seconds = std::mem::replace(&mut sampled_at, now()).elapsed().max(PERIOD / 2).as_secs_f32();
+        let mut held = holder.held();
+        held.sort_unstable();
+        let sample = |partition| match gauges.binary_search_by_key(&partition, |(partition, _)| *partition) {
+            Ok(index) => (partition, gauges[index].1.sample(holder.requests(partition), seconds)),
+            Err(_) => (partition, Gauge::new(holder.requests(partition))),
+        };
+        gauges = held.into_iter().map(sample).collect();
+        traffic = traffic.sample(pool_bytes(), seconds);
+        let mut slots = holder.take_slot_requests();
+        slots.sort_unstable_by_key(|&(slot, requests)| (std::cmp::Reverse(requests), slot));
+
+        let report = &mut *shared.heartbeat.report.borrow_mut();
+        summarise(gauges.iter().map(|(partition, gauge)| (*partition, gauge.per_second)).collect(), report);
+        report.pool_bytes_per_second = traffic.per_second as u64;
+        let rates = slots.into_iter().map(|(slot, requests)| (slot, (requests as f32 / seconds) as u32));
+        report.busy_slots = rates.take(LIST_LIMIT).collect();
+    }
+}
+
+fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
+    let sum = |rates: &[(PartitionId, f32)]| rates.iter().map(|(_, rate)| rate).sum::<f32>();
+    let busier = |a: &(PartitionId, f32), b: &(PartitionId, f32)| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0));
+    report.partitions = rates.len() as u32;
+    report.requests_per_second = sum(&rates) as u32;
+    let listed = report.room_for_busiest().min(rates.iter().filter(|(_, rate)| *rate >= 1.0).count());
+    if listed < rates.len() {
+        rates.select_nth_unstable_by(listed, busier);
+    }
+    let (busiest, others) = rates.split_at_mut(listed);
+    busiest.sort_unstable_by(busier);
+    report.busiest = busiest.iter().map(|&(partition, rate)| (partition, Rate::new(rate))).collect();
+    report.other_rate = Rate::new(sum(others) / others.len().max(1) as f32);
+}
+
+/// Asking for a lease is free while the lease is valid, and otherwise shows whether its home can be reached.
+pub async fn measure_reach(shared: Rc<Shared>) {
+    let mut unreachable = BTreeSet::new();
+    while !shared.heartbeat.is_retired() {
+        shared.ticker.next(PERIOD).await;
+        if shared.heartbeat.seat().is_none() {
+            continue;
+        }
+        let homes: Vec<MemberId> = shared.needed_homes.borrow().union(&unreachable).copied().collect();
+        let leases = join_all(homes.iter().map(|&home| timeout(PERIOD, shared.leases.hold(home)))).await;
+        let outcomes: BTreeMap<_, _> = homes.into_iter().zip(leases).collect();
+        unreachable = outcomes
+            .iter()
+            .filter(|(_, lease)| !matches!(lease, Some(Ok(_))))
+            .map(|(home, _)| *home)
+            .collect();
+        shared.heartbeat.report.borrow_mut().unreachable =
+            unreachable.iter().take(LIST_LIMIT).map(|home| home.0).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::State;
+    use crate::worker::tests::worker;
+
+    #[test]
+    fn a_gauge_is_right_from_its_first_sample_and_survives_a_restarted_count() {
+        let gauge = Gauge::new(1000).sample(1200, 0.2);
+        assert_eq!(gauge.per_second, 1000.0);
+        assert_eq!(gauge.sample(200, 0.2).per_second, 1000.0);
+    }
+
+    #[test]
+    fn a_summary_lists_the_busiest_and_averages_the_rest() {
+        let mut report = Report::new(worker(0, State::Active).identity);
+        summarise(
+            (0..700).map(|partition| (partition, if partition == 400 { 4096.0 } else { 8.0 })).collect(),
+            &mut report,
+        );
+        assert_eq!((report.partitions, report.requests_per_second), (700, 4096 + 699 * 8));
+        assert_eq!((report.busiest[0], report.other_rate), ((400, Rate::new(4096.0)), Rate::new(8.0)));
+        assert_eq!(report.busiest.len(), report.room_for_busiest());
+    }
+}

@@ -1,0 +1,256 @@
+//! Decides which worker should have which partition. Pure: weights and the present spread go in, a better
+//! spread comes out.
+//!
+//! Partitions change hands in contiguous chunks cut from the ends of runs, because every run is a line in
+//! each client's slot map. A pass has three stages: house the partitions that have no worker, level the
+//! loads, and, if nothing else had to move, merge small runs into their neighbours.
+
+mod spread;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+pub use spread::Bin;
+use spread::{End, Spread};
+
+// Thresholds, in fair shares. The gaps between where a rule starts and where it stops keep noise from
+// moving partitions back and forth.
+const OVERLOADED: f64 = 1.14;
+const RELIEVED: f64 = 1.05;
+const STARVED: f64 = 0.75;
+const FED: f64 = 0.92;
+/// Worth a move that makes things worse before it makes them better.
+const BADLY_OVERLOADED: f64 = 1.2;
+const TIDY_BAND: Range<f64> = 0.82..1.1;
+/// The least that is worth a new run.
+const SMALLEST_CHUNK: f64 = 0.1;
+
+/// A dead worker's partitions are cut into this many chunks, so that they are recovered in parallel.
+const HEIRS: usize = 12;
+/// Runs a worker, on average, above which tidying starts.
+const TIDY_RUNS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spot {
+    With(Bin),
+    /// Its owner is dead, or it has none.
+    Orphaned,
+    /// Its owner is leaving.
+    Draining,
+    /// Stays with a worker that is not being balanced.
+    Elsewhere,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mood {
+    Content,
+    Shedding,
+    Filling,
+    /// Has nothing more that it can usefully give in this pass.
+    Stuck,
+}
+
+struct Homeless {
+    run: Range<usize>,
+    /// The most weight to give at a time.
+    chunk: f64,
+    offered_to_neighbours: bool,
+}
+
+/// One pass, in steps short enough to run between requests.
+pub struct Balancer {
+    spread: Spread,
+    share: f64,
+    homeless: VecDeque<Homeless>,
+    moods: Vec<Mood>,
+    /// Heavy partitions forced on a bin in this pass, which it must not pass back.
+    forced: BTreeSet<usize>,
+    levelling_steps_left: usize,
+    tidying_steps_left: usize,
+}
+
+impl Balancer {
+    /// `base_loads` has an entry for each bin, at least one: the load that it has whatever it owns.
+    /// Weights are positive.
+    pub fn new(spots: Vec<Spot>, weights: Vec<f64>, base_loads: Vec<f64>) -> Balancer {
+        let bins = base_loads.len();
+        let (spread, unhoused) = Spread::new(spots, weights, base_loads);
+        let orphans = unhoused.iter().filter(|(spot, _)| *spot == Spot::Orphaned);
+        let estate: f64 = orphans.map(|(_, run)| spread.weight(run.clone())).sum();
+        let homeless = unhoused.into_iter().map(|(spot, run)| Homeless {
+            run,
+            chunk: if spot == Spot::Orphaned { estate / bins.min(HEIRS) as f64 } else { f64::INFINITY },
+            offered_to_neighbours: false,
+        });
+        Balancer {
+            share: spread.fair_share(),
+            homeless: homeless.collect(),
+            moods: vec![Mood::Content; bins],
+            forced: BTreeSet::new(),
+            levelling_steps_left: 8 * bins + 32,
+            tidying_steps_left: bins.div_ceil(4),
+            spread,
+        }
+    }
+
+    /// Places one chunk. False once the pass is over.
+    pub fn step(&mut self) -> bool {
+        if self.house() || self.level() {
+            self.tidying_steps_left = 0;
+            return true;
+        }
+        self.levelling_steps_left = 0;
+        self.tidy()
+    }
+
+    pub fn into_spots(self) -> Vec<Spot> {
+        self.spread.into_spots()
+    }
+
+    fn room(&self, bin: Bin) -> f64 {
+        self.share - self.spread.load(bin)
+    }
+
+    fn house(&mut self) -> bool {
+        let Some(Homeless { mut run, chunk, offered_to_neighbours }) = self.homeless.pop_front() else {
+            return false;
+        };
+        if offered_to_neighbours {
+            let bin = self.spread.lightest();
+            let amount = self.room(bin).max(SMALLEST_CHUNK * self.share).min(chunk);
+            let taken = self.spread.cut(run.clone(), End::Low, amount, f64::INFINITY);
+            run.start = taken.end;
+            self.spread.give(taken, bin);
+        } else {
+            for end in [End::Low, End::High] {
+                let Some(bin) = self.spread.neighbour(&run, end) else { continue };
+                let amount = self.room(bin).min(chunk);
+                let taken = self.spread.cut(run.clone(), end, amount, amount + (RELIEVED - 1.0) * self.share);
+                run = if end == End::Low { taken.end..run.end } else { run.start..taken.start };
+                self.spread.give(taken, bin);
+            }
+        }
+        if !run.is_empty() {
+            self.homeless.push_back(Homeless { run, chunk, offered_to_neighbours: true });
+        }
+        true
+    }
+
+    fn level(&mut self) -> bool {
+        let Some(left) = self.levelling_steps_left.checked_sub(1) else { return false };
+        self.levelling_steps_left = left;
+        for (bin, mood) in self.moods.iter_mut().enumerate() {
+            let load = self.spread.load(bin) / self.share;
+            *mood = match *mood {
+                Mood::Stuck => Mood::Stuck,
+                Mood::Shedding if load > RELIEVED => Mood::Shedding,
+                Mood::Filling if load < FED => Mood::Filling,
+                _ if load > OVERLOADED => Mood::Shedding,
+                _ if load < STARVED => Mood::Filling,
+                _ => Mood::Content,
+            };
+        }
+        let lightest = self.spread.lightest();
+        let someone_is_hungry = self.moods[lightest] == Mood::Filling;
+        let may_give = |&bin: &Bin| match self.moods[bin] {
+            _ if self.spread.count(bin) < 2 => false,
+            Mood::Shedding => true,
+            Mood::Content => someone_is_hungry && self.spread.load(bin) > FED * self.share,
+            Mood::Filling | Mood::Stuck => false,
+        };
+        let by_load = |a: &Bin, b: &Bin| self.spread.load(*a).total_cmp(&self.spread.load(*b));
+        let Some(giver) = (0..self.moods.len()).filter(may_give).max_by(by_load) else { return false };
+        match self.best_gift(giver, lightest).or_else(|| self.forced_gift(giver)) {
+            Some((chunk, receiver)) => self.spread.give(chunk, receiver),
+            None => self.moods[giver] = Mood::Stuck,
+        }
+        true
+    }
+
+    /// The chunk that evens the loads most, with a discount for each run that it would add.
+    fn best_gift(&self, giver: Bin, lightest: Bin) -> Option<(Range<usize>, Bin)> {
+        let spread = &self.spread;
+        let mut best = (0.0, None);
+        for (run, end) in spread.runs(giver).iter().flat_map(|run| [(run, End::Low), (run, End::High)]) {
+            let neighbour = spread.neighbour(run, end).filter(|_| self.moods[giver] == Mood::Shedding);
+            for receiver in neighbour.into_iter().filter(|&bin| self.room(bin) > 0.0).chain([lightest]) {
+                let gap = spread.load(giver) - spread.load(receiver);
+                let smallest = SMALLEST_CHUNK * self.share;
+                let amount = (-self.room(giver)).max(smallest).min(self.room(receiver).max(smallest));
+                // Anything near the whole gap would only swap the two loads.
+                let limit = 0.8 * gap;
+                let movable = |partition: &usize| {
+                    spread.weight(*partition..partition + 1) <= limit && !self.forced.contains(partition)
+                };
+                let mut chunk = spread.cut(end.first_stretch(run.clone(), movable), end, amount, limit);
+                if chunk.len() == spread.count(giver) {
+                    // Clients find a relay only if it has a slot of its own.
+                    chunk = end.take(chunk.clone(), chunk.len() - 1);
+                }
+                let weight = spread.weight(chunk.clone());
+                let score = weight * (gap - weight) * 0.6_f64.powi(spread.runs_added(&chunk, receiver));
+                if score > best.0 {
+                    best = (score, Some((chunk, receiver)));
+                }
+            }
+        }
+        best.1
+    }
+
+    /// For a bin whose partitions are all too heavy to fit anywhere: its lightest, to a bin that can make
+    /// room by shedding small ones.
+    fn forced_gift(&mut self, giver: Bin) -> Option<(Range<usize>, Bin)> {
+        let spread = &self.spread;
+        if spread.load(giver) < BADLY_OVERLOADED * self.share {
+            return None;
+        }
+        let own = spread.partitions(giver).filter(|(partition, _)| !self.forced.contains(partition));
+        let (partition, weight) = own.min_by(|a, b| a.1.total_cmp(&b.1))?;
+        let heaviest = |bin| spread.partitions(bin).map(|(_, weight)| weight).fold(0.0, f64::max);
+        let (receiver, lump) = (0..self.moods.len())
+            .filter(|&bin| bin != giver && self.moods[bin] != Mood::Stuck)
+            .map(|bin| (bin, spread.base_load(bin) + heaviest(bin)))
+            .min_by(|a, b| a.1.total_cmp(&b.1))?;
+        (lump < 0.75 * weight && lump + weight < OVERLOADED * self.share).then(|| {
+            self.forced.insert(partition);
+            (partition..partition + 1, receiver)
+        })
+    }
+
+    /// Gives the smallest run that it can to a neighbour, if that leaves both bins well inside the limits.
+    fn tidy(&mut self) -> bool {
+        let (spread, bins) = (&self.spread, 0..self.moods.len());
+        let runs: usize = bins.clone().map(|bin| spread.runs(bin).len()).sum();
+        if self.tidying_steps_left == 0 || runs <= TIDY_RUNS * bins.len() {
+            return false;
+        }
+        self.tidying_steps_left -= 1;
+        let Some(giver) = self.untidiest() else { return false };
+        let share = self.share;
+        let gifts = spread.runs(giver).iter().flat_map(|run| {
+            let weight = spread.weight(run.clone());
+            let left = spread.load(giver) - weight;
+            [End::Low, End::High]
+                .into_iter()
+                .filter_map(|end| spread.neighbour(run, end))
+                .filter(move |_| left > TIDY_BAND.start * share)
+                .map(move |receiver| (run.clone(), receiver, spread.load(receiver) + weight))
+                .filter(move |(_, _, load)| *load < TIDY_BAND.end * share)
+        });
+        match gifts.min_by(|a, b| a.0.len().cmp(&b.0.len()).then(a.2.total_cmp(&b.2))) {
+            Some((run, receiver, _)) => self.spread.give(run, receiver),
+            None => {
+                self.moods[giver] = Mood::Stuck;
+                self.tidying_steps_left += 1;
+            }
+        }
+        true
+    }
+
+    fn untidiest(&self) -> Option<Bin> {
+        let runs = |bin: &Bin| self.spread.runs(*bin).len();
+        (0..self.moods.len()).filter(|bin| self.moods[*bin] != Mood::Stuck && runs(bin) > 1).max_by_key(runs)
+    }
+}

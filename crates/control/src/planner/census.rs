@@ -1,0 +1,253 @@
+//! Who is on the board, and whether they are alive. Pure: [`super::roll_call`] feeds it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::Instant;
+use tenure_pool::MemberId;
+
+use crate::board::cell::Mark;
+use crate::board::silence::{BeatTime, Hearing, fatal_silence};
+use crate::plan::Workers;
+use crate::{CellId, NodeId, PartitionId, Report, Seat, State, Worker};
+
+/// A dead worker keeps its cell this long, so that one that was only paused can carry on in it.
+const GRACE: Duration = Duration::from_secs(2);
+
+struct Entry {
+    worker: Rc<Worker>,
+    hearing: Hearing,
+    /// `None` for a worker known only from the last planner's plan.
+    report: Option<Report>,
+    /// The homes that it says it cannot reach, and since when.
+    complaints: Vec<(MemberId, Instant)>,
+    /// Its cell has been freed.
+    vacated: bool,
+}
+
+impl Entry {
+    fn new(worker: Rc<Worker>, time: BeatTime) -> Entry {
+        let hearing = Hearing::new(Mark { generation: worker.seat.generation, beat: 0 }, time);
+        Entry { worker, hearing, report: None, complaints: Vec::new(), vacated: false }
+    }
+
+    fn set_state(&mut self, state: State) -> bool {
+        let changed = self.worker.state != state;
+        if changed {
+            Rc::make_mut(&mut self.worker).state = state;
+        }
+        changed
+    }
+}
+
+pub struct Census {
+    entries: BTreeMap<CellId, Entry>,
+}
+
+impl Census {
+    pub fn new(workers: &Workers, time: BeatTime) -> Census {
+        Census {
+            entries: workers.iter().map(|(&cell, worker)| (cell, Entry::new(worker.clone(), time))).collect(),
+        }
+    }
+
+    /// One past the last cell that has had a worker lately.
+    pub fn extent(&self) -> CellId {
+        self.entries.last_key_value().map_or(0, |(&cell, _)| cell + 1)
+    }
+
+    /// Takes in one copy of a cell. True if the workers have changed.
+    pub fn observe(
+        &mut self,
+        cell: CellId,
+        mark: Mark,
+        report: impl FnOnce() -> Option<Report>,
+        time: BeatTime,
+        now: Instant,
+    ) -> bool {
+        let known = self.entries.get_mut(&cell);
+        let same = known.as_ref().is_some_and(|entry| entry.worker.seat.generation == mark.generation);
+        if known.is_some_and(|entry| !entry.hearing.observe(mark, time)) {
+            return false;
+        }
+        let Some(report) = report() else {
+            let Some(entry) = self.entries.get_mut(&cell) else { return false };
+            entry.vacated = true;
+            return entry.set_state(State::Dead);
+        };
+        if !same {
+            let seat = Seat { cell, generation: mark.generation };
+            let worker = Worker { seat, identity: report.identity.clone(), state: report.state };
+            self.entries.insert(
+                cell,
+                Entry { hearing: Hearing::new(mark, time), ..Entry::new(Rc::new(worker), time) },
+            );
+        }
+        let entry = self.entries.get_mut(&cell).expect("it was found or made");
+        let since =
+            |home| entry.complaints.iter().find(|(old, _)| *old == home).map_or(now, |(_, since)| *since);
+        entry.complaints =
+            report.unreachable.iter().map(|&home| (MemberId(home), since(MemberId(home)))).collect();
+        let state = report.state;
+        // The first sight of an inherited worker's cell shows its last beat, not a new one.
+        if entry.report.replace(report).is_none() && !entry.worker.is_alive() {
+            return false;
+        }
+        if !entry.worker.is_alive() {
+            tracing::info!(
+                cell,
+                address = entry.worker.identity.address,
+                "a worker thought dead is beating again"
+            );
+        }
+        entry.set_state(state) || !same
+    }
+
+    fn suspected_nodes(&self) -> BTreeSet<NodeId> {
+        let suspects = self.reports().flat_map(|(_, report)| &report.suspects);
+        suspects.filter_map(|cell| self.entries.get(cell)).map(|entry| entry.worker.identity.node).collect()
+    }
+
+    /// The live workers that will be dead if they prove to have been silent until `time`.
+    pub fn overdue(&self, time: BeatTime) -> Vec<CellId> {
+        let suspected = self.suspected_nodes();
+        let late = |entry: &Entry| {
+            let limit = fatal_silence(suspected.contains(&entry.worker.identity.node));
+            entry.worker.is_alive() && entry.hearing.silence_until(time) >= limit
+        };
+        self.entries.iter().filter(|(_, entry)| late(entry)).map(|(&cell, _)| cell).collect()
+    }
+
+    /// For a read of the board that was sent once one of the planner's own beats of time `witnessed` had
+    /// landed there. True if anyone was found dead.
+    pub fn judge(&mut self, witnessed: BeatTime) -> bool {
+        let (dead, suspected) = (self.overdue(witnessed), self.suspected_nodes());
+        for &cell in &dead {
+            let entry = self.entries.get_mut(&cell).expect("it is overdue");
+            let identity = &entry.worker.identity;
+            tracing::warn!(
+                cell,
+                node = %identity.node,
+                address = identity.address,
+                silent_ms = entry.hearing.silence_until(witnessed).as_millis() as u64,
+                connection_broke = suspected.contains(&identity.node),
+                "a worker is dead; its partitions will be taken over"
+            );
+            entry.set_state(State::Dead);
+        }
+        !dead.is_empty()
+    }
+
+    /// The dead whose cells can be freed now. They are remembered for a while longer, so that a member whose
+    /// copy is late does not bring them back.
+    pub fn reclaim_unless(&mut self, named: impl Fn(CellId) -> bool, time: BeatTime) -> Vec<Seat> {
+        let mut seats = Vec::new();
+        self.entries.retain(|&cell, entry| {
+            if entry.worker.is_alive() || named(cell) || entry.hearing.silence_until(time) < GRACE {
+                return true;
+            }
+            seats.push(entry.worker.seat);
+            entry.hearing.observe(Mark::vacated(entry.worker.seat.generation), time);
+            !std::mem::replace(&mut entry.vacated, true)
+        });
+        seats
+    }
+
+    /// Everyone with a cell, and everyone whom a root still names.
+    pub fn workers(&self, named: impl Fn(CellId) -> bool) -> Workers {
+        let listed = self.entries.iter().filter(|&(&cell, entry)| !entry.vacated || named(cell));
+        listed.map(|(&cell, entry)| (cell, entry.worker.clone())).collect()
+    }
+
+    /// Of live workers only, as are the lists below.
+    pub fn reports(&self) -> impl Iterator<Item = (CellId, &Report)> + Clone {
+        let alive = self.entries.iter().filter(|(_, entry)| entry.worker.is_alive());
+        alive.filter_map(|(&cell, entry)| Some((cell, entry.report.as_ref()?)))
+    }
+
+    pub fn report(&self, cell: CellId) -> Option<&Report> {
+        self.entries.get(&cell).filter(|entry| entry.worker.is_alive())?.report.as_ref()
+    }
+
+    pub fn disputed(&self) -> impl Iterator<Item = PartitionId> {
+        self.reports().flat_map(|(_, report)| report.disputed.iter().copied())
+    }
+
+    pub fn complaints(&self) -> impl Iterator<Item = (CellId, MemberId, Instant)> {
+        let alive = self.entries.iter().filter(|(_, entry)| entry.worker.is_alive());
+        alive
+            .flat_map(|(&cell, entry)| entry.complaints.iter().map(move |&(home, since)| (cell, home, since)))
+    }
+
+    pub fn troubled_homes(&self) -> BTreeSet<MemberId> {
+        self.complaints().map(|(_, home, _)| home).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::worker::tests::worker;
+
+    fn at(ms: u64) -> BeatTime {
+        BeatTime(Duration::from_millis(ms))
+    }
+
+    fn beat(census: &mut Census, cell: CellId, ms: u64, suspects: &[CellId]) -> bool {
+        let Worker { seat, identity, state } = worker(cell, State::Active);
+        let report = Report { state, suspects: suspects.to_vec(), ..Report::new(identity) };
+        let mark = Mark { generation: seat.generation, beat: ms as u32 + 1 };
+        census.observe(cell, mark, || Some(report), at(ms), Instant(0))
+    }
+
+    fn states(census: &Census) -> Vec<State> {
+        census.workers(|_| false).values().map(|worker| worker.state).collect()
+    }
+
+    fn pair() -> Census {
+        let mut census = Census::new(&Workers::new(), at(0));
+        assert!(beat(&mut census, 0, 0, &[]) && beat(&mut census, 1, 0, &[]));
+        census
+    }
+
+    #[test]
+    fn a_silent_worker_dies_and_revives_when_it_beats() {
+        let mut census = pair();
+        beat(&mut census, 0, 400, &[]);
+        assert!(!census.judge(at(499)) && census.judge(at(500)));
+        assert_eq!(states(&census), [State::Active, State::Dead]);
+        assert!(beat(&mut census, 1, 900, &[]));
+        assert_eq!(states(&census), [State::Active, State::Active]);
+    }
+
+    #[test]
+    fn suspicion_hastens_a_verdict_but_never_kills_a_beating_worker() {
+        let mut census = pair();
+        for ms in (100..=1000).step_by(100) {
+            assert!(!census.judge(at(ms)));
+            beat(&mut census, 0, ms, &[1]);
+            beat(&mut census, 1, ms, &[]);
+        }
+        assert!(census.judge(at(1125)));
+        assert_eq!(states(&census), [State::Active, State::Dead]);
+    }
+
+    #[test]
+    fn an_inherited_verdict_stands_until_a_new_beat() {
+        let mut census = Census::new(&Workers::from([(0, Rc::new(worker(0, State::Dead)))]), at(0));
+        assert!(!beat(&mut census, 0, 10, &[]));
+        assert_eq!(states(&census), [State::Dead]);
+        assert!(beat(&mut census, 0, 110, &[]));
+    }
+
+    #[test]
+    fn a_cell_is_reclaimed_only_once_no_root_names_it() {
+        let mut census = pair();
+        census.judge(at(500));
+        assert_eq!(census.reclaim_unless(|_| false, at(1000)), []);
+        assert_eq!(census.reclaim_unless(|cell| cell == 0, at(2000)), [worker(1, State::Dead).seat]);
+        assert!(!beat(&mut census, 1, 2100, &[]), "a late copy brought it back");
+        assert_eq!(states(&census), [State::Dead]);
+    }
+}

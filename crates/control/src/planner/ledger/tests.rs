@@ -1,0 +1,134 @@
+use std::rc::Rc;
+
+use super::*;
+use crate::State::{self, Active, Dead, Joining, Leaving};
+use crate::worker::tests::worker;
+
+const PARTITIONS: usize = 64;
+
+struct Bench {
+    ledger: Ledger,
+    pace: Pace,
+    now: Instant,
+    cuts: Vec<(CellId, MemberId)>,
+}
+
+impl Bench {
+    /// Two homes, and `workers` workers with equal shares.
+    fn new(workers: usize) -> Bench {
+        let homes = [MemberId(0), MemberId(1)].into_iter().cycle();
+        let mut ledger = Ledger::new(&Plan::empty(PARTITIONS), homes, Instant(0));
+        for partition in 0..PARTITIONS {
+            let owner = Some((partition * workers / PARTITIONS) as CellId);
+            ledger.note_root(partition as PartitionId, Some(Root { epoch: 5, owner }), Instant(0));
+        }
+        Bench { ledger, pace: Pace::new(Instant(0)), now: Instant(0) + UNMEASURED, cuts: Vec::new() }
+    }
+
+    /// Plans once, a tenth of a second later, and returns the transfers with their partitions' owners.
+    fn plan(&mut self, states: &[State]) -> Vec<(PartitionId, CellId, Transfer)> {
+        self.now = self.now + Duration::from_millis(100);
+        let workers = (0..).zip(states).map(|(cell, &state)| (cell, Rc::new(worker(cell, state)))).collect();
+        let fleet = Fleet::new(&workers, self.cuts.iter().copied().collect());
+        if let Some(mut balancer) = self.ledger.balancer(&fleet, &BTreeMap::new()) {
+            while balancer.step() {}
+            self.ledger.set_goals(&fleet, &balancer.into_spots());
+        }
+        self.ledger.order_takeovers(&fleet, true, self.now);
+        self.ledger.order_moves(&fleet, &mut self.pace, |_| true, 0, self.now);
+        let placements = (0..).zip(self.ledger.placements());
+        placements.filter_map(|(at, placement)| Some((at, placement.owner?, placement.transfer?))).collect()
+    }
+
+    /// Obeys every order until none comes, and returns how many partitions each worker has.
+    fn settle(&mut self, states: &[State]) -> Vec<usize> {
+        for _ in 0..100 {
+            for (partition, _, transfer) in self.plan(states) {
+                let root = Root { epoch: 6, owner: Some(transfer.target()) };
+                assert!(!self.ledger.note_root(partition, Some(root), self.now));
+            }
+        }
+        assert!(self.ledger.is_settled());
+        let owners = self.ledger.placements();
+        (0..states.len() as CellId)
+            .map(|cell| owners.iter().filter(|it| it.owner == Some(cell)).count())
+            .collect()
+    }
+}
+
+fn is_takeover(transfer: &Transfer) -> bool {
+    matches!(transfer, Transfer::Takeover { .. })
+}
+
+#[test]
+fn a_joiner_gets_nothing_until_it_is_active_and_then_a_window_at_a_time() {
+    let mut bench = Bench::new(1);
+    assert_eq!(bench.plan(&[Active, Joining]), []);
+    for _ in 0..5 {
+        assert!((1..=WINDOW.start).contains(&bench.plan(&[Active, Active]).len()));
+    }
+    assert_eq!(bench.settle(&[Active, Active]), [32, 32]);
+}
+
+#[test]
+fn takeovers_are_ordered_all_at_once_with_the_epoch_seen_and_before_any_move() {
+    let mut bench = Bench::new(4);
+    let orders = bench.plan(&[Active, Dead, Active, Leaving, Active]);
+    assert_eq!(orders.len(), 16);
+    assert!(
+        orders.iter().all(|order| matches!(order, (_, 1, Transfer::Takeover { heir: 0 | 2 | 4, epoch: 5 })))
+    );
+}
+
+#[test]
+fn load_and_leaving_cause_only_moves() {
+    let mut bench = Bench::new(4);
+    bench.ledger.raise_load(3, 1e6);
+    for _ in 0..50 {
+        assert!(!bench.plan(&[Active, Active, Active, Leaving]).iter().any(|order| is_takeover(&order.2)));
+    }
+    assert_eq!(bench.settle(&[Active, Active, Active, Leaving])[3], 0);
+}
+
+#[test]
+fn a_takeover_is_withdrawn_if_the_owner_beats_again_and_its_root_is_still_watched() {
+    let mut bench = Bench::new(2);
+    assert_eq!(bench.plan(&[Active, Dead]).len(), 32);
+    assert!(!bench.plan(&[Active, Active]).iter().any(|order| is_takeover(&order.2)));
+    assert!(bench.ledger.uncertain(bench.now).count() >= 32);
+    assert_eq!(bench.settle(&[Active, Active]), [32, 32]);
+}
+
+#[test]
+fn a_dead_heir_is_replaced() {
+    let mut bench = Bench::new(3);
+    bench.plan(&[Active, Active, Dead]);
+    assert!(bench.plan(&[Active, Dead, Dead]).iter().all(|order| order.2.target() == 0));
+    assert_eq!(bench.settle(&[Active, Dead, Dead]), [64, 0, 0]);
+}
+
+#[test]
+fn a_worker_loses_only_the_partitions_of_a_home_that_it_cannot_reach() {
+    let mut bench = Bench::new(2);
+    bench.cuts.push((1, MemberId(0)));
+    let orders = bench.plan(&[Active, Active]);
+    assert!(
+        orders
+            .iter()
+            .all(|(partition, owner, transfer)| partition % 2 == 0 && *owner == 1 && is_takeover(transfer))
+    );
+    assert_eq!(bench.settle(&[Active, Active]), [48, 16]);
+}
+
+#[test]
+fn the_root_overrules_the_plan() {
+    let mut bench = Bench::new(2);
+    assert!(bench.ledger.note_root(31, Some(Root { epoch: 9, owner: Some(1) }), bench.now));
+    assert!(!bench.ledger.note_root(0, None, bench.now), "a damaged root says nothing");
+    assert_eq!(bench.settle(&[Active, Active]), [31, 33]);
+}
+
+#[test]
+fn nothing_is_ordered_when_everyone_is_leaving() {
+    assert_eq!(Bench::new(2).plan(&[Leaving, Leaving]), []);
+}

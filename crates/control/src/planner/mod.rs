@@ -1,0 +1,222 @@
+//! The planner: one elected worker that turns the board and the roots into plans.
+//!
+//! Its [`census`] says who is alive, and its [`survey`] who really owns what. The [`ledger`] keeps a goal for
+//! each partition, which [`balance`] revises, and turns goals into takeovers at once and into moves as fast as
+//! the [`pace`] allows. The [`publisher`] copies each plan to the pool. A new planner needs nothing from the
+//! last but the plan.
+
+mod balance;
+mod census;
+mod ledger;
+mod pace;
+mod publisher;
+mod relays;
+mod roll_call;
+mod survey;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+use tenure_host::{Instant, Signal, hooks, next_turn, now, random_below};
+use tenure_pool::MemberId;
+
+use crate::State;
+use crate::control::Shared;
+use crate::plan::{Plan, Version, Workers};
+use crate::ticker::{BEAT, TICK};
+use ledger::{Fleet, Ledger};
+use pace::Pace;
+use relays::HotSlots;
+use roll_call::RollCall;
+use survey::Survey;
+
+const BALANCE_PERIOD: Duration = Duration::from_millis(200);
+const STEPS_A_TURN: usize = 8;
+/// A cluster's first partitions wait this long for workers that are starting together.
+const GATHERING: Duration = Duration::from_millis(200);
+/// How long a worker must fail to reach a home that the planner reaches, to count as cut off from it.
+const CUT_OFF: Duration = Duration::from_secs(1);
+
+pub async fn serve_when_elected(shared: Rc<Shared>) {
+    loop {
+        shared.log.changed.until(|| shared.is_planner()).await;
+        let mut planner = Planner::new(shared.clone());
+        while shared.is_planner() && planner.term.is_current(&shared) {
+            planner.round().await;
+        }
+        tracing::info!(term = planner.term.first.term, "no longer the planner");
+    }
+}
+
+/// One spell in office.
+#[derive(Clone, Copy)]
+struct Term {
+    first: Version,
+}
+
+impl Term {
+    fn is_current(self, shared: &Shared) -> bool {
+        let version = shared.log.view().plan.version;
+        (version.term, version.ballot) == (self.first.term, self.first.ballot)
+    }
+}
+
+struct Planner {
+    shared: Rc<Shared>,
+    term: Term,
+    elected_at: Instant,
+    /// Notified by the reads of the board and the roots, when they bring something that cannot wait a tick.
+    news: Rc<Signal>,
+    roll_call: RollCall,
+    survey: Survey,
+    ledger: Ledger,
+    pace: Pace,
+    hot_slots: HotSlots,
+    fleet: Fleet,
+    balanced_at: Option<Instant>,
+    ticked_at: Instant,
+}
+
+impl Planner {
+    fn new(shared: Rc<Shared>) -> Planner {
+        let (view, news) = (shared.log.view(), Rc::new(Signal::default()));
+        let term = Term { first: view.plan.version };
+        publisher::start(&shared, term);
+        let homes = view.plan.placements().map(|(partition, _)| shared.pool.home(partition));
+        Planner {
+            term,
+            elected_at: now(),
+            roll_call: RollCall::new(shared.clone(), news.clone()),
+            survey: Survey::new(shared.pool.clone(), news.clone()),
+            ledger: Ledger::new(&view.plan, homes, now()),
+            pace: Pace::new(now()),
+            hot_slots: HotSlots::new(&view.plan.relays, now()),
+            fleet: Fleet::default(),
+            balanced_at: None,
+            ticked_at: Instant::default(),
+            news,
+            shared,
+        }
+    }
+
+    async fn round(&mut self) {
+        let signal = self.news.clone();
+        let (news, tick) = (signal.notified(), self.shared.ticker.next(TICK));
+        if self.ticked_at.elapsed() > TICK / 2 {
+            self.ticked_at = now();
+            self.roll_call.read_next();
+            let census = self.roll_call.census();
+            self.survey.read(self.ledger.uncertain(now()).chain(census.disputed()), census.troubled_homes());
+        }
+        if self.roll_call.has_been_read() {
+            self.plan().await;
+        }
+        select(std::pin::pin!(news), tick).await;
+    }
+
+    async fn plan(&mut self) {
+        let (view, mut urgent) = (self.shared.log.view(), false);
+        for (partition, root) in self.survey.take_findings() {
+            urgent |= self.ledger.note_root(partition, root, now());
+        }
+        let due = self.balanced_at.is_none_or(|then| then.elapsed() >= BALANCE_PERIOD);
+        let mut workers = view.plan.workers.clone();
+        if self.roll_call.take_change() || due {
+            workers = self.review_fleet(workers, &mut urgent);
+        }
+        if urgent || due {
+            self.balance(&workers).await;
+        } else if self.ledger.is_settled() && Rc::ptr_eq(&workers, &view.plan.workers) {
+            return;
+        }
+
+        let unplaced = view.plan.placements.iter().all(|placement| placement.owner.is_none());
+        let young = self.elected_at.elapsed() < GATHERING;
+        if !(young && unplaced) {
+            self.ledger.order_takeovers(&self.fleet, young, now());
+        }
+        let reachable = |home| self.survey.failing_since(home).is_none();
+        self.ledger.order_moves(
+            &self.fleet,
+            &mut self.pace,
+            reachable,
+            random_below(1 << 16) as usize,
+            now(),
+        );
+        let plan = Plan {
+            version: view.plan.version,
+            planner: view.plan.planner.filter(|_| !(due && self.is_cut_off())),
+            workers,
+            placements: self.ledger.placements(),
+            relays: self.hot_slots.relays(),
+        };
+        // The balancer yields, so a rival's plan may have been adopted meanwhile.
+        if plan != view.plan && self.term.is_current(&self.shared) {
+            let version = Version { sequence: plan.version.sequence + 1, ..plan.version };
+            self.shared.log.advance(Plan { version, ..plan });
+        }
+    }
+
+    /// Returns the workers for the next plan: the same `Rc` if they are unchanged.
+    fn review_fleet(&mut self, published: Rc<Workers>, urgent: &mut bool) -> Rc<Workers> {
+        let named = self.ledger.owners(self.shared.pool.layout().cells);
+        self.roll_call.reclaim_unless(|cell| named[cell as usize]);
+        let census = self.roll_call.census();
+        let workers = census.workers(|cell| named[cell as usize]);
+        let cut_off = |since: Instant, home| {
+            self.survey
+                .reachable_since(home)
+                .is_some_and(|reachable| reachable.max(since).elapsed() > CUT_OFF)
+        };
+        let cuts = census.complaints().filter(|&(_, home, since)| cut_off(since, home));
+        let fleet = Fleet::new(&workers, cuts.map(|(cell, home, _)| (cell, home)).collect());
+        *urgent |= fleet != self.fleet;
+        self.fleet = fleet;
+        if workers == *published { published } else { Rc::new(workers) }
+    }
+
+    async fn balance(&mut self, workers: &Workers) {
+        self.balanced_at = Some(now());
+        let layout = *self.shared.pool.layout();
+        let base_loads = {
+            let census = self.roll_call.census();
+            self.ledger.note_loads(census.reports(), now());
+            self.pace.note_traffic(census.reports().map(|(_, report)| report));
+            let owner = |slot| self.ledger.owner(layout.partition_of(slot));
+            self.hot_slots.revise(census.reports(), workers, owner, now());
+            self.hot_slots.relayed_loads(census.reports(), owner)
+        };
+        for (slot, rate) in self.hot_slots.rates() {
+            self.ledger.raise_load(layout.partition_of(slot), rate);
+        }
+        next_turn().await;
+        let Some(mut balancer) = self.ledger.balancer(&self.fleet, &base_loads) else { return };
+        while (0..STEPS_A_TURN).all(|_| balancer.step()) {
+            next_turn().await;
+        }
+        self.ledger.set_goals(&self.fleet, &balancer.into_spots());
+    }
+
+    /// A planner that cannot read roots which others can is blind, and should resign.
+    fn is_cut_off(&self) -> bool {
+        let census = self.roll_call.census();
+        let others_reach = |home: MemberId| {
+            let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
+            owners
+                .filter_map(|cell| census.report(cell))
+                .any(|report| report.state == State::Active && report.unreachable.is_empty())
+        };
+        let failing = |home: &MemberId| {
+            self.survey.failing_since(*home).is_some_and(|since| since.elapsed() > CUT_OFF + 5 * BEAT)
+        };
+        let Some(home) =
+            self.shared.pool.members().into_iter().filter(failing).find(|&home| others_reach(home))
+        else {
+            return false;
+        };
+        hooks::probe("control: a planner resigned");
+        tracing::warn!(member = %home, "resigning as planner: others reach a memory node that this worker cannot");
+        true
+    }
+}

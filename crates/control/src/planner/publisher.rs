@@ -1,0 +1,51 @@
+//! Keeps each member's plan log level with the planner's plan.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{hooks, sleep, spawn, timeout};
+use tenure_pool::{MemberId, PoolError};
+
+use super::Term;
+use crate::control::Shared;
+use crate::ticker::RESPITE;
+
+/// After this long without a new plan every reader is at the tail, and a snapshot costs them nothing.
+const QUIET: Duration = Duration::from_millis(500);
+
+/// Each member has a task of its own, so that a slow one delays no other. They end with the term.
+pub fn start(shared: &Rc<Shared>, term: Term) {
+    for member in shared.pool.board_members() {
+        let shared = shared.clone();
+        spawn(async move {
+            let mut quiet = false;
+            while term.is_current(&shared) && !shared.heartbeat.is_retired() {
+                let version = shared.log.view().plan.version;
+                let newer = shared.log.changed.until(|| shared.log.view().plan.version != version);
+                quiet = match publish(&shared, member, term, quiet).await {
+                    Ok(true) => timeout(QUIET, newer).await.is_none(),
+                    Ok(false) => false,
+                    Err(_) => {
+                        sleep(RESPITE).await;
+                        false
+                    }
+                };
+            }
+        });
+    }
+}
+
+/// False if somebody else wrote first.
+async fn publish(shared: &Shared, member: MemberId, term: Term, quiet: bool) -> Result<bool, PoolError> {
+    let cursor = shared.log.catch_up(member).await?;
+    let plan = &shared.log.view().plan;
+    if !term.is_current(shared) {
+        Ok(true)
+    } else if cursor.version < plan.version || cursor.is_damaged() {
+        shared.log.extend(member, cursor, plan).await
+    } else if quiet && (cursor.is_long() || hooks::provoke("control: compact the plan log")) {
+        shared.log.rewrite(member, cursor, plan).await
+    } else {
+        Ok(true)
+    }
+}

@@ -1,0 +1,199 @@
+//! Finds the slots that are too hot for one node, and names relays for them. Pure.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tenure_host::Instant;
+
+use crate::plan::{Relays, Workers};
+use crate::{CellId, NodeId, Report, State};
+
+/// Below this many requests a second, any node copes alone.
+const LEAST_HOT_RATE: f64 = 30_000.0;
+/// A slot is hot when it alone would unbalance the fleet: this many times a node's mean load.
+const HOT: f64 = 1.25;
+/// It has cooled when it has stayed under this fraction of that for [`COOLING`].
+const COOL: f64 = 0.6;
+const COOLING: Duration = Duration::from_secs(2);
+/// What each relay should bear, as a fraction of the rate that makes a slot hot.
+const RELAY_SHARE: f64 = 0.4;
+const MOST_RELAYS: usize = 16;
+const MOST_HOT_SLOTS: usize = 16;
+
+struct HotSlot {
+    /// In order of addition.
+    relays: Vec<NodeId>,
+    rate: f64,
+    /// When it last needed most of its relays.
+    hot_at: Instant,
+}
+
+pub struct HotSlots(BTreeMap<u16, HotSlot>);
+
+impl HotSlots {
+    pub fn new(relays: &Relays, now: Instant) -> HotSlots {
+        let slots = relays
+            .iter()
+            .map(|(&slot, relays)| (slot, HotSlot { relays: relays.clone(), rate: 0.0, hot_at: now }));
+        HotSlots(slots.collect())
+    }
+
+    pub fn relays(&self) -> Relays {
+        self.0.iter().map(|(&slot, hot)| (slot, hot.relays.clone())).collect()
+    }
+
+    /// Requests a second from all clients.
+    pub fn rates(&self) -> impl Iterator<Item = (u16, f64)> {
+        self.0.iter().map(|(&slot, hot)| (slot, hot.rate))
+    }
+
+    /// The requests a second that each worker takes for hot slots that it does not own.
+    pub fn relayed_loads<'a>(
+        &self,
+        reports: impl Iterator<Item = (CellId, &'a Report)>,
+        owner: impl Fn(u16) -> Option<CellId>,
+    ) -> BTreeMap<CellId, f64> {
+        let mut loads = BTreeMap::new();
+        for (cell, report) in reports.filter(|_| !self.0.is_empty()) {
+            let relayed = report
+                .busy_slots
+                .iter()
+                .filter(|(slot, _)| self.0.contains_key(slot) && owner(*slot) != Some(cell));
+            loads.insert(cell, relayed.map(|&(_, rate)| f64::from(rate)).sum());
+        }
+        loads
+    }
+
+    pub fn revise<'a>(
+        &mut self,
+        reports: impl Iterator<Item = (CellId, &'a Report)> + Clone,
+        workers: &Workers,
+        owner: impl Fn(u16) -> Option<CellId>,
+        now: Instant,
+    ) {
+        let mut rates: BTreeMap<u16, f64> = self.0.keys().map(|&slot| (slot, 0.0)).collect();
+        for &(slot, rate) in reports.clone().flat_map(|(_, report)| &report.busy_slots) {
+            *rates.entry(slot).or_default() += f64::from(rate);
+        }
+        rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.0.contains_key(slot));
+        if rates.is_empty() {
+            return;
+        }
+
+        // A node can relay if clients can find it, which they do by a slot of its own.
+        let mut loads: BTreeMap<NodeId, f64> = BTreeMap::new();
+        let active = |cell: &CellId| workers.get(cell).is_some_and(|worker| worker.state == State::Active);
+        for (_, report) in reports.clone().filter(|(cell, report)| active(cell) && report.partitions > 0) {
+            *loads.entry(report.identity.node).or_default() += f64::from(report.requests_per_second);
+        }
+        // Owners do not count the reads that relays answer.
+        let relayed: f64 = self.relayed_loads(reports, &owner).values().sum();
+        let mean = (loads.values().sum::<f64>() + relayed) / loads.len().max(1) as f64;
+        let hot_rate = (HOT * mean).max(LEAST_HOT_RATE);
+
+        for (slot, rate) in rates {
+            if rate >= hot_rate && self.0.len() < MOST_HOT_SLOTS && loads.len() > 1 {
+                self.0.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
+            }
+            let Some(hot) = self.0.get_mut(&slot) else { continue };
+            let before = hot.relays.clone();
+            let wanted =
+                if rate < COOL * hot_rate { 0 } else { (rate / (RELAY_SHARE * hot_rate)).ceil() as usize };
+            let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
+            hot.rate = rate;
+            hot.resize(wanted.min(MOST_RELAYS), owner, &mut loads, now);
+            if hot.relays != before {
+                tracing::info!(
+                    slot,
+                    rate = rate as u64,
+                    relays = hot.relays.len(),
+                    "a hot slot's relays changed"
+                );
+            }
+            if hot.relays.is_empty() {
+                self.0.remove(&slot);
+            }
+        }
+    }
+}
+
+impl HotSlot {
+    /// Grows at once and shrinks late, because each change sends some clients elsewhere. The owner is the
+    /// last choice: it has the writes to do.
+    fn resize(
+        &mut self,
+        wanted: usize,
+        owner: Option<NodeId>,
+        loads: &mut BTreeMap<NodeId, f64>,
+        now: Instant,
+    ) {
+        self.relays.retain(|node| loads.contains_key(node));
+        if 2 * wanted > self.relays.len() {
+            self.hot_at = now;
+        } else if now - self.hot_at >= COOLING {
+            self.relays.truncate(wanted);
+        }
+        while self.relays.len() < wanted {
+            let rank = |(node, load): &(&NodeId, &mut f64)| (Some(**node) == owner, **load as u64);
+            let others = loads.iter_mut().filter(|(node, _)| !self.relays.contains(node));
+            let Some((&node, load)) = others.min_by_key(rank) else { break };
+            *load += self.rate / wanted as f64;
+            self.relays.push(node);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::worker::tests::worker;
+
+    const SLOT: u16 = 77;
+
+    /// Each node serves 25,000 requests a second besides the slot, which node 0 owns.
+    fn relays_after(hot: &mut HotSlots, nodes: &[CellId], rate: u32, ms: u64) -> Vec<u128> {
+        let workers: Workers =
+            nodes.iter().map(|&cell| (cell, Rc::new(worker(cell, State::Active)))).collect();
+        let report = |(&cell, worker): (&CellId, &Rc<crate::Worker>)| {
+            let own = if cell == 0 { rate } else { 0 };
+            let mut report = Report::new(worker.identity.clone());
+            (report.partitions, report.requests_per_second, report.busy_slots) =
+                (4, 25_000 + own, vec![(SLOT, own)]);
+            (cell, report)
+        };
+        let reports: BTreeMap<_, _> = workers.iter().map(report).collect();
+        let now = Instant(0) + Duration::from_millis(ms);
+        hot.revise(reports.iter().map(|(&cell, report)| (cell, report)), &workers, |_| Some(0), now);
+        hot.relays().get(&SLOT).into_iter().flatten().map(|node| node.0).collect()
+    }
+
+    fn none() -> HotSlots {
+        HotSlots::new(&Relays::new(), Instant(0))
+    }
+
+    #[test]
+    fn relays_come_at_once_and_go_when_the_slot_has_cooled() {
+        let (mut hot, nodes) = (none(), Vec::from_iter(0..12));
+        assert_eq!(relays_after(&mut hot, &nodes, 20_000, 0), []);
+        let relays = relays_after(&mut hot, &nodes, 200_000, 200);
+        assert_eq!(relays, Vec::from_iter(1..=10));
+        assert_eq!(relays_after(&mut hot, &nodes, 150_000, 5000), relays);
+        assert_eq!(relays_after(&mut hot, &nodes, 100, 6000), relays);
+        assert_eq!(relays_after(&mut hot, &nodes, 100, 7000), []);
+    }
+
+    #[test]
+    fn a_lost_relay_is_replaced_and_the_rest_keep_their_order() {
+        let mut hot = none();
+        assert_eq!(relays_after(&mut hot, &Vec::from_iter(0..9), 45_000, 0), [1, 2, 3]);
+        assert_eq!(relays_after(&mut hot, &[0, 1, 3, 4, 5, 6, 7, 8, 9], 45_000, 200), [1, 3, 4]);
+    }
+
+    #[test]
+    fn the_owner_relays_only_when_the_others_are_too_few() {
+        assert_eq!(relays_after(&mut none(), &[0, 1, 2], 1_000_000, 0), [1, 2, 0]);
+        assert_eq!(relays_after(&mut none(), &[0], 1_000_000, 0), []);
+    }
+}

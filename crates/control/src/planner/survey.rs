@@ -1,0 +1,131 @@
+//! The planner's reads of roots, which alone say who owns a partition.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Instant, Signal, now, spawn};
+use tenure_partition::claim_in;
+use tenure_pool::{Lane, MemberId, Pool, PoolError, ROOT_BYTES};
+
+use super::ledger::Root;
+use crate::PartitionId;
+use crate::ticker::{BEAT, RESPITE};
+
+const ROOTS_A_READ: usize = 512;
+/// Roots that nobody has doubts about are read too, this many a beat, in case a change was missed.
+const SWEEP: usize = 64;
+/// A longer gap between replies breaks a home's record of being reachable.
+const GAP: Duration = Duration::from_millis(300);
+
+/// `None` for a root that is damaged.
+type Findings = Rc<RefCell<Vec<(PartitionId, Option<Root>)>>>;
+
+#[derive(Default)]
+struct Home {
+    /// A partition whose root is here.
+    sample: PartitionId,
+    busy: Cell<bool>,
+    /// When the first read was sent that has had no success after it.
+    unanswered_since: Cell<Option<Instant>>,
+    /// The first and the latest of an unbroken series of successes.
+    answered: Cell<Option<(Instant, Instant)>>,
+}
+
+pub struct Survey {
+    pool: Pool,
+    news: Rc<Signal>,
+    homes: BTreeMap<MemberId, Rc<Home>>,
+    findings: Findings,
+    swept_at: Instant,
+    swept_to: usize,
+}
+
+impl Survey {
+    pub fn new(pool: Pool, news: Rc<Signal>) -> Survey {
+        let mut homes = BTreeMap::new();
+        for sample in (0..pool.layout().partitions).map(|partition| partition as PartitionId) {
+            homes.entry(pool.home(sample)).or_insert_with(|| Rc::new(Home { sample, ..Home::default() }));
+        }
+        Survey { pool, news, homes, findings: Rc::default(), swept_at: now(), swept_to: 0 }
+    }
+
+    pub fn take_findings(&self) -> Vec<(PartitionId, Option<Root>)> {
+        self.findings.take()
+    }
+
+    pub fn reachable_since(&self, home: MemberId) -> Option<Instant> {
+        let (first, latest) = self.homes.get(&home)?.answered.get()?;
+        (latest.elapsed() < GAP).then_some(first)
+    }
+
+    pub fn failing_since(&self, home: MemberId) -> Option<Instant> {
+        self.homes.get(&home)?.unanswered_since.get().filter(|since| since.elapsed() > RESPITE)
+    }
+
+    /// Starts to read these roots, and one on each of `troubled`, except on homes that are still being read.
+    pub fn read(&mut self, partitions: impl Iterator<Item = PartitionId>, mut troubled: BTreeSet<MemberId>) {
+        let count = self.pool.layout().partitions as usize;
+        let mut sweep = 0..0;
+        if self.swept_at.elapsed() >= BEAT {
+            sweep = self.swept_to..count.min(self.swept_to + SWEEP);
+            (self.swept_at, self.swept_to) = (now(), sweep.end % count);
+        }
+        troubled.extend(self.homes.keys().filter(|&&home| self.failing_since(home).is_some()));
+        let samples = troubled.iter().filter_map(|home| self.homes.get(home)).map(|home| home.sample);
+        let wanted = partitions.chain(sweep.map(|partition| partition as PartitionId)).chain(samples);
+        let mut by_home: BTreeMap<MemberId, Vec<PartitionId>> = BTreeMap::new();
+        for partition in wanted.filter(|&partition| usize::from(partition) < count) {
+            by_home.entry(self.pool.home(partition)).or_default().push(partition);
+        }
+        for (member, partitions) in by_home {
+            let home = self.homes[&member].clone();
+            if home.busy.replace(true) {
+                continue;
+            }
+            let (pool, findings, news) = (self.pool.clone(), self.findings.clone(), self.news.clone());
+            spawn(async move {
+                if read_roots(&pool, &home, member, &partitions, &findings).await.is_ok() {
+                    news.notify();
+                }
+                home.busy.set(false);
+            });
+        }
+    }
+}
+
+/// Sends [`ROOTS_A_READ`] at a time in one frame, so that no reply takes long to decode.
+async fn read_roots(
+    pool: &Pool,
+    home: &Home,
+    member: MemberId,
+    partitions: &[PartitionId],
+    findings: &Findings,
+) -> Result<(), PoolError> {
+    let adjacent = |a: &PartitionId, b: &PartitionId| {
+        pool.root_address(*a) + u64::from(ROOT_BYTES) == pool.root_address(*b)
+    };
+    for batch in partitions.chunks(ROOTS_A_READ) {
+        home.unanswered_since.update(|since| since.or(Some(now())));
+        let link = pool.link(member, Lane::Control).await?;
+        let read = |run: &[PartitionId]| link.read(pool.root_address(run[0]), run.len() as u32 * ROOT_BYTES);
+        let reads: Vec<_> = batch.chunk_by(adjacent).map(|run| (run, read(run))).collect();
+        for (run, read) in reads {
+            let bytes = read.await.map_err(|lost| pool.unreachable(member, lost))?;
+            let roots = run.iter().zip(bytes.chunks(ROOT_BYTES as usize)).map(|(&partition, bytes)| {
+                let claim = claim_in(bytes, partition);
+                (
+                    partition,
+                    claim
+                        .map(|claim| Root { epoch: claim.epoch, owner: claim.owner.map(|lease| lease.word) }),
+                )
+            });
+            findings.borrow_mut().extend(roots);
+        }
+        home.unanswered_since.set(None);
+        let series = home.answered.get().filter(|(_, latest)| latest.elapsed() < GAP);
+        home.answered.set(Some((series.map_or(now(), |(first, _)| first), now())));
+    }
+    Ok(())
+}

@@ -1,0 +1,23 @@
+//! A pool for tests of the stored structures.
+
+use std::convert::Infallible;
+
+use tenure_memory::testing::TestNode;
+use tenure_pool::{Options, Pool};
+use tenure_verbs::Secrets;
+
+/// Runs `test` on a fresh pool of three members, 64 partitions and 100 cells.
+pub fn with_pool(test: impl AsyncFnOnce(Pool, &mut [TestNode]) + 'static) {
+    let mut nodes = [(); 3].map(|()| TestNode::start(8 << 20));
+    let addresses = nodes.each_ref().map(|node| node.address().to_owned());
+    let options =
+        Options { partitions: Some(64), cells: Some(100), segment_bytes: 4096, ..Options::default() };
+    tenure_host::os::block_on(async move {
+        let secrets = Secrets::none();
+        tenure_pool::init(&addresses, &secrets, &options, async |_, _| Ok::<_, Infallible>(()))
+            .await
+            .unwrap();
+        test(Pool::open(&addresses, &secrets).await.unwrap(), &mut nodes).await;
+    })
+    .unwrap();
+}
