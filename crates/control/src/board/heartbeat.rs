@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tenure_host::{Signal, hooks, now, sleep, spawn, timeout};
 use tenure_pool::{Leases, MemberId, Pool, PoolError};
 
@@ -12,6 +13,9 @@ use super::cell::{BoardCell, Mark};
 use super::silence::{BeatClock, BeatTime};
 use crate::ticker::{BEAT, RESPITE, TICK, Ticker};
 use crate::{CellId, Report, Seat, State, board};
+
+/// How long a worker that is leaving waits for its cell to be freed. Else the planner frees it.
+const FAREWELL: Duration = Duration::from_secs(2);
 
 /// The latest beat that a member has accepted from this worker.
 #[derive(Clone, Copy, Default)]
@@ -95,8 +99,7 @@ impl Heartbeat {
             board::reclaim(&self.pool, member, seat).await?;
             board::reclaim(&self.pool, member, seat).await
         };
-        timeout(RESPITE, futures_util::future::join_all(self.pool.board_members().into_iter().map(vacate)))
-            .await;
+        timeout(FAREWELL, join_all(self.pool.board_members().into_iter().map(vacate))).await;
     }
 
     async fn keep_seat(self: Rc<Self>, leases: Leases, ticker: Ticker) {

@@ -1,0 +1,84 @@
+//! A holder of real partitions that serves no requests, and whose load the test dictates.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tenure_control::Holder;
+use tenure_host::{Instant, now, sleep_until};
+use tenure_partition::{Error, Partition, Site};
+
+/// Requests a second, by partition.
+pub type Loads = Arc<Mutex<BTreeMap<u16, u32>>>;
+
+/// A partition, and when it arrived.
+type Holding = (Rc<Partition>, Instant);
+
+#[derive(Clone)]
+pub struct Shelf {
+    site: Rc<Site>,
+    loads: Loads,
+    held: Rc<RefCell<BTreeMap<u16, Holding>>>,
+}
+
+impl Shelf {
+    pub fn new(site: Rc<Site>, loads: Loads) -> Shelf {
+        Shelf { site, loads, held: Rc::default() }
+    }
+
+    fn get(&self, id: u16) -> Result<Holding, Error> {
+        let held = self.held.borrow().get(&id).cloned();
+        held.filter(|(partition, _)| !partition.lease().is_revoked()).ok_or(Error::Deposed)
+    }
+}
+
+impl Holder for Shelf {
+    type Error = Error;
+
+    fn holds(&self, id: u16) -> bool {
+        self.get(id).is_ok()
+    }
+
+    fn held(&self) -> Vec<u16> {
+        self.held.borrow().keys().copied().filter(|&id| self.holds(id)).collect()
+    }
+
+    fn requests(&self, id: u16) -> u64 {
+        let rate = self.loads.lock().unwrap().get(&id).copied().unwrap_or(0);
+        self.get(id).map_or(0, |(_, since)| (since.elapsed().as_secs_f64() * f64::from(rate)) as u64)
+    }
+
+    fn take_slot_requests(&self) -> Vec<(u16, u32)> {
+        Vec::new()
+    }
+
+    async fn take_over(&self, id: u16, seen_epoch: u32) -> Result<(), Error> {
+        let arrival = self.site.take_over(id, seen_epoch).await?;
+        sleep_until(arrival.serve_from).await;
+        self.held.borrow_mut().insert(id, (arrival.partition, now()));
+        Ok(())
+    }
+
+    async fn receive(&self, id: u16, patience: Duration) -> Result<u64, Error> {
+        let offering = self.site.prepare_offer(id, |bytes| bytes).await?;
+        let bytes = offering.bytes_read() as u64;
+        let partition = offering.receive(now() + patience).await?;
+        self.held.borrow_mut().insert(id, (partition, now()));
+        Ok(bytes)
+    }
+
+    async fn hand_over(&self, id: u16, patience: Duration) -> Result<(), Error> {
+        let (partition, _) = self.get(id)?;
+        let receiver = partition.await_offer(now() + patience).await?;
+        self.held.borrow_mut().remove(&id);
+        partition.hand_over(Some(receiver)).await.map(drop)
+    }
+
+    async fn release(&self, id: u16) -> Result<(), Error> {
+        let (partition, _) = self.get(id)?;
+        self.held.borrow_mut().remove(&id);
+        partition.hand_over(None).await.map(drop)
+    }
+}

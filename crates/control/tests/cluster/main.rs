@@ -1,0 +1,104 @@
+//! The control plane steering real partitions through joins, leaves and faults.
+
+mod harness;
+mod holder;
+
+use harness::{Cluster, Order, PARTITIONS, is_whole};
+
+#[test]
+fn a_fleet_grows_and_shrinks_by_handover() {
+    let mut cluster = Cluster::start(2, 2);
+    cluster.add(6);
+    let statuses = cluster.wait_until_balanced();
+    assert!((2..8).all(|joiner| statuses[&joiner].stats.moves_in > 0));
+    cluster.remove(0..6, || Order::Leave);
+    cluster.wait_until_balanced();
+    cluster.wait_for("the leavers to be delisted", |statuses| {
+        statuses.values().all(|it| it.workers_listed == 2)
+    });
+}
+
+#[test]
+fn a_dead_workers_partitions_are_shared_and_its_cell_is_reused() {
+    let mut cluster = Cluster::start(3, 4);
+    let victim = (cluster.planner() + 1) % 4;
+    cluster.remove([victim], || Order::Crash);
+    let statuses = cluster.wait_until_balanced();
+    assert!(statuses.values().filter(|status| status.stats.takeovers > 0).count() >= 2);
+    let statuses = cluster.wait_for("its cell to be freed", |_| cluster.occupied_cells() == 3);
+    let lowest_free = (0..).find(|cell| statuses.values().all(|status| status.cell != Some(*cell)));
+    cluster.add(1);
+    assert_eq!(cluster.wait_until_balanced()[&4].cell, lowest_free);
+}
+
+#[test]
+fn each_planner_in_turn_is_killed() {
+    let mut cluster = Cluster::start(3, 4);
+    for suspected in [true, false, true] {
+        let planner = cluster.planner();
+        cluster.remove([planner], || Order::Crash);
+        for number in cluster.statuses().into_keys().filter(|_| suspected) {
+            cluster.tell(number, Order::Suspect(planner));
+        }
+        cluster.wait_until_balanced();
+    }
+}
+
+#[test]
+fn a_frozen_planner_is_evicted_and_joins_again() {
+    let cluster = Cluster::start(3, 3);
+    let (frozen, (thaw, thawed)) = (cluster.planner(), std::sync::mpsc::channel());
+    cluster.tell(frozen, Order::Freeze(thawed));
+    cluster.wait_for("eviction", |statuses| {
+        let others = statuses.iter().filter(|(number, _)| **number != frozen).map(|(_, status)| status);
+        is_whole(others.clone()) && others.into_iter().all(|status| status.workers_listed == 2)
+    });
+    drop(thaw);
+    cluster.wait_until_balanced();
+    cluster
+        .wait_for("one planner", |statuses| statuses.values().filter(|it| it.stats.is_planner).count() == 1);
+}
+
+#[test]
+fn a_fleet_that_crashes_whole_is_replaced() {
+    let mut cluster = Cluster::start(1, 3);
+    cluster.remove(0..3, || Order::Crash);
+    cluster.memory[0].restart();
+    cluster.add(2);
+    cluster.wait_until_balanced();
+}
+
+#[test]
+fn a_fleet_that_leaves_whole_releases_everything() {
+    let mut cluster = Cluster::start(2, 3);
+    cluster.remove(0..3, || Order::Leave);
+    assert_eq!((cluster.occupied_cells(), cluster.owned_roots()), (0, 0));
+    cluster.add(1);
+    cluster.wait_until_balanced();
+}
+
+#[test]
+fn one_board_member_is_enough_to_replace_a_planner() {
+    let mut cluster = Cluster::start(4, 3);
+    let planner = cluster.planner();
+    cluster.memory[..2].iter_mut().for_each(|node| node.stop());
+    cluster.remove([planner], || Order::Crash);
+    cluster.wait_for("the partitions of the live homes", |statuses| {
+        (0..PARTITIONS).filter(|id| id % 4 >= 2).all(|id| statuses.values().any(|it| it.held.contains(&id)))
+    });
+    cluster.memory[..2].iter_mut().for_each(|node| node.restart());
+    cluster.wait_until_balanced();
+}
+
+#[test]
+fn a_busy_partition_gets_a_worker_to_itself() {
+    let cluster = Cluster::start(2, 3);
+    cluster
+        .loads
+        .lock()
+        .unwrap()
+        .extend((0..PARTITIONS).map(|id| (id, if id == 30 { 100_000 } else { 1000 })));
+    cluster.wait_for("its owner to be cleared", |statuses| {
+        is_whole(statuses.values()) && statuses.values().any(|status| status.held == [30])
+    });
+}
