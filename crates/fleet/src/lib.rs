@@ -21,4 +21,5 @@ mod proxy;
 
 pub use client::{Client, ClientOptions, Reply, SLOTS, SlotRange};
 pub use fleet::{Config, Fleet, NodeId};
+pub use port::Port;
 pub use process::{State, Usage};

@@ -7,7 +7,7 @@ use socket2::{Domain, Socket, Type};
 
 /// A socket that is bound but never listens. A node can still listen on its port, but the kernel gives
 /// that port to no other test and to no outgoing connection.
-pub(crate) struct Port {
+pub struct Port {
     pub address: SocketAddr,
     _reservation: Socket,
 }

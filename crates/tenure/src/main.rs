@@ -4,6 +4,8 @@ mod flags;
 mod logging;
 mod process;
 mod subcommands;
+mod survey;
+mod table;
 
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;

@@ -15,3 +15,5 @@ mod record;
 pub mod restore;
 mod source;
 mod workers;
+
+pub use options::read_password;

@@ -30,7 +30,7 @@ impl Options {
     }
 }
 
-pub(crate) fn read_password(path: &Path) -> Result<String> {
+pub fn read_password(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let password = text.trim_start_matches('\u{feff}').lines().map(str::trim).find(|line| !line.is_empty());
     password.map(str::to_owned).with_context(|| format!("{} holds no password", path.display()))

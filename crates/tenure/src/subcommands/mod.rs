@@ -1,7 +1,13 @@
 //! One module a subcommand.
 
+mod add_memory;
+mod check;
+mod dev;
+mod init;
 mod memory;
 mod move_memory;
+mod status;
+mod top;
 
 use std::process::ExitCode;
 
@@ -9,8 +15,20 @@ use anyhow::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Subcommand {
+    /// Run a whole cluster on this machine
+    Dev(dev::Args),
     /// Run a memory node: a durable byte array
     Memory(memory::Args),
+    /// Make a pool out of empty memory nodes, once
+    Init(init::Args),
+    /// Show the nodes, their load and the pool's fill
+    Status(status::Args),
+    /// Show the same, live
+    Top(top::Args),
+    /// Verify the pool's structures and account for its space
+    Check(check::Args),
+    /// Add a memory node to a running pool
+    AddMemory(add_memory::Args),
     /// Tell a running cluster that a memory node has a new address
     MoveMemory(move_memory::Args),
     /// Save a live cluster's keys to a file
@@ -24,7 +42,13 @@ pub enum Subcommand {
 impl Subcommand {
     pub fn run(self) -> Result<ExitCode> {
         match self {
+            Subcommand::Dev(args) => dev::run(args)?,
             Subcommand::Memory(args) => memory::run(args)?,
+            Subcommand::Init(args) => init::run(args)?,
+            Subcommand::Status(args) => status::run(args)?,
+            Subcommand::Top(args) => top::run(args)?,
+            Subcommand::Check(args) => check::run(args)?,
+            Subcommand::AddMemory(args) => add_memory::run(args)?,
             Subcommand::MoveMemory(args) => move_memory::run(args)?,
             Subcommand::Backup(args) => tenure_transfer::backup::run(args)?,
             Subcommand::Restore(args) => tenure_transfer::restore::run(args)?,

@@ -1,0 +1,23 @@
+//! `tenure add-memory`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+
+use crate::flags::{self, PoolArgs};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolArgs,
+    /// The new memory node, already running on an empty directory
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    address: String,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.pool.with_pool(async move |pool| {
+        let member = tenure_pool::add_member(&pool, &args.address, tenure_partition::format_member).await?;
+        Ok(writeln!(io::stdout(), "Added {} as memory node {member}.", args.address)?)
+    })
+}

@@ -1,0 +1,63 @@
+//! `tenure init`.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tenure_host::{now, sleep};
+use tenure_pool::{AdminError, Options};
+
+use crate::flags::{self, PoolArgs};
+
+const RETRY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolArgs,
+    /// A power of two, at most 16384 [default: about one for each 10 MB of pool]
+    #[arg(long, value_name = "N")]
+    partitions: Option<u32>,
+    /// The unit of allocation and cleaning: a power of two from 4KiB to 1MiB
+    #[arg(long, value_name = "SIZE", default_value = "128KiB", value_parser = flags::size)]
+    segment_size: u64,
+    /// The most compute threads that the cluster can have at once [default: 256 to 4096, by pool size]
+    #[arg(long, value_name = "N")]
+    cells: Option<u32>,
+    /// How long a silent owner may go on answering reads, and so the least that a takeover takes
+    #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = humantime::parse_duration)]
+    lease: Duration,
+    /// The bits of each key's hash that the index keeps [default: 20 to 32, by partition size]
+    #[arg(long, value_name = "N")]
+    hash_bits: Option<u32>,
+    /// How long to wait for memory nodes that are still starting
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    wait: Duration,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let options = Options {
+        partitions: args.partitions,
+        segment_bytes: args.segment_size.try_into().ok().context("the segment size is too large")?,
+        cells: args.cells,
+        lease: args.lease,
+        hash_bits: args.hash_bits,
+        ..Options::default()
+    };
+    let (addresses, secrets) = (args.pool.pool, args.pool.secret.load()?);
+    let layout = tenure_host::os::block_on(async move {
+        let (deadline, mut told) = (now() + args.wait, false);
+        loop {
+            match tenure_pool::init(&addresses, &secrets, &options, tenure_partition::format_member).await {
+                Err(error @ AdminError::Unreachable { .. }) if now() < deadline => {
+                    if !std::mem::replace(&mut told, true) {
+                        tracing::info!("waiting: {error}");
+                    }
+                    sleep(RETRY).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    })??;
+    Ok(writeln!(io::stdout(), "Initialised a pool of {} memory nodes: {layout:?}.", layout.founders)?)
+}

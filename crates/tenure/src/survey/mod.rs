@@ -1,0 +1,222 @@
+//! A cluster as seen from outside, for `status` and `top`. Looking changes nothing.
+
+mod counters;
+mod text;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use serde::Serialize;
+use tenure_control::{CellId, Node, Overview, State, View, inspect};
+use tenure_host::sleep;
+use tenure_pool::{FORMAT_VERSION, Lane, MemberId, Pool};
+
+use self::counters::{Counters, HotKey};
+
+/// Several beats, so that a worker which shows none in this time is in trouble.
+const BEAT_WINDOW: Duration = Duration::from_millis(500);
+const HOT_SLOTS_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// A file with the clients' password. Without it, hit rates and hot keys are left out if nodes ask for one
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+pub struct Survey {
+    /// Every partition has a live owner, and every memory node is in service.
+    ok: bool,
+    format_version: u32,
+    partitions: Partitions,
+    memory_nodes: Vec<MemoryNode>,
+    compute_nodes: Vec<ComputeNode>,
+    hot_slots: Vec<HotSlot>,
+    hot_keys: Vec<HotKey>,
+    /// Why nothing is known of the compute nodes, if so.
+    board_error: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Partitions {
+    total: u32,
+    served: u32,
+    moving: u32,
+}
+
+#[derive(Serialize)]
+struct MemoryNode {
+    id: u16,
+    address: String,
+    state: &'static str,
+    error: Option<String>,
+    partitions: usize,
+    capacity_bytes: u64,
+    used_bytes: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct ComputeNode {
+    id: String,
+    address: String,
+    state: &'static str,
+    planner: bool,
+    threads: usize,
+    partitions: u32,
+    requests_per_second: u64,
+    pool_bytes_per_second: u64,
+    #[serde(flatten)]
+    counters: Counters,
+}
+
+impl ComputeNode {
+    fn is_beating(&self) -> bool {
+        !matches!(self.state, "dead" | "silent")
+    }
+}
+
+#[derive(Serialize)]
+struct HotSlot {
+    slot: u16,
+    requests_per_second: u64,
+    owner: Option<String>,
+    relays: Vec<String>,
+}
+
+pub struct Surveyor {
+    pool: Pool,
+    counters: counters::Reader,
+}
+
+impl Surveyor {
+    pub fn new(pool: Pool, args: &Args) -> Result<Surveyor> {
+        Ok(Surveyor { pool, counters: counters::Reader::new(args.password_file.as_deref())? })
+    }
+
+    /// Hit rates cover the time since the last survey, or at first each node's whole life.
+    pub async fn survey(&mut self) -> Survey {
+        let pool = &self.pool;
+        let memory_nodes = join_all(pool.members().into_iter().map(|member| memory_node(pool, member))).await;
+        let mut survey = Survey {
+            ok: false,
+            format_version: FORMAT_VERSION,
+            partitions: Partitions { total: pool.layout().partitions, served: 0, moving: 0 },
+            memory_nodes,
+            compute_nodes: Vec::new(),
+            hot_slots: Vec::new(),
+            hot_keys: Vec::new(),
+            board_error: None,
+        };
+        match Board::watch(pool).await {
+            Ok(board) => survey.add_board(pool, &board),
+            Err(error) => survey.board_error = Some(error.to_string()),
+        }
+        survey.hot_keys = self.counters.ask_all(&mut survey.compute_nodes);
+        survey
+    }
+}
+
+impl Survey {
+    fn add_board(&mut self, pool: &Pool, board: &Board) {
+        let (view, mut owned) = (&board.now.view, BTreeMap::new());
+        for partition in 0..view.partitions() as u16 {
+            let Some(route) = view.route(partition) else { continue };
+            *owned.entry(route.owner.identity.node).or_insert(0) += 1;
+            let home_is_up = |node: &MemoryNode| node.id == pool.home(partition).0 && node.error.is_none();
+            let served = !route.failed
+                && board.beats(route.owner.seat.cell)
+                && self.memory_nodes.iter().any(home_is_up);
+            self.partitions.served += u32::from(served);
+            self.partitions.moving += u32::from(route.target.is_some());
+        }
+        let describe = |node: &Node| board.compute_node(node, owned.get(&node.id).copied().unwrap_or(0));
+        self.compute_nodes = view.nodes().iter().map(describe).collect();
+        self.compute_nodes.sort_by(|left, right| left.address.cmp(&right.address));
+        self.hot_slots = board.hot_slots(pool);
+        self.ok = self.partitions.served == self.partitions.total
+            && self.memory_nodes.iter().all(|node| node.error.is_none());
+    }
+}
+
+async fn memory_node(pool: &Pool, member: MemberId) -> MemoryNode {
+    let segment_bytes = u64::from(pool.layout().segment_bytes);
+    let (used_segments, error) = match pool.link(member, Lane::Bulk).await {
+        Ok(_) => (tenure_partition::used_segments(pool, member).await.ok(), None),
+        Err(error) => (None, Some(error)),
+    };
+    MemoryNode {
+        id: member.0,
+        address: pool.address(member).unwrap_or_default().to_string(),
+        state: error.as_ref().map_or("up", |error| if error.is_permanent() { "refused" } else { "down" }),
+        error: error.map(|error| error.to_string()),
+        partitions: pool.homed_on(member).len(),
+        capacity_bytes: u64::from(pool.segment_count(member)) * segment_bytes,
+        used_bytes: used_segments.map(|segments| u64::from(segments) * segment_bytes),
+    }
+}
+
+/// Two looks at the board. One alone would show a fleet that has crashed as it last was.
+struct Board {
+    before: Overview,
+    now: Overview,
+}
+
+impl Board {
+    async fn watch(pool: &Pool) -> Result<Board> {
+        let before = inspect(pool).await?;
+        sleep(BEAT_WINDOW).await;
+        Ok(Board { before, now: inspect(pool).await? })
+    }
+
+    fn beats(&self, cell: CellId) -> bool {
+        self.now.beats.get(&cell).is_some_and(|beat| self.before.beats.get(&cell) != Some(beat))
+    }
+
+    fn compute_node(&self, node: &Node, partitions: u32) -> ComputeNode {
+        let beating = node.workers.iter().map(|worker| worker.seat.cell).filter(|&cell| self.beats(cell));
+        let reports: Vec<_> = beating.filter_map(|cell| self.now.reports.get(&cell)).collect();
+        let any_is = |state| node.workers.iter().any(|worker| worker.state == state);
+        let state = match () {
+            () if !node.alive => "dead",
+            () if reports.is_empty() => "silent",
+            () if any_is(State::Leaving) => "leaving",
+            () if any_is(State::Joining) => "joining",
+            () => "active",
+        };
+        ComputeNode {
+            id: node.id.to_string(),
+            address: node.address.clone(),
+            state,
+            planner: self.now.view.planner().is_some_and(|planner| planner.identity.node == node.id),
+            threads: node.workers.len(),
+            partitions,
+            requests_per_second: reports.iter().map(|report| u64::from(report.requests_per_second)).sum(),
+            pool_bytes_per_second: reports.iter().map(|report| report.pool_bytes_per_second).sum(),
+            counters: Counters::default(),
+        }
+    }
+
+    fn hot_slots(&self, pool: &Pool) -> Vec<HotSlot> {
+        let view: &View = &self.now.view;
+        let mut rates: BTreeMap<u16, u64> = view.hot_slots().map(|slot| (slot, 0)).collect();
+        let reports = self.now.reports.iter().filter(|&(&cell, _)| self.beats(cell));
+        for &(slot, rate) in reports.flat_map(|(_, report)| &report.busy_slots) {
+            *rates.entry(slot).or_default() += u64::from(rate);
+        }
+        let describe = |(slot, requests_per_second)| HotSlot {
+            slot,
+            requests_per_second,
+            owner: view.route(pool.partition_of(slot)).map(|route| route.owner.identity.address.clone()),
+            relays: view.relays(slot).iter().filter_map(|&id| Some(view.node(id)?.address.clone())).collect(),
+        };
+        let mut slots: Vec<HotSlot> = rates.into_iter().map(describe).collect();
+        slots.sort_by_key(|slot| std::cmp::Reverse(slot.requests_per_second));
+        slots.truncate(HOT_SLOTS_SHOWN.max(view.hot_slots().count()));
+        slots
+    }
+}

@@ -1,0 +1,79 @@
+//! A survey as tables.
+
+use std::cmp::Reverse;
+use std::fmt::{self, Display, Formatter};
+
+use bytesize::ByteSize;
+
+use super::counters::HotKey;
+use super::{ComputeNode, HotSlot, MemoryNode, Partitions, Survey};
+use crate::table::table;
+
+impl Survey {
+    pub fn busiest_first(mut self) -> Survey {
+        self.compute_nodes.sort_by_key(|node| Reverse(node.requests_per_second));
+        self
+    }
+}
+
+impl Display for Survey {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Partitions { total, served, moving } = self.partitions;
+        writeln!(
+            formatter,
+            "Cluster {}: {served} of {total} partitions served, {moving} moving; {} compute nodes; {} requests/s",
+            if self.ok { "ok" } else { "DEGRADED" },
+            self.compute_nodes.iter().filter(|node| node.is_beating()).count(),
+            self.compute_nodes.iter().map(|node| node.requests_per_second).sum::<u64>(),
+        )?;
+        let errors = self.memory_nodes.iter().filter_map(|node| node.error.as_ref());
+        errors.chain(&self.board_error).try_for_each(|error| writeln!(formatter, "! {error}"))?;
+        // The list that can be long comes last, where a short terminal cuts it.
+        [
+            table("MEMORY\tADDRESS\tSTATE\tHOME OF\tCAPACITY\tFILL", self.memory_nodes.iter().map(memory_row)),
+            table("HOT SLOT\tREQUESTS/S\tOWNER\tRELAYS", self.hot_slots.iter().map(slot_row)),
+            table("SLOT\tREADS/S\tWRITES/S\tHOT KEY", self.hot_keys.iter().map(key_row)),
+            table(
+                "COMPUTE\tSTATE\tTHREADS\tPARTITIONS\tREQUESTS/S\tPOOL/S\tVALUE HITS\tPOINTER HITS\tMOVES IN\tTAKEOVERS",
+                self.compute_nodes.iter().map(compute_row),
+            ),
+        ]
+        .iter()
+        .try_for_each(|table| formatter.write_str(table))
+    }
+}
+
+fn memory_row(node: &MemoryNode) -> String {
+    let MemoryNode { id, address, state, partitions, capacity_bytes, .. } = node;
+    let fill = percent(node.used_bytes.map(|used| used as f64 / *capacity_bytes as f64));
+    format!("{id}\t{address}\t{state}\t{partitions}\t{}\t{fill}", ByteSize(*capacity_bytes))
+}
+
+fn compute_row(node: &ComputeNode) -> String {
+    let ComputeNode { address, state, threads, partitions, requests_per_second, counters, .. } = node;
+    format!(
+        "{address}\t{state}{}\t{threads}\t{partitions}\t{requests_per_second}\t{}\t{}\t{}\t{}\t{}",
+        if node.planner { ", planner" } else { "" },
+        ByteSize(node.pool_bytes_per_second),
+        percent(counters.value_hit_rate),
+        percent(counters.pointer_hit_rate),
+        or_dash(counters.moves_in),
+        or_dash(counters.takeovers),
+    )
+}
+
+fn slot_row(HotSlot { slot, requests_per_second, owner, relays }: &HotSlot) -> String {
+    format!("{slot}\t{requests_per_second}\t{}\t{}", or_dash(owner.as_ref()), relays.join(" "))
+}
+
+fn key_row(HotKey { key, slot, reads_per_second, writes_per_second }: &HotKey) -> String {
+    format!("{slot}\t{reads_per_second}\t{writes_per_second}\t\"{key}\"")
+}
+
+fn percent(share: Option<f64>) -> String {
+    or_dash(share.map(|share| format!("{:.0}%", share * 100.0)))
+}
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
