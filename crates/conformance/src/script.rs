@@ -149,7 +149,14 @@ impl Script {
             "decimal" => self.random.random_range(-1e4..1e4f64).to_string(),
             "pattern" => {
                 let parts = ["a", "b", "c", "*", "*", "?", "[", "]", "^", "-", "\\"];
-                (0..self.random.random_range(0..6)).map(|_| self.pick(&parts)).collect()
+                let pattern: String =
+                    (0..self.random.random_range(0..6)).map(|_| self.pick(&parts)).collect();
+                // A known difference: in Valkey, `*` matches the empty name but `**` does not.
+                if pattern.contains(|part| part != '*') || pattern.is_empty() {
+                    pattern
+                } else {
+                    "*".to_owned()
+                }
             }
             "seconds" | "milliseconds" | "date" | "instant" if self.random.random_ratio(1, 6) => {
                 self.pick(BAD_TIMES).to_owned()
