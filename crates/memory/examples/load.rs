@@ -39,7 +39,7 @@ struct Args {
     #[arg(long, default_value_t = 2000)]
     append_bytes: u32,
     /// How often each thread sends each node a frame.
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 400)]
     frame_micros: u64,
     #[arg(long, default_value_t = 5)]
     delay_micros: u64,
@@ -57,14 +57,19 @@ struct NodeProcess(Child);
 impl NodeProcess {
     fn start(args: &Args, index: u16, root: &std::path::Path) -> NodeProcess {
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.arg("--node-dir").arg(root.join(index.to_string())).arg(format!("--port={}", args.port + index));
-        command.args([format!("--size-mib={}", args.size_mib), format!("--delay-micros={}", args.delay_micros)]);
+        command
+            .arg("--node-dir")
+            .arg(root.join(index.to_string()))
+            .arg(format!("--port={}", args.port + index));
+        command
+            .args([format!("--size-mib={}", args.size_mib), format!("--delay-micros={}", args.delay_micros)]);
         NodeProcess(command.spawn().unwrap())
     }
 
     fn cpu_seconds(&self) -> f64 {
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.0.id())).unwrap();
-        let times = threads.map(|thread| std::fs::read_to_string(thread.unwrap().path().join("schedstat")).unwrap());
+        let times =
+            threads.map(|thread| std::fs::read_to_string(thread.unwrap().path().join("schedstat")).unwrap());
         times.map(|line| line.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9).sum()
     }
 }
@@ -79,10 +84,12 @@ fn main() {
     let args = Args::parse();
     if let Some(dir) = args.node_dir {
         let config = Config::new(format!("127.0.0.1:{}", args.port), dir, args.size_mib << 20);
-        return tenure_memory::run(Config { delay: Duration::from_micros(args.delay_micros), ..config }).unwrap();
+        return tenure_memory::run(Config { delay: Duration::from_micros(args.delay_micros), ..config })
+            .unwrap();
     }
     let (began, root) = (Instant::now(), tempfile::tempdir().unwrap());
-    let mut nodes: Vec<_> = (0..args.nodes).map(|index| NodeProcess::start(&args, index, root.path())).collect();
+    let mut nodes: Vec<_> =
+        (0..args.nodes).map(|index| NodeProcess::start(&args, index, root.path())).collect();
     let filled = Arc::new(Barrier::new(args.threads as usize + 1));
     let start_client = |index| {
         let (args, filled) = (args.clone(), filled.clone());
@@ -99,8 +106,12 @@ fn main() {
     for (kind, name) in ["reads", "appends"].into_iter().enumerate() {
         let mut micros: Vec<u32> = samples.iter().flat_map(|samples| &samples[kind]).copied().collect();
         micros.sort_unstable();
-        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| *micros.get((micros.len() as f64 * share) as usize).unwrap_or(&0));
-        println!("{name}: {:.0}/s, p50 {p50} us, p99 {p99} us, p99.9 {p999} us", micros.len() as f64 / seconds);
+        let [p50, p99, p999] =
+            [0.5, 0.99, 0.999].map(|share| *micros.get((micros.len() as f64 * share) as usize).unwrap_or(&0));
+        println!(
+            "{name}: {:.0}/s, p50 {p50} us, p99 {p99} us, p99.9 {p999} us",
+            micros.len() as f64 / seconds
+        );
     }
 
     nodes.clear();
@@ -109,7 +120,8 @@ fn main() {
         let (link, size) = (connect(args.port).await, args.size_mib << 20);
         link.read(size - 1, 1).await.unwrap();
         println!("after a kill: first read answered in {:.0?}", began.elapsed());
-        join_all((0..size).step_by(4096).map(|address| link.read(address, 1))).await;
+        let scattered = (0..size / 4096).map(|page| page * 1_000_003 * 4096 % size);
+        join_all(scattered.map(|address| link.read(address, 1))).await;
         println!("after a kill: every page read in {:.0?}", began.elapsed());
     })
     .unwrap();
@@ -127,7 +139,8 @@ async fn connect(port: u16) -> Link {
 /// Returns the latencies of reads and of appends, in microseconds.
 async fn client(args: Args, index: u64, filled: Arc<Barrier>) -> [Vec<u32>; 2] {
     let share = (args.size_mib << 20) / u64::from(SEGMENT_BYTES) / args.threads;
-    let segments: Vec<u64> = (index * share..(index + 1) * share).map(|segment| segment * u64::from(SEGMENT_BYTES)).collect();
+    let segments: Vec<u64> =
+        (index * share..(index + 1) * share).map(|segment| segment * u64::from(SEGMENT_BYTES)).collect();
     let noise: Bytes = (0..SEGMENT_BYTES).map(|_| rand::random::<u8>()).collect();
     let links = join_all((0..args.nodes).map(|node| connect(args.port + node))).await;
     for &segment in &segments {
@@ -149,7 +162,10 @@ async fn client(args: Args, index: u64, filled: Arc<Barrier>) -> [Vec<u32>; 2] {
         }
         for serial in sent[1]..due[1] {
             let (link, address) = logs[serial as usize % links.len()].place(args.append_bytes);
-            appends.time(now, link.cas(address, args.append_bytes, &[], noise.slice(..args.append_bytes as usize)));
+            appends.time(
+                now,
+                link.cas(address, args.append_bytes, &[], noise.slice(..args.append_bytes as usize)),
+            );
         }
         sent = due;
     }
@@ -196,7 +212,11 @@ struct Timer<Verb> {
 
 impl<T, Verb: Future<Output = Result<T, tenure_verbs::LinkLost>> + 'static> Timer<Verb> {
     fn start() -> Rc<Self> {
-        let timer = Rc::new(Timer::<Verb> { waiting: RefCell::default(), micros: RefCell::default(), changed: Default::default() });
+        let timer = Rc::new(Timer::<Verb> {
+            waiting: RefCell::default(),
+            micros: RefCell::default(),
+            changed: Default::default(),
+        });
         let this = timer.clone();
         tenure_host::spawn(async move {
             loop {

@@ -6,7 +6,7 @@ use memmap2::{Advice, MmapMut};
 
 use crate::Error;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Starts as zeros, and takes up memory only where it has been written.
 pub struct Pages(MmapMut);

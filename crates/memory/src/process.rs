@@ -74,3 +74,16 @@ pub(crate) async fn start(config: Config) -> Result<Infallible, Error> {
     serve(listener, files, Options { size, delay, spin: delay <= LONGEST_SPIN, bandwidth_bits, secrets })
         .await
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_needs_no_secret() {
+        let config = |listen: &str| Config::new(listen.to_owned(), PathBuf::new(), 1);
+        assert!(config("127.0.0.2:1").check().is_ok() && config("[::1]:1").check().is_ok());
+        assert!(matches!(config("0.0.0.0:1").check(), Err(Error::SecretNeeded(_))));
+        assert!(Config { secrets: Secrets::new(["secret"]), ..config("0.0.0.0:1") }.check().is_ok());
+    }
+}

@@ -6,12 +6,15 @@
 //! - The image file, with the journal from the checkpoint on replayed over it, equals the image in memory.
 
 mod batch;
+mod block_map;
 mod commit;
 mod image;
 mod journal;
 mod load;
 mod recovery;
 mod superblock;
+#[cfg(test)]
+mod tests;
 mod write_back;
 
 use std::cell::{Cell, Ref, RefCell};
@@ -25,20 +28,38 @@ use tenure_verbs::Greeting;
 use tenure_verbs::wire::Status;
 
 use self::batch::Batch;
+use self::block_map::BlockMap;
 pub use self::image::Image;
 pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::recovery::recover;
 use self::superblock::Superblock;
 use crate::pages::is_zero;
-use crate::{Disk, Error};
+use crate::{BLOCK_BYTES, Disk, Error, Extent};
 
 /// The unit in which the image is loaded, and in which unsynced and dirty bytes are indexed.
 const CHUNK_BYTES: usize = 64 << 10;
 
-/// The length of the image area that an array of `size` bytes needs.
+/// A bit for each block of a chunk.
+type BlockSet = u16;
+const _: () = assert!(BlockSet::BITS as usize * BLOCK_BYTES == CHUNK_BYTES);
+
+/// The length of the image area that an array of `size` bytes needs: superblock, array and block map.
 pub fn image_area_bytes(size: u64) -> u64 {
-    superblock::AREA_BYTES + size.next_multiple_of(CHUNK_BYTES as u64)
+    let chunk_count = (size as usize).div_ceil(CHUNK_BYTES);
+    chunk_offset(chunk_count) + BlockMap::area_bytes(chunk_count) as u64
+}
+
+/// Where a chunk lies in the image area.
+fn chunk_offset(chunk: usize) -> u64 {
+    superblock::AREA_BYTES + (chunk * CHUNK_BYTES) as u64
+}
+
+fn add_block(extents: &mut Vec<Extent>, offset: u64) {
+    match extents.last_mut() {
+        Some(last) if last.end == offset => last.end += BLOCK_BYTES as u64,
+        _ => extents.push(offset..offset + BLOCK_BYTES as u64),
+    }
 }
 
 fn chunks(range: &Range<usize>) -> Range<usize> {
@@ -60,6 +81,7 @@ pub struct Storage {
     /// As last written.
     superblock: RefCell<Superblock>,
     image: RefCell<Image>,
+    block_map: RefCell<BlockMap>,
     loading: Loading,
     syncing: RefCell<Batch>,
     open: RefCell<Batch>,
@@ -128,7 +150,7 @@ impl Storage {
             expected.is_none_or(|expected| self.holds(Mutation { bytes: expected, ..mutation.clone() }));
         let mut open = self.open.borrow_mut();
         if applies {
-            open.push(mutation);
+            open.push(mutation, self.image.borrow_mut().work_to_apply(mutation));
         } else if open.is_empty() && self.syncing.borrow().is_empty() || hooks::sabotaged("S1.mismatch") {
             asker.answer(tag, Status::Mismatch, self.synced_count());
             return true;

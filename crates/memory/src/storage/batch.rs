@@ -16,7 +16,7 @@ use crate::{BLOCK_BYTES, Error, Pages};
 
 // These bound how long applying a batch keeps reads waiting, and how far a CAS searches.
 const MOST_VERBS: usize = 4096;
-const MOST_COVERED_BYTES: usize = 8 << 20;
+const MOST_WORK_BYTES: usize = 8 << 20;
 
 /// A batch closes at an eighth of the journal, so with one more mutation it is still under half.
 pub fn longest_mutation(journal_bytes: u64) -> usize {
@@ -35,7 +35,7 @@ pub struct Batch {
     buffer: Arc<Pages>,
     filled: usize,
     full_at: usize,
-    covered_bytes: usize,
+    work_bytes: usize,
     touches: Vec<Touch>,
     newest_touch: FxHashMap<usize, u32>,
     waiting: Vec<(Rc<dyn Asker>, u32, Status)>,
@@ -49,7 +49,7 @@ impl Batch {
             buffer: Arc::new(Pages::zeroed(capacity.next_multiple_of(BLOCK_BYTES))?),
             filled: HEADER_BYTES,
             full_at,
-            covered_bytes: 0,
+            work_bytes: 0,
             touches: Vec::new(),
             newest_touch: FxHashMap::default(),
             waiting: Vec::new(),
@@ -61,20 +61,18 @@ impl Batch {
     }
 
     pub fn is_full(&self) -> bool {
-        self.filled >= self.full_at
-            || self.waiting.len() >= MOST_VERBS
-            || self.covered_bytes >= MOST_COVERED_BYTES
+        self.filled >= self.full_at || self.waiting.len() >= MOST_VERBS || self.work_bytes >= MOST_WORK_BYTES
     }
 
     pub fn has_mutations(&self) -> bool {
         self.filled > HEADER_BYTES
     }
 
-    pub fn push(&mut self, mutation: &Mutation<'_>) {
+    pub fn push(&mut self, mutation: &Mutation<'_>, work_bytes: usize) {
         let encoded_at = self.filled;
         mutation.encode(&mut self.buffer_mut()[encoded_at..]);
         self.filled += mutation.encoded_bytes();
-        self.covered_bytes += mutation.range.len();
+        self.work_bytes += work_bytes;
         for chunk in chunks(&mutation.range) {
             let earlier = self.newest_touch.insert(chunk, self.touches.len() as u32);
             self.touches.push(Touch {
@@ -122,7 +120,7 @@ impl Batch {
 
     pub fn clear(&mut self) {
         self.filled = HEADER_BYTES;
-        self.covered_bytes = 0;
+        self.work_bytes = 0;
         self.touches.clear();
         self.newest_touch.clear();
     }

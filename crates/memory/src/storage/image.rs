@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::{CHUNK_BYTES, Mutation, chunk_range};
-use crate::pages::is_zero;
+use super::{BlockSet, CHUNK_BYTES, Mutation, chunk_range};
+use crate::pages::{HUGE_PAGE_BYTES, is_zero};
 use crate::{BLOCK_BYTES, Error, Pages};
 
 const BLOCKS_PER_CHUNK: usize = CHUNK_BYTES / BLOCK_BYTES;
@@ -11,12 +11,10 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Past this, the processor's own prefetcher has taken over.
 const MOST_PREFETCHED_BYTES: usize = 2048;
 
-/// A bit for each block of a chunk.
-type BlockSet = u16;
-const _: () = assert!(BlockSet::BITS as usize == BLOCKS_PER_CHUNK);
-
 pub struct Image {
     pages: Pages,
+    /// For each huge page, whether the kernel has been, or is about to be, made to provide it.
+    touched: Vec<bool>,
     dirty: Vec<BlockSet>,
     /// Every chunk with a dirty block is here, or in the list that write-back is working through.
     dirty_chunks: Vec<usize>,
@@ -26,6 +24,7 @@ impl Image {
     pub(super) fn zeroed(chunk_count: usize) -> Result<Image, Error> {
         Ok(Image {
             pages: Pages::zeroed(chunk_count * CHUNK_BYTES)?,
+            touched: vec![false; chunk_count * CHUNK_BYTES / HUGE_PAGE_BYTES + 1],
             dirty: vec![0; chunk_count],
             dirty_chunks: Vec::new(),
         })
@@ -45,6 +44,13 @@ impl Image {
                 std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line.as_ptr().cast());
             }
         }
+    }
+
+    /// How many bytes the processor will go over. The first write to a huge page makes the kernel clear all of it.
+    pub(super) fn work_to_apply(&mut self, mutation: &Mutation<'_>) -> usize {
+        let is_first = !mutation.bytes.is_empty()
+            && !std::mem::replace(&mut self.touched[mutation.range.start / HUGE_PAGE_BYTES], true);
+        mutation.range.len() + if is_first { HUGE_PAGE_BYTES } else { 0 }
     }
 
     /// Zeros that replace zeros are left out, so they cost neither memory nor write-back.
@@ -72,19 +78,11 @@ impl Image {
         self.dirty[chunk] |= 1 << (block % BLOCKS_PER_CHUNK);
     }
 
-    /// Fills a chunk that has never been touched with what the file holds.
-    pub(super) fn install(&mut self, chunk: usize, stored: &[u8]) {
-        for (block, stored) in
-            self.pages[chunk_range(chunk)].chunks_mut(BLOCK_BYTES).zip(stored.chunks(BLOCK_BYTES))
-        {
-            if !is_zero(stored) {
-                block.copy_from_slice(stored);
-            }
-        }
-    }
-
-    pub(super) fn dirty_chunk_count(&self) -> usize {
-        self.dirty_chunks.len()
+    /// Fills a chunk that has never been written with those of the file's blocks that hold content.
+    pub(super) fn install(&mut self, chunk: usize, file: &[u8], stored: BlockSet) {
+        self.touched[chunk * CHUNK_BYTES / HUGE_PAGE_BYTES] |= stored != 0;
+        let pages = &mut self.pages[chunk_range(chunk)];
+        blocks(stored).for_each(|(_, place)| pages[place.clone()].copy_from_slice(&file[place]));
     }
 
     /// The caller must [`Self::clean`] every one.
@@ -92,12 +90,15 @@ impl Image {
         std::mem::take(&mut self.dirty_chunks)
     }
 
-    /// Marks a chunk clean, and returns its blocks that were dirty, with their addresses.
+    /// Marks a chunk clean, and returns its blocks that were dirty, with their indices in it.
     pub(super) fn clean(&mut self, chunk: usize) -> impl Iterator<Item = (usize, &[u8])> {
-        let dirty = std::mem::take(&mut self.dirty[chunk]);
-        let blocks = self.pages[chunk_range(chunk)].chunks(BLOCK_BYTES).enumerate();
-        blocks
-            .filter(move |(index, _)| dirty >> index & 1 == 1)
-            .map(move |(index, block)| (chunk * CHUNK_BYTES + index * BLOCK_BYTES, block))
+        let pages = &self.pages[chunk_range(chunk)];
+        blocks(std::mem::take(&mut self.dirty[chunk])).map(|(index, place)| (index, &pages[place]))
     }
+}
+
+/// Each block's index and place in its chunk.
+fn blocks(set: BlockSet) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let indices = (0..BLOCKS_PER_CHUNK).filter(move |index| set >> index & 1 == 1);
+    indices.map(|index| (index, index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES))
 }

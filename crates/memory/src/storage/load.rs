@@ -10,7 +10,7 @@ use std::ops::Range;
 use futures_util::future::{try_join, try_join_all};
 use tenure_host::Signal;
 
-use super::{CHUNK_BYTES, Mutation, Storage, chunk_range, chunks, superblock};
+use super::{BlockMap, CHUNK_BYTES, Mutation, Storage, chunk_offset, chunk_range, chunks};
 use crate::{Area, Disk, Error, Pages};
 
 const DEMAND_LOADERS: usize = 6;
@@ -42,10 +42,14 @@ pub struct Loading {
 }
 
 impl Loading {
-    pub fn all_on_disk(chunk_count: usize, replay: Replay) -> Loading {
+    /// A chunk that holds only zeros is loaded from the start.
+    pub fn new(chunk_count: usize, block_map: &BlockMap, replay: Replay) -> Loading {
+        let state = |chunk| if block_map.get(chunk) == 0 { State::Loaded } else { State::OnDisk };
+        let mut states: Vec<State> = (0..chunk_count).map(state).collect();
+        replay.mutations.keys().for_each(|&chunk| states[chunk] = State::OnDisk);
         Loading {
-            states: RefCell::new(vec![State::OnDisk; chunk_count]),
-            missing: Cell::new(chunk_count),
+            missing: Cell::new(states.iter().filter(|&&state| state == State::OnDisk).count()),
+            states: RefCell::new(states),
             replay: RefCell::new(Some(replay).filter(|replay| !replay.mutations.is_empty())),
             ..Loading::default()
         }
@@ -128,11 +132,10 @@ impl Storage {
     }
 
     async fn load(&self, disk: &impl Disk, run: Range<usize>, buffer: Pages) -> Result<Pages, Error> {
-        let offset = |chunk| superblock::AREA_BYTES + (chunk * CHUNK_BYTES) as u64;
-        let extent = offset(run.start)..offset(run.end);
+        let extent = chunk_offset(run.start)..chunk_offset(run.end);
         let buffer = disk.read(Area::Image, &[extent], buffer).await.map_err(Error::Disk)?;
-        for (chunk, stored) in run.clone().zip(buffer.chunks(CHUNK_BYTES)) {
-            self.image.borrow_mut().install(chunk, stored);
+        for (chunk, file) in run.clone().zip(buffer.chunks(CHUNK_BYTES)) {
+            self.image.borrow_mut().install(chunk, file, self.block_map.borrow().get(chunk));
             self.replay_chunk(chunk);
         }
         self.loading.missing.update(|missing| missing - run.len());

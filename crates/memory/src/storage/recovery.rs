@@ -5,6 +5,7 @@
 //! | no valid copy | all zeros | nothing was ever acknowledged: format |
 //! | no valid copy | anything else | damaged, or foreign |
 //! | valid | holds only another disk's batches | foreign |
+//! | valid | holds nothing of the lap that the superblock records | damaged: wiped, or an old copy |
 //! | valid | valid batches stop, and a later one was begun or recorded | damaged: the one that is missing was synced |
 //! | valid | valid batches stop, and nothing is later | the end, or a torn write that nobody was told of: serve |
 
@@ -16,6 +17,7 @@ use tenure_host::{Signal, hooks};
 use tenure_verbs::{Greeting, Point};
 
 use super::batch::Batch;
+use super::block_map::BlockMap;
 use super::journal::{self, HEADER_BYTES, Header};
 use super::load::{Loading, Replay};
 use super::superblock::{self, Checkpoint, Superblock};
@@ -43,14 +45,19 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
         .read(Area::Journal, &extents, Pages::zeroed(journal_bytes as usize)?)
         .await
         .map_err(Error::Disk)?;
-    let (mut superblock, first_copy, end, loading) = match found {
-        Some((superblock, other_copy)) => {
-            let (end, replay) = scan(ring, &superblock)?;
-            (superblock, other_copy, end, Loading::all_on_disk(chunk_count, replay))
-        }
-        None if is_zero(&ring) => (format(size, journal_bytes), 0, checkpoint, Loading::default()),
+    let is_new = found.is_none();
+    let (mut superblock, first_copy) = match found {
+        Some(found) => found,
+        None if is_zero(&ring) => (format(size, journal_bytes), 0),
         None if headers(&ring).next().is_none() => return Err(Error::Foreign("neither has a valid header")),
         None => return Err(Error::Damaged("both copies of the superblock are invalid".to_owned())),
+    };
+
+    let (end, replay) = scan(ring, &superblock)?;
+    let block_map = if is_new {
+        BlockMap::create(disk, chunk_count).await?
+    } else {
+        BlockMap::fetch(disk, chunk_count).await?
     };
 
     // S1: a killed process may have written its last batch without syncing it.
@@ -64,7 +71,8 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
         journal_bytes,
         superblock: RefCell::new(superblock),
         image: RefCell::new(image),
-        loading,
+        loading: Loading::new(chunk_count, &block_map, replay),
+        block_map: RefCell::new(block_map),
         syncing: RefCell::new(Batch::new(journal_bytes)?),
         open: RefCell::new(Batch::new(journal_bytes)?),
         journal_end: Cell::new(end.position),
@@ -138,12 +146,16 @@ fn scan(ring: Pages, superblock: &Superblock) -> Result<(Checkpoint, Replay), Er
         end.position += header.batch_bytes() as u64;
     }
 
-    // One foreign header proves nothing, since a stored value may look like one.
-    if headers(&ring).next().is_some() && headers(&ring).all(|header| header.disk != disk) {
+    let newest =
+        headers(&ring).filter(|header| header.disk == disk).map(|header| header.position.get()).max();
+    // A foreign header among our own proves nothing, since a stored value may look like one.
+    if newest.is_none() && headers(&ring).next().is_some() {
         return Err(Error::Foreign("the journal belongs to another disk"));
     }
-    let goes_on = headers(&ring).any(|header| header.disk == disk && header.position > end.position);
-    if goes_on || end.position < superblock.journal_reaches {
+    if newest.map_or(0, |newest| newest + superblock.journal_bytes) < superblock.journal_reaches {
+        return Err(Error::Damaged("the journal is empty, or older than the image".to_owned()));
+    }
+    if newest > Some(end.position) || end.position < superblock.journal_reaches {
         hooks::probe("memory: refused a damaged journal");
         return Err(damaged_batch(end.position, superblock));
     }

@@ -6,28 +6,32 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::vec;
 
 use futures_util::future::try_join_all;
 use tenure_host::hooks;
 
-use super::superblock::{self, Checkpoint};
-use super::{CHUNK_BYTES, Storage};
-use crate::{Area, Disk, Error, Extent, Pages};
+use super::superblock::Checkpoint;
+use super::{CHUNK_BYTES, Storage, add_block, chunk_offset};
+use crate::pages::is_zero;
+use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
 /// Each piece is synced by itself, so that a commit's flush never finds much else in the device's cache.
 const PIECE_BYTES: usize = 1 << 20;
-const PIECES_AT_ONCE: usize = 2;
+/// One writer leaves the disk to the commits. The others join it only when the journal is half full.
+const WRITERS: usize = 6;
 
 impl Storage {
-    /// Zeroing dirties much and journals little, so both are measured.
+    fn journal_in_use(&self) -> u64 {
+        self.journal_end.get() - self.superblock.borrow().checkpoint.position
+    }
+
     pub(super) fn is_write_back_due(&self) -> bool {
-        let journaled = self.journal_end.get() - self.superblock.borrow().checkpoint.position;
-        let dirty = (self.image().dirty_chunk_count() * CHUNK_BYTES) as u64;
-        journaled >= self.journal_bytes / 4 || dirty >= self.journal_bytes * 4
+        self.journal_in_use() >= self.journal_bytes / 4
     }
 
     pub(super) async fn write_back_forever(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let buffers = (0..PIECES_AT_ONCE).map(|_| Pages::zeroed(PIECE_BYTES).map(Arc::new));
+        let buffers = (0..WRITERS).map(|_| Pages::zeroed(PIECE_BYTES).map(Arc::new));
         let mut buffers = buffers.collect::<Result<Vec<_>, _>>()?;
         // Until then the image lacks mutations that a checkpoint would drop from the journal.
         self.progress.until(|| self.loading.has_replayed_all()).await;
@@ -37,7 +41,11 @@ impl Storage {
             let mut chunks = self.image.borrow_mut().take_dirty_chunks();
             chunks.sort_unstable();
             let chunks = RefCell::new(chunks.into_iter());
-            try_join_all(buffers.iter_mut().map(|buffer| self.write_pieces(disk, &chunks, buffer))).await?;
+            let writers = buffers.iter_mut().enumerate();
+            try_join_all(writers.map(|(writer, buffer)| self.write_pieces(disk, writer, &chunks, buffer)))
+                .await?;
+            let update = self.block_map.borrow_mut().take_update()?;
+            update.store(disk, 0).await?;
 
             let mut next = self.superblock.borrow().clone();
             (next.checkpoint, next.journal_reaches) = (checkpoint, self.journal_end.get());
@@ -51,34 +59,48 @@ impl Storage {
     async fn write_pieces(
         &self,
         disk: &impl Disk,
-        chunks: &RefCell<impl Iterator<Item = usize>>,
+        writer: usize,
+        chunks: &RefCell<vec::IntoIter<usize>>,
         buffer: &mut Arc<Pages>,
     ) -> Result<(), Error> {
+        let is_done = || chunks.borrow().len() == 0;
+        let is_needed = || writer == 0 || self.journal_in_use() >= self.journal_bytes / 2;
         loop {
-            let piece = Arc::get_mut(buffer).expect("the disk has finished with the last piece");
-            let extents = self.gather(&mut *chunks.borrow_mut(), piece);
-            if extents.is_empty() {
+            self.write_back_due.until(|| is_needed() || is_done()).await;
+            if is_done() {
+                self.write_back_due.notify();
                 return Ok(());
             }
-            disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+            let piece = Arc::get_mut(buffer).expect("the disk has finished with the last piece");
+            let extents = self.gather(&mut chunks.borrow_mut(), piece);
+            if extents.is_empty() {
+                tenure_host::next_turn().await;
+            } else {
+                disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+            }
         }
     }
 
-    /// Copies dirty blocks into `piece` until it is nearly full, and returns where they belong.
-    fn gather(&self, chunks: &mut impl Iterator<Item = usize>, piece: &mut [u8]) -> Vec<Extent> {
-        let (mut image, mut extents, mut filled) = (self.image.borrow_mut(), Vec::<Extent>::new(), 0);
-        while filled + CHUNK_BYTES <= piece.len()
+    /// Cleans a piece's worth of dirty blocks. Those with content are copied into `piece`; returns where they go.
+    fn gather(&self, chunks: &mut vec::IntoIter<usize>, piece: &mut [u8]) -> Vec<Extent> {
+        let (mut image, mut block_map) = (self.image.borrow_mut(), self.block_map.borrow_mut());
+        let (mut extents, mut examined) = (Vec::new(), 0);
+        let mut vacant = piece.chunks_mut(BLOCK_BYTES);
+        while examined + CHUNK_BYTES <= PIECE_BYTES
             && let Some(chunk) = chunks.next()
         {
-            for (address, block) in image.clean(chunk) {
-                piece[filled..][..block.len()].copy_from_slice(block);
-                filled += block.len();
-                let offset = superblock::AREA_BYTES + address as u64;
-                match extents.last_mut() {
-                    Some(last) if last.end == offset => last.end += block.len() as u64,
-                    _ => extents.push(offset..offset + block.len() as u64),
+            let mut stored = block_map.get(chunk);
+            for (index, block) in image.clean(chunk) {
+                examined += BLOCK_BYTES;
+                if is_zero(block) {
+                    stored &= !(1 << index);
+                } else {
+                    stored |= 1 << index;
+                    vacant.next().expect("a piece holds all that is examined").copy_from_slice(block);
+                    add_block(&mut extents, chunk_offset(chunk) + (index * BLOCK_BYTES) as u64);
                 }
             }
+            block_map.set(chunk, stored);
         }
         extents
     }

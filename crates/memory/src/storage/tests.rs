@@ -1,0 +1,288 @@
+//! The storage against a model, over a disk that fails at every operation in turn, and that rots.
+
+mod faulty_disk;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tenure_verbs::Point;
+use zerocopy::IntoBytes;
+
+use self::faulty_disk::FaultyDisk;
+use super::*;
+use crate::Area;
+
+const SIZE: usize = 3 * CHUNK_BYTES + 1000;
+const JOURNAL_BYTES: usize = 64 << 10;
+
+fn new_disk(seed: u64) -> FaultyDisk {
+    FaultyDisk::holding([vec![0; JOURNAL_BYTES], vec![0; image_area_bytes(SIZE as u64) as usize]], seed)
+}
+
+fn run(test: impl Future<Output = ()> + 'static) {
+    tenure_host::os::block_on(test).unwrap();
+}
+
+/// Starts the storage and runs `work` on it, unless the disk fails first.
+async fn boot<T>(disk: &FaultyDisk, work: impl AsyncFnOnce(&Storage) -> T) -> Result<T, Error> {
+    let storage = recover(disk, SIZE as u64).await?;
+    match select(pin!(storage.run(disk)), pin!(work(&storage))).await {
+        Either::Left((Err(error), _)) => Err(error),
+        Either::Right((output, _)) => Ok(output),
+    }
+}
+
+async fn read(storage: &Storage, range: Range<usize>) -> Vec<u8> {
+    storage.progress.until(|| storage.demand(&range)).await;
+    storage.image().bytes(&range).to_vec()
+}
+
+/// Every mutation that was accepted, and how much of that the outside has been told.
+#[derive(Default)]
+struct Model {
+    /// Each mutation's address, and all that it wrote.
+    mutations: RefCell<Vec<(usize, Vec<u8>)>>,
+    /// By tag: the right answer, and the count that must be synced before it is given.
+    unanswered: RefCell<BTreeMap<u32, (Status, u64)>>,
+    revealed_count: Cell<u64>,
+    last_start: Cell<Option<Point>>,
+    answered: Signal,
+}
+
+impl Asker for Model {
+    fn answer(&self, tag: u32, status: Status, synced_count: u64) {
+        let (right_status, needed_count) = self.unanswered.borrow_mut().remove(&tag).expect("answered once");
+        assert!(status == right_status && synced_count >= needed_count);
+        self.revealed_count.set(synced_count);
+        self.answered.notify();
+    }
+}
+
+impl Model {
+    fn contents(&self, range: &Range<usize>, count: u64) -> Vec<u8> {
+        let mut contents = vec![0; range.len()];
+        for (address, bytes) in &self.mutations.borrow()[..count as usize] {
+            let (start, end) = (range.start.max(*address), range.end.min(address + bytes.len()));
+            if start < end {
+                contents[start - range.start..end - range.start]
+                    .copy_from_slice(&bytes[start - address..end - address]);
+            }
+        }
+        contents
+    }
+
+    /// After a start: nothing revealed is lost, and what survives is a prefix of what was accepted.
+    fn resume(&self, storage: &Storage) {
+        let greeting = storage.greeting();
+        assert!(greeting.synced_count >= self.revealed_count.replace(greeting.synced_count));
+        assert!(
+            self.last_start.replace(Some(greeting.point())).is_none_or(|earlier| greeting.includes(earlier))
+        );
+        self.mutations.borrow_mut().truncate(greeting.synced_count as usize);
+        self.unanswered.take();
+    }
+
+    async fn check(&self, storage: &Storage, range: Range<usize>) {
+        let found = read(storage, range.clone()).await;
+        self.revealed_count.set(storage.synced_count());
+        assert!(found == self.contents(&range, storage.synced_count()), "wrong bytes in {range:?}");
+    }
+
+    async fn exercise(self: &Rc<Model>, storage: &Storage, random: &mut ChaCha8Rng, verbs: u32) {
+        self.resume(storage);
+        for tag in 0..verbs {
+            // Most verbs crowd round a chunk's end, so that they overlap and span chunks.
+            let crowded = random.random_bool(0.7);
+            let start =
+                random.random_range(if crowded { CHUNK_BYTES - 300..CHUNK_BYTES + 300 } else { 0..SIZE });
+            let longest = [20, 400, 400, 9000, 100_000][random.random_range(..5usize)];
+            let range = start..SIZE.min(start + random.random_range(0..longest));
+            if random.random_bool(0.2) {
+                self.check(storage, range).await;
+                tenure_host::next_turn().await;
+            } else {
+                self.mutate(storage, random, range, tag).await;
+            }
+        }
+        self.answered.until(|| self.unanswered.borrow().is_empty()).await;
+    }
+
+    async fn mutate(
+        self: &Rc<Model>,
+        storage: &Storage,
+        random: &mut ChaCha8Rng,
+        range: Range<usize>,
+        tag: u32,
+    ) {
+        let accepted = self.mutations.borrow().len() as u64;
+        let (current, stale) =
+            (self.contents(&range, accepted), self.contents(&range, storage.synced_count()));
+        let expected = [None, Some(&current), Some(&current), Some(&stale)][random.random_range(..4usize)];
+        let applies = expected.is_none_or(|expected| *expected == current);
+        let expected = expected.map(|expected| crate::pages::without_trailing_zeros(expected));
+        let mut bytes = vec![
+            0;
+            random.random_range(..=range.len().min(JOURNAL_BYTES / 4))
+                * random.random_range(..2usize)
+        ];
+        random.fill(&mut bytes[..]);
+
+        let status = if applies { Status::Done } else { Status::Mismatch };
+        self.unanswered.borrow_mut().insert(tag, (status, accepted + u64::from(applies)));
+        let mutation = Mutation { range: range.clone(), bytes: &bytes };
+        storage.progress.until(|| storage.offer(&mutation, expected, self, tag)).await;
+        if applies {
+            bytes.resize(range.len(), 0);
+            self.mutations.borrow_mut().push((range.start, bytes));
+        }
+    }
+
+    async fn check_all(&self, disk: &FaultyDisk) -> Result<(), Error> {
+        boot(disk, async |storage| {
+            self.resume(storage);
+            self.check(storage, 0..SIZE).await;
+        })
+        .await
+    }
+}
+
+#[test]
+fn a_crash_at_any_disk_operation_loses_nothing_that_was_revealed() {
+    run(async {
+        for (seed, first_lifetime) in (0..8).flat_map(|seed| (0..80).map(move |lifetime| (seed, lifetime))) {
+            let (disk, model) = (new_disk(seed + 8 * first_lifetime as u64), Rc::<Model>::default());
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            // The later crashes come during recovery, loading and the first write-back.
+            for lifetime in [first_lifetime, first_lifetime % 11, first_lifetime % 37, first_lifetime / 2] {
+                disk.lifetime.set(lifetime);
+                let outcome =
+                    boot(&disk, async |storage| model.exercise(storage, &mut random, u32::MAX).await).await;
+                assert!(matches!(outcome, Err(Error::Disk(_))), "seed {seed}, {first_lifetime}: {outcome:?}");
+                // Otherwise only the process dies, and its unsynced writes stay readable until a later loss.
+                if random.random_bool(0.6) {
+                    disk.lose_power();
+                }
+            }
+            disk.lose_power();
+            disk.lifetime.set(usize::MAX);
+            model.check_all(&disk).await.unwrap();
+        }
+    });
+}
+
+/// A disk whose last batch has been sealed, after write-back has had time to end.
+async fn used_disk(seed: u64) -> ([Vec<u8>; 2], Rc<Model>) {
+    let (disk, model) = (new_disk(seed), Rc::<Model>::default());
+    let work = async |storage: &Storage| {
+        model.exercise(storage, &mut ChaCha8Rng::seed_from_u64(seed), 200).await;
+        tenure_host::sleep(Duration::from_millis(150)).await;
+        for _ in 0..1000 {
+            tenure_host::next_turn().await;
+        }
+    };
+    boot(&disk, work).await.unwrap();
+    model.last_start.take();
+    (disk.visible.take(), model)
+}
+
+#[test]
+fn rot_in_the_journal_is_harmless_or_refused_and_in_one_copy_of_the_rest_is_harmless() {
+    run(async {
+        let (mut random, mut refusals) = (ChaCha8Rng::seed_from_u64(1), 0);
+        for seed in 0..8 {
+            let (areas, model) = used_disk(seed).await;
+            let map = areas[1].len() - 2 * BLOCK_BYTES..areas[1].len();
+            let regions = [
+                (Area::Journal, 0..JOURNAL_BYTES),
+                (Area::Image, 0..chunk_offset(0) as usize),
+                (Area::Image, map),
+            ];
+            for (area, region) in regions.iter().cycle().take(300) {
+                let mut rotten = areas.clone();
+                let block = random.random_range(region.clone()) / BLOCK_BYTES * BLOCK_BYTES;
+                let block = &mut rotten[*area as usize][block..][..BLOCK_BYTES];
+                match random.random_range(0..4) {
+                    0 => block.fill(0),
+                    1 => random.fill(block),
+                    2 => block[random.random_range(..64usize)] ^= 1 << random.random_range(0..8),
+                    _ => block[random.random_range(..BLOCK_BYTES)] ^= 1 << random.random_range(0..8),
+                }
+                model.last_start.take();
+                match model.check_all(&FaultyDisk::holding(rotten, seed)).await {
+                    Err(Error::Damaged(_)) if *area == Area::Journal => refusals += 1,
+                    outcome => outcome.unwrap(),
+                }
+            }
+        }
+        assert!(refusals > 0);
+    });
+}
+
+#[test]
+fn batches_with_valid_checksums_and_random_bodies_never_panic() {
+    run(async {
+        let (disk, mut random) = (new_disk(0), ChaCha8Rng::seed_from_u64(2));
+        let identity = boot(&disk, async |storage| storage.greeting().disk).await.unwrap();
+        let mut outcomes = [0, 0];
+        for _ in 0..1000 {
+            let mut body = vec![7; 36];
+            Mutation { range: SIZE - 40..SIZE - 10, bytes: &[1; 20] }.encode(&mut body);
+            body[random.random_range(..16usize)] = random.random();
+            let batch = [journal::Header::new(identity, 0, &body).as_bytes(), &body].concat();
+            let mut areas = disk.visible.borrow().clone();
+            areas[0][..batch.len()].copy_from_slice(&batch);
+            let outcome =
+                boot(&FaultyDisk::holding(areas, 0), async |storage| read(storage, 0..SIZE).await).await;
+            assert!(matches!(outcome, Ok(_) | Err(Error::Damaged(_))));
+            outcomes[usize::from(outcome.is_ok())] += 1;
+        }
+        assert!(outcomes.iter().all(|&count| count > 0));
+    });
+}
+
+#[test]
+fn disks_that_cannot_be_trusted_are_refused_by_name() {
+    run(async {
+        let ((areas, _), (other_areas, _)) = (used_disk(1).await, used_disk(2).await);
+        let refusal = async |change: &dyn Fn(&mut [Vec<u8>; 2])| {
+            let mut areas = areas.clone();
+            change(&mut areas);
+            boot(&FaultyDisk::holding(areas, 0), async |_| ()).await.unwrap_err()
+        };
+        assert!(matches!(refusal(&|areas| areas[1].fill(0)).await, Error::Damaged(_)));
+        assert!(matches!(refusal(&|areas| areas[0].fill(0)).await, Error::Damaged(_)));
+        assert!(matches!(refusal(&|areas| areas[1].truncate(SIZE)).await, Error::Damaged(_)));
+        assert!(matches!(
+            refusal(&|areas| areas[1][chunk_offset(4) as usize..].fill(0)).await,
+            Error::Damaged(_)
+        ));
+        assert!(matches!(refusal(&|areas| areas[0].clone_from(&other_areas[0])).await, Error::Foreign(_)));
+        assert!(matches!(
+            refusal(&|areas| areas.iter_mut().for_each(|area| area.fill(b'x'))).await,
+            Error::Foreign(_)
+        ));
+        let from_the_future = |areas: &mut [Vec<u8>; 2]| {
+            areas[1][16] = 2;
+            let checksum = journal::checksum(&areas[1][8..8192]);
+            areas[1][..8].copy_from_slice(&checksum.to_le_bytes());
+        };
+        assert!(matches!(refusal(&from_the_future).await, Error::Version(2)));
+    });
+}
+
+#[test]
+fn the_history_stays_bounded_and_usable_after_many_starts() {
+    run(async {
+        let disk = new_disk(0);
+        let first = boot(&disk, async |storage| storage.greeting().point()).await.unwrap();
+        for start in 2..Greeting::MAX_STARTS + 10 {
+            let greeting = boot(&disk, async |storage| storage.greeting()).await.unwrap();
+            assert_eq!(greeting.starts.len(), start.min(Greeting::MAX_STARTS));
+            assert!(greeting.includes(first) && !greeting.includes(Point { count: 1, ..first }));
+        }
+    });
+}

@@ -1,0 +1,113 @@
+//! A node as a process: its directory, its settings, and SIGKILL.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::os::block_on;
+use tenure_memory::testing::TestNode;
+use tenure_memory::{Config, Error, run};
+use tenure_verbs::{Link, Secrets};
+
+const SIZE: u64 = 16 << 20;
+
+#[test]
+fn a_directory_serves_one_node_of_one_size() {
+    let (mut owner, mut rival) = (TestNode::start(SIZE), TestNode::start(SIZE));
+    rival.config.dir = owner.dir().to_owned();
+    assert!(matches!(rival.try_restart(), Err(Error::Locked(_))));
+    owner.config.size = SIZE + 1;
+    assert!(matches!(owner.try_restart(), Err(Error::SizeChanged { stored: SIZE, .. })));
+    rival.restart();
+}
+
+#[test]
+fn a_missing_file_is_an_error_and_an_unfinished_directory_is_not() {
+    let mut node = TestNode::start(SIZE);
+    node.stop();
+    fs::remove_file(node.dir().join("disk/journal")).unwrap();
+    assert!(node.try_restart().unwrap_err().to_string().contains("journal"));
+    fs::rename(node.dir().join("disk"), node.dir().join("disk.new")).unwrap();
+    node.restart();
+}
+
+#[test]
+fn bad_settings_are_refused_before_anything_is_created() {
+    let parent = tempfile::tempdir().unwrap();
+    let good = Config::new("127.0.0.1:0".to_owned(), parent.path().join("node"), SIZE);
+    assert!(matches!(run(Config { listen: "no port".to_owned(), ..good.clone() }), Err(Error::Listen(..))));
+    assert!(matches!(run(Config { size: 0, ..good.clone() }), Err(Error::Setting(_))));
+    assert!(matches!(run(Config { bandwidth_bits: Some(0), ..good.clone() }), Err(Error::Setting(_))));
+    assert!(matches!(run(Config { delay: Duration::from_secs(9), ..good.clone() }), Err(Error::Setting(_))));
+    assert!(!good.dir.exists());
+}
+
+/// This test's own executable, run again as a node. Dropping it sends SIGKILL.
+struct NodeProcess(Child);
+
+impl NodeProcess {
+    fn start(listen: &str, dir: &Path) -> NodeProcess {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command
+            .args(["--exact", "acknowledged_mutations_survive_sigkill"])
+            .stdout(std::process::Stdio::null());
+        NodeProcess(command.env("NODE_LISTEN", listen).env("NODE_DIR", dir).spawn().unwrap())
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+const SLOTS: u64 = 61;
+const SLOT_BYTES: u32 = 50_001;
+
+/// What mutation number `serial` writes, and where.
+fn slot(serial: u64) -> (u64, Vec<u8>) {
+    let mut contents = serial.to_le_bytes().repeat(1 + (serial * 977 % 6000) as usize);
+    contents.resize(SLOT_BYTES as usize, 0);
+    (serial % SLOTS * u64::from(SLOT_BYTES), contents)
+}
+
+#[test]
+fn acknowledged_mutations_survive_sigkill() {
+    if let (Ok(listen), Ok(dir)) = (std::env::var("NODE_LISTEN"), std::env::var("NODE_DIR")) {
+        return run(Config::new(listen, dir.into(), SIZE)).unwrap();
+    }
+    let mut place = TestNode::start(SIZE);
+    place.stop();
+    block_on(async move {
+        let mut acknowledged = 0;
+        for round in 0..15 {
+            let process = NodeProcess::start(place.address(), place.dir());
+            let link = loop {
+                match Link::connect(place.address(), &Secrets::none(), Rc::default()).await {
+                    Ok(link) => break link,
+                    Err(_) => tenure_host::sleep(Duration::from_millis(5)).await,
+                }
+            };
+            let survivors = link.greeting().synced_count;
+            assert!(survivors >= acknowledged);
+            for (address, contents) in (survivors.saturating_sub(SLOTS)..survivors).map(slot) {
+                assert!(link.read(address, SLOT_BYTES).await.unwrap() == contents);
+            }
+            let mut in_flight = VecDeque::new();
+            for serial in survivors..survivors + 150 + round * 17 {
+                let (address, contents) = slot(serial);
+                let previous = serial.checked_sub(SLOTS).map(|previous| slot(previous).1).unwrap_or_default();
+                in_flight.push_back(link.cas(address, SLOT_BYTES, &previous, contents.into()));
+                if in_flight.len() > 40 {
+                    assert_eq!(in_flight.pop_front().unwrap().await, Ok(true));
+                    acknowledged = serial + 1 - 40;
+                }
+            }
+            drop(process);
+        }
+    })
+    .unwrap();
+}
