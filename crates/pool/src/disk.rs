@@ -34,11 +34,14 @@ impl Disk {
         if address.len() > ADDRESS_LIMIT {
             return Err(AdminError::Invalid(format!("an address may have at most {ADDRESS_LIMIT} bytes")));
         }
-        let unreachable = |error: ConnectError| AdminError::Unreachable {
-            address: address.into(),
-            cause: error.to_string(),
-        };
-        Disk::find(address, secrets).await.map_err(unreachable)
+        Disk::find(address, secrets).await.map_err(|error| {
+            let (address, cause) = (address.into(), error.to_string());
+            if may_pass(&error) {
+                AdminError::Unreachable { address, cause }
+            } else {
+                AdminError::Incompatible { address, cause }
+            }
+        })
     }
 
     pub fn identity(&self) -> u128 {
@@ -142,6 +145,11 @@ impl Disk {
             forming => self.cas(0, &self.record, Superblock { ready: true, ..forming }.encode()).await,
         }
     }
+}
+
+/// Whether waiting can mend the failure, with no change of settings.
+pub(crate) fn may_pass(error: &ConnectError) -> bool {
+    matches!(error, ConnectError::Network(_) | ConnectError::TimedOut)
 }
 
 fn runs_of(words: Words) -> impl Iterator<Item = Words> {

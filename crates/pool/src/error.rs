@@ -52,8 +52,10 @@ pub enum Refusal {
 pub enum AdminError {
     #[error("{0}")]
     Invalid(String),
-    #[error("cannot use the memory node at {address}: {cause}")]
+    #[error("the memory node at {address} is unreachable: {cause}")]
     Unreachable { address: String, cause: String },
+    #[error("cannot use {address} as a memory node: {cause}")]
+    Incompatible { address: String, cause: String },
     #[error("{first} and {second} are the same memory node; list each once")]
     ListedTwice { first: String, second: String },
     #[error("the pool is already initialised; nothing was changed")]

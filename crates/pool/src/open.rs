@@ -9,7 +9,7 @@ use tenure_host::{sleep, spawn, timeout};
 use tenure_verbs::{ConnectError, Secrets};
 
 use crate::directory::follow_directory;
-use crate::disk::Disk;
+use crate::disk::{Disk, may_pass};
 use crate::notes::keep_notes;
 use crate::pool::{KEEPERS, WeakPool};
 use crate::{MemberId, Pool, PoolError, Refusal};
@@ -107,9 +107,7 @@ fn explain_absence(addresses: &[impl AsRef<str>], found: &[Result<Disk, ConnectE
     let mut hopeless = true;
     let explain = |(address, disk): (&str, &Result<Disk, ConnectError>)| {
         let (may_change, reason) = match disk.as_ref().map(Disk::superblock) {
-            Err(error @ (ConnectError::Network(_) | ConnectError::TimedOut)) => {
-                (true, format!("unreachable ({error})"))
-            }
+            Err(error) if may_pass(error) => (true, format!("unreachable ({error})")),
             Err(error) => (false, error.to_string()),
             Ok(Err(Refusal::Empty)) => (true, "not initialised (run `tenure init`)".into()),
             Ok(Err(refusal)) => (false, refusal.to_string()),

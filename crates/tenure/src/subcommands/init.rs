@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     hash_bits: Option<u32>,
     /// How long to wait for memory nodes that are still starting
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
     wait: Duration,
 }
 

@@ -1,0 +1,48 @@
+# Noticing an old disk without a thousand writers
+
+## The problem
+
+A memory node that comes back from a snapshot looks healthy, and would serve old values as if they were new.
+Only someone who saw its later state can tell. Compute nodes see it in every reply, but they have no disk and
+may all restart, so what they saw has to be noted on other memory nodes. A note is useful only if it is recent,
+and there may be a thousand workers that all have something newer to say.
+
+## Options
+
+| | Who writes a note | Cost |
+|---|---|---|
+| A | Every worker, every 100 ms, whenever it has seen something newer | Measured below |
+| B | Whoever wrote it last; others step in only if it lacks what they saw 250 to 750 ms ago | Measured below |
+| C | The planner | Not built. It does not talk to every member, and safety would lean on the control plane |
+| D | Notes on every member, not three | Not built. Each worker would need a connection to every member |
+
+`cargo run --release -p tenure-pool --example witness_cost`, one run each: four memory nodes, one written to all
+the time, and all workers on one thread of a 32-core virtual machine that was also compiling. A is
+`experiments/every-worker-notes.patch`. Six of each worker's verbs a second follow the directory.
+
+| Workers | A: verbs/s a worker | B: verbs/s a worker | A: notes written/s on a keeper | B: the same |
+|---|---|---|---|---|
+| 1 | 64.8 | 10.8 | 9.8 | 9.8 |
+| 10 | 64.8 | 10.4 | 9.8 | 9.8 |
+| 100 | 43.2 | 10.4 | 53.0 | 9.6 |
+| 1,000 | 28.8 | 10.4 | 20.6 | 9.8 |
+
+B was chosen: its notes are as fresh as its one writer's interval, for a third to a sixth of the verbs, and both
+figures are flat.
+
+The guess was that A's written notes would grow with the fleet. They did not: workers whose timers fire together
+read the same note, one CAS wins and the rest fail, so the waste is in verbs and not in syncs. All workers here
+share one thread, which lines their timers up more than real machines would, so this flatters A.
+
+## What else had to be decided
+
+**Notes are read over connections that have not been checked.** Checking a keeper needs the notes on the other
+keepers, which is a circle. An old keeper can only show older notes, and those never refuse an honest disk.
+
+**A keeper that is down is not waited for.** Otherwise one dead memory node would stop all the others from being
+used by a new compute node. The price is a window in which an old disk is admitted, so every later read of the
+notes checks again, and closes the links if one contradicts them.
+
+**Accepting a loss raises an incarnation number; it does not erase notes.** Running workers remember the lost
+history too, and would write it back. With a number, their memory is simply outranked, and the disk that was
+given up is refused in its turn if it ever reappears.
