@@ -13,7 +13,7 @@ use crate::{Error, Partition};
 
 /// A segment is read again after a quarter of the time until its last deadline, within these bounds.
 const SOONEST_AGAIN_MS: u64 = 1000;
-const LATEST_AGAIN_MS: u64 = 60_000;
+const LATEST_AGAIN_MS: u64 = 600_000;
 
 /// What one segment was found to hold.
 pub struct Review {
@@ -56,13 +56,13 @@ impl Partition {
         Ok(Some(Review { suspects, segment, again_at_ms, root_stamp, log_end }))
     }
 
-    /// Call once every suspect has been looked up, and deleted if it had expired.
-    pub fn conclude_review(&self, review: Review) {
+    /// `conclusive` says that every suspect has been looked up, and deleted if it had expired.
+    pub fn conclude_review(&self, review: Review, conclusive: bool) {
         let (index, mut log) = (self.index.borrow(), self.log.borrow_mut());
         // A segment that has grown since it was read may hold deadlines that the review did not see.
         let grew = review.root_stamp != self.root.get().stamp
             || review.segment == review.log_end.segment && review.log_end != log.end();
-        let again_at_ms = match grew {
+        let again_at_ms = match grew || !conclusive {
             true => review.again_at_ms.min(tenure_host::wall_ms() + SOONEST_AGAIN_MS),
             false => review.again_at_ms,
         };

@@ -16,7 +16,7 @@ use crate::segments::{Piece, RETRY_PAUSE};
 use crate::{Error, Partition};
 
 /// How long an unsent batch may wait for space, for a checkpoint or for its lease.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Partition {
     /// Commits `writes`, whose keys are distinct and within the limits, all or none.

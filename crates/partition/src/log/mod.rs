@@ -9,7 +9,7 @@ mod replay;
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use smallvec::SmallVec;
 
 pub(crate) use replay::Replay;
 
@@ -20,9 +20,12 @@ use crate::segments::Cursor;
 use crate::space::Claimed;
 use crate::{KeyHash, Value};
 
+/// An owned key. Ordinary ones need no allocation.
+pub type Key = SmallVec<[u8; 40]>;
+
 #[derive(Clone, Debug)]
 pub struct Write {
-    pub key: Bytes,
+    pub key: Key,
     pub hash: KeyHash,
     /// `None` deletes.
     pub value: Option<Value>,

@@ -1,0 +1,86 @@
+//! Writes that will be appended together, and the jobs that wait for them.
+
+use std::rc::Rc;
+
+use hashbrown::HashTable;
+use rustc_hash::FxHashSet;
+use tenure_partition::{KeyHash, Value, Write};
+
+use crate::Operation;
+use crate::job::Job;
+
+/// A batch that has held more gives its memory back.
+const USUAL_JOBS: usize = 16;
+
+pub(crate) struct Batch<O> {
+    /// The newest write of each key. Shared with the append while it is in flight.
+    pub writes: Rc<Vec<Write>>,
+    positions: HashTable<u32>,
+    pub jobs: Vec<Job<O>>,
+    /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
+    involved: FxHashSet<u64>,
+}
+
+impl<O> Default for Batch<O> {
+    fn default() -> Self {
+        Batch {
+            writes: Rc::default(),
+            positions: HashTable::new(),
+            jobs: Vec::new(),
+            involved: FxHashSet::default(),
+        }
+    }
+}
+
+impl<O: Operation> Batch<O> {
+    #[inline]
+    pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<&Write> {
+        let position =
+            self.positions.find(hash.full, |&position| self.writes[position as usize].key[..] == *key)?;
+        Some(&self.writes[*position as usize])
+    }
+
+    #[inline]
+    pub fn involves(&self, session: u64, hash: KeyHash) -> bool {
+        !self.involved.is_empty() && self.involved.contains(&(session ^ hash.full))
+    }
+
+    pub fn write(&mut self, hash: KeyHash, key: &[u8], value: Option<Value>) {
+        let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
+        match self.positions.find(hash.full, |&position| writes[position as usize].key[..] == *key) {
+            Some(&position) => writes[position as usize].value = value,
+            None => {
+                let hash_at = |&position: &u32| writes[position as usize].hash.full;
+                self.positions.insert_unique(hash.full, writes.len() as u32, hash_at);
+                writes.push(Write { key: key.into(), hash, value });
+            }
+        }
+    }
+
+    pub fn attach(&mut self, job: Job<O>) {
+        let session = job.work.session();
+        self.involved.extend(job.hashes.iter().map(|hash| session ^ hash.full));
+        self.jobs.push(job);
+    }
+
+    pub fn forget_writes(&mut self) {
+        Rc::get_mut(&mut self.writes).expect("its append has ended").clear();
+        self.positions.clear();
+    }
+
+    /// Empties the batch.
+    pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
+        self.forget_writes();
+        self.involved.clear();
+        jobs.extend(self.jobs.drain(..));
+    }
+
+    pub fn trim(&mut self) {
+        if self.jobs.is_empty()
+            && self.writes.is_empty()
+            && self.jobs.capacity().max(self.writes.capacity()) > USUAL_JOBS
+        {
+            *self = Batch::default();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Counting and listing keys.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tenure_host::{now, timeout, wall_ms};
+use tenure_partition::{Error, Partition};
+use tenure_pool::PartitionId;
+
+use crate::{Operation, Outcome, Refusal, ScanError, Standing, Store};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl<O: Operation> Store<O> {
+    /// Of the partitions that are served here. Expired keys count until they have been deleted.
+    pub async fn key_count(&self) -> Result<u64, Refusal> {
+        let mut total = 0;
+        for tenancy in self.tenancies().iter().filter(|tenancy| tenancy.standing.get() != Standing::Arriving)
+        {
+            match self.as_owner(tenancy.id, Partition::key_count).await {
+                Ok(count) => total += count,
+                Err(Error::Deposed) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(total)
+    }
+
+    /// About `count` keys with their kinds, and the hash to go on from. A key that is present throughout a
+    /// scan from hash zero is returned exactly once, whichever workers answer.
+    pub async fn scan(
+        &self,
+        id: PartitionId,
+        from_hash: u32,
+        count: usize,
+    ) -> Result<(Vec<(Bytes, u8)>, Option<u32>), ScanError> {
+        let (listed, next_hash) =
+            self.as_owner(id, async |partition| partition.list(from_hash, count).await).await?;
+        let now_ms = wall_ms();
+        let (overdue, mut present): (Vec<_>, Vec<_>) = listed
+            .into_iter()
+            .partition(|listed| listed.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms));
+        // S11: leaving a key out reports it expired.
+        let outcomes = join_all(overdue.iter().map(|listed| self.touch(id, listed.key.clone()))).await;
+        for (listed, outcome) in overdue.into_iter().zip(outcomes) {
+            match outcome {
+                Ok(is_present) => present.extend(is_present.then_some(listed)),
+                Err(Outcome::Refused(refusal)) => return Err(ScanError::Refused(refusal)),
+                Err(_) => return Err(ScanError::NotOwner),
+            }
+        }
+        Ok((present.into_iter().map(|listed| (listed.key, listed.kind)).collect(), next_hash))
+    }
+
+    /// S13: the answer counts only if the partition is served here, under a valid lease, after it was found.
+    async fn as_owner<T>(
+        &self,
+        id: PartitionId,
+        look: impl AsyncFnOnce(&Partition) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let tenancy = self.tenancy(id).ok_or(Error::Deposed)?;
+        let is_settled = || matches!(tenancy.standing.get(), Standing::Serving | Standing::Absent);
+        let settled = async || match tenancy.reaches(now() + PATIENCE, is_settled).await {
+            true if tenancy.standing.get() == Standing::Absent => Err(Error::Deposed),
+            true => tenancy.partition.get().expect("it has arrived").clone(),
+            false => Err(Error::TimedOut("the partition to move")),
+        };
+        let partition = settled().await?;
+        let (answer, lease) = (look(&partition).await, partition.lease());
+        let is_decided = || lease.is_valid() || lease.is_revoked();
+        timeout(PATIENCE, lease.changed().until(is_decided)).await.ok_or(Error::TimedOut("the lease"))?;
+        settled().await?;
+        if partition.is_deposed() { Err(Error::Deposed) } else { answer }
+    }
+}

@@ -1,0 +1,113 @@
+//! Group commit: one batch of a partition is in flight while the next one fills.
+
+use std::rc::Rc;
+
+use tenure_host::{hooks, spawn};
+use tenure_partition::{Error, Partition, Write};
+
+use crate::keys::entry_of;
+use crate::tenancy::{Finished, Tenancy};
+use crate::{Operation, Outcome, Refusal};
+
+impl<O: Operation> Tenancy<O> {
+    /// The task runs after the others that are ready, so the batch holds all that this turn brought.
+    pub fn start_committing(self: &Rc<Self>, partition: &Rc<Partition>) {
+        if self.committing.replace(true) {
+            return;
+        }
+        let (tenancy, partition) = (self.clone(), partition.clone());
+        spawn(async move {
+            while let Some(writes) = tenancy.launch() {
+                let appended = partition.append(&writes, |write| tenancy.note_committed(write)).await;
+                drop(writes);
+                match appended {
+                    Ok(()) => tenancy.acknowledge(&partition).await,
+                    Err(error) => tenancy.recover_from(error),
+                }
+                if !tenancy.cycling.get() && partition.tail_urgency().is_due() {
+                    tenancy.start_cycle();
+                }
+            }
+            tenancy.committing.set(false);
+            tenancy.progressed.notify();
+        });
+    }
+
+    fn launch(&self) -> Option<Rc<Vec<Write>>> {
+        let book = &mut *self.book.borrow_mut();
+        (!book.staged.writes.is_empty()).then(|| {
+            std::mem::swap(&mut book.staged, &mut book.flying);
+            book.sent_jobs = book.flying.jobs.len();
+            book.flying.writes.clone()
+        })
+    }
+
+    /// Returns whether the key is known to have had a value.
+    fn note_committed(&self, write: &Write) -> bool {
+        self.book.borrow_mut().lines.note_committed(write);
+        let values = &mut self.shared.cache.borrow_mut().values;
+        match &write.value {
+            Some(value) => values.update(self.number, write.hash.full, &write.key, entry_of(value)),
+            None => values.remove(self.number, write.hash.full, &write.key),
+        }
+    }
+
+    /// S13: the append vouches for the jobs that came before it was sent. Those that came later need the lease.
+    async fn acknowledge(self: &Rc<Self>, partition: &Partition) {
+        let (mut finished, lease) = (Finished::new(), partition.lease());
+        let has_latecomers = {
+            let book = &mut *self.book.borrow_mut();
+            book.flying.forget_writes();
+            book.obstacle = None;
+            book.flying.jobs.len() > book.sent_jobs
+        };
+        if has_latecomers && !lease.is_valid() && !hooks::sabotaged("S13") {
+            hooks::probe("store: reads of a committed batch waited for the lease");
+            self.take_sent(&mut finished);
+            finished.tell(&Outcome::Done);
+            let mut valid = false;
+            let is_decided = || {
+                valid = lease.is_valid();
+                valid || lease.is_revoked()
+            };
+            lease.changed().until(is_decided).await;
+            if !valid {
+                return self.recover_from(Error::Deposed);
+            }
+        }
+        self.book.borrow_mut().flying.drain_into(&mut finished);
+        finished.tell(&Outcome::Done);
+    }
+
+    pub fn take_sent(&self, finished: &mut Finished<O>) {
+        let book = &mut *self.book.borrow_mut();
+        finished.extend(book.flying.jobs.drain(..std::mem::take(&mut book.sent_jobs)));
+    }
+
+    /// Undoes a batch that failed, and everything that was executed on top of it.
+    fn recover_from(self: &Rc<Self>, error: Error) {
+        let mut in_doubt = Finished::new();
+        if error == Error::InDoubt {
+            self.take_sent(&mut in_doubt);
+        }
+        {
+            let book = &mut *self.book.borrow_mut();
+            if error == Error::Full {
+                // S10: deletes that shared a batch with puts get another chance, on their own.
+                let sent = &mut book.flying.jobs[..book.sent_jobs];
+                let any_put = book.flying.writes.iter().any(|write| write.value.is_some());
+                sent.iter_mut().filter(|job| job.puts || !any_put).for_each(|job| job.refuse(Refusal::Full));
+            }
+            book.sent_jobs = 0;
+            book.flying.drain_into(&mut book.held);
+            self.take_back(book);
+            book.obstacle = Some(error.clone());
+        }
+        in_doubt.tell(&Outcome::Unknown);
+        match error {
+            Error::Deposed | Error::InDoubt => self.depart_soon(),
+            Error::Full => {}
+            _ => self.refuse_overdue(),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Jobs that cannot run now: the partition is arriving or leaving, its lease has lapsed, or a memory node is
+//! away. Most clients take a refusal badly, so jobs are held, but only for a bounded time.
+
+use std::rc::Rc;
+
+use tenure_host::{hooks, next_turn, spawn, timeout};
+use tenure_partition::Error;
+
+use crate::job::Job;
+use crate::tenancy::{Book, Finished, Tenancy};
+use crate::upkeep::TICK;
+use crate::{Operation, Outcome, Refusal, Standing};
+
+/// How long a job that has not been sent may wait, in ticks.
+const UNSENT_PATIENCE: u32 = 20;
+/// How long a job may wait for the outcome of its append.
+const SENT_PATIENCE: u32 = 42;
+const JOBS_PER_TURN: usize = 1024;
+
+impl<O: Operation> Tenancy<O> {
+    pub fn hold(&self, book: &mut Book<O>, mut job: Job<O>, finished: &mut Finished<O>) {
+        if let Some(Err(damage)) = self.partition.get() {
+            job.refuse(damage.clone().into());
+            return finished.push(job);
+        }
+        book.held.push_back(job);
+    }
+
+    /// Undoes every job that has not been sent, and holds them all in their order of submission.
+    pub fn take_back(self: &Rc<Self>, book: &mut Book<O>) {
+        book.staged.drain_into(&mut book.held);
+        book.lines.drain_into(&mut book.held);
+        book.held.make_contiguous().sort_by_key(|job| job.serial);
+        self.resume();
+    }
+
+    /// Runs the held jobs as soon as the partition serves and its lease is valid.
+    pub fn resume(self: &Rc<Self>) {
+        if self.resuming.replace(true) {
+            return;
+        }
+        let tenancy = self.clone();
+        spawn(async move {
+            while let Some(partition) = tenancy.serving().filter(|_| !tenancy.book.borrow().held.is_empty()) {
+                if partition.is_deposed() {
+                    tenancy.depart_soon();
+                } else if partition.lease().is_valid() {
+                    let mut finished = Finished::new();
+                    for _ in 0..JOBS_PER_TURN {
+                        let book = &mut *tenancy.book.borrow_mut();
+                        let Some(job) = book.held.pop_front() else { break };
+                        let behind = book.held.len();
+                        tenancy.enter(partition, book, job, &mut finished);
+                        if book.held.len() > behind {
+                            break;
+                        }
+                    }
+                    finished.tell(&Outcome::Done);
+                    next_turn().await;
+                } else {
+                    timeout(TICK, partition.lease().changed().notified()).await;
+                }
+            }
+            tenancy.resuming.set(false);
+        });
+    }
+
+    /// Gives up on jobs that have waited too long. All unsent ones are refused together, so that a retried
+    /// command cannot be overtaken by one that was behind it.
+    pub fn refuse_overdue(self: &Rc<Self>) {
+        let tick = self.shared.tick.get();
+        let age = |job: &Job<O>| tick.wrapping_sub(job.submitted_tick);
+        let (mut in_doubt, mut refused) = (Finished::new(), Finished::new());
+        let sent_too_long =
+            self.book.borrow().flying.jobs.first().is_some_and(|job| age(job) > SENT_PATIENCE);
+        if sent_too_long {
+            hooks::probe("store: an append's outcome was not known in time");
+            self.take_sent(&mut in_doubt);
+        }
+        let refusal = {
+            let book = &mut *self.book.borrow_mut();
+            let unsent =
+                book.held.front().into_iter().chain(book.staged.jobs.first()).chain(book.lines.jobs());
+            let Some(oldest) = unsent.map(age).max().or(sent_too_long.then_some(0)) else { return };
+            let failure = self.shared.pool.failure(self.shared.pool.home(self.id)).map(Error::Pool);
+            let cause = failure.or(book.obstacle.clone()).unwrap_or(Error::TimedOut("the key's partition"));
+            let refusal = if cause == Error::Full { Refusal::Busy(cause) } else { Refusal::from(cause) };
+            if oldest <= UNSENT_PATIENCE
+                && !sent_too_long
+                && !matches!(refusal, Refusal::Broken(Error::Pool(_)))
+            {
+                return;
+            }
+            hooks::probe("store: held jobs were refused");
+            self.take_back(book);
+            if sent_too_long {
+                refused.extend(book.flying.jobs.drain(..));
+            }
+            refused.extend(book.held.drain(..));
+            book.obstacle = None;
+            refusal
+        };
+        in_doubt.tell(&Outcome::Unknown);
+        refused.tell(&Outcome::Refused(refusal));
+    }
+
+    /// Stops answering, at once. Whatever is in flight goes on.
+    pub fn pause(self: &Rc<Self>) {
+        self.set_standing(Standing::Leaving);
+        self.take_back(&mut self.book.borrow_mut());
+    }
+
+    /// For a partition that has been lost. Held jobs are sent elsewhere only after the batch in flight has
+    /// its outcome, or they could overtake it.
+    pub fn depart_soon(self: &Rc<Self>) {
+        if self.standing.get() != Standing::Serving {
+            return;
+        }
+        tracing::info!(partition = self.id, "lost the partition to another owner");
+        self.pause();
+        let tenancy = self.clone();
+        spawn(async move {
+            tenancy.progressed.until(|| !tenancy.committing.get()).await;
+            tenancy.depart();
+        });
+    }
+
+    pub fn depart(&self) {
+        self.set_standing(Standing::Absent);
+        self.shared.cache.borrow_mut().values.forget(self.number);
+        let held = std::mem::take(&mut self.book.borrow_mut().held);
+        held.into_iter().for_each(|job| job.finish(Outcome::NotOwner));
+    }
+}

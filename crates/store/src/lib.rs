@@ -1,0 +1,37 @@
+//! The partitions that one worker owns, as a linearizable store. It knows nothing of any client protocol.
+//!
+//! An [`Operation`] goes through these steps, of which a cached read needs only the second:
+//!
+//! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`).
+//! 2. It is executed against the newest state of those keys, pending writes included (`execute`).
+//! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
+//!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
+//!
+//! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
+//! refused (`holding`).
+
+mod batch;
+mod budget;
+mod census;
+mod commit;
+mod execute;
+mod expiry;
+mod holding;
+mod job;
+mod keys;
+mod lines;
+mod moves;
+mod operation;
+mod stats;
+mod store;
+mod tenancy;
+mod upkeep;
+mod versions;
+
+pub use keys::{Entry, Keys};
+pub use moves::MoveError;
+pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
+pub use stats::Stats;
+pub use store::{Options, Standing, Store};
+pub use tenure_cache::Policy;
+pub use tenure_partition::{Claim, Limits};

@@ -1,0 +1,78 @@
+//! What the store asks of a request, and how it answers.
+
+use tenure_partition::Error;
+
+use crate::Keys;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// Never looks at the old values, so they are not loaded.
+    Overwrite,
+    Update,
+}
+
+/// An atomic step on some keys of one partition.
+///
+/// The operations of one session on one key take effect, and finish, in the order of their submission.
+pub trait Operation: 'static {
+    fn key_count(&self) -> usize;
+    /// A key may come more than once.
+    fn key(&self, number: usize) -> &[u8];
+    fn access(&self) -> Access;
+    fn session(&self) -> u64;
+    /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
+    /// counts. It must not call the store.
+    fn execute(&mut self, keys: &mut Keys<'_>);
+    /// Called exactly once, perhaps before `submit` returns. It may call the store.
+    fn finish(self, outcome: Outcome);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The last execution stands, and is durable.
+    Done,
+    /// Not applied: the partition is not here.
+    NotOwner,
+    /// Not applied.
+    Refused(Refusal),
+    /// It may or may not have been applied, and the client must not be told either (S3).
+    Unknown,
+}
+
+/// Displays as a Redis error: the first word tells a client whether to retry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("OOM the pool is full; delete keys or add a memory node")]
+    Full,
+    #[error("ERR {what} is larger than the limit of {limit} bytes")]
+    TooLarge { what: &'static str, limit: usize },
+    #[error("TRYAGAIN {0}")]
+    Busy(Error),
+    /// Only an operator can help.
+    #[error("ERR {0}")]
+    Broken(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        match &error {
+            Error::Full => Refusal::Full,
+            Error::Damaged { .. } => Refusal::Broken(error),
+            Error::Pool(cause) if cause.is_permanent() => Refusal::Broken(error),
+            _ => Refusal::Busy(error),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ScanError {
+    NotOwner,
+    Refused(Refusal),
+}
+
+impl From<Error> for ScanError {
+    fn from(error: Error) -> ScanError {
+        if error == Error::Deposed { ScanError::NotOwner } else { ScanError::Refused(error.into()) }
+    }
+}

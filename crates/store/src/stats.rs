@@ -1,0 +1,86 @@
+//! What the store counts.
+
+use std::cell::Cell;
+
+use tenure_partition::Footprint;
+
+use crate::{Operation, Store};
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub reads: Cell<u64>,
+    pub pointer_hits: Cell<u64>,
+    pub misses: Cell<u64>,
+    pub read_verbs: Cell<u64>,
+}
+
+#[inline]
+pub(crate) fn count(counter: &Cell<u64>, amount: usize) {
+    counter.set(counter.get() + amount as u64);
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// Reads that made no pool access of their own. This and the fields up to `segments_freed` are cumulative.
+    pub cache_value_hits: u64,
+    /// Reads that needed only the record.
+    pub cache_pointer_hits: u64,
+    /// Reads that needed the index too.
+    pub cache_misses: u64,
+    /// Verbs issued to answer reads.
+    pub read_verbs: u64,
+    /// Records, survivors and checkpoints.
+    pub bytes_written: u64,
+    pub survivor_bytes: u64,
+    pub checkpoints: u64,
+    pub segments_freed: u64,
+
+    pub partitions: u64,
+    /// As of the partitions' checkpoints.
+    pub keys: u64,
+    pub cache_budget_bytes: u64,
+    pub cache_value_bytes: u64,
+    pub cache_page_bytes: u64,
+    /// Shortcuts, the tails' pointers, and all bookkeeping.
+    pub cache_pointer_bytes: u64,
+    /// Puts are being refused.
+    pub pool_full: bool,
+    /// Of the fullest memory node that this worker uses, estimated from samples.
+    pub pool_free_share: f32,
+    /// Condemned but not yet zeroed, estimated from samples (S9).
+    pub stranded_bytes: u64,
+}
+
+impl<O: Operation> Store<O> {
+    pub fn stats(&self) -> Stats {
+        let (shared, footprints) = (&self.0.shared, self.footprints());
+        let (cache, counters, written) = (shared.cache.borrow(), &shared.counters, shared.site.counters());
+        let total = |part: fn(&Footprint) -> usize| {
+            footprints.iter().map(|(_, footprint)| part(footprint) as u64).sum::<u64>()
+        };
+        let (pool_free_share, stranded_bytes) = shared.site.free_share_and_stranded_bytes();
+        Stats {
+            cache_value_hits: counters
+                .reads
+                .get()
+                .saturating_sub(counters.pointer_hits.get() + counters.misses.get()),
+            cache_pointer_hits: counters.pointer_hits.get(),
+            cache_misses: counters.misses.get(),
+            read_verbs: counters.read_verbs.get(),
+            bytes_written: written.bytes_written.get(),
+            survivor_bytes: written.survivor_bytes.get(),
+            checkpoints: written.checkpoints.get(),
+            segments_freed: written.segments_freed.get(),
+            partitions: footprints.len() as u64,
+            keys: total(|footprint| footprint.keys as usize),
+            cache_budget_bytes: cache.budget as u64,
+            cache_value_bytes: cache.values.bytes() as u64,
+            cache_page_bytes: total(|footprint| footprint.resident_page_bytes),
+            cache_pointer_bytes: total(|footprint| footprint.fixed_bytes + footprint.shortcut_bytes)
+                + cache.split.bytes() as u64,
+            pool_full: shared.site.is_full(),
+            pool_free_share,
+            stranded_bytes,
+        }
+    }
+}

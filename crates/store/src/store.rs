@@ -1,0 +1,166 @@
+//! The store's handle, and the state that its partitions share.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use tenure_cache::Policy;
+use tenure_host::{Signal, spawn};
+use tenure_partition::{Claim, Limits, Site};
+use tenure_pool::{Leases, PartitionId, Pool};
+
+use crate::budget::Cache;
+use crate::job::{Job, Work};
+use crate::stats::{Counters, count};
+use crate::tenancy::Tenancy;
+use crate::versions::Versions;
+use crate::{Operation, Outcome};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub cache_bytes: usize,
+    pub cache_policy: Policy,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { cache_bytes: 16 << 20, cache_policy: Policy::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Absent,
+    /// Operations are held until it serves.
+    Arriving,
+    Serving,
+    /// Operations are held until it is gone.
+    Leaving,
+}
+
+pub(crate) struct Shared {
+    pub pool: Pool,
+    pub site: Rc<Site>,
+    pub cache: RefCell<Cache>,
+    pub versions: RefCell<Versions>,
+    pub counters: Counters,
+    pub changed: Signal,
+    /// Counts rounds of upkeep. It is the clock for jobs' patience, and stands still while the worker does.
+    pub tick: Cell<u32>,
+    pub running_cycles: Cell<usize>,
+    pub cycle_ended: Signal,
+}
+
+pub(crate) struct Inner<O> {
+    pub shared: Rc<Shared>,
+    /// One that has departed stays until the next round of upkeep.
+    pub tenancies: RefCell<FxHashMap<PartitionId, Rc<Tenancy<O>>>>,
+    pub claims: RefCell<FxHashMap<PartitionId, Claim>>,
+    pub arrivals: Cell<u32>,
+    submissions: Cell<u64>,
+}
+
+/// One worker's partitions.
+pub struct Store<O>(pub(crate) Rc<Inner<O>>);
+
+impl<O> Clone for Store<O> {
+    fn clone(&self) -> Self {
+        Store(self.0.clone())
+    }
+}
+
+impl<O: Operation> Store<O> {
+    /// Starts the store's upkeep, which runs for as long as the runtime does.
+    pub fn new(pool: Pool, leases: Leases, options: Options) -> Store<O> {
+        let shared = Shared {
+            site: Site::new(pool.clone(), leases),
+            pool,
+            cache: Cache::new(&options).into(),
+            versions: Versions::new().into(),
+            counters: Counters::default(),
+            changed: Signal::default(),
+            tick: Cell::new(0),
+            running_cycles: Cell::new(0),
+            cycle_ended: Signal::default(),
+        };
+        let store = Store(Rc::new(Inner {
+            shared: Rc::new(shared),
+            tenancies: RefCell::default(),
+            claims: RefCell::default(),
+            arrivals: Cell::new(0),
+            submissions: Cell::new(0),
+        }));
+        spawn(store.clone().keep_up());
+        spawn(store.clone().keep_cycling());
+        spawn(store.clone().keep_to_budget());
+        spawn(store.clone().keep_expiring());
+        store
+    }
+
+    #[inline]
+    pub fn submit(&self, partition: PartitionId, operation: O) {
+        self.submit_work(partition, Work::Client(operation));
+    }
+
+    #[inline]
+    pub(crate) fn submit_work(&self, partition: PartitionId, work: Work<O>) {
+        let Some(tenancy) = self.tenancy(partition) else { return work.finish(Outcome::NotOwner) };
+        count(&tenancy.requests, 1);
+        count(&self.0.submissions, 1);
+        tenancy.submit(Job::new(
+            work,
+            &self.0.shared.site,
+            self.0.submissions.get(),
+            self.0.shared.tick.get(),
+        ));
+    }
+
+    pub fn standing(&self, partition: PartitionId) -> Standing {
+        self.0.tenancies.borrow().get(&partition).map_or(Standing::Absent, |tenancy| tenancy.standing.get())
+    }
+
+    /// Notified when any partition's standing changes.
+    pub fn changed(&self) -> &Signal {
+        &self.0.shared.changed
+    }
+
+    /// The partitions that are not absent, in order.
+    pub fn held(&self) -> Vec<PartitionId> {
+        self.tenancies().iter().map(|tenancy| tenancy.id).collect()
+    }
+
+    /// The newest claim that this worker wrote or received.
+    pub fn last_claim(&self, partition: PartitionId) -> Option<Claim> {
+        self.0.claims.borrow().get(&partition).copied()
+    }
+
+    /// Since the partition arrived.
+    pub fn requests(&self, partition: PartitionId) -> u64 {
+        self.tenancy(partition).map_or(0, |tenancy| tenancy.requests.get())
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.0.shared.site.limits()
+    }
+
+    #[inline]
+    pub(crate) fn tenancy(&self, partition: PartitionId) -> Option<Rc<Tenancy<O>>> {
+        self.0
+            .tenancies
+            .borrow()
+            .get(&partition)
+            .filter(|tenancy| tenancy.standing.get() != Standing::Absent)
+            .cloned()
+    }
+
+    pub(crate) fn tenancies(&self) -> Vec<Rc<Tenancy<O>>> {
+        let tenancies = self.0.tenancies.borrow();
+        let mut present: Vec<_> = tenancies
+            .values()
+            .filter(|tenancy| tenancy.standing.get() != Standing::Absent)
+            .cloned()
+            .collect();
+        present.sort_unstable_by_key(|tenancy| tenancy.id);
+        present
+    }
+}

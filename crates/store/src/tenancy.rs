@@ -1,0 +1,134 @@
+//! One stay of one partition on this worker, and the jobs that are in progress on it.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use smallvec::SmallVec;
+use tenure_host::Signal;
+use tenure_partition::{Error, KeyHash, Partition};
+use tenure_pool::PartitionId;
+
+use crate::batch::Batch;
+use crate::job::Job;
+use crate::lines::Lines;
+use crate::store::Shared;
+use crate::{Operation, Outcome, Standing};
+
+pub(crate) struct Tenancy<O> {
+    pub id: PartitionId,
+    /// Never recurs on this worker, so nothing cached during another stay can be found in this one (S6).
+    pub number: u32,
+    pub shared: Rc<Shared>,
+    pub standing: Cell<Standing>,
+    /// Set once the log is fenced, or has proved unreadable.
+    pub partition: OnceCell<Result<Rc<Partition>, Error>>,
+    pub book: RefCell<Book<O>>,
+    pub requests: Cell<u64>,
+    pub committing: Cell<bool>,
+    pub cycling: Cell<bool>,
+    pub resuming: Cell<bool>,
+    /// A handover is waiting for the running cycle, so no other may start.
+    pub cycles_barred: Cell<bool>,
+    /// Notified when a commit or a cycle ends, and when the standing changes.
+    pub progressed: Signal,
+}
+
+/// Where each unfinished job is, from the youngest to the oldest.
+pub(crate) struct Book<O> {
+    /// Waiting for the partition to serve. While any job is here, later ones queue behind it.
+    pub held: VecDeque<Job<O>>,
+    pub lines: Lines<O>,
+    pub staged: Batch<O>,
+    pub flying: Batch<O>,
+    /// The flying jobs before this position were there when the batch left; the rest only read.
+    pub sent_jobs: usize,
+    /// Why jobs are waiting, if that is known.
+    pub obstacle: Option<Error>,
+}
+
+/// Jobs that are over. They are told only when nothing is borrowed, since they may call the store.
+pub(crate) struct Finished<O>(SmallVec<[Job<O>; 1]>);
+
+impl<O: Operation> Finished<O> {
+    pub fn new() -> Self {
+        Finished(SmallVec::new())
+    }
+
+    #[inline]
+    pub fn push(&mut self, job: Job<O>) {
+        self.0.push(job);
+    }
+
+    #[inline]
+    pub fn tell(&mut self, outcome: &Outcome) {
+        self.0.drain(..).for_each(|job| job.finish(outcome.clone()));
+    }
+}
+
+impl<O> Extend<Job<O>> for Finished<O> {
+    fn extend<I: IntoIterator<Item = Job<O>>>(&mut self, jobs: I) {
+        self.0.extend(jobs);
+    }
+}
+
+impl<O: Operation> Tenancy<O> {
+    pub fn new(id: PartitionId, number: u32, shared: Rc<Shared>) -> Tenancy<O> {
+        let book = Book {
+            held: VecDeque::new(),
+            lines: Lines::default(),
+            staged: Batch::default(),
+            flying: Batch::default(),
+            sent_jobs: 0,
+            obstacle: None,
+        };
+        Tenancy {
+            id,
+            number,
+            shared,
+            standing: Cell::new(Standing::Arriving),
+            partition: OnceCell::new(),
+            book: book.into(),
+            requests: Cell::new(0),
+            committing: Cell::new(false),
+            cycling: Cell::new(false),
+            resuming: Cell::new(false),
+            cycles_barred: Cell::new(false),
+            progressed: Signal::default(),
+        }
+    }
+
+    pub fn fenced(&self) -> Option<&Rc<Partition>> {
+        self.partition.get()?.as_ref().ok()
+    }
+
+    /// The partition, if it may be used for clients now.
+    #[inline]
+    pub fn serving(&self) -> Option<&Rc<Partition>> {
+        self.fenced().filter(|_| self.standing.get() == Standing::Serving)
+    }
+
+    pub fn set_standing(&self, standing: Standing) {
+        self.standing.set(standing);
+        self.progressed.notify();
+        self.shared.changed.notify();
+    }
+
+    /// What a key's version is filed under.
+    pub fn identity(&self, hash: KeyHash) -> u64 {
+        hash.full ^ u64::from(self.number)
+    }
+
+    #[inline]
+    pub fn submit(self: &Rc<Self>, job: Job<O>) {
+        let mut finished = Finished::new();
+        {
+            let book = &mut *self.book.borrow_mut();
+            match self.serving() {
+                Some(partition) if book.held.is_empty() => self.enter(partition, book, job, &mut finished),
+                _ => self.hold(book, job, &mut finished),
+            }
+        }
+        finished.tell(&Outcome::Done);
+    }
+}

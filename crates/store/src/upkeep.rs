@@ -1,0 +1,98 @@
+//! Periodic duties: time limits on waiting jobs, noticing lost partitions, and scheduling checkpoint cycles.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{sleep, spawn, timeout};
+use tenure_partition::{Error, Urgency};
+
+use crate::tenancy::Tenancy;
+use crate::{Operation, Standing, Store};
+
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+/// A cycle holds its partition's index and survivors in memory.
+const MOST_CYCLES: usize = 4;
+/// Weighing a partition's garbage takes a pass over its segment table, so each is weighed this rarely.
+const TICKS_BETWEEN_WEIGHINGS: u32 = 4;
+
+impl<O: Operation> Store<O> {
+    pub(crate) async fn keep_up(self) {
+        loop {
+            sleep(TICK).await;
+            self.0.shared.tick.update(|tick| tick.wrapping_add(1));
+            self.0.tenancies.borrow_mut().retain(|_, tenancy| tenancy.standing.get() != Standing::Absent);
+            for tenancy in self.tenancies() {
+                if tenancy.serving().is_some_and(|partition| partition.is_deposed()) {
+                    tenancy.depart_soon();
+                }
+                tenancy.refuse_overdue();
+                let book = &mut *tenancy.book.borrow_mut();
+                book.staged.trim();
+                book.lines.trim();
+                if !tenancy.committing.get() {
+                    book.flying.trim();
+                }
+                if book.held.is_empty() {
+                    book.held.shrink_to_fit();
+                }
+            }
+        }
+    }
+
+    /// An append starts its own partition's cycle if there is room. This starts those that had to wait, and
+    /// those that only the pool's need for space calls for.
+    pub(crate) async fn keep_cycling(self) {
+        let shared = &self.0.shared;
+        let mut due: Vec<(Urgency, Rc<Tenancy<O>>)> = Vec::new();
+        let mut weighed_at = 0;
+        loop {
+            timeout(TICK, shared.cycle_ended.notified()).await;
+            let tick = shared.tick.get();
+            if std::mem::replace(&mut weighed_at, tick) != tick {
+                let left_over: Vec<_> = due.drain(..).map(|(_, tenancy)| tenancy.id).collect();
+                for tenancy in self.tenancies() {
+                    let Some(partition) = tenancy.serving() else { continue };
+                    let has_turn = (u32::from(tenancy.id) + tick).is_multiple_of(TICKS_BETWEEN_WEIGHINGS);
+                    let weigh =
+                        has_turn || left_over.contains(&tenancy.id) || partition.tail_urgency().is_due();
+                    let urgency = if weigh { partition.urgency() } else { Urgency(0.0) };
+                    due.extend(urgency.is_due().then_some((urgency, tenancy)));
+                }
+                due.sort_by(|left, right| left.0.0.total_cmp(&right.0.0));
+            }
+            while shared.running_cycles.get() < MOST_CYCLES {
+                let Some((_, tenancy)) = due.pop() else { break };
+                tenancy.start_cycle();
+            }
+        }
+    }
+}
+
+impl<O: Operation> Tenancy<O> {
+    /// Does nothing unless a cycle is due and there is room for one.
+    pub fn start_cycle(self: &Rc<Self>) {
+        let running = &self.shared.running_cycles;
+        let may_start = running.get() < MOST_CYCLES && !self.cycling.get() && !self.cycles_barred.get();
+        let Some(partition) = self.serving().filter(|partition| may_start && partition.urgency().is_due())
+        else {
+            return;
+        };
+        self.cycling.set(true);
+        running.update(|running| running + 1);
+        let (tenancy, partition) = (self.clone(), partition.clone());
+        spawn(async move {
+            match partition.cycle().await {
+                Err(damage @ Error::Damaged { .. }) if partition.lease().is_valid() => {
+                    tracing::error!("{damage}")
+                }
+                Err(error) => tracing::debug!(partition = tenancy.id, "a checkpoint was put off: {error}"),
+                Ok(()) => {}
+            }
+            tenancy.cycling.set(false);
+            tenancy.progressed.notify();
+            tenancy.shared.running_cycles.update(|running| running - 1);
+            tenancy.shared.cycle_ended.notify();
+            tenancy.start_cycle();
+        });
+    }
+}
