@@ -31,6 +31,8 @@ pub enum Subcommand {
     AddMemory(add_memory::Args),
     /// Tell a running cluster that a memory node has a new address
     MoveMemory(move_memory::Args),
+    /// Measure a cluster under load, and check every answer
+    Bench(Box<tenure_bench::Args>),
     /// Save a live cluster's keys to a file
     Backup(tenure_transfer::backup::Args),
     /// Write a backup's keys into a cluster
@@ -50,6 +52,7 @@ impl Subcommand {
             Subcommand::Check(args) => check::run(args)?,
             Subcommand::AddMemory(args) => add_memory::run(args)?,
             Subcommand::MoveMemory(args) => move_memory::run(args)?,
+            Subcommand::Bench(args) => return tenure_bench::run(*args),
             Subcommand::Backup(args) => tenure_transfer::backup::run(args)?,
             Subcommand::Restore(args) => tenure_transfer::restore::run(args)?,
             Subcommand::Import(args) => tenure_transfer::import::run(args)?,

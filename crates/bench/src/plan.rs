@@ -1,0 +1,272 @@
+//! Every setting of a run, with defaults filled in and limits enforced. It is saved with the results.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use serde::{Deserialize, Serialize};
+
+use crate::args::{Args, Workload};
+use crate::client::Tuning;
+use crate::history::{MILLISECOND, Micros, SECOND, WriteId, seconds};
+use crate::load::{Keys, Mix, Pace, Part, Profile, Values};
+use crate::scenario::{Action, Event, Preset};
+
+/// Leaves the history's 71 minutes room for reading back.
+const LONGEST_RUN: Micros = 3600 * SECOND;
+const KEY_NAME_BYTES: u64 = 14;
+const SMALLEST_MEMORY_NODE: u64 = 16 << 20;
+const SMALLEST_CACHE: u64 = 64 << 10;
+
+/// All times are on the run's clock, which starts with the warm-up.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    pub workload: Workload,
+    pub seed: u64,
+    /// In Unix seconds.
+    pub start_at: Option<u64>,
+    pub keys: Keys,
+    pub value_size: usize,
+    /// `None` if the keys are there already.
+    pub overwrite: Option<f64>,
+    pub mix: Mix,
+    pub pace: Pace,
+    pub warmup: Micros,
+    pub end: Micros,
+    pub events: Vec<Event>,
+    pub tuning: Tuning,
+    pub threads: usize,
+    pub sources: Vec<IpAddr>,
+    pub generator_cpus: Vec<usize>,
+    pub fleet: Option<FleetPlan>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FleetPlan {
+    pub compute_nodes: usize,
+    pub compute_threads: usize,
+    pub memory_nodes: usize,
+    /// Of each node.
+    pub memory_bytes: u64,
+    pub cache_bytes: u64,
+    pub server_cpus: Vec<usize>,
+    pub memory_flags: Vec<String>,
+    pub init_flags: Vec<String>,
+    pub compute_flags: Vec<String>,
+}
+
+impl Plan {
+    pub fn new(args: &Args) -> Result<Self> {
+        let preset = Preset::of(args.workload);
+        let seed = args.seed.or(args.given.start_at).unwrap_or_else(|| rand::random::<u32>().into());
+        let (warmup, duration) = (args.schedule.warmup, args.schedule.duration.unwrap_or(preset.duration));
+        let end = warmup + duration * Micros::from(args.schedule.repeat);
+        ensure!(duration > 0 && duration % SECOND == 0, "--duration must be a whole number of seconds");
+        ensure!(end <= LONGEST_RUN, "a run can last an hour at most");
+        let rounds = (0..args.schedule.repeat).map(|round| warmup + duration * Micros::from(round));
+
+        let script = script(args, &preset, duration, seed)?;
+        let events = rounds
+            .clone()
+            .flat_map(|start| script.iter().map(move |event| Event { at: start + event.at, ..*event }));
+        let events: Vec<_> = events.collect();
+        let mix = mix(args, &preset, &events)?;
+        let keys = keys(args, &preset, &mix)?;
+        let value_size = args.traffic.value_size;
+        ensure!((Values::SMALLEST..=64 << 20).contains(&value_size), "--value-size must be from 24 to 64MiB");
+
+        let data_bytes = u64::from(keys.first_absent()) * (value_size + KEY_NAME_BYTES);
+        let (server_cpus, generator_cpus) = split_cpus(args)?;
+        let fleet =
+            args.given.address.is_empty().then(|| fleet(args, &preset, &events, data_bytes, server_cpus));
+        let fleet = fleet.transpose()?;
+        // A third more than the pool holds cannot have been written without cleaning.
+        let pool_bytes = fleet.as_ref().map_or(0, |fleet| fleet.memory_bytes * fleet.memory_nodes as u64);
+        let overwrite = args
+            .traffic
+            .overwrite
+            .unwrap_or((pool_bytes as f64 * 4.0 / 3.0 / data_bytes as f64 - 1.0).max(1.0));
+        ensure!((0.0..=1e7).contains(&overwrite), "--overwrite must be from 0 to 10,000,000");
+
+        let peak = args.schedule.rate.unwrap_or(preset.rate) as f64;
+        ensure!(peak > 0.0 && args.schedule.closed != Some(0), "--rate and --closed must be above zero");
+        let sources = sources(args, &mix);
+        let threads = threads(args, peak + mix.hot_rate, keys.part, generator_cpus.len(), sources.len());
+        let pace = match args.schedule.closed {
+            Some(total) => {
+                Pace::Closed { outstanding: (total as usize).div_ceil(threads * keys.part.count as usize) }
+            }
+            None => {
+                let Profile(points) =
+                    args.schedule.profile.clone().unwrap_or_else(|| preset.profile(duration));
+                ensure!(points.iter().all(|point| point.0 <= duration), "--profile goes on after --duration");
+                let points =
+                    rounds.flat_map(|start| points.iter().map(move |&(at, share)| (start + at, share)));
+                Pace::Open { peak, profile: Profile(points.collect()) }
+            }
+        };
+        Ok(Self {
+            workload: args.workload,
+            seed,
+            start_at: args.given.start_at,
+            keys,
+            value_size: value_size as usize,
+            overwrite: (!args.given.skip_load).then_some(overwrite),
+            mix,
+            pace,
+            warmup,
+            end,
+            events,
+            tuning: tuning(args)?,
+            threads,
+            sources,
+            generator_cpus,
+            fleet,
+        })
+    }
+
+    /// How many are measured.
+    pub fn seconds(&self) -> usize {
+        ((self.end - self.warmup) / SECOND) as usize
+    }
+
+    /// A time as people see it: from the end of the warm-up.
+    pub fn measured_seconds(&self, time: Micros) -> f64 {
+        seconds(time) - seconds(self.warmup)
+    }
+}
+
+fn script(args: &Args, preset: &Preset, duration: Micros, seed: u64) -> Result<Vec<Event>> {
+    let faults = !args.schedule.no_faults;
+    let mut events = match &args.schedule.events {
+        Some(script) => script.0.clone(),
+        None => preset.events(duration, args.fleet.compute.into(), faults, seed),
+    };
+    events.retain(|event| faults || !event.action.is_fault());
+    events.sort_by_key(|event| event.at);
+    ensure!(events.iter().all(|event| event.at < duration), "an event comes after the end of --duration");
+    Ok(events)
+}
+
+fn mix(args: &Args, preset: &Preset, events: &[Event]) -> Result<Mix> {
+    let (traffic, warmup) = (&args.traffic, args.schedule.warmup);
+    let mix = Mix {
+        skew: traffic.skew.unwrap_or(preset.skew),
+        writes: traffic.writes.unwrap_or(preset.writes),
+        deletes: traffic.deletes.unwrap_or(preset.deletes),
+        expiring: traffic.expiring.unwrap_or(preset.expiring),
+        absent: traffic.absent.unwrap_or(preset.absent),
+        stray_reads: traffic.stray_reads.unwrap_or(preset.stray_reads),
+        drift: Some(traffic.drift.unwrap_or(preset.drift)).filter(|&period| period > 0),
+        shifts: events.iter().filter(|event| event.action == Action::Shift).map(|event| event.at).collect(),
+        hot_rate: traffic.hot_rate.unwrap_or(preset.hot_rate) as f64,
+        hot_writes: traffic.hot_writes,
+        hot_period: traffic.hot_from.map_or(0, |at| warmup + at)
+            ..traffic.hot_until.map_or(LONGEST_RUN, |at| warmup + at),
+    };
+    ensure!((0.0..=4.0).contains(&mix.skew), "--skew must be from 0 to 4");
+    ensure!(mix.writes + mix.deletes <= 1.0, "--writes and --deletes come to more than 100%");
+    Ok(mix)
+}
+
+fn keys(args: &Args, preset: &Preset, mix: &Mix) -> Result<Keys> {
+    let part = args.given.part.unwrap_or(Part { index: 0, count: 1 });
+    let ordinary = u32::try_from(args.traffic.keys.unwrap_or(preset.keys)).unwrap_or(u32::MAX);
+    // Loading alone prepares the hot keys too, since a later run may want them.
+    let hot = if mix.hot_rate > 0.0 || args.workload == Workload::Load { args.traffic.hot_keys } else { 0 };
+    let keys = Keys { ordinary, hot, group: args.traffic.mget, part };
+    ensure!(
+        (keys.fewest()..=Keys::MAX).contains(&ordinary),
+        "--keys must be from {} to {}",
+        keys.fewest(),
+        Keys::MAX
+    );
+    ensure!((1..=Keys::MAX_GROUP).contains(&keys.group), "--mget must be from 1 to {}", Keys::MAX_GROUP);
+    ensure!(part.count == 1 || keys.group == 1, "--mget cannot be used with --part");
+    let timed_together = args.given.start_at.is_some() || args.workload == Workload::Load;
+    ensure!(part.count == 1 || timed_together, "--part needs a --start-at that is the same for all parts");
+    Ok(keys)
+}
+
+fn tuning(args: &Args) -> Result<Tuning> {
+    let client = &args.client;
+    let pipelined = client.pipeline > 1;
+    ensure!(args.traffic.expiry >= MILLISECOND, "--expiry must be at least 1ms");
+    let batch_window = client.batch_window.unwrap_or(if pipelined { 200 } else { 0 });
+    Ok(Tuning {
+        depth: client.pipeline.into(),
+        connections: client.connections.unwrap_or(if pipelined { 1 } else { 64 }).into(),
+        separate_writes: pipelined && !client.mixed_connections,
+        batch_window: if args.schedule.closed.is_some() { 0 } else { batch_window },
+        reply_timeout: client.reply_timeout,
+        give_up: client.give_up,
+        expiry_milliseconds: args.traffic.expiry / MILLISECOND,
+    })
+}
+
+fn sources(args: &Args, mix: &Mix) -> Vec<IpAddr> {
+    let wants_relays =
+        mix.hot_rate > 0.0 && args.given.address.is_empty() && args.client.source_addresses.is_empty();
+    let count = args.client.sources.unwrap_or(if wants_relays { 16 } else { 0 });
+    let loopback = (0..count).map(|index| Ipv4Addr::new(127, 0, 0, 2 + index).into());
+    loopback.chain(args.client.source_addresses.iter().copied()).collect()
+}
+
+/// Too many threads make small batches, which cost the servers more.
+fn threads(args: &Args, rate: f64, part: Part, cpus: usize, sources: usize) -> usize {
+    let rate_per_thread = if args.client.pipeline > 1 { 125_000.0 } else { 30_000.0 };
+    let needed = (rate / f64::from(part.count) / rate_per_thread).ceil() as usize;
+    let needed = args.schedule.closed.map_or(needed.max(sources), |outstanding| outstanding as usize);
+    args.client.threads.map_or(needed.min(cpus).min(WriteId::MAX_THREADS), usize::from)
+}
+
+/// The servers' CPUs, which are none if they are not pinned, and the generator's.
+fn split_cpus(args: &Args) -> Result<(Vec<usize>, Vec<usize>)> {
+    let allowed = sched_getaffinity(None)?;
+    let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+    let can_split = cpus.len() >= 4 && args.given.address.is_empty();
+    let server_cores = args.fleet.server_cores.unwrap_or(if can_split { cpus.len() / 2 } else { 0 });
+    ensure!(
+        server_cores < cpus.len(),
+        "--server-cores leaves none of the {} cores for the generator",
+        cpus.len()
+    );
+    let generator = cpus.split_off(server_cores);
+    Ok((cpus, generator))
+}
+
+fn fleet(
+    args: &Args,
+    preset: &Preset,
+    events: &[Event],
+    data_bytes: u64,
+    cpus: Vec<usize>,
+) -> Result<FleetPlan> {
+    let fleet = &args.fleet;
+    ensure!(
+        args.workload != Workload::Load,
+        "load needs an --address: a cluster that it starts does not last"
+    );
+    ensure!((1.0..=1000.0).contains(&fleet.pool_ratio), "--pool-ratio must be from 1 to 1000");
+    let (mut nodes, mut most_nodes) = (usize::from(fleet.compute), usize::from(fleet.compute));
+    for event in events {
+        nodes = event.fleet_after(nodes);
+        most_nodes = most_nodes.max(nodes);
+    }
+    ensure!(nodes > 0, "the events leave no compute node to read the keys back from");
+    let memory_bytes = (data_bytes as f64 * fleet.pool_ratio) as u64 / u64::from(fleet.memory);
+    let cache_bytes = (data_bytes as f64 * fleet.cache_share) as u64 / most_nodes as u64;
+    let partitions = fleet.partitions.or(preset.partitions);
+    let partitions = partitions.into_iter().flat_map(|count| ["--partitions".to_owned(), count.to_string()]);
+    Ok(FleetPlan {
+        compute_nodes: fleet.compute.into(),
+        compute_threads: fleet.compute_threads,
+        memory_nodes: fleet.memory.into(),
+        memory_bytes: (memory_bytes >> 20 << 20).max(SMALLEST_MEMORY_NODE),
+        cache_bytes: fleet.cache.unwrap_or(cache_bytes.max(SMALLEST_CACHE * fleet.compute_threads as u64)),
+        server_cpus: cpus,
+        memory_flags: [&["--delay".to_owned(), fleet.delay.clone()], &fleet.memory_flags[..]].concat(),
+        init_flags: partitions.chain(fleet.init_flags.iter().cloned()).collect(),
+        compute_flags: fleet.compute_flags.clone(),
+    })
+}
