@@ -34,8 +34,12 @@ pub enum ServerCommand {
     /// `FLUSHALL` and `FLUSHDB`.
     FlushAll,
     Hello,
+    /// `TENURE.HOT`.
+    Hot,
     Info,
     Multi,
+    /// `TENURE.PEER version challenge`.
+    Peer,
     Ping,
     Quit,
     /// `READONLY` and `READWRITE`.

@@ -118,6 +118,8 @@ const ROWS: &[Command] = &[
     server("server", "flushdb", -1, Server::FlushAll, "Delete this node's keys"),
     server("server", "info", -1, Server::Info, "Report this node's state and counters"),
     server("server", "time", 1, Server::Time, "Read this node's clock"),
+    server("server", "tenure.hot", 1, Server::Hot, "List this node's hottest keys and slots, and their relays"),
+    server("server", "tenure.peer", 3, Server::Peer, "Used between nodes, to forward requests"),
     server("server", "tenure.scan", 4, Server::ScanPartition, "List the keys of a slot's partition"),
 ];
 

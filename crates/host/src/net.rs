@@ -118,6 +118,11 @@ impl Stream {
         runtime::with(|core| core.host.connect(address)).map(|id| Stream(Socket::adopt(id)))
     }
 
+    /// Whether the peer is known to have stopped sending, even if not all it sent has been read.
+    pub fn has_hung_up(&self) -> bool {
+        self.0.readiness(|readiness| readiness.hung_up)
+    }
+
     pub fn poll_readable(&self, context: &Context<'_>) -> Poll<()> {
         self.0.poll_ready(READ, context)
     }

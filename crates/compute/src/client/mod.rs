@@ -1,0 +1,318 @@
+//! Client connections.
+//!
+//! Two tasks do the work for all of a worker's connections: one visits those that have something to read, in
+//! rotation, and one writes at the end of each turn. A connection's own task only passes on its socket's
+//! events. So a turn's length is bounded however many clients are busy, and none of them can starve another.
+
+mod connection;
+mod input;
+mod output;
+mod pauses;
+mod refusals;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::io::IoSlice;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_host::{Listener, Signal, Stream, end_of_turn, hooks, next_turn, sleep, spawn};
+
+pub use connection::{Connection, Port};
+pub use output::Ticket;
+
+use self::pauses::Pauses;
+use crate::arena::Arena;
+use crate::commands;
+use crate::worker::Worker;
+
+const READ_ARENA_BYTES: usize = 4 << 20;
+const REQUESTS_PER_VISIT: usize = 128;
+/// About a millisecond's work, after which pool replies and lease renewals get their chance.
+const REQUESTS_PER_TURN: usize = 512;
+/// Moving this many bytes costs about as much as a request does.
+const BYTES_PER_REQUEST: usize = 4 << 10;
+const ACCEPTS_PER_TURN: usize = 64;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+pub struct Clients {
+    connections: RefCell<BTreeMap<u64, Rc<Connection>>>,
+    to_visit: RefCell<VecDeque<Rc<Connection>>>,
+    visit_wanted: Signal,
+    to_write: RefCell<VecDeque<Rc<Connection>>>,
+    write_wanted: Signal,
+    arena: RefCell<Arena>,
+    /// The sum of what each connection was last charged.
+    bytes: Cell<usize>,
+    most_bytes: usize,
+    pauses: Pauses,
+}
+
+impl Clients {
+    pub fn new(most_bytes: usize) -> Clients {
+        Clients {
+            connections: RefCell::default(),
+            to_visit: RefCell::default(),
+            visit_wanted: Signal::default(),
+            to_write: RefCell::default(),
+            write_wanted: Signal::default(),
+            arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
+            bytes: Cell::new(0),
+            most_bytes,
+            pauses: Pauses::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.connections.borrow().len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.get()
+    }
+
+    pub fn all(&self) -> Vec<Rc<Connection>> {
+        self.connections.borrow().values().cloned().collect()
+    }
+
+    /// Takes no more requests, and closes each connection once it has had its replies.
+    pub fn end_all(&self) {
+        self.all().iter().for_each(|connection| self.end(connection));
+    }
+
+    pub fn end(&self, connection: &Rc<Connection>) {
+        connection.ending.set(true);
+        self.want_write(connection);
+    }
+
+    /// Closes at once. Returns the socket, for a caller that has another use for it.
+    pub fn close(&self, connection: &Connection) -> Option<Stream> {
+        self.connections.borrow_mut().remove(&connection.id);
+        self.bytes.set(self.bytes.get() - connection.charged.take());
+        connection.shut()
+    }
+
+    fn want_visit(&self, connection: &Rc<Connection>) {
+        if !connection.awaits_visit.replace(true) {
+            self.to_visit.borrow_mut().push_back(connection.clone());
+            self.visit_wanted.notify();
+        }
+    }
+
+    #[inline]
+    fn want_write(&self, connection: &Rc<Connection>) {
+        if !connection.awaits_write.replace(true) {
+            self.to_write.borrow_mut().push_back(connection.clone());
+            self.write_wanted.notify();
+        }
+    }
+}
+
+/// Gives the reply that `ticket` reserved a place for.
+#[inline]
+pub fn answer(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Bytes) {
+    if connection.is_closed() {
+        return;
+    }
+    let charged = connection.charged.get() + reply.len();
+    if connection.output.borrow_mut().fill(ticket, reply) {
+        worker.clients.want_write(connection);
+    }
+    charge(worker, connection, charged);
+}
+
+/// Answers the request that has just been read.
+pub fn answer_now(worker: &Worker, connection: &Rc<Connection>, reply: Bytes) {
+    answer(worker, connection, connection.reserve(0), reply);
+}
+
+/// S3, S16: a client is never told that a write failed when it may have happened. It loses its connection.
+#[cold]
+pub fn abandon(worker: &Worker, connection: &Connection) {
+    hooks::probe("compute: closed a connection over an unknown outcome");
+    worker.counters.unknown_outcomes.add();
+    // The replies that are ready come before the unknown one, and are still true.
+    drop(connection.write());
+    worker.clients.close(connection);
+}
+
+#[inline]
+fn charge(worker: &Worker, connection: &Connection, bytes: usize) {
+    let clients = &worker.clients;
+    clients.bytes.set(clients.bytes.get() + bytes - connection.charged.replace(bytes));
+    if clients.bytes.get() > clients.most_bytes {
+        shed(worker);
+    }
+}
+
+#[cold]
+fn shed(worker: &Worker) {
+    let clients = &worker.clients;
+    let mut connections = clients.all();
+    connections.sort_by_key(|connection| connection.charged.get());
+    // Going well below the limit makes the sort rare.
+    while clients.bytes.get() > clients.most_bytes / 8 * 7
+        && let Some(largest) = connections.pop()
+    {
+        let bytes = largest.charged.get();
+        tracing::warn!(client = %largest.address, bytes, "closing a connection: client buffers are full");
+        worker.counters.shed_connections.add();
+        clients.close(&largest);
+    }
+}
+
+pub async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_RETRY).await;
+    }
+}
+
+pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
+    loop {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let (stream, address) = next_connection(&listener).await;
+            if worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients {
+                worker.counters.rejected_connections.add();
+                drop(stream.try_write(&[IoSlice::new(b"-ERR max number of clients reached\r\n")]));
+                continue;
+            }
+            worker.node.clients.fetch_add(1, Ordering::Relaxed);
+            worker.counters.connections.add();
+            let id = worker.counters.connections.get() * worker.node.config.threads as u64;
+            let needs_password = !worker.node.config.passwords.is_empty();
+            let connection =
+                Connection::new(id + u64::from(worker.thread), stream, address, port, needs_password);
+            spawn(attend(worker.clone(), Rc::new(connection)));
+        }
+        next_turn().await;
+    }
+}
+
+async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
+    worker.clients.connections.borrow_mut().insert(connection.id, connection.clone());
+    // By then it is known whether the client has already hung up.
+    next_turn().await;
+    poll_fn(|context| {
+        if connection.is_closed() {
+            return Poll::Ready(());
+        }
+        connection.waker.borrow_mut().clone_from(context.waker());
+        if connection.output.borrow().socket_is_full() {
+            worker.clients.want_write(&connection);
+        }
+        worker.clients.want_visit(&connection);
+        Poll::Pending
+    })
+    .await;
+    worker.node.clients.fetch_sub(1, Ordering::Relaxed);
+}
+
+pub fn start(worker: &Rc<Worker>) {
+    spawn(read_requests(worker.clone()));
+    spawn(write_replies(worker.clone()));
+    let worker = worker.clone();
+    spawn(async move { worker.clients.pauses.keep_ticking().await });
+}
+
+async fn read_requests(worker: Rc<Worker>) {
+    let clients = &worker.clients;
+    let mut effort = 0;
+    loop {
+        let next = clients.to_visit.borrow_mut().pop_front();
+        let Some(connection) = next else {
+            clients.visit_wanted.notified().await;
+            continue;
+        };
+        connection.awaits_visit.set(false);
+        let before = connection.charged.get();
+        let requests = visit(&worker, &connection);
+        charge(&worker, &connection, connection.bytes());
+        effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
+        if effort >= REQUESTS_PER_TURN {
+            effort = 0;
+            next_turn().await;
+        }
+    }
+}
+
+/// Takes a fair share of one connection's requests, with at most one read, and sees that it is visited again
+/// when there is a reason. Returns how many it took.
+fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>) -> usize {
+    let clients = &worker.clients;
+    if connection.has_hung_up() && clients.pauses.has_just_woken() {
+        hooks::probe("compute: dropped the requests of a client that gave up during a pause");
+        clients.close(connection);
+        return 0;
+    }
+    let (mut taken, mut has_read) = (0, false);
+    while taken < REQUESTS_PER_VISIT {
+        if connection.takes_requests() {
+            if let Some(call) = connection.parked.take() {
+                commands::run(worker, connection, *call);
+                continue;
+            }
+            let parsed = connection.input.borrow_mut().next_request();
+            if let Some(request) = parsed.transpose() {
+                commands::dispatch(worker, connection, request);
+                taken += 1;
+                continue;
+            }
+            if connection.input.borrow().has_ended() {
+                clients.end(connection);
+                return taken;
+            }
+        } else {
+            connection.paused.set(true);
+            if !connection.should_read_ahead() {
+                return taken;
+            }
+        }
+        if !connection.is_readable() {
+            connection.input.borrow_mut().let_go_of_arena();
+            return taken;
+        }
+        if std::mem::replace(&mut has_read, true) {
+            break;
+        }
+        if connection.read(&mut clients.arena.borrow_mut()).is_err() {
+            clients.close(connection);
+            return taken;
+        }
+    }
+    clients.want_visit(connection);
+    taken
+}
+
+async fn write_replies(worker: Rc<Worker>) {
+    let clients = &worker.clients;
+    let mut batch = VecDeque::new();
+    loop {
+        clients.write_wanted.until(|| !clients.to_write.borrow().is_empty()).await;
+        end_of_turn().await;
+        std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
+        for connection in batch.drain(..) {
+            connection.awaits_write.set(false);
+            if connection.write().is_err() || connection.is_finished() {
+                clients.close(&connection);
+                continue;
+            }
+            charge(&worker, &connection, connection.bytes());
+            if connection.output.borrow().socket_is_full() && connection.is_writable() {
+                clients.want_write(&connection);
+            }
+            if connection.paused.get() && (connection.takes_requests() || connection.should_read_ahead()) {
+                connection.paused.set(false);
+                clients.want_visit(&connection);
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! A connection's replies, which finish in any order and leave in the order of their requests.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
+use tenure_host::Stream;
+
+use crate::arena::CHUNK_BYTES;
+
+/// A connection's requests wait in its socket while this many are unanswered...
+const WINDOW_REQUESTS: usize = 1024;
+/// ...or while those and their replies are expected to take this much memory.
+const WINDOW_BYTES: usize = 4 << 20;
+/// Until replies show otherwise, they are expected to be large.
+const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
+const PIECES_PER_WRITE: usize = 256;
+
+/// The place of one reply in its connection's order.
+pub type Ticket = u64;
+
+enum Place {
+    Waiting { request_bytes: usize },
+    Ready(Bytes),
+}
+
+pub struct Output {
+    places: VecDeque<Place>,
+    /// The ticket of the first place.
+    first: Ticket,
+    waiting: usize,
+    /// Unanswered requests and unsent replies.
+    bytes: usize,
+    /// The largest recent reply, fading.
+    estimate_bytes: usize,
+    /// Replies before this ticket have been copied out of the arena.
+    copied_until: Ticket,
+    socket_is_full: bool,
+}
+
+impl Default for Output {
+    fn default() -> Output {
+        Output {
+            places: VecDeque::new(),
+            first: 0,
+            waiting: 0,
+            bytes: 0,
+            estimate_bytes: FIRST_ESTIMATE_BYTES,
+            copied_until: 0,
+            socket_is_full: false,
+        }
+    }
+}
+
+impl Output {
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn socket_is_full(&self) -> bool {
+        self.socket_is_full
+    }
+
+    pub fn first_ticket(&self) -> Ticket {
+        self.first
+    }
+
+    pub fn next_ticket(&self) -> Ticket {
+        self.first + self.places.len() as u64
+    }
+
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.places.len() < WINDOW_REQUESTS && self.bytes + self.waiting * self.estimate_bytes < WINDOW_BYTES
+    }
+
+    #[inline]
+    pub fn reserve(&mut self, request_bytes: usize) -> Ticket {
+        self.places.push_back(Place::Waiting { request_bytes });
+        self.waiting += 1;
+        self.bytes += request_bytes;
+        self.next_ticket() - 1
+    }
+
+    /// Returns whether there is now something to write.
+    #[inline]
+    pub fn fill(&mut self, ticket: Ticket, reply: Bytes) -> bool {
+        self.waiting -= 1;
+        self.bytes += reply.len();
+        self.estimate_bytes = reply.len().max(self.estimate_bytes - self.estimate_bytes / 8);
+        match std::mem::replace(&mut self.places[(ticket - self.first) as usize], Place::Ready(reply)) {
+            Place::Waiting { request_bytes } => self.bytes -= request_bytes,
+            Place::Ready(_) => unreachable!("a request is answered once"),
+        }
+        matches!(self.places[0], Place::Ready(_))
+    }
+
+    /// Writes the replies that are next in order, until they run out or the socket is full.
+    pub fn write_to(&mut self, stream: &Stream) -> io::Result<()> {
+        self.socket_is_full = false;
+        while let Some(Place::Ready(_)) = self.places.front() {
+            let ready = self.places.iter().take(PIECES_PER_WRITE).map_while(|place| match place {
+                Place::Ready(reply) => Some(IoSlice::new(reply)),
+                Place::Waiting { .. } => None,
+            });
+            let written = stream.try_write(&ready.collect::<SmallVec<[_; PIECES_PER_WRITE]>>())?;
+            match written {
+                Some(count) => self.discard(count),
+                None => {
+                    self.socket_is_full = true;
+                    self.copy_out_of_arena();
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn discard(&mut self, mut count: usize) {
+        self.bytes -= count;
+        while let Some(Place::Ready(reply)) = self.places.front_mut() {
+            if count < reply.len() {
+                return reply.advance(count);
+            }
+            count -= reply.len();
+            self.places.pop_front();
+            self.first += 1;
+        }
+    }
+
+    /// So that a slow reader pins no shared chunk. Replies larger than a chunk never were in one.
+    #[cold]
+    fn copy_out_of_arena(&mut self) {
+        self.copied_until = self.copied_until.max(self.first);
+        while let Some(Place::Ready(reply)) = self.places.get_mut((self.copied_until - self.first) as usize) {
+            if reply.len() <= CHUNK_BYTES {
+                *reply = Bytes::copy_from_slice(reply);
+            }
+            self.copied_until += 1;
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! `CLUSTER`: the plan, as Redis Cluster's slot map.
+//!
+//! A map names, for each slot, the node that serves it, or for a hot slot this client's relay. It is the same
+//! from every node that has the same plan.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::net::IpAddr;
+
+use bytes::{Bytes, BytesMut};
+use tenure_control::{Node, NodeId, View};
+use tenure_resp::{Protocol, Reply, Request, SLOT_COUNT, key_slot};
+
+use super::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
+use crate::client::{Connection, Port};
+use crate::routing::relay_for;
+use crate::worker::Worker;
+
+const MOST_CACHED_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Form {
+    Slots,
+    Nodes,
+    Shards,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct MapKey {
+    form: Form,
+    is_resp3: bool,
+    /// The client's relay for each hot slot.
+    relays: Vec<(u16, NodeId)>,
+}
+
+/// The current view's maps, encoded, because after a move every client asks at once.
+#[derive(Default)]
+pub struct Maps(RefCell<BTreeMap<MapKey, Bytes>>);
+
+impl Maps {
+    pub fn forget(&self) {
+        self.0.borrow_mut().clear();
+    }
+
+    fn get(&self, worker: &Worker, form: Form, protocol: Protocol, client: IpAddr) -> Bytes {
+        let view = worker.placement.view();
+        let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
+        let relays = view.hot_slots().filter_map(relay).collect();
+        let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
+        let mut maps = self.0.borrow_mut();
+        if let Some(map) = maps.get(&key) {
+            return map.clone();
+        }
+        let ranges = ranges(worker, &view, &key.relays);
+        let mut map = BytesMut::new();
+        let reply = &mut Reply::new(&mut map, protocol);
+        match form {
+            Form::Slots => write_slots(&ranges, reply),
+            Form::Nodes => reply.verbatim(&nodes_text(worker, &view, &ranges)),
+            Form::Shards => write_shards(&view, &ranges, reply),
+        }
+        if maps.values().map(Bytes::len).sum::<usize>() > MOST_CACHED_BYTES {
+            maps.clear();
+        }
+        maps.entry(key).or_insert(map.freeze()).clone()
+    }
+}
+
+pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
+    if connection.port == Port::AnyKey {
+        return worker.encode_error("ERR This instance has cluster support disabled");
+    }
+    let protocol = connection.session.borrow().protocol;
+    let map = |form| worker.maps.get(worker, form, protocol, connection.address);
+    let (name, arguments) = subcommand(request);
+    match (&name[..], &arguments[..]) {
+        (b"slots", []) => map(Form::Slots),
+        (b"nodes", []) => map(Form::Nodes),
+        (b"shards", []) => map(Form::Shards),
+        (b"info", []) => encode(worker, connection, |reply| reply.verbatim(&info_text(worker))),
+        (b"myid" | b"myshardid", []) => {
+            encode(worker, connection, |reply| reply.bulk(worker.node.id().to_string()))
+        }
+        (b"keyslot", [key]) => encode(worker, connection, |reply| reply.integer(key_slot(key).into())),
+        (b"slots" | b"nodes" | b"shards" | b"info" | b"myid" | b"myshardid" | b"keyslot", _) => SYNTAX_ERROR,
+        _ => unknown_subcommand(worker, request),
+    }
+}
+
+/// Clients expect an IPv6 host without its brackets.
+pub fn host_and_port(address: &str) -> (&str, u16) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or_default())
+}
+
+/// Both ends are included.
+struct Range<'a> {
+    first: u16,
+    last: u16,
+    node: &'a Node,
+}
+
+fn ranges<'a>(worker: &Worker, view: &'a View, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
+    let mut ranges: Vec<Range<'a>> = Vec::new();
+    let mut add = |slots: std::ops::Range<u16>, id: NodeId| match ranges.last_mut() {
+        _ if slots.is_empty() => {}
+        Some(range) if range.node.id == id && range.last + 1 == slots.start => range.last = slots.end - 1,
+        _ => ranges.extend(view.node(id).map(|node| Range { first: slots.start, last: slots.end - 1, node })),
+    };
+    let mut relays = relays.iter().peekable();
+    for partition in 0..view.partitions() as u16 {
+        let mut slots = worker.pool.layout().slots_of(partition);
+        let owner = view.route(partition).map(|route| route.owner.identity.node);
+        while let Some(&(slot, relay)) = relays.next_if(|(slot, _)| *slot < slots.end) {
+            owner.into_iter().for_each(|owner| add(slots.start..slot, owner));
+            add(slot..slot + 1, relay);
+            slots.start = slot + 1;
+        }
+        owner.into_iter().for_each(|owner| add(slots.clone(), owner));
+    }
+    ranges
+}
+
+/// Every node that is alive or has slots, with its ranges.
+fn by_node<'a>(
+    view: &'a View,
+    ranges: &'a [Range<'a>],
+) -> impl ExactSizeIterator<Item = (&'a Node, Vec<&'a Range<'a>>)> {
+    let alive = view.nodes().iter().filter(|node| node.alive);
+    let mut nodes: BTreeMap<_, _> = alive.map(|node| (node.id, (node, Vec::new()))).collect();
+    for range in ranges {
+        nodes.entry(range.node.id).or_insert((range.node, Vec::new())).1.push(range);
+    }
+    nodes.into_values()
+}
+
+fn write_slots(ranges: &[Range<'_>], reply: &mut Reply<'_>) {
+    reply.array(ranges.len());
+    for range in ranges {
+        let (host, port) = host_and_port(&range.node.address);
+        reply.array(3);
+        reply.integer(range.first.into());
+        reply.integer(range.last.into());
+        reply.array(3);
+        reply.bulk(host);
+        reply.integer(port.into());
+        reply.bulk(range.node.id.to_string());
+    }
+}
+
+fn write_shards(view: &View, ranges: &[Range<'_>], reply: &mut Reply<'_>) {
+    let nodes = by_node(view, ranges);
+    reply.array(nodes.len());
+    for (node, ranges) in nodes {
+        let (host, port) = host_and_port(&node.address);
+        reply.map(2);
+        reply.bulk("slots");
+        reply.array(ranges.len() * 2);
+        ranges.iter().flat_map(|range| [range.first, range.last]).for_each(|slot| reply.integer(slot.into()));
+        reply.bulk("nodes");
+        reply.array(1);
+        reply.map(7);
+        let health = if node.alive { "online" } else { "fail" };
+        for word in
+            ["id", &node.id.to_string(), "ip", host, "endpoint", host, "role", "master", "health", health]
+        {
+            reply.bulk(word);
+        }
+        for (name, number) in [("port", port), ("replication-offset", 0)] {
+            reply.bulk(name);
+            reply.integer(number.into());
+        }
+    }
+}
+
+fn nodes_text(worker: &Worker, view: &View, ranges: &[Range<'_>]) -> String {
+    let line = |id: NodeId, address: &str, alive: bool| {
+        let (host, port) = host_and_port(address);
+        let myself = if id == worker.node.id() { "myself," } else { "" };
+        let (flags, link) = if alive { ("master", "connected") } else { ("master,fail", "disconnected") };
+        format!("{id} {host}:{port}@{port} {myself}{flags} - 0 0 0 {link}")
+    };
+    let (mut text, mut lists_myself) = (String::new(), false);
+    for (node, ranges) in by_node(view, ranges) {
+        lists_myself |= node.id == worker.node.id();
+        text += &line(node.id, &node.address, node.alive);
+        for Range { first, last, .. } in ranges {
+            if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") }
+                .expect("it grows");
+        }
+        text.push('\n');
+    }
+    // Clients need this line even from a node that is joining, or has left.
+    if !lists_myself {
+        text += &(line(worker.node.id(), &worker.node.config.advertise, true) + "\n");
+    }
+    text
+}
+
+fn info_text(worker: &Worker) -> String {
+    let view = worker.placement.view();
+    let ranges = ranges(worker, &view, &[]);
+    let slots = |counted: fn(&Node) -> bool| -> u16 {
+        ranges.iter().filter(|range| counted(range.node)).map(|range| range.last - range.first + 1).sum()
+    };
+    let (assigned, failed) = (slots(|_| true), slots(|node| !node.alive));
+    let nodes: Vec<usize> = by_node(&view, &ranges).map(|(_, ranges)| ranges.len()).collect();
+    format!(
+        "cluster_state:{}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:{failed}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
+         cluster_current_epoch:{}\r\ncluster_my_epoch:0\r\n",
+        if assigned == SLOT_COUNT { "ok" } else { "fail" },
+        assigned - failed,
+        nodes.len(),
+        nodes.iter().filter(|&&ranges| ranges > 0).count(),
+        view.version(),
+    )
+}

@@ -1,0 +1,72 @@
+//! The way in for everything that belongs to a slot.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::{Access, Call};
+use tenure_host::hooks;
+
+use crate::client::{self, Connection, Port};
+use crate::operation::{Operation, Origin};
+use crate::routing;
+use crate::work::{Question, Work};
+use crate::worker::Worker;
+
+#[inline]
+pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
+    match call.slot() {
+        Ok(slot) => admit(worker, connection, slot, call.request().frame().len(), Work::Call(call)),
+        Err(rejection) => client::answer_now(worker, connection, worker.encode_error(rejection)),
+    }
+}
+
+/// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
+#[inline]
+pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
+    let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(worker, slot, call));
+    // A question orders its reads only against the session that it is asked in. So one is shared between
+    // connections only if each has nothing else under way, and starts nothing until the answer.
+    let session = if may_share && connection.is_alone() {
+        connection.raise_barrier();
+        worker.channels.shared_session
+    } else {
+        connection.session_id
+    };
+    let ticket = connection.reserve(request_bytes);
+    if let Some(refusal) =
+        redirection(worker, connection, slot).or_else(|| connection.inherited_refusal(slot, ticket))
+    {
+        connection.note_refusal(slot, ticket, &refusal);
+        return client::answer(worker, connection, ticket, refusal);
+    }
+    if let Work::Call(_) | Work::Transaction(_) = work {
+        worker.heat.count(slot, work.key(0), work.access() == Access::Read);
+    }
+    let protocol = connection.session.borrow().protocol;
+    let origin = Origin::Client(connection.clone(), ticket);
+    let mut operation = Operation::new(worker, origin, work, protocol, slot, session);
+    operation.may_share = may_share;
+    routing::submit(worker, operation);
+}
+
+/// The `MOVED` reply, if this client should take the slot's requests elsewhere.
+#[inline]
+pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Option<Bytes> {
+    if connection.port == Port::AnyKey {
+        return None;
+    }
+    worker.counters.cluster_requests.add();
+    let address = worker.placement.redirect(worker, slot, connection.address)?;
+    worker.counters.redirects.add();
+    let (host, port) = super::cluster::host_and_port(&address);
+    Some(worker.encode_error(format_args!("MOVED {slot} {host}:{port}")))
+}
+
+#[inline]
+fn is_worth_sharing(worker: &Worker, slot: u16, call: &Call) -> bool {
+    worker.node.servers.thread_of(worker.pool.partition_of(slot)) != Some(worker.thread)
+        && Question::can_ask(call)
+        && (worker.heat.is_hot(slot)
+            || !worker.placement.view().relays(slot).is_empty()
+            || hooks::provoke("compute: share a read of a cool key"))
+}

@@ -1,0 +1,162 @@
+//! What is done with each request: keyed commands are admitted or redirected, and the rest are answered here.
+
+mod cluster;
+mod keyed;
+mod keyspace;
+mod server;
+mod session;
+mod transaction;
+
+use std::fmt::Display;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::{Call, Rejection, ServerCommand, describe_commands};
+use tenure_host::spawn;
+use tenure_resp::{ParseError, Reply, Request};
+
+pub use cluster::Maps;
+pub use session::Session;
+
+use crate::client::{self, Connection};
+use crate::forward;
+use crate::worker::Worker;
+
+/// A command's reply, or the error reply that cut it short.
+type Replied = Result<Bytes, Bytes>;
+
+/// Sees that the request gets exactly one reply.
+#[inline]
+pub fn dispatch(worker: &Rc<Worker>, connection: &Rc<Connection>, request: Result<Request, ParseError>) {
+    worker.counters.commands.add();
+    let request = match request {
+        Ok(request) => request,
+        Err(error) => {
+            reject(worker, connection, error);
+            if error.is_fatal() {
+                worker.clients.end(connection);
+            }
+            return;
+        }
+    };
+    // A web page can make a browser post to this port, with commands in the body.
+    if request.argument(0).eq_ignore_ascii_case(b"host:") {
+        return worker.clients.end(connection);
+    }
+    match Call::new(request) {
+        Ok(call) => run(worker, connection, call),
+        Err(rejection) => reject(worker, connection, rejection),
+    }
+}
+
+#[inline]
+pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
+    use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Quit, Reset};
+    let (logged_in, is_queueing) = {
+        let session = connection.session.borrow();
+        (session.logged_in, session.transaction.is_open())
+    };
+    let command = call.server_command();
+    if !logged_in && !matches!(command, Some(Auth | Hello | Peer | Quit | Reset)) {
+        return reject(worker, connection, "NOAUTH Authentication required.");
+    }
+    if is_queueing && !matches!(command, Some(Discard | Exec | Quit | Reset)) {
+        return transaction::queue(worker, connection, call);
+    }
+    match command {
+        None => keyed::run(worker, connection, call),
+        Some(command) => run_server_command(worker, connection, command, call),
+    }
+}
+
+fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command: ServerCommand, call: Call) {
+    use ServerCommand::*;
+    let request = call.request();
+    let reply = match command {
+        Asking | Echo | Ping | ReadMode | Select | Time => {
+            encode(worker, connection, |reply| server::answer_stateless(command, request, reply))
+        }
+        Auth => session::auth(worker, connection, request),
+        Hello => session::hello(worker, connection, request),
+        Reset => session::reset(worker, connection),
+        Quit => {
+            worker.clients.end(connection);
+            OK
+        }
+        Client if is(request, 1, "list") => return defer(worker, connection, call, session::list_clients),
+        Client => session::client(worker, connection, request),
+        Cluster => cluster::answer(worker, connection, request),
+        Command => encode(worker, connection, |reply| describe_commands(request, reply)),
+        Config => encode(worker, connection, |reply| server::config(worker, request, reply)),
+        Info => return defer(worker, connection, call, server::info),
+        Hot => return defer(worker, connection, call, server::hot),
+        DbSize => return defer(worker, connection, call, keyspace::count),
+        FlushAll => return defer(worker, connection, call, keyspace::flush),
+        Scan => return defer(worker, connection, call, keyspace::scan),
+        ScanPartition => return keyspace::scan_partition(worker, connection, request),
+        Multi | Discard | Unwatch => transaction::begin_or_drop(worker, connection, command),
+        Watch => return defer(worker, connection, call, transaction::watch),
+        Exec => return transaction::exec(worker, connection),
+        Peer => {
+            if let Some(stream) = worker.clients.close(connection) {
+                spawn(forward::admit_peer(worker.clone(), stream, request.clone()));
+            }
+            return;
+        }
+    };
+    client::answer_now(worker, connection, reply);
+}
+
+/// Runs a command that has to wait for something. It starts when the connection's earlier requests have been
+/// answered, and later ones start when it has.
+fn defer(
+    worker: &Rc<Worker>,
+    connection: &Rc<Connection>,
+    call: Call,
+    command: impl AsyncFnOnce(&Rc<Worker>, &Connection, &Call) -> Replied + 'static,
+) {
+    if connection.owes_replies() {
+        return connection.park(call);
+    }
+    let ticket = connection.reserve(call.request().frame().len());
+    connection.raise_barrier();
+    let (worker, connection) = (worker.clone(), connection.clone());
+    spawn(async move {
+        let (Ok(reply) | Err(reply)) = command(&worker, &connection, &call).await;
+        client::answer(&worker, &connection, ticket, reply);
+    });
+}
+
+/// Refuses a request that cannot be run. Inside `MULTI`, that dooms the transaction.
+#[cold]
+fn reject(worker: &Worker, connection: &Rc<Connection>, error: impl Display) {
+    connection.session.borrow_mut().transaction.doom();
+    client::answer_now(worker, connection, worker.encode_error(error));
+}
+
+const OK: Bytes = Bytes::from_static(b"+OK\r\n");
+const SYNTAX_ERROR: Bytes = Bytes::from_static(b"-ERR syntax error\r\n");
+const NOT_AN_INTEGER: Bytes = Bytes::from_static(b"-ERR value is not an integer or out of range\r\n");
+const THREAD_IS_SILENT: Bytes = Bytes::from_static(b"-TRYAGAIN a thread of this node is not answering\r\n");
+
+fn encode(worker: &Worker, connection: &Connection, write: impl FnOnce(&mut Reply<'_>)) -> Bytes {
+    let protocol = connection.session.borrow().protocol;
+    worker.encode(protocol, write)
+}
+
+/// Whether the request has this word, in any case, as argument `index`.
+fn is(request: &Request, index: usize, word: &str) -> bool {
+    request
+        .arguments_from(index)
+        .next()
+        .is_some_and(|argument| argument.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+/// The subcommand in lower case, and the arguments after it.
+fn subcommand(request: &Request) -> (Vec<u8>, Vec<&[u8]>) {
+    (request.argument(1).to_ascii_lowercase(), request.arguments_from(2).collect())
+}
+
+fn unknown_subcommand(worker: &Worker, request: &Request) -> Bytes {
+    worker.encode_error(Rejection::unknown_subcommand(request))
+}

@@ -1,0 +1,162 @@
+//! Commands about the node.
+
+use std::fmt::Write;
+use std::rc::Rc;
+
+use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
+use tenure_host::wall_ms;
+use tenure_resp::{Limits, Reply, Request, parse_integer};
+
+use super::cluster::host_and_port;
+use super::{Replied, THREAD_IS_SILENT, encode, is};
+use crate::client::{Connection, Port};
+use crate::heat::Hottest;
+use crate::metrics;
+use crate::worker::Worker;
+
+/// The Redis version whose protocol this is, for clients that choose features by it.
+pub const COMPATIBLE_VERSION: &str = "7.2.4";
+const HOTTEST_SHOWN: usize = 10;
+
+/// The commands whose replies depend on nothing that a transaction could change.
+pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
+    match (command, request.argument_count()) {
+        (ServerCommand::Ping, 1) => reply.raw(b"+PONG\r\n"),
+        (ServerCommand::Ping | ServerCommand::Echo, 2) => reply.bulk(request.argument(1)),
+        (ServerCommand::Ping, _) => reply.error(Rejection::WrongArity("ping")),
+        (ServerCommand::Select, _) => match parse_integer(request.argument(1)) {
+            Some(0) => reply.ok(),
+            Some(_) => reply.error("ERR DB index is out of range"),
+            None => reply.raw(&super::NOT_AN_INTEGER),
+        },
+        (ServerCommand::Time, _) => {
+            let now_ms = wall_ms();
+            reply.array(2);
+            reply.bulk((now_ms / 1000).to_string());
+            reply.bulk((now_ms % 1000 * 1000).to_string());
+        }
+        _ => reply.ok(),
+    }
+}
+
+pub fn config(worker: &Worker, request: &Request, reply: &mut Reply<'_>) {
+    if is(request, 1, "set") {
+        return reply
+            .error("ERR settings cannot be changed while running: restart the node with other flags");
+    }
+    if !is(request, 1, "get") {
+        return reply.error(Rejection::unknown_subcommand(request));
+    }
+    let patterns = request.arguments_from(2).map(|text| Pattern::new(&text.to_ascii_lowercase()));
+    let mut settings = [
+        ("appendfsync", "always".to_owned()),
+        ("appendonly", "yes".to_owned()),
+        ("cluster-require-full-coverage", "no".to_owned()),
+        ("databases", "1".to_owned()),
+        ("maxclients", worker.node.config.max_clients.to_string()),
+        ("maxmemory-policy", "noeviction".to_owned()),
+        ("proto-max-bulk-len", worker.max_value_bytes.to_string()),
+        ("client-query-buffer-limit", Limits::DEFAULT.request_bytes.to_string()),
+        ("save", String::new()),
+        ("timeout", "0".to_owned()),
+    ]
+    .map(|setting| (false, setting));
+    if patterns.len() == 0 {
+        return reply.error(Rejection::WrongArity("config|get"));
+    }
+    for pattern in patterns.flatten() {
+        settings.iter_mut().for_each(|(wanted, (name, _))| *wanted |= pattern.matches(name.as_bytes()));
+    }
+    reply.map(settings.iter().filter(|(wanted, _)| *wanted).count());
+    for (_, (name, value)) in settings.iter().filter(|(wanted, _)| *wanted) {
+        reply.bulk(name);
+        reply.bulk(value);
+    }
+}
+
+pub async fn info(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
+    let config = &worker.node.config;
+    let is_cluster = connection.port == Port::Cluster;
+    let mut fields = vec![
+        ("Server", "redis_version", COMPATIBLE_VERSION.to_owned()),
+        ("Server", "server_name", "tenure".to_owned()),
+        ("Server", "tenure_version", env!("CARGO_PKG_VERSION").to_owned()),
+        ("Server", "redis_mode", if is_cluster { "cluster" } else { "standalone" }.to_owned()),
+        ("Server", "run_id", worker.node.id().to_string()),
+        ("Server", "tcp_port", host_and_port(&config.advertise).1.to_string()),
+        ("Server", "threads", config.threads.to_string()),
+        ("Server", "uptime_in_seconds", worker.started.elapsed().as_secs().to_string()),
+        ("Persistence", "loading", "0".to_owned()),
+        ("Replication", "role", "master".to_owned()),
+        ("Replication", "connected_slaves", "0".to_owned()),
+        ("Cluster", "cluster_enabled", u8::from(is_cluster).to_string()),
+    ];
+    let readings = metrics::read_node(worker).await.ok_or(THREAD_IS_SILENT)?;
+    fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));
+    let hottest = hottest(worker).await.ok_or(THREAD_IS_SILENT)?;
+    if let Some((slot, rate)) = hottest.slots.first() {
+        fields.push(("Hotkeys", "hottest_slot", format!("slot={slot},requests_per_second={rate}")));
+    }
+
+    let mut wanted = call.request().arguments_from(1).map(<[u8]>::to_ascii_lowercase).collect::<Vec<_>>();
+    if wanted.iter().any(|name| matches!(&name[..], b"all" | b"default" | b"everything")) {
+        wanted.clear();
+    }
+    fields.retain(|(section, ..)| {
+        wanted.is_empty() || wanted.contains(&section.to_ascii_lowercase().into_bytes())
+    });
+    fields.sort_by_key(|&(section, ..)| (section != "Server", section));
+    let mut text = String::new();
+    for section in fields.chunk_by(|one, next| one.0 == next.0) {
+        write!(text, "{}# {}\r\n", if text.is_empty() { "" } else { "\r\n" }, section[0].0)
+            .expect("it grows");
+        section.iter().for_each(|(_, name, value)| write!(text, "{name}:{value}\r\n").expect("it grows"));
+    }
+    Ok(encode(worker, connection, |reply| reply.verbatim(&text)))
+}
+
+/// `TENURE.HOT`.
+pub async fn hot(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Replied {
+    let Hottest { keys, mut slots } = hottest(worker).await.ok_or(THREAD_IS_SILENT)?;
+    let view = worker.placement.view();
+    for slot in view.hot_slots() {
+        if slots.iter().all(|&(shown, _)| shown != slot) {
+            slots.push((slot, 0));
+        }
+    }
+    let number = |reply: &mut Reply<'_>, name: &str, number: u32| {
+        reply.bulk(name);
+        reply.integer(number.into());
+    };
+    Ok(encode(worker, connection, |reply| {
+        reply.map(2);
+        reply.bulk("keys");
+        reply.array(keys.len());
+        for key in &keys {
+            reply.map(4);
+            reply.bulk("key");
+            reply.bulk(&key.key);
+            number(reply, "slot", key.slot.into());
+            number(reply, "reads_per_second", key.reads);
+            number(reply, "writes_per_second", key.writes);
+        }
+        reply.bulk("slots");
+        reply.array(slots.len());
+        for (slot, rate) in slots {
+            reply.map(4);
+            number(reply, "slot", slot.into());
+            number(reply, "requests_per_second", rate);
+            reply.bulk("owner");
+            let route = view.route(worker.pool.partition_of(slot));
+            reply.bulk_or_null(route.map(|route| route.owner.identity.address.as_bytes()));
+            reply.bulk("relays");
+            let relays: Vec<_> = view.relays(slot).iter().filter_map(|&relay| view.node(relay)).collect();
+            reply.array(relays.len());
+            relays.iter().for_each(|relay| reply.bulk(&relay.address));
+        }
+    }))
+}
+
+async fn hottest(worker: &Worker) -> Option<Hottest> {
+    Some(Hottest::sum(worker.gather(|worker| worker.heat.hottest()).await?, HOTTEST_SHOWN))
+}

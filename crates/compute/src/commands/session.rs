@@ -1,0 +1,190 @@
+//! Commands about the connection itself: logging in, the protocol version, and its name.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::Call;
+use tenure_resp::{Protocol, Request, parse_integer};
+use tenure_verbs::Secrets;
+
+use super::server::COMPATIBLE_VERSION;
+use super::transaction::Pending;
+use super::{OK, Replied, SYNTAX_ERROR, THREAD_IS_SILENT, encode, subcommand, unknown_subcommand};
+use crate::client::{Connection, Port};
+use crate::worker::Worker;
+
+const MAX_LABEL_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Session {
+    pub logged_in: bool,
+    pub protocol: Protocol,
+    pub(super) transaction: Pending,
+    name: String,
+    library: String,
+    library_version: String,
+}
+
+impl Session {
+    pub fn bytes(&self) -> usize {
+        self.transaction.bytes()
+    }
+}
+
+pub fn auth(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
+    let outcome = match request.arguments_from(1).collect::<Vec<_>>()[..] {
+        [_] if worker.node.config.passwords.is_empty() => Err(worker.encode_error(
+            "ERR AUTH <password> called without any password configured for the default user. \
+             Are you sure your configuration is correct?",
+        )),
+        [password] => log_in(worker, connection, b"default", password),
+        [user, password] => log_in(worker, connection, user, password),
+        _ => Err(SYNTAX_ERROR),
+    };
+    outcome.err().unwrap_or(OK)
+}
+
+fn log_in(worker: &Worker, connection: &Connection, user: &[u8], password: &[u8]) -> Result<(), Bytes> {
+    let passwords = &worker.node.config.passwords;
+    // Comparing proofs takes the same time wherever the passwords differ.
+    let proof = Secrets::new([password]).prove("client password", [0, 0]);
+    let matches = passwords.is_empty() || passwords.accepts("client password", [0, 0], &proof);
+    // The proof pads its key with zeros, so it cannot tell those at the end.
+    if user != b"default" || !matches || password.ends_with(b"\0") {
+        worker.counters.failed_logins.add();
+        return Err(worker.encode_error("WRONGPASS invalid username-password pair or user is disabled."));
+    }
+    connection.set_logged_in(true);
+    Ok(())
+}
+
+pub fn hello(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
+    if let Err(error) = apply_hello(worker, connection, request) {
+        return error;
+    }
+    encode(worker, connection, |reply| {
+        let mode = if connection.port == Port::Cluster { "cluster" } else { "standalone" };
+        reply.map(7);
+        for (name, value) in [("server", "redis"), ("version", COMPATIBLE_VERSION)] {
+            reply.bulk(name);
+            reply.bulk(value);
+        }
+        reply.bulk("proto");
+        reply.integer(protocol_number(reply.protocol()));
+        reply.bulk("id");
+        reply.integer(connection.id as i64);
+        for word in ["mode", mode, "role", "master", "modules"] {
+            reply.bulk(word);
+        }
+        reply.array(0);
+    })
+}
+
+fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> Result<(), Bytes> {
+    let mut words = request.arguments_from(1);
+    let protocol = match words.next().map(parse_integer) {
+        None => connection.session.borrow().protocol,
+        Some(Some(2)) => Protocol::Resp2,
+        Some(Some(3)) => Protocol::Resp3,
+        Some(Some(_)) => return Err(worker.encode_error("NOPROTO unsupported protocol version")),
+        Some(None) => {
+            return Err(worker.encode_error("ERR Protocol version is not an integer or out of range"));
+        }
+    };
+    let (mut login, mut name) = (None, None);
+    while let Some(option) = words.next() {
+        let mut value = || words.next().ok_or(SYNTAX_ERROR);
+        match &option.to_ascii_lowercase()[..] {
+            b"auth" => login = Some((value()?, value()?)),
+            b"setname" => name = Some(label(worker, value()?)?),
+            _ => return Err(SYNTAX_ERROR),
+        }
+    }
+    if let Some((user, password)) = login {
+        log_in(worker, connection, user, password)?;
+    }
+    let mut session = connection.session.borrow_mut();
+    if !session.logged_in {
+        return Err(
+            worker.encode_error("NOAUTH HELLO needs an earlier AUTH, or the option AUTH <user> <pass>")
+        );
+    }
+    session.protocol = protocol;
+    if let Some(name) = name {
+        session.name = name;
+    }
+    Ok(())
+}
+
+pub fn reset(worker: &Worker, connection: &Connection) -> Bytes {
+    connection.session.take();
+    connection.set_logged_in(worker.node.config.passwords.is_empty());
+    Bytes::from_static(b"+RESET\r\n")
+}
+
+pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
+    let set = |field: fn(&mut Session) -> &mut String, text: &[u8]| {
+        label(worker, text)
+            .map(|text| *field(&mut connection.session.borrow_mut()) = text)
+            .err()
+            .unwrap_or(OK)
+    };
+    let (name, arguments) = subcommand(request);
+    match (&name[..], &arguments[..]) {
+        (b"id", []) => encode(worker, connection, |reply| reply.integer(connection.id as i64)),
+        (b"info", []) => encode(worker, connection, |reply| reply.verbatim(&describe(connection))),
+        (b"getname", []) => encode(worker, connection, |reply| {
+            reply.bulk_or_null(
+                Some(connection.session.borrow().name.as_bytes()).filter(|name| !name.is_empty()),
+            );
+        }),
+        (b"setname", [name]) => set(|session| &mut session.name, name),
+        (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-name") => {
+            set(|session| &mut session.library, text)
+        }
+        (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-ver") => {
+            set(|session| &mut session.library_version, text)
+        }
+        (b"id" | b"info" | b"getname" | b"setname" | b"setinfo", _) => SYNTAX_ERROR,
+        _ => unknown_subcommand(worker, request),
+    }
+}
+
+pub async fn list_clients(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
+    if call.request().argument_count() > 2 {
+        return Err(SYNTAX_ERROR);
+    }
+    let lines = |worker: &Worker| worker.clients.all().iter().map(|each| describe(each)).collect::<String>();
+    let text = worker.gather(lines).await.ok_or(THREAD_IS_SILENT)?.concat();
+    Ok(encode(worker, connection, |reply| reply.verbatim(&text)))
+}
+
+fn describe(connection: &Connection) -> String {
+    let Session { name, library, library_version, protocol, .. } = &*connection.session.borrow();
+    format!(
+        "id={} addr={} name={name} db=0 tot-mem={} resp={} lib-name={library} lib-ver={library_version}\n",
+        connection.id,
+        connection.address,
+        connection.bytes(),
+        protocol_number(*protocol),
+    )
+}
+
+fn protocol_number(protocol: Protocol) -> i64 {
+    if protocol == Protocol::Resp2 { 2 } else { 3 }
+}
+
+/// Labels go into lines of space-separated fields.
+fn label(worker: &Worker, text: &[u8]) -> Result<String, Bytes> {
+    if text.len() > MAX_LABEL_BYTES {
+        return Err(
+            worker.encode_error(format_args!("ERR a client's name is limited to {MAX_LABEL_BYTES} bytes"))
+        );
+    }
+    if !text.iter().all(u8::is_ascii_graphic) {
+        return Err(
+            worker.encode_error("ERR Client names cannot contain spaces, newlines or special characters.")
+        );
+    }
+    Ok(String::from_utf8_lossy(text).into_owned())
+}

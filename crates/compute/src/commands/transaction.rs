@@ -1,0 +1,160 @@
+//! `MULTI`, `EXEC` and `WATCH`, inside one slot. A transaction becomes one operation, so it is atomic.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use tenure_commands::{Call, Rejection, ServerCommand};
+use tenure_resp::{Reply, Request};
+
+use super::{OK, Replied, encode, keyed, reject, server};
+use crate::client::{self, Connection};
+use crate::operation::{MALFORMED_REPLY, ask};
+use crate::work::{Step, Transaction, VERSION_BYTES, Work};
+use crate::worker::Worker;
+
+/// Limits on the queued commands and the watched keys together.
+const MAX_BYTES: usize = 16 << 20;
+const MAX_KEYS: usize = 64 << 10;
+const TOO_LARGE: &str = "ERR a transaction is limited to 16 MiB and 65536 keys, watched ones included";
+/// What a command or a watched key is charged beyond its bytes.
+const ITEM_BYTES: usize = 128;
+
+/// A connection's watched keys and queued commands.
+#[derive(Default)]
+pub struct Pending {
+    slot: Option<u16>,
+    watched: Vec<(Bytes, u128)>,
+    /// Present after `MULTI`.
+    steps: Option<Vec<Step>>,
+    doomed: bool,
+    crosses_slots: bool,
+    bytes: usize,
+    keys: usize,
+}
+
+impl Pending {
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.steps.is_some()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn doom(&mut self) {
+        self.doomed |= self.is_open();
+    }
+
+    fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
+        let (bytes, keys) = (self.bytes + bytes + ITEM_BYTES * keys.max(1), self.keys + keys);
+        if bytes > MAX_BYTES || keys > MAX_KEYS {
+            return Err(TOO_LARGE);
+        }
+        (self.bytes, self.keys) = (bytes, keys);
+        Ok(())
+    }
+
+    fn touch(&mut self, slot: u16) {
+        self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
+    }
+}
+
+pub fn begin_or_drop(worker: &Worker, connection: &Connection, command: ServerCommand) -> Bytes {
+    let pending = &mut connection.session.borrow_mut().transaction;
+    match (command, pending.is_open()) {
+        (ServerCommand::Multi, _) => pending.steps = Some(Vec::new()),
+        (ServerCommand::Discard, false) => return worker.encode_error("ERR DISCARD without MULTI"),
+        _ => *pending = Pending::default(),
+    }
+    OK
+}
+
+pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
+    use ServerCommand::{Asking, Echo, Ping, ReadMode, Select, Time, Unwatch};
+    let request = call.request();
+    let (step, slot) = match call.server_command() {
+        None => {
+            let slot = match call.slot() {
+                Ok(slot) => slot,
+                Err(rejection) => return reject(worker, connection, rejection),
+            };
+            // The copy lets go of the arena, for a client that is slow to say `EXEC`.
+            let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
+            (Step::Call(Call::new(copy).expect("it was a valid call")), Some(slot))
+        }
+        Some(command @ (Asking | Echo | Ping | ReadMode | Select | Time | Unwatch)) => {
+            let mut reply = BytesMut::new();
+            let protocol = connection.session.borrow().protocol;
+            server::answer_stateless(command, request, &mut Reply::new(&mut reply, protocol));
+            (Step::Answered(reply.freeze()), None)
+        }
+        Some(_) => {
+            let name = call.command().name;
+            return reject(
+                worker,
+                connection,
+                format_args!("ERR Command '{name}' not allowed inside a transaction"),
+            );
+        }
+    };
+    let queued = {
+        let pending = &mut connection.session.borrow_mut().transaction;
+        pending.make_room(request.frame().len(), call.key_count()).map(|()| {
+            slot.into_iter().for_each(|slot| pending.touch(slot));
+            pending.steps.get_or_insert_default().push(step);
+        })
+    };
+    match queued {
+        Ok(()) => client::answer_now(worker, connection, Bytes::from_static(b"+QUEUED\r\n")),
+        Err(error) => reject(worker, connection, error),
+    }
+}
+
+/// A client that is in the wrong place hears so from `EXEC`, whose `MOVED` means that nothing was applied.
+pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
+    if !connection.session.borrow().transaction.is_open() {
+        return reject(worker, connection, "ERR EXEC without MULTI");
+    }
+    let pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
+    if pending.doomed {
+        return reject(worker, connection, "EXECABORT Transaction discarded because of previous errors.");
+    }
+    if pending.crosses_slots {
+        return reject(worker, connection, Rejection::CrossSlot);
+    }
+    let steps = pending.steps.unwrap_or_default();
+    if let Some(slot) = pending.slot {
+        let work = Work::Transaction(Arc::new(Transaction::new(pending.watched, steps)));
+        return keyed::admit(worker, connection, slot, pending.bytes, work);
+    }
+    let reply = encode(worker, connection, |reply| {
+        reply.array(steps.len());
+        for step in &steps {
+            if let Step::Answered(answer) = step {
+                reply.raw(answer);
+            }
+        }
+    });
+    client::answer_now(worker, connection, reply);
+}
+
+pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
+    let slot = call.slot().map_err(|rejection| worker.encode_error(rejection))?;
+    if let Some(moved) = keyed::redirection(worker, connection, slot) {
+        return Err(moved);
+    }
+    let versions = ask(worker, slot, Work::Versions(Box::new(call.clone()))).await?;
+    let versions = versions.as_bytes().filter(|versions| versions.len() == call.key_count() * VERSION_BYTES);
+    let mut versions = &versions.ok_or(MALFORMED_REPLY)?[..];
+    let pending = &mut connection.session.borrow_mut().transaction;
+    pending
+        .make_room(call.request().frame().len(), call.key_count())
+        .map_err(|error| worker.encode_error(error))?;
+    pending.touch(slot);
+    for key in 0..call.key_count() {
+        pending.watched.push((Bytes::copy_from_slice(call.key(key)), versions.get_u128_le()));
+    }
+    Ok(OK)
+}

@@ -1,0 +1,51 @@
+use tenure_verbs::Secrets;
+
+/// A compute node's settings. Budgets are for the whole node, and are divided among its threads.
+#[derive(Clone)]
+pub struct Config {
+    /// For cluster clients and for peers.
+    pub listen: String,
+    /// The `host:port` that slot maps name.
+    pub advertise: String,
+    /// Addresses of memory nodes.
+    pub pool: Vec<String>,
+    pub secrets: Secrets,
+    /// The passwords that clients may give. With none, they need not log in.
+    pub passwords: Secrets,
+    pub cache_bytes: usize,
+    pub threads: usize,
+    /// A port that serves every key and never redirects, for clients without cluster support.
+    pub any_key_listen: Option<String>,
+    /// A port for `/metrics`, `/health` and `/ready`.
+    pub metrics_listen: Option<String>,
+    pub max_clients: usize,
+    /// Requests and replies in transit. Beyond it, the connections that hold the most are closed.
+    pub client_buffer_bytes: usize,
+    /// Its `cache_bytes` is ignored in favour of the node's.
+    pub store: tenure_store::Options,
+}
+
+impl Config {
+    pub fn new(listen: impl Into<String>, pool: Vec<String>) -> Config {
+        let listen = listen.into();
+        Config {
+            advertise: listen.clone(),
+            listen,
+            pool,
+            secrets: Secrets::none(),
+            passwords: Secrets::none(),
+            cache_bytes: 64 << 20,
+            threads: 1,
+            any_key_listen: None,
+            metrics_listen: None,
+            max_clients: 50_000,
+            client_buffer_bytes: 256 << 20,
+            store: tenure_store::Options::default(),
+        }
+    }
+
+    /// A peer can reach every key, so where there is no cluster secret it must know a client password.
+    pub(crate) fn peer_secrets(&self) -> &Secrets {
+        if self.secrets.is_empty() { &self.passwords } else { &self.secrets }
+    }
+}

@@ -1,0 +1,259 @@
+//! Messages as bytes, between nodes. Numbers are little-endian.
+//!
+//! ```text
+//! message   length u32 | kind u8 | id u32 | rest           (length counts what follows it)
+//! order     generation u32 | slot u16 | session u64 | RESP3? u8 | work
+//! work      CALL, VERSIONS: a RESP request
+//!           QUESTION:       known? u8 | version u128 | a RESP request
+//!           TRANSACTION:    watches u32 | (version u128 | piece)* | (is a call? u8 | piece)*
+//!           SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
+//! piece     length u32 | bytes
+//! answer    REPLY, REFUSED: the encoded reply
+//! ```
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, BytesMut, TryGetError};
+use tenure_commands::{Call, ServerCommand};
+use tenure_resp::{Parser, Protocol, SLOT_COUNT};
+
+use super::message::{Message, Order};
+use crate::operation::Answer;
+use crate::work::{Chore, Question, Step, Transaction, Work};
+
+/// Nodes with different versions refuse each other.
+pub const VERSION: u32 = 1;
+/// Room for the largest reply to a transaction.
+const MAX_MESSAGE_BYTES: usize = 160 << 20;
+
+const CALL: u8 = 0;
+const QUESTION: u8 = 1;
+const VERSIONS: u8 = 2;
+const TRANSACTION: u8 = 3;
+const SCAN: u8 = 4;
+const COUNT: u8 = 5;
+const REPLY: u8 = 128;
+const REFUSED: u8 = 129;
+const RETURNED: u8 = 130;
+const UNKNOWN: u8 = 131;
+
+#[derive(Debug, thiserror::Error)]
+#[error("it sent a malformed message")]
+pub struct Malformed;
+
+impl From<TryGetError> for Malformed {
+    fn from(_: TryGetError) -> Malformed {
+        Malformed
+    }
+}
+
+pub fn encode(message: &Message, output: &mut BytesMut) {
+    let start = output.len();
+    output.put_bytes(0, 5);
+    let kind = match message {
+        Message::Order(order) => {
+            output.put_u32_le(order.id);
+            output.put_u32_le(order.generation);
+            output.put_u16_le(order.slot);
+            output.put_u64_le(order.session);
+            output.put_u8(u8::from(order.protocol == Protocol::Resp3));
+            encode_work(&order.work, output)
+        }
+        Message::Answer { id, answer } => {
+            let (kind, reply) = match answer {
+                Answer::Reply(reply) => (REPLY, &reply[..]),
+                Answer::Refused(reply) => (REFUSED, &reply[..]),
+                Answer::Returned => (RETURNED, &[][..]),
+                Answer::Unknown => (UNKNOWN, &[][..]),
+            };
+            output.put_u32_le(*id);
+            output.put_slice(reply);
+            kind
+        }
+    };
+    let length = (output.len() - start - 4) as u32;
+    output[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    output[start + 4] = kind;
+}
+
+fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
+    let put_piece = |output: &mut BytesMut, piece: &[u8]| {
+        output.put_u32_le(piece.len() as u32);
+        output.put_slice(piece);
+    };
+    match work {
+        Work::Call(call) => {
+            output.put_slice(call.request().frame());
+            CALL
+        }
+        Work::Versions(watch) => {
+            output.put_slice(watch.request().frame());
+            VERSIONS
+        }
+        Work::Question(question) => {
+            output.put_u8(u8::from(question.known.is_some()));
+            output.put_u128_le(question.known.unwrap_or_default());
+            output.put_slice(question.get.request().frame());
+            QUESTION
+        }
+        Work::Transaction(transaction) => {
+            output.put_u32_le(transaction.watched.len() as u32);
+            for (key, version) in &transaction.watched {
+                output.put_u128_le(*version);
+                put_piece(output, key);
+            }
+            for step in &transaction.steps {
+                output.put_u8(u8::from(matches!(step, Step::Call(_))));
+                match step {
+                    Step::Call(call) => put_piece(output, call.request().frame()),
+                    Step::Answered(reply) => put_piece(output, reply),
+                }
+            }
+            TRANSACTION
+        }
+        Work::Chore(Chore::Scan { from_hash, count, kind }) => {
+            output.put_u32_le(*from_hash);
+            output.put_u32_le(*count);
+            output.put_slice(&[u8::from(kind.is_some()), kind.unwrap_or_default()]);
+            SCAN
+        }
+        Work::Chore(Chore::Count) => COUNT,
+    }
+}
+
+/// Takes the next whole message off the front of `input`.
+pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
+    let Ok(length) = (&input[..]).try_get_u32_le().map(|length| length as usize) else { return Ok(None) };
+    if length > MAX_MESSAGE_BYTES {
+        return Err(Malformed);
+    }
+    if input.len() < 4 + length {
+        return Ok(None);
+    }
+    let mut body = take_piece(input)?;
+    let (kind, id) = (body.try_get_u8()?, body.try_get_u32_le()?);
+    let answer = match kind {
+        REPLY => Answer::Reply(body.freeze()),
+        REFUSED => Answer::Refused(body.freeze()),
+        RETURNED => Answer::Returned,
+        UNKNOWN => Answer::Unknown,
+        _ => {
+            let generation = body.try_get_u32_le()?;
+            let slot = Some(body.try_get_u16_le()?).filter(|&slot| slot < SLOT_COUNT).ok_or(Malformed)?;
+            let session = body.try_get_u64_le()?;
+            let protocol = if body.try_get_u8()? == 0 { Protocol::Resp2 } else { Protocol::Resp3 };
+            let work = decode_work(kind, body)?;
+            return Ok(Some(Message::Order(Order { id, generation, slot, session, protocol, work })));
+        }
+    };
+    Ok(Some(Message::Answer { id, answer }))
+}
+
+fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
+    let work = match kind {
+        CALL => Work::Call(decode_call(body, None)?),
+        VERSIONS => Work::Versions(Box::new(decode_call(body, Some(ServerCommand::Watch))?)),
+        QUESTION => {
+            let known = (body.try_get_u8()? != 0).then_some(body.try_get_u128_le()?);
+            let get = Some(decode_call(body, None)?).filter(Question::can_ask).ok_or(Malformed)?;
+            Work::Question(Box::new(Question { get, known }))
+        }
+        TRANSACTION => {
+            let (mut watched, mut steps) = (Vec::new(), Vec::new());
+            for _ in 0..body.try_get_u32_le()? {
+                let version = body.try_get_u128_le()?;
+                watched.push((take_piece(&mut body)?.freeze(), version));
+            }
+            while let Ok(is_call) = body.try_get_u8() {
+                let piece = take_piece(&mut body)?;
+                steps.push(if is_call != 0 {
+                    Step::Call(decode_call(piece, None)?)
+                } else {
+                    Step::Answered(piece.freeze())
+                });
+            }
+            Work::Transaction(Arc::new(Transaction::new(watched, steps)))
+        }
+        SCAN => {
+            let (from_hash, count) = (body.try_get_u32_le()?, body.try_get_u32_le()?);
+            let kind = (body.try_get_u8()? != 0).then_some(body.try_get_u8()?);
+            return Ok(Work::Chore(Chore::Scan { from_hash, count, kind }));
+        }
+        COUNT => return Ok(Work::Chore(Chore::Count)),
+        _ => return Err(Malformed),
+    };
+    if work.key_count() == 0 { Err(Malformed) } else { Ok(work) }
+}
+
+fn decode_call(mut frame: BytesMut, expected: Option<ServerCommand>) -> Result<Call, Malformed> {
+    let request = Parser::default().parse(&mut frame).ok().flatten().ok_or(Malformed)?;
+    Call::new(request).ok().filter(|call| call.server_command() == expected).ok_or(Malformed)
+}
+
+fn take_piece(input: &mut BytesMut) -> Result<BytesMut, Malformed> {
+    let length = input.try_get_u32_le()? as usize;
+    if length <= input.len() { Ok(input.split_to(length)) } else { Err(Malformed) }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tenure_resp::Request;
+
+    use super::*;
+
+    fn samples() -> Vec<BytesMut> {
+        let call = |words: &[&str]| Call::new(Request::from_arguments(words)).unwrap();
+        let steps = vec![Step::Call(call(&["SET", "k", "v"])), Step::Answered(Bytes::from("+PONG\r\n"))];
+        let works = [
+            Work::Call(call(&["MSET", "k", "v"])),
+            Work::Question(Box::new(Question { get: call(&["GET", "k"]), known: Some(7) })),
+            Work::Versions(Box::new(call(&["WATCH", "k"]))),
+            Work::Transaction(Arc::new(Transaction::new(vec![(Bytes::from("k"), 9)], steps))),
+            Work::Chore(Chore::Scan { from_hash: 1, count: 2, kind: Some(0) }),
+            Work::Chore(Chore::Count),
+        ];
+        let order =
+            |work| Order { id: 1, generation: 2, slot: 3, session: 4, protocol: Protocol::Resp3, work };
+        let answers = [
+            Answer::Reply("+OK\r\n".into()),
+            Answer::Refused("-NO\r\n".into()),
+            Answer::Returned,
+            Answer::Unknown,
+        ];
+        let answers = answers.map(|answer| Message::Answer { id: 5, answer });
+        works.map(order).map(Message::Order).iter().chain(&answers).map(encoded).collect()
+    }
+
+    fn encoded(message: &Message) -> BytesMut {
+        let mut bytes = BytesMut::new();
+        encode(message, &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn every_message_comes_back_the_same_and_only_when_whole() {
+        for bytes in samples() {
+            assert_eq!(encoded(&decode(&mut bytes.clone()).unwrap().unwrap()), bytes);
+            for length in 0..bytes.len() {
+                assert!(decode(&mut BytesMut::from(&bytes[..length])).unwrap().is_none());
+            }
+        }
+    }
+
+    #[test]
+    fn a_damaged_order_is_refused_or_can_be_routed() {
+        for bytes in samples() {
+            for (position, value) in
+                (0..bytes.len()).flat_map(|position| (0..=255).map(move |value| (position, value)))
+            {
+                let mut damaged = bytes.clone();
+                damaged[position] = value;
+                if let Ok(Some(Message::Order(order))) = decode(&mut damaged) {
+                    assert!(order.slot < SLOT_COUNT);
+                    assert!(matches!(order.work, Work::Chore(_)) || order.work.key_count() > 0);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The store, as the control plane steers it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_control::Holder;
+use tenure_pool::PartitionId;
+use tenure_store::{MoveError, Standing, Store};
+
+use crate::heat::Heat;
+use crate::operation::Operation;
+
+pub struct StoreHolder {
+    pub store: Store<Operation>,
+    pub heat: Rc<Heat>,
+}
+
+impl Holder for StoreHolder {
+    type Error = MoveError;
+
+    fn holds(&self, partition: PartitionId) -> bool {
+        self.store.standing(partition) != Standing::Absent
+    }
+
+    fn held(&self) -> Vec<PartitionId> {
+        self.store.held()
+    }
+
+    fn requests(&self, partition: PartitionId) -> u64 {
+        self.store.requests(partition)
+    }
+
+    fn take_slot_requests(&self) -> Vec<(u16, u32)> {
+        self.heat.take_slot_requests()
+    }
+
+    async fn take_over(&self, partition: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {
+        self.store.take_over(partition, seen_epoch).await
+    }
+
+    async fn receive(&self, partition: PartitionId, patience: Duration) -> Result<u64, MoveError> {
+        self.store.receive(partition, patience).await
+    }
+
+    async fn hand_over(&self, partition: PartitionId, patience: Duration) -> Result<(), MoveError> {
+        self.store.hand_over(partition, patience).await.map(drop)
+    }
+
+    async fn release(&self, partition: PartitionId) -> Result<(), MoveError> {
+        self.store.release(partition).await
+    }
+}

@@ -1,0 +1,33 @@
+//! The compute node: everything between a client's socket and the store.
+//!
+//! A node is one [`Seed`] a thread. Each grows into a worker with its own runtime, pool links, store and share
+//! of the client connections. Workers share only their mailboxes and a table of who serves which partition.
+//!
+//! A request's path:
+//!
+//! 1. `client` reads it, and gives it a place in its connection's order of replies.
+//! 2. `commands` answers it if it is about the connection, the node or the cluster. If it has keys,
+//!    `routing::placement` either redirects the client or admits it, as an `Operation`.
+//! 3. `routing::lanes` gives the operation to this worker's store, or to a `forward` channel that leads to a
+//!    sibling thread or another node, or holds it until someone serves its partition.
+//! 4. The store executes it, which encodes the reply. `client` writes the turn's replies in one system call.
+
+mod arena;
+mod client;
+mod commands;
+mod config;
+mod forward;
+mod heat;
+mod holder;
+mod http;
+mod lifecycle;
+mod metrics;
+mod node;
+mod operation;
+mod routing;
+mod work;
+mod worker;
+
+pub use config::Config;
+pub use lifecycle::Error;
+pub use node::{Handle, Node, Seed};

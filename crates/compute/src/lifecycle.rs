@@ -1,0 +1,131 @@
+//! A worker's start and its graceful end.
+
+use std::cell::OnceCell;
+use std::io::{self, IoSlice};
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use tenure_control::AddressTooLong;
+use tenure_host::{Listener, Mailbox, now, sleep, spawn, timeout};
+use tenure_pool::{Pool, PoolError};
+
+use crate::client::{self, Port};
+use crate::worker::Worker;
+use crate::{Config, Seed, http};
+
+/// A start is usually quick, so early clients wait this long in the listener's queue before they hear of it.
+const START_PATIENCE: Duration = Duration::from_secs(1);
+/// After this, partitions that could not be handed over are left to be taken over.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(20);
+/// A node that has left keeps its port until cluster clients have sent it no key for this long...
+const QUIET: Duration = Duration::from_millis(400);
+/// ...but no longer than this. Lettuce refetches the slot map at most every 5 s.
+const LONGEST_LINGER: Duration = Duration::from_secs(6);
+const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, io::Error),
+    #[error(transparent)]
+    Pool(#[from] PoolError),
+    #[error(transparent)]
+    Address(#[from] AddressTooLong),
+}
+
+pub(crate) async fn run(Seed { node, thread, letters, leave }: Seed) -> Result<(), Error> {
+    let config = &node.config;
+    let mut listeners = vec![(bind(&config.listen)?, Port::Cluster)];
+    if let Some(address) = &config.any_key_listen {
+        listeners.push((bind(address)?, Port::AnyKey));
+    }
+    let started = Rc::new(OnceCell::new());
+    if let Some(address) = config.metrics_listen.as_ref().filter(|_| thread == 0) {
+        spawn(http::serve(bind(address)?, started.clone()));
+    }
+
+    let Some(pool) = open_pool(config, &listeners[0].0, &leave).await? else {
+        node.still_needed.fetch_sub(1, Ordering::SeqCst);
+        node.still_draining.fetch_sub(1, Ordering::SeqCst);
+        return Ok(());
+    };
+    let worker = Worker::start(node.clone(), thread, pool, letters)?;
+    started.get_or_init(|| worker.clone());
+    // Some clients give up on an empty slot map.
+    timeout(START_PATIENCE, worker.control.changed().until(|| worker.control.view().is_complete())).await;
+    if thread == 0 {
+        tracing::info!(address = config.advertise, id = %node.id(), threads = config.threads, "serving");
+    }
+
+    let accepting = listeners.into_iter().map(|(listener, port)| client::accept(&worker, listener, port));
+    let until_unneeded = async {
+        leave.receive(&mut Vec::new()).await;
+        hand_over_and_linger(&worker).await;
+        meet(&node.still_needed).await;
+    };
+    select(pin!(futures_util::future::join_all(accepting)), pin!(until_unneeded)).await;
+
+    worker.clients.end_all();
+    timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
+    timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
+    meet(&node.still_draining).await;
+    if thread == 0 {
+        tracing::info!("left the cluster");
+    }
+    Ok(())
+}
+
+fn bind(address: &str) -> Result<Listener, Error> {
+    Listener::bind(address).map_err(|error| Error::Listen(address.to_owned(), error))
+}
+
+/// `None` if the node was asked to leave first.
+async fn open_pool(config: &Config, listener: &Listener, leave: &Mailbox<()>) -> Result<Option<Pool>, Error> {
+    let turn_clients_away = async {
+        sleep(START_PATIENCE).await;
+        loop {
+            let (stream, _) = client::next_connection(listener).await;
+            let notice = b"-LOADING this node is waiting for its pool; its log says for what\r\n";
+            drop(stream.try_write(&[IoSlice::new(notice)]));
+        }
+    };
+    let asked_to_leave = async { leave.receive(&mut Vec::new()).await };
+    let (turn_clients_away, asked_to_leave) = (pin!(turn_clients_away), pin!(asked_to_leave));
+    let opening = pin!(Pool::open(&config.pool, &config.secrets));
+    match select(opening, select(asked_to_leave, turn_clients_away)).await {
+        Either::Left((pool, _)) => Ok(Some(pool?)),
+        Either::Right(_) => Ok(None),
+    }
+}
+
+async fn hand_over_and_linger(worker: &Worker) {
+    worker.leaving.set(true);
+    if timeout(HAND_OVER_PATIENCE, worker.control.leave()).await.is_none() {
+        tracing::warn!(partitions = worker.store.held().len(), "leaving without handing everything over");
+    }
+    // Clients still have the old slot map. Each learns the new one from a redirect, and meets no error.
+    let deadline = now() + LONGEST_LINGER;
+    while now() < deadline {
+        let before = worker.counters.cluster_requests.get();
+        sleep(QUIET).await;
+        if worker.counters.cluster_requests.get() == before {
+            break;
+        }
+    }
+}
+
+/// Waits until every thread has come this far.
+async fn meet(missing: &AtomicUsize) {
+    missing.fetch_sub(1, Ordering::SeqCst);
+    poll_until(|| missing.load(Ordering::SeqCst) == 0).await;
+}
+
+async fn poll_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,128 @@
+//! The node's counters and gauges. `INFO` and `/metrics` show the same readings.
+
+use std::cell::Cell;
+
+use crate::worker::Worker;
+
+#[derive(Default)]
+pub struct Counter(Cell<u64>);
+
+impl Counter {
+    #[inline]
+    pub fn add(&self) {
+        self.0.set(self.0.get() + 1);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.get()
+    }
+}
+
+/// One worker's. What each counts is said where it is read.
+#[derive(Default)]
+pub struct Counters {
+    pub connections: Counter,
+    pub rejected_connections: Counter,
+    pub shed_connections: Counter,
+    pub failed_logins: Counter,
+    pub commands: Counter,
+    pub cluster_requests: Counter,
+    pub redirects: Counter,
+    pub refusals: Counter,
+    pub unknown_outcomes: Counter,
+    pub forwarded: Counter,
+    pub shared_reads: Counter,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Counter,
+    Gauge,
+    /// A gauge of which every thread has its own estimate, so the node's is the largest.
+    Level,
+}
+
+pub struct Reading {
+    /// Of `INFO`.
+    pub section: &'static str,
+    kind: Kind,
+    pub name: &'static str,
+    pub value: u64,
+    help: &'static str,
+}
+
+impl Reading {
+    /// In Prometheus's text format.
+    pub fn exposition(&self) -> String {
+        let (suffix, kind) = if self.kind == Kind::Counter { ("_total", "counter") } else { ("", "gauge") };
+        let name = format!("tenure_{}{suffix}", self.name.trim_start_matches("total_"));
+        format!("# HELP {name} {}\n# TYPE {name} {kind}\n{name} {}\n", self.help, self.value)
+    }
+}
+
+/// All threads together. `None` if one of them does not answer.
+pub async fn read_node(worker: &Worker) -> Option<Vec<Reading>> {
+    worker.gather(read).await?.into_iter().reduce(|mut sums, readings| {
+        for (sum, Reading { value, .. }) in sums.iter_mut().zip(readings) {
+            sum.value = if sum.kind == Kind::Level { sum.value.max(value) } else { sum.value + value };
+        }
+        sums
+    })
+}
+
+#[rustfmt::skip]
+fn read(worker: &Worker) -> Vec<Reading> {
+    use Kind::{Counter, Gauge, Level};
+    let (counters, traffic) = (&worker.counters, worker.pool.traffic());
+    let (store, control, view) = (worker.store.stats(), worker.control.stats(), worker.placement.view());
+    let unreachable = worker.pool.members().into_iter().filter(|&member| worker.pool.failure(member).is_some()).count();
+    let partitions = 0..view.partitions() as u16;
+    let unserved = partitions.filter(|&partition| view.route(partition).is_none_or(|route| route.failed)).count();
+    let relayed = view.hot_slots().filter(|&slot| view.relays(slot).contains(&worker.node.id())).count();
+    let rows = [
+        ("Clients", Gauge, "connected_clients", worker.clients.count() as u64, "Open client connections"),
+        ("Clients", Gauge, "client_buffer_bytes", worker.clients.bytes() as u64, "Requests and replies in transit"),
+        ("Clients", Counter, "total_connections_received", counters.connections.get(), "Connections accepted"),
+        ("Clients", Counter, "rejected_connections", counters.rejected_connections.get(), "Connections refused at the limit on clients"),
+        ("Clients", Counter, "evicted_clients", counters.shed_connections.get(), "Connections closed because client buffers were full"),
+        ("Clients", Counter, "failed_logins", counters.failed_logins.get(), "Wrong passwords"),
+        ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients"),
+        ("Stats", Counter, "redirects", counters.redirects.get(), "MOVED replies"),
+        ("Stats", Counter, "refusals", counters.refusals.get(), "TRYAGAIN replies"),
+        ("Stats", Counter, "unknown_outcomes", counters.unknown_outcomes.get(), "Writes whose outcome was unknown, so that their connection was closed"),
+        ("Stats", Counter, "forwarded_requests", counters.forwarded.get(), "Requests passed to another thread or node"),
+        ("Stats", Counter, "shared_reads", counters.shared_reads.get(), "Forwarded reads that joined another's question"),
+        ("Stats", Gauge, "held_requests", worker.lanes.held_count() as u64, "Requests waiting for their partition to be served"),
+        ("Pool", Counter, "pool_round_trips", traffic.round_trips.get(), "Frames sent to memory nodes"),
+        ("Pool", Counter, "pool_verbs", traffic.verbs.get(), "Verbs in those frames"),
+        ("Pool", Counter, "pool_bytes_in", traffic.bytes_in.get(), "Bytes received from memory nodes"),
+        ("Pool", Counter, "pool_bytes_out", traffic.bytes_out.get(), "Bytes sent to memory nodes"),
+        ("Pool", Counter, "pool_read_verbs", store.read_verbs, "Verbs issued to answer reads"),
+        ("Pool", Counter, "pool_bytes_written", store.bytes_written, "Bytes of records, survivors and checkpoints"),
+        ("Pool", Counter, "survivor_bytes", store.survivor_bytes, "Bytes of live records that cleaning copied"),
+        ("Pool", Counter, "checkpoints", store.checkpoints, "Checkpoints committed"),
+        ("Pool", Counter, "cleaned_segments", store.segments_freed, "Segments freed"),
+        ("Pool", Level, "pool_used_percent", ((1.0 - store.pool_free_share) * 100.0).round() as u64, "Segments in use on the fullest memory node that this node uses, from samples"),
+        ("Pool", Level, "pool_full", store.pool_full.into(), "Whether puts are being refused"),
+        ("Pool", Level, "pool_stranded_bytes", store.stranded_bytes, "Space whose freeing a crash cut short, until its memory node restarts; from samples"),
+        ("Pool", Level, "pool_members_unreachable", unreachable as u64, "Memory nodes that this node cannot use"),
+        ("Cache", Counter, "cache_value_hits", store.cache_value_hits, "Reads answered with no pool access"),
+        ("Cache", Counter, "cache_pointer_hits", store.cache_pointer_hits, "Reads that needed only the record"),
+        ("Cache", Counter, "cache_misses", store.cache_misses, "Reads that needed the index too"),
+        ("Cache", Gauge, "cache_budget_bytes", store.cache_budget_bytes, "The cache's budget"),
+        ("Cache", Gauge, "cache_value_bytes", store.cache_value_bytes, "Cached values"),
+        ("Cache", Gauge, "cache_page_bytes", store.cache_page_bytes, "Cached index pages"),
+        ("Cache", Gauge, "cache_pointer_bytes", store.cache_pointer_bytes, "Per-key pointers, and bookkeeping"),
+        ("Cluster", Gauge, "checkpointed_keys", store.keys, "Keys in this node's partitions, as of their checkpoints"),
+        ("Cluster", Gauge, "partitions", store.partitions, "Partitions that this node holds"),
+        ("Cluster", Level, "partitions_unserved", unserved as u64, "Partitions of the whole cluster that have no live owner"),
+        ("Cluster", Counter, "takeovers", control.takeovers, "Partitions taken from failed owners"),
+        ("Cluster", Counter, "moves_in", control.moves_in, "Partitions received from live owners"),
+        ("Cluster", Counter, "moves_out", control.moves_out, "Partitions handed over"),
+        ("Cluster", Level, "is_planner", control.is_planner.into(), "Whether this node is the planner"),
+        ("Cluster", Level, "plan_version", view.version(), "The newest plan that this node has"),
+        ("Hotkeys", Level, "hot_slots", view.hot_slots().count() as u64, "Slots of the whole cluster that have relays"),
+        ("Hotkeys", Level, "relayed_slots", relayed as u64, "Slots for which this node is a relay"),
+    ];
+    rows.into_iter().map(|(section, kind, name, value, help)| Reading { section, kind, name, value, help }).collect()
+}

@@ -1,0 +1,92 @@
+//! What a node's threads have in common, and how they are handed out.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
+
+use tenure_control::NodeId;
+use tenure_host::{Mailbox, Postbox};
+
+use crate::routing::Servers;
+use crate::worker::Letter;
+use crate::{Config, Error, lifecycle};
+
+pub(crate) struct Shared {
+    pub config: Config,
+    /// Drawn by the first thread to start, because randomness comes from a runtime.
+    id: OnceLock<NodeId>,
+    pub postboxes: Vec<Postbox<Letter>>,
+    pub servers: Servers,
+    pub clients: AtomicUsize,
+    /// Threads that have not yet reached each stage of leaving.
+    pub still_needed: AtomicUsize,
+    pub still_draining: AtomicUsize,
+}
+
+impl Shared {
+    pub fn id(&self) -> NodeId {
+        self.id.get().copied().unwrap_or_else(|| {
+            let drawn = NodeId(tenure_host::random());
+            *self.id.get_or_init(|| drawn)
+        })
+    }
+}
+
+/// A compute node that has not started.
+pub struct Node {
+    seeds: Vec<Seed>,
+}
+
+/// One worker, ready to be sent to its thread.
+pub struct Seed {
+    pub(crate) node: Arc<Shared>,
+    pub(crate) thread: u16,
+    pub(crate) letters: Mailbox<Letter>,
+    pub(crate) leave: Mailbox<()>,
+}
+
+/// Asks a node to leave, from any thread.
+#[derive(Clone)]
+pub struct Handle(Vec<Postbox<()>>);
+
+impl Node {
+    /// `config.threads` must be from 1 to 1024.
+    pub fn new(config: Config) -> Node {
+        assert!((1..=1024).contains(&config.threads), "a node has from 1 to 1024 threads");
+        let mailboxes: Vec<Mailbox<Letter>> = (0..config.threads).map(|_| Mailbox::default()).collect();
+        let node = Arc::new(Shared {
+            id: OnceLock::new(),
+            postboxes: mailboxes.iter().map(Mailbox::postbox).collect(),
+            servers: Servers::default(),
+            clients: AtomicUsize::new(0),
+            still_needed: AtomicUsize::new(config.threads),
+            still_draining: AtomicUsize::new(config.threads),
+            config,
+        });
+        let seed =
+            |(thread, letters)| Seed { node: node.clone(), thread, letters, leave: Mailbox::default() };
+        Node { seeds: (0..).zip(mailboxes).map(seed).collect() }
+    }
+
+    pub fn handle(&self) -> Handle {
+        Handle(self.seeds.iter().map(|seed| seed.leave.postbox()).collect())
+    }
+
+    /// Every seed must be run, each on a runtime of its own.
+    pub fn into_seeds(self) -> Vec<Seed> {
+        self.seeds
+    }
+}
+
+impl Seed {
+    /// Serves until the node has left. After an error, end the whole node.
+    pub async fn run(self) -> Result<(), Error> {
+        lifecycle::run(self).await
+    }
+}
+
+impl Handle {
+    /// The node hands its partitions over, lets its clients move on, and then every [`Seed::run`] returns.
+    pub fn leave(&self) {
+        self.0.iter().for_each(|postbox| postbox.send([()]));
+    }
+}

@@ -1,0 +1,221 @@
+//! Work on its way to a store, and its answer on the way back.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+
+use bytes::Bytes;
+use tenure_commands::Access;
+use tenure_host::{Instant, Signal, spawn};
+use tenure_pool::PartitionId;
+use tenure_resp::{Protocol, ReplyParser, Value};
+use tenure_store::{Keys, Outcome, Refusal, ScanError};
+
+use crate::client::{self, Connection, Ticket};
+use crate::forward::Requester;
+use crate::routing;
+use crate::work::{Chore, Work};
+use crate::worker::Worker;
+
+pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
+
+/// How an attempt at some work ended.
+#[derive(Clone)]
+pub enum Answer {
+    /// It ran, or failed for a reason that another try would not cure.
+    Reply(Bytes),
+    /// Not applied, and the client should be told to try again with this error.
+    Refused(Bytes),
+    /// Not applied, because it went to the wrong place or would have overtaken work that did.
+    Returned,
+    /// It may or may not have been applied.
+    Unknown,
+}
+
+/// Who waits for the answer.
+pub enum Origin {
+    Client(Rc<Connection>, Ticket),
+    /// A sibling thread or another node.
+    Remote(Requester),
+    /// A command that is made of several operations.
+    Task(Rc<Awaited>),
+}
+
+#[derive(Default)]
+pub struct Awaited {
+    answer: Cell<Option<Answer>>,
+    answered: Signal,
+}
+
+pub struct Operation {
+    worker: Weak<Worker>,
+    pub origin: Origin,
+    pub work: Work,
+    pub protocol: Protocol,
+    pub slot: u16,
+    pub partition: PartitionId,
+    pub session: u64,
+    /// A `GET` of a hot key, which may share one question with others of its session.
+    pub may_share: bool,
+    /// The order in which this worker took its operations on.
+    pub serial: u64,
+    pub held_since: Option<Instant>,
+    /// From the latest execution. `None` if that was skipped.
+    reply: Option<Bytes>,
+}
+
+impl Operation {
+    #[inline]
+    pub fn new(
+        worker: &Rc<Worker>,
+        origin: Origin,
+        work: Work,
+        protocol: Protocol,
+        slot: u16,
+        session: u64,
+    ) -> Operation {
+        Operation {
+            worker: Rc::downgrade(worker),
+            origin,
+            work,
+            protocol,
+            slot,
+            partition: worker.pool.partition_of(slot),
+            session,
+            may_share: false,
+            serial: worker.lanes.next_serial(),
+            held_since: None,
+            reply: None,
+        }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        matches!(&self.origin, Origin::Client(connection, _) if connection.is_closed())
+    }
+
+    /// Gives the final answer to whoever waits for it.
+    #[inline]
+    pub fn conclude(self, worker: &Worker, answer: Answer) {
+        match (&self.origin, answer) {
+            (Origin::Client(connection, ticket), Answer::Reply(reply)) => {
+                client::answer(worker, connection, *ticket, reply);
+            }
+            (Origin::Client(connection, ticket), Answer::Refused(reply)) => {
+                worker.counters.refusals.add();
+                connection.note_refusal(self.slot, *ticket, &reply);
+                client::answer(worker, connection, *ticket, reply);
+            }
+            (Origin::Client(connection, _), Answer::Unknown) => client::abandon(worker, connection),
+            (Origin::Client(..), Answer::Returned) => unreachable!("a client's returned work is sent again"),
+            (Origin::Remote(requester), answer) => requester.answer(self.partition, answer),
+            (Origin::Task(awaited), answer) => {
+                awaited.answer.set(Some(answer));
+                awaited.answered.notify();
+            }
+        }
+    }
+
+    /// Runs on this worker's own partitions.
+    #[inline]
+    pub fn run_here(self, worker: &Rc<Worker>) {
+        let Work::Chore(chore) = self.work else { return worker.store.submit(self.partition, self) };
+        let worker = worker.clone();
+        spawn(async move {
+            let answer = run_chore(&worker, self.partition, chore).await;
+            routing::settle(&worker, self, answer);
+        });
+    }
+}
+
+impl tenure_store::Operation for Operation {
+    fn key_count(&self) -> usize {
+        self.work.key_count()
+    }
+
+    fn key(&self, key: usize) -> &[u8] {
+        self.work.key(key)
+    }
+
+    fn access(&self) -> tenure_store::Access {
+        match self.work.access() {
+            Access::Read => tenure_store::Access::Read,
+            Access::Overwrite => tenure_store::Access::Overwrite,
+            Access::Update => tenure_store::Access::Update,
+        }
+    }
+
+    fn session(&self) -> u64 {
+        self.session
+    }
+
+    fn execute(&mut self, keys: &mut Keys<'_>) {
+        self.reply = None;
+        let Some(worker) = self.worker.upgrade() else { return };
+        if worker.lanes.is_closed(self.partition) {
+            return;
+        }
+        // A connection that was closed for holding too much must not have more encoded for it.
+        self.reply = Some(if self.is_abandoned() && self.work.access() == Access::Read {
+            Bytes::new()
+        } else {
+            worker.encode(self.protocol, |reply| self.work.execute(keys, worker.max_value_bytes, reply))
+        });
+    }
+
+    fn finish(mut self, outcome: Outcome) {
+        let Some(worker) = self.worker.upgrade() else { return };
+        let reply = self.reply.take();
+        let answer = match outcome {
+            Outcome::Done => reply.map_or(Answer::Returned, Answer::Reply),
+            Outcome::NotOwner => Answer::Returned,
+            Outcome::Refused(refusal) => answer_to(&worker, &refusal),
+            Outcome::Unknown => Answer::Unknown,
+        };
+        routing::settle(&worker, self, answer);
+    }
+}
+
+fn answer_to(worker: &Worker, refusal: &Refusal) -> Answer {
+    let reply = worker.encode_error(refusal);
+    if matches!(refusal, Refusal::Busy(_)) { Answer::Refused(reply) } else { Answer::Reply(reply) }
+}
+
+async fn run_chore(worker: &Worker, partition: PartitionId, chore: Chore) -> Answer {
+    match chore {
+        Chore::Count => match worker.store.key_count().await {
+            Ok(count) => Answer::Reply(worker.encode(Protocol::Resp2, |reply| reply.integer(count as i64))),
+            Err(refusal) => answer_to(worker, &refusal),
+        },
+        Chore::Scan { from_hash, count, kind } => {
+            let (mut keys, next_hash) = match worker.store.scan(partition, from_hash, count as usize).await {
+                Ok(page) => page,
+                Err(ScanError::NotOwner) => return Answer::Returned,
+                Err(ScanError::Refused(refusal)) => return answer_to(worker, &refusal),
+            };
+            keys.retain(|(_, found)| kind.is_none_or(|kind| kind == *found));
+            Answer::Reply(worker.encode(Protocol::Resp2, |reply| {
+                reply.array(3);
+                reply.integer(i64::from(worker.pool.layout().slots_of(partition).end - 1));
+                reply.integer(next_hash.map_or(-1, i64::from));
+                reply.array(keys.len());
+                keys.iter().for_each(|(key, _)| reply.bulk(key));
+            }))
+        }
+    }
+}
+
+/// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.
+pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, Bytes> {
+    let awaited = Rc::new(Awaited::default());
+    let answered = awaited.answered.notified();
+    let session = tenure_host::random() as u64;
+    let origin = Origin::Task(awaited.clone());
+    routing::submit(worker, Operation::new(worker, origin, work, Protocol::Resp2, slot, session));
+    answered.await;
+    match awaited.answer.take() {
+        Some(Answer::Reply(reply)) if !reply.starts_with(b"-") => {
+            ReplyParser::default().parse(&mut reply.into()).ok().flatten().ok_or(MALFORMED_REPLY)
+        }
+        Some(Answer::Reply(error) | Answer::Refused(error)) => Err(error),
+        _ => Err(worker.encode_error("ERR an owner failed during the command, which may be partly done")),
+    }
+}

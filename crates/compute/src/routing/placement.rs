@@ -1,0 +1,156 @@
+//! What the plan means for a request: whether its client is redirected, and where admitted work is sent.
+
+use std::cell::{Ref, RefCell};
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_control::{Identity, NodeId, Route, View};
+use tenure_host::{Instant, now};
+use tenure_pool::PartitionId;
+
+use crate::worker::Worker;
+
+/// After the plan moves a partition or its relays, requests are forwarded for this long before clients are
+/// redirected. By then every node has the same plan, so a client that refetches the map agrees with us.
+const SETTLING: Duration = Duration::from_millis(100);
+
+pub struct Placement {
+    view: RefCell<Rc<View>>,
+    settled_at: RefCell<Vec<Instant>>,
+}
+
+impl Placement {
+    pub fn new(view: Rc<View>, partitions: usize) -> Placement {
+        Placement { view: RefCell::new(view), settled_at: RefCell::new(vec![Instant::default(); partitions]) }
+    }
+
+    #[inline]
+    pub fn view(&self) -> Ref<'_, Rc<View>> {
+        self.view.borrow()
+    }
+
+    /// Adopts the control plane's view. Returns whether it was new.
+    pub(super) fn follow(&self, worker: &Worker) -> bool {
+        let new = worker.control.view();
+        let old = self.view.replace(new.clone());
+        if Rc::ptr_eq(&old, &new) {
+            return false;
+        }
+        let mut settled_at = self.settled_at.borrow_mut();
+        let owner = |view: &View, partition| view.route(partition).map(|route| route.owner.identity.node);
+        let moved =
+            (0..settled_at.len() as PartitionId).filter(|&each| owner(&old, each) != owner(&new, each));
+        let hot_slots = old.hot_slots().chain(new.hot_slots());
+        let relayed = hot_slots.filter(|&slot| old.relays(slot) != new.relays(slot));
+        let settled = now() + SETTLING;
+        for partition in moved.chain(relayed.map(|slot| worker.pool.partition_of(slot))) {
+            settled_at[usize::from(partition)] = settled;
+        }
+        true
+    }
+
+    /// The address that a cluster client must be sent to, or `None` if its request is admitted here.
+    ///
+    /// It is always the node that this worker's slot map names for that client, and is believed to serve.
+    #[inline]
+    pub fn redirect(&self, worker: &Worker, slot: u16, client: IpAddr) -> Option<Ref<'_, str>> {
+        let partition = worker.pool.partition_of(slot);
+        let is_here = worker.node.servers.thread_of(partition).is_some();
+        let view = self.view();
+        if is_here && view.relays(slot).is_empty() {
+            return None;
+        }
+        let address = Ref::filter_map(view, |view| elsewhere(worker, view, slot, is_here, client)).ok()?;
+        (now() >= self.settled_at.borrow()[usize::from(partition)]).then_some(address)
+    }
+
+    /// The other node to forward to. After the owner has returned work, `try_receiver` prefers the receiver
+    /// of a move under way, which may be serving already.
+    pub(super) fn remote_server(
+        &self,
+        worker: &Worker,
+        partition: PartitionId,
+        try_receiver: bool,
+    ) -> Option<NodeId> {
+        let view = self.view();
+        let route = live_route(worker, &view, partition)?;
+        let mut candidates = [Some(route.owner), route.target];
+        if try_receiver {
+            candidates.reverse();
+        }
+        let mut nodes = candidates.into_iter().flatten().map(|candidate| candidate.identity.node);
+        nodes.find(|&node| node != worker.node.id())
+    }
+
+    pub(super) fn has_live_owner(&self, worker: &Worker, partition: PartitionId) -> bool {
+        live_route(worker, &self.view(), partition).is_some()
+    }
+}
+
+fn live_route<'a>(worker: &Worker, view: &'a View, partition: PartitionId) -> Option<Route<'a>> {
+    view.route(partition).filter(|route| !route.failed && !is_predecessor(worker, &route.owner.identity))
+}
+
+/// A process that had this node's address is dead, whatever the plan says.
+fn is_predecessor(worker: &Worker, other: &Identity) -> bool {
+    other.node != worker.node.id() && other.address == worker.node.config.advertise
+}
+
+fn elsewhere<'a>(
+    worker: &Worker,
+    view: &'a View,
+    slot: u16,
+    is_here: bool,
+    client: IpAddr,
+) -> Option<&'a str> {
+    let owner = &live_route(worker, view, worker.pool.partition_of(slot))?.owner.identity;
+    let (me, relays) = (worker.node.id(), view.relays(slot));
+    let Some(chosen) = relay_for(relays, slot, client) else {
+        return (owner.node != me).then_some(&owner.address);
+    };
+    // A client with several addresses could be passed round for ever. So a relay passes clients only to a
+    // relay that was added after it, which is all that a growing set needs, and never to the owner.
+    let stays = match relays.iter().position(|&relay| relay == me) {
+        Some(mine) if !is_here => chosen <= mine || relays[chosen] == owner.node,
+        mine => mine == Some(chosen),
+    };
+    let address = &view.node(relays[chosen])?.address;
+    (!stays && *address != worker.node.config.advertise).then_some(address)
+}
+
+/// Which of a slot's relays is a client's, by rendezvous hashing: every node gives the same answer, and a
+/// change to the set moves only the clients that it must.
+pub fn relay_for(relays: &[NodeId], slot: u16, client: IpAddr) -> Option<usize> {
+    let client = match client {
+        IpAddr::V4(address) => u128::from(address.to_bits()),
+        IpAddr::V6(address) => address.to_bits(),
+    };
+    let seed = mix(mix((client >> 64) as u64 ^ u64::from(slot)) ^ client as u64);
+    (0..relays.len()).max_by_key(|&index| mix(seed ^ relays[index].0 as u64))
+}
+
+/// SplitMix64's finaliser. Nodes of every version must agree on it.
+fn mix(mut bits: u64) -> u64 {
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_spread_evenly_and_move_only_to_a_new_relay() {
+        let relays: Vec<NodeId> = (1..=5).map(NodeId).collect();
+        let mut shares = [0; 4];
+        for host in 0..4000_u32 {
+            let client = IpAddr::from((0x0a00_0000 + host).to_be_bytes());
+            let before = relay_for(&relays[..4], 99, client).unwrap();
+            assert!([before, 4].contains(&relay_for(&relays, 99, client).unwrap()));
+            shares[before] += 1;
+        }
+        assert!(shares.iter().all(|share| (900..1100).contains(share)), "{shares:?}");
+    }
+}

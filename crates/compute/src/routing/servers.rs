@@ -1,0 +1,45 @@
+//! Which of a node's threads serves each partition. It is ahead of the plan, and shared by all of them.
+
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tenure_pool::{PartitionId, SLOTS};
+use tenure_store::Standing;
+
+use crate::worker::Worker;
+
+const NOBODY: u16 = u16::MAX;
+
+/// Only a hint: a store that is sent the wrong partition's work returns it.
+pub struct Servers(Box<[AtomicU16]>);
+
+impl Default for Servers {
+    fn default() -> Servers {
+        Servers((0..SLOTS).map(|_| AtomicU16::new(NOBODY)).collect())
+    }
+}
+
+impl Servers {
+    #[inline]
+    pub fn thread_of(&self, partition: PartitionId) -> Option<u16> {
+        Some(self.0[usize::from(partition)].load(Relaxed)).filter(|&thread| thread != NOBODY)
+    }
+
+    /// `served` is what this worker published last, in order.
+    pub(super) fn publish(&self, worker: &Worker, served: &mut Vec<PartitionId>) {
+        let mut serving = worker.store.held();
+        serving.retain(|&partition| {
+            matches!(worker.store.standing(partition), Standing::Serving | Standing::Leaving)
+        });
+        for &gone in served.iter().filter(|partition| serving.binary_search(partition).is_err()) {
+            let _ = self.0[usize::from(gone)].compare_exchange(worker.thread, NOBODY, Relaxed, Relaxed);
+        }
+        for &partition in &serving {
+            // A sibling that has not yet noticed its loss must not displace the new owner.
+            if self.thread_of(partition).is_none() || served.binary_search(&partition).is_err() {
+                self.0[usize::from(partition)].store(worker.thread, Relaxed);
+            }
+        }
+        *served = serving;
+    }
+}
