@@ -41,6 +41,7 @@ pub struct Stats {
 pub(crate) struct Shared {
     pub pool: Pool,
     pub leases: Leases,
+    pub node: NodeId,
     pub ticker: Ticker,
     pub heartbeat: Rc<Heartbeat>,
     pub log: PlanLog,
@@ -113,6 +114,7 @@ impl Control {
         }
         let (ticker, holder) = (Ticker::new(), Rc::new(holder));
         let shared = Rc::new(Shared {
+            node: identity.node,
             heartbeat: Heartbeat::start(pool.clone(), leases.clone(), ticker, Report::new(identity)),
             log: PlanLog::new(pool.clone()),
             pool,

@@ -18,6 +18,10 @@ use crate::{Seat, State, Worker, board};
 /// How long a planner that has resigned leaves the post to others.
 const ABSTENTION: Duration = Duration::from_secs(1);
 
+/// One plan is usually followed by another, so for this long a worker polls every tick, not every other. So
+/// do the workers that would be first to notice the planner's death.
+const ALERT: Duration = Duration::from_millis(500);
+
 /// Why the post is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Vacancy {
@@ -44,9 +48,18 @@ pub async fn follow(shared: Rc<Shared>) {
     let (hearing, last_in_office, standing) = Default::default();
     let follower = Rc::new(Follower { shared: shared.clone(), hearing, last_in_office, standing });
     let mut rota = Rota::new(members);
+    let (mut version, mut changed_at) = (0, now());
     while !shared.heartbeat.is_retired() {
         rota.visit_next(|member| follower.clone().visit(member));
-        shared.ticker.next(TICK).await;
+        let view = shared.log.view();
+        if std::mem::replace(&mut version, view.version()) != version {
+            changed_at = now();
+        }
+        let watchful = view
+            .planner()
+            .is_some_and(|planner| view.watched_by(shared.node).any(|node| node.id == planner.identity.node));
+        drop(view);
+        shared.ticker.next(if watchful || changed_at.elapsed() < ALERT { TICK } else { 2 * TICK }).await;
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tenure_host::{Instant, now, random_below, sleep, sleep_until, spawn};
 use tenure_pool::{MemberId, PoolError};
 
-/// How often a worker polls the plan, and the planner the board.
+/// How often the planner reads the board, and at most how often a worker polls the plan.
 pub const TICK: Duration = Duration::from_millis(25);
 pub const BEAT: Duration = Duration::from_millis(100);
 /// How long a member that has failed is left alone.

@@ -134,14 +134,17 @@ impl Heartbeat {
 
     /// Each member has a task of its own, so that a slow one delays no beat to the others.
     async fn beat_on(self: Rc<Self>, member: MemberId) {
-        let (mut sent, mut written) = (0, None);
+        let (mut sent, mut written, mut failed) = (0, None, false);
         loop {
             self.progress.until(|| self.beat.get() != sent).await;
             let beat = self.beat.get();
-            match self.send(member, beat, &mut written).await {
-                Ok(true) => sent = beat,
+            match self.send(member, beat, &mut written, failed).await {
+                Ok(true) => (sent, failed) = (beat, false),
                 Ok(false) => {}
-                Err(_) => sleep(BEAT).await,
+                Err(_) => {
+                    failed = true;
+                    sleep(BEAT).await;
+                }
             }
         }
     }
@@ -152,6 +155,7 @@ impl Heartbeat {
         member: MemberId,
         beat: u32,
         written: &mut Option<(CellId, BoardCell)>,
+        reconnecting: bool,
     ) -> Result<bool, PoolError> {
         let Some(seat) = self.seat.get() else { return Ok(true) };
         let old = match written.take() {
@@ -172,7 +176,8 @@ impl Heartbeat {
         let landed = board::replace(&self.pool, member, seat.cell, &old, &new).await?;
         if landed {
             *written = Some((seat.cell, new));
-            self.clock.set(self.clock.get().after_landing(now()));
+            let wind = if reconnecting { BeatClock::after_reconnecting } else { BeatClock::after_landing };
+            self.clock.set(wind(self.clock.get(), now()));
             self.landings.borrow_mut().insert(member, Landing { beat, sent });
             self.progress.notify();
         }

@@ -35,7 +35,17 @@ impl BeatClock {
     }
 
     pub fn after_landing(self, now: Instant) -> BeatClock {
-        BeatClock { reading: self.at(now).0, wound_at: now }
+        BeatClock { reading: self.at(now).0, wound_at: self.wound_at.max(now) }
+    }
+
+    /// For the first landing on a new connection. If no member was taking beats meanwhile, the whole board may
+    /// have been down, so the clock stands still while the others reconnect too.
+    pub fn after_reconnecting(self, now: Instant) -> BeatClock {
+        let outage = now - self.wound_at > COAST;
+        BeatClock {
+            wound_at: if outage { now + FATAL_SILENCE } else { self.wound_at.max(now) },
+            ..self.after_landing(now)
+        }
     }
 }
 
@@ -88,6 +98,15 @@ mod tests {
     fn the_judges_own_pause_or_slow_disk_convicts_nobody() {
         assert!(silence_after(&[100, 60_000, 60_100]) < FATAL_SILENCE);
         assert!(silence_after(&[900, 1800, 2700]) < FATAL_SILENCE);
+    }
+
+    #[test]
+    fn the_clock_waits_for_others_after_an_outage_but_not_after_one_members() {
+        let instant = |ms| Instant(0) + Duration::from_millis(ms);
+        let clock = BeatClock::default().after_reconnecting(instant(2000));
+        assert_eq!(clock.after_landing(instant(2300)).at(instant(2400)), clock.at(instant(2000)));
+        let clock = BeatClock::default().after_reconnecting(instant(50));
+        assert_eq!(clock.at(instant(100)), BeatTime(Duration::from_millis(100)));
     }
 
     #[test]

@@ -109,6 +109,12 @@ impl Census {
         suspects.filter_map(|cell| self.entries.get(cell)).map(|entry| entry.worker.identity.node).collect()
     }
 
+    /// Whether a live worker is suspected.
+    pub fn has_suspects(&self) -> bool {
+        let mut suspects = self.reports().flat_map(|(_, report)| &report.suspects);
+        suspects.any(|cell| self.entries.get(cell).is_some_and(|entry| entry.worker.is_alive()))
+    }
+
     /// The live workers that will be dead if they prove to have been silent until `time`.
     pub fn overdue(&self, time: BeatTime) -> Vec<CellId> {
         let suspected = self.suspected_nodes();

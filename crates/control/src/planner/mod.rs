@@ -14,6 +14,7 @@ mod relays;
 mod roll_call;
 mod survey;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -76,6 +77,7 @@ struct Planner {
     fleet: Fleet,
     balanced_at: Option<Instant>,
     ticked_at: Instant,
+    had_suspects: bool,
 }
 
 impl Planner {
@@ -92,9 +94,10 @@ impl Planner {
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
-            fleet: Fleet::default(),
+            fleet: Fleet::new(&view.plan.workers, BTreeSet::new()),
             balanced_at: None,
             ticked_at: Instant::default(),
+            had_suspects: false,
             news,
             shared,
         }
@@ -107,10 +110,18 @@ impl Planner {
             self.ticked_at = now();
             self.roll_call.read_next();
             let census = self.roll_call.census();
-            self.survey.read(self.ledger.uncertain(now()).chain(census.disputed()), census.troubled_homes());
+            self.survey.read(
+                self.ledger.uncertain(&self.fleet, now()).chain(census.disputed()),
+                census.troubled_homes(),
+            );
         }
         if self.roll_call.has_been_read() {
             self.plan().await;
+        }
+        // A plan that changes nothing still makes the heirs poll faster, in time for the verdict.
+        let has_suspects = self.roll_call.census().has_suspects();
+        if !std::mem::replace(&mut self.had_suspects, has_suspects) && has_suspects {
+            self.publish(self.shared.log.view().plan.clone());
         }
         select(std::pin::pin!(news), tick).await;
     }
@@ -151,8 +162,14 @@ impl Planner {
             placements: self.ledger.placements(),
             relays: self.hot_slots.relays(),
         };
+        if plan != view.plan {
+            self.publish(plan);
+        }
+    }
+
+    fn publish(&self, plan: Plan) {
         // The balancer yields, so a rival's plan may have been adopted meanwhile.
-        if plan != view.plan && self.term.is_current(&self.shared) {
+        if self.term.is_current(&self.shared) {
             let version = Version { sequence: plan.version.sequence + 1, ..plan.version };
             self.shared.log.advance(Plan { version, ..plan });
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, hooks};
 
 use crate::plan::{Relays, Workers};
 use crate::{CellId, NodeId, Report, State};
@@ -74,6 +74,11 @@ impl HotSlots {
         let mut rates: BTreeMap<u16, f64> = self.0.keys().map(|&slot| (slot, 0.0)).collect();
         for &(slot, rate) in reports.clone().flat_map(|(_, report)| &report.busy_slots) {
             *rates.entry(slot).or_default() += f64::from(rate);
+        }
+        if let Some(rate) = rates.values_mut().max_by(|a, b| a.total_cmp(b)).filter(|rate| **rate > 0.0)
+            && hooks::provoke("control: the busiest slot counts as hot")
+        {
+            *rate = rate.max(LEAST_HOT_RATE);
         }
         rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.0.contains_key(slot));
         if rates.is_empty() {

@@ -31,8 +31,11 @@ const PRECEDENCE: Duration = Duration::from_secs(1);
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
 /// balanced by count, and a trickle of requests moves nothing.
 const IDLE_LOAD: f64 = 300.0;
-/// A worker gives or receives an eighth of a fair share of partitions at a time, within these bounds.
+/// A worker gives or receives an eighth of a fair share of partitions at a time, or a thousandth of all of
+/// them if that is more, within these bounds.
 const WINDOW: Range<usize> = 4..256;
+/// In the whole fleet. Both ends of a move poll the pool quickly, which slows all moves if they are many.
+const MOST_MOVES: usize = 512;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Root {
@@ -117,12 +120,14 @@ impl Ledger {
         self.lines.iter().map(|line| line.placement).collect()
     }
 
-    /// The partitions whose roots should be read.
-    pub fn uncertain(&self, now: Instant) -> impl Iterator<Item = PartitionId> {
+    /// The partitions whose roots should be read, orphans first.
+    pub fn uncertain(&self, fleet: &Fleet, now: Instant) -> impl Iterator<Item = PartitionId> {
         let doubtful = move |line: &Line| {
             line.epoch.is_none() || line.placement.transfer.is_some() || line.ordered_within(STUCK, now)
         };
-        (0..).zip(&self.lines).filter(move |(_, line)| doubtful(line)).map(|(partition, _)| partition)
+        let lines = (0..).zip(&self.lines).filter(|(_, line)| doubtful(line));
+        let (orphans, others): (Vec<_>, Vec<_>) = lines.partition(|(_, line)| line.is_orphan(fleet));
+        orphans.into_iter().chain(others).map(|(partition, _)| partition)
     }
 
     /// `root` is `None` if it is damaged. True if the partition has gone somewhere that was not ordered.
@@ -225,8 +230,8 @@ impl Ledger {
         }
     }
 
-    /// Starts the moves that the windows and the pace allow, unless takeovers are under way. It takes one from
-    /// each run in turn, beginning at run number `turn`, so that the traffic is spread over all links.
+    /// Starts the moves that the windows and the pace allow, unless takeovers are under way. It fills one
+    /// pair's window before the next, beginning at run number `turn`, so that their verbs share frames.
     pub fn order_moves(
         &mut self,
         fleet: &Fleet,
@@ -263,9 +268,10 @@ impl Ledger {
             return;
         }
 
-        let window = (self.lines.len() / fleet.len().max(1) / 8).clamp(WINDOW.start, WINDOW.end);
+        let window = (self.lines.len() / (8 * fleet.len()).clamp(1, 1024)).clamp(WINDOW.start, WINDOW.end);
         runs.rotate_left(turn % runs.len());
-        while let Some(mut run) = runs.pop_front() {
+        let mut moves = busy.values().sum::<usize>() / 2;
+        while let Some(mut run) = runs.pop_front().filter(|_| moves < MOST_MOVES) {
             let ready = |&index: &usize| {
                 reachable(self.lines[index].home) && !self.lines[index].arrived_within(REST, now)
             };
@@ -276,7 +282,8 @@ impl Ledger {
             if has_room && fleet.bin(to).is_some() && pace.admit(line.load.into(), fleet.is_leaving(from)) {
                 line.order(Some(Transfer::Move { to }), now);
                 [from, to].into_iter().for_each(|cell| *busy.entry(cell).or_default() += 1);
-                runs.push_back(run);
+                runs.push_front(run);
+                moves += 1;
             }
         }
     }

@@ -95,7 +95,7 @@ fn a_takeover_is_withdrawn_if_the_owner_beats_again_and_its_root_is_still_watche
     let mut bench = Bench::new(2);
     assert_eq!(bench.plan(&[Active, Dead]).len(), 32);
     assert!(!bench.plan(&[Active, Active]).iter().any(|order| is_takeover(&order.2)));
-    assert!(bench.ledger.uncertain(bench.now).count() >= 32);
+    assert!(bench.ledger.uncertain(&Fleet::default(), bench.now).count() >= 32);
     assert_eq!(bench.settle(&[Active, Active]), [32, 32]);
 }
 
