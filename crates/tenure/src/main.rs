@@ -1,5 +1,6 @@
 //! The `tenure` binary: flags, signals and output. Each subcommand's work is another crate's.
 
+mod exposure;
 mod flags;
 mod logging;
 mod process;

@@ -2,6 +2,7 @@
 
 mod add_memory;
 mod check;
+mod compute;
 mod dev;
 mod init;
 mod memory;
@@ -21,6 +22,8 @@ pub enum Subcommand {
     Memory(memory::Args),
     /// Make a pool out of empty memory nodes, once
     Init(init::Args),
+    /// Run a compute node, which joins the cluster by starting
+    Compute(compute::Args),
     /// Show the nodes, their load and the pool's fill
     Status(status::Args),
     /// Show the same, live
@@ -47,6 +50,7 @@ impl Subcommand {
             Subcommand::Dev(args) => dev::run(args)?,
             Subcommand::Memory(args) => memory::run(args)?,
             Subcommand::Init(args) => init::run(args)?,
+            Subcommand::Compute(args) => compute::run(args)?,
             Subcommand::Status(args) => status::run(args)?,
             Subcommand::Top(args) => top::run(args)?,
             Subcommand::Check(args) => check::run(args)?,

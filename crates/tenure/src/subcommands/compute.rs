@@ -1,0 +1,102 @@
+//! `tenure compute`.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Context, Result};
+use tenure_compute::{Config, Node};
+
+use crate::flags::{self, PoolArgs};
+use crate::{exposure, process};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// For clients and for other compute nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000", value_parser = flags::address)]
+    listen: String,
+    #[command(flatten)]
+    pool: PoolArgs,
+    /// The memory for values and pointers, over all threads
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = flags::size)]
+    cache: u64,
+    /// Threads that serve. Give each a core
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=255))]
+    threads: u16,
+    /// The address that clients and peers are sent to [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    advertise: Option<String>,
+    /// A file with the clients' password. Each further line is accepted too, and changes apply within a second
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Let clients in without a password, even from other machines
+    #[arg(long, conflicts_with = "password_file")]
+    no_password: bool,
+    /// Also serve any key here, for clients with no cluster support
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    any_key_listen: Option<String>,
+    /// Serve Prometheus metrics and health checks here, over HTTP
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    metrics_listen: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let node = Node::new(configure(args)?);
+    let handle = node.handle();
+    let mut leaving = false;
+    process::on_stop_signal(move || {
+        if std::mem::replace(&mut leaving, true) {
+            tracing::warn!("stopping at once; other nodes will take over what is left");
+            std::process::exit(1);
+        }
+        handle.leave();
+    })?;
+
+    let (ended, endings) = mpsc::channel();
+    for (index, seed) in node.into_seeds().into_iter().enumerate() {
+        let ended = ended.clone();
+        let work = move || ended.send(tenure_host::os::block_on(seed.run()));
+        thread::Builder::new().name(format!("worker-{index}")).spawn(work)?;
+    }
+    drop(ended);
+    // The first failure ends the process: a node that lacks a worker cannot route.
+    endings.into_iter().try_for_each(|ending| Ok(ending??))
+}
+
+fn configure(args: Args) -> Result<Config> {
+    let secrets = args.pool.secret.load()?;
+    let passwords = flags::load_secrets(args.password_file.as_deref())?;
+    let client_ports = || [&args.listen].into_iter().chain(&args.any_key_listen);
+    client_ports()
+        .chain(&args.metrics_listen)
+        .try_for_each(|listen| exposure::require_secret(listen, &secrets))?;
+    if !args.no_password {
+        client_ports().try_for_each(|listen| exposure::require_password(listen, &passwords))?;
+    }
+    let advertise = args.advertise.map_or_else(|| reachable_address(&args.listen, &args.pool.pool[0]), Ok)?;
+    Ok(Config {
+        advertise,
+        secrets,
+        passwords,
+        cache_bytes: args.cache as usize,
+        threads: args.threads.into(),
+        any_key_listen: args.any_key_listen,
+        metrics_listen: args.metrics_listen,
+        ..Config::new(args.listen, args.pool.pool)
+    })
+}
+
+/// Nobody can connect to a wildcard, so it stands for this machine's address on the way to the pool.
+fn reachable_address(listen: &str, member: &str) -> Result<String> {
+    let Some(wildcard) = listen.parse().ok().filter(|address: &SocketAddr| address.ip().is_unspecified())
+    else {
+        return Ok(listen.to_owned());
+    };
+    // Connecting a datagram socket only picks a route; nothing is sent.
+    let socket = UdpSocket::bind((wildcard.ip(), 0))?;
+    socket
+        .connect(member)
+        .with_context(|| format!("cannot tell this node's address from {listen}: give --advertise"))?;
+    Ok(SocketAddr::new(socket.local_addr()?.ip().to_canonical(), wildcard.port()).to_string())
+}
