@@ -13,7 +13,7 @@ use tenure_pool::{Lane, Lease, LeaseId, PartitionId, Swapped};
 use crate::format::root::{self, Claim, OFFER_AT, OFFER_BYTES, ROOT_BYTES, Root};
 use crate::index::{Checkpoint, Index, Tail};
 use crate::log::Replay;
-use crate::segments::Segments;
+use crate::segments::{Cursor, Segments};
 use crate::{Error, Partition, Site};
 
 const ROOT_POLL: Duration = Duration::from_micros(700);
@@ -37,8 +37,8 @@ pub struct Offering {
 
 /// A checkpoint and the log after it, as far as that has been read.
 pub(crate) struct Recovery {
-    id: PartitionId,
-    root: Root,
+    pub id: PartitionId,
+    pub root: Root,
     pub checkpoint: Checkpoint,
     pub replay: Replay,
 }
@@ -108,13 +108,24 @@ impl Recovery {
             let cursor = recovery.replay.fence(segments, root.claim.epoch).await?;
             Ok((recovery, cursor))
         };
-        let (Recovery { checkpoint, replay, .. }, cursor) = match fenced.await {
+        let (recovery, cursor) = match fenced.await {
             // A rival that came later may have freed what this root refers to.
             Err(Error::Damaged { .. }) if segments.read_root(id).await? != root => {
                 return Err(Error::Deposed);
             }
             outcome => outcome?,
         };
+        Ok(recovery.into_partition(site, root, lease, cursor))
+    }
+
+    pub fn into_partition(
+        self,
+        site: &Rc<Site>,
+        root: Root,
+        lease: Rc<Lease>,
+        cursor: Cursor,
+    ) -> Rc<Partition> {
+        let Recovery { id, checkpoint, replay, .. } = self;
         let index = Index {
             tail: Tail::default(),
             inherited: replay.committed().into(),
@@ -132,7 +143,7 @@ impl Recovery {
             deposed: Cell::new(false),
         });
         site.space.watch_over(&partition);
-        Ok(partition)
+        partition
     }
 }
 
@@ -146,13 +157,8 @@ impl Site {
             if old.claim.epoch > seen_epoch {
                 return Err(Error::Deposed);
             }
-            if let Some(owner) =
-                old.claim.owner.filter(|&owner| owner != lease.id() && !hooks::sabotaged("S14.revoke"))
-            {
-                self.leases.revoke(home, owner).await?;
-            }
             let root = old.passed_to(Some(lease.id()), false);
-            match segments.swap_root(id, &old, &root).await {
+            match self.seize(id, &old, &root).await {
                 Err(Error::Deposed) => hooks::probe("authority: the root changed during a takeover"),
                 Err(error) => return Err(error),
                 Ok(()) => {
@@ -167,6 +173,16 @@ impl Site {
                 }
             }
         }
+    }
+
+    /// S14, steps 1 and 2: revokes the lease that `old` names, and replaces exactly that root.
+    pub(crate) async fn seize(&self, id: PartitionId, old: &Root, new: &Root) -> Result<(), Error> {
+        if let Some(owner) = old.claim.owner.filter(|&owner| Some(owner) != new.claim.owner)
+            && !hooks::sabotaged("S14.revoke")
+        {
+            self.leases.revoke(self.segments.pool.home(id), owner).await?;
+        }
+        self.segments.swap_root(id, old, new).await
     }
 
     /// The receiver's first half of a handover. `room` is told the size of the pages, and says how much of

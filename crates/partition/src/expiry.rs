@@ -11,9 +11,11 @@ use crate::format::record;
 use crate::format::root::LogPosition;
 use crate::{Error, Partition};
 
-/// A segment is read again after a quarter of the time until its last deadline, within these bounds.
 const SOONEST_AGAIN_MS: u64 = 1000;
-const LATEST_AGAIN_MS: u64 = 600_000;
+/// A segment is read again when this many more of its keys have expired...
+const KEYS_WORTH_A_READ: usize = 16;
+/// ...but the first of them waits at most this many times as long as it has left to live now.
+const PATIENCE_FACTOR: u64 = 4;
 
 /// What one segment was found to hold.
 pub struct Review {
@@ -35,7 +37,7 @@ impl Partition {
         let Some(segment) = self.most_overdue(now_ms) else { return Ok(None) };
         let (root_stamp, log_end) = (self.root.get().stamp, self.log.borrow().end());
         let bytes = self.segments().read(segment.at(HEADER_BYTES, u32::MAX as usize), Lane::Bulk).await?;
-        let (mut suspects, mut earliest, mut latest) = (Vec::new(), u64::MAX, now_ms);
+        let (mut suspects, mut lifetimes) = (Vec::new(), Vec::new());
         for (offset, record) in
             record::walk(&bytes, HEADER_BYTES, |offset| Place::new(self.id, segment, offset))
         {
@@ -48,11 +50,16 @@ impl Partition {
             if deadline_ms <= now_ms {
                 suspects.push(Bytes::copy_from_slice(record.head.key));
             } else {
-                (earliest, latest) = (earliest.min(deadline_ms), latest.max(deadline_ms));
+                lifetimes.push(deadline_ms - now_ms);
             }
         }
-        let again_at_ms =
-            earliest.max(now_ms + ((latest - now_ms) / 4).clamp(SOONEST_AGAIN_MS, LATEST_AGAIN_MS));
+        lifetimes.sort_unstable();
+        lifetimes.truncate(KEYS_WORTH_A_READ);
+        let wait_ms = match lifetimes[..] {
+            [] => u64::MAX,
+            [first, .., last] | [first @ last] => last.min(first.saturating_mul(1 + PATIENCE_FACTOR)),
+        };
+        let again_at_ms = now_ms.saturating_add(wait_ms.max(SOONEST_AGAIN_MS));
         Ok(Some(Review { suspects, segment, again_at_ms, root_stamp, log_end }))
     }
 

@@ -25,6 +25,7 @@ mod index;
 mod log;
 mod partition;
 mod prepare;
+mod salvage;
 mod segments;
 mod space;
 
@@ -39,4 +40,5 @@ pub use index::{Footprint, Found, Listed};
 pub use log::{Key, Write};
 pub use partition::{Partition, Site, Value};
 pub use prepare::format_member;
+pub use salvage::accept_loss;
 pub use segments::Counters;

@@ -7,6 +7,7 @@
 //!
 //! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7).
 
+mod losses;
 mod publish;
 mod resolve;
 mod spool;
@@ -17,6 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now};
+use tenure_pool::MemberId;
 
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Tail};
@@ -124,6 +126,15 @@ impl Partition {
         let mut cleaner = self.cleaner.borrow_mut();
         (cleaner.ended_at, cleaner.failure) = (now(), outcome.clone().err());
         outcome
+    }
+
+    /// A cycle that keeps only the values that can be read whole.
+    pub(crate) async fn cycle_without_losses(&self, lost: MemberId) -> Result<(), Error> {
+        let snapshot = self.snapshot();
+        let mut draft = self.resolve(&snapshot).await?;
+        self.drop_losses(&mut draft, lost).await?;
+        let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
+        self.publish_checkpoint(&snapshot, draft, survivors).await
     }
 
     /// The exact number of keys, counting those that have expired but are not yet deleted.

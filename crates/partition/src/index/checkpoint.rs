@@ -14,6 +14,7 @@ use crate::format::page::{Entry, Page};
 use crate::format::place::{Location, Pointer, Segment, StoredLocation, UNIT};
 use crate::format::record::{HEADER_BYTES, Kind, Record};
 use crate::format::root::Root;
+use crate::salvage::if_readable;
 use crate::segments::Segments;
 
 /// Bounds both the size of a read and the time between two turns.
@@ -64,6 +65,15 @@ impl Checkpoint {
             if root.manifest.is_some() { Manifest::decode(&encoded) } else { Some(Manifest::default()) };
         let manifest = manifest.ok_or_else(|| Error::damaged(partition, "its manifest is malformed"))?;
         Ok(Checkpoint::new(partition, manifest, manifest_segments, Vec::new()))
+    }
+
+    pub async fn without_unreadable_pages(mut self, segments: &Segments) -> Result<Checkpoint, Error> {
+        let mut readable = Vec::new();
+        for (number, &page) in self.manifest.pages.iter().enumerate() {
+            readable.extend(if_readable(self.page_run(segments, number..number + 1).await)?.map(|_| page));
+        }
+        self.manifest.pages = readable;
+        Ok(Checkpoint::new(self.partition, self.manifest, self.manifest_segments, Vec::new()))
     }
 
     /// Every segment that this checkpoint needs, apart from the log. One may come twice.

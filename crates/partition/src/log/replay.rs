@@ -112,6 +112,13 @@ impl Replay {
         (self.start, self.offset) = (HEADER_BYTES, HEADER_BYTES);
     }
 
+    /// Keeps what has been read of a damaged log, and goes on in the empty segment `next`.
+    pub fn break_off(&mut self, next: Segment) {
+        let (listings, earliest_deadline_ms) =
+            (std::mem::take(&mut self.open), self.chain.open().review_at_ms);
+        self.close(&Footer { next, earliest_deadline_ms, listings: &listings });
+    }
+
     /// S14, step 3: replaces the tail marker, so that no append of an earlier epoch can follow it.
     pub async fn fence(&mut self, segments: &Segments, epoch: u32) -> Result<Cursor, Error> {
         loop {

@@ -39,7 +39,8 @@ impl Space {
 
     async fn free_one(&self, segment: Segment, state: State) {
         let Segment { member, index, generation } = segment;
-        loop {
+        // If the node has lost data, an older root that needs the segment may come back into force (S15).
+        while !self.segments.pool.failure(member).is_some_and(|failure| failure.is_permanent()) {
             if let Some((link, headers)) = self.read_headers(member, &[index]).await {
                 // S8: only the very use of the segment that was judged dead.
                 let is_it = |header: &Header| {

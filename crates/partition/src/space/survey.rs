@@ -189,7 +189,8 @@ impl Space {
     fn is_orphan(&self, header: Header) -> bool {
         let State::Claimed { partition, epoch } = header.state else { return false };
         let owned = self.fenced.borrow().get(&partition).and_then(Weak::upgrade);
-        owned.is_some_and(|owned| {
+        // An owner without its lease may be judging by a history that an operator has since undone (S15).
+        owned.filter(|owned| owned.lease.is_valid()).is_some_and(|owned| {
             (epoch < owned.epoch() || hooks::sabotaged("S8.epoch")) && !owned.reaches(header.generation())
         })
     }

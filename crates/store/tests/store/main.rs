@@ -1,0 +1,222 @@
+//! The store against real memory nodes.
+
+mod rig;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{join, join_all};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rig::{SEGMENT_BYTES, Worker, eventually, with_pool};
+use tenure_store::{Access, Outcome, Refusal};
+
+type Model = BTreeMap<u32, Vec<u8>>;
+
+fn random_bytes(random: &mut ChaCha8Rng, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    random.fill(&mut bytes[..]);
+    bytes
+}
+
+/// Pipelines reads, writes, deletes and swaps of two keys, and expects what a map would answer.
+async fn churn(worker: &Worker, model: &mut Model, random: &mut ChaCha8Rng, keys: u32, rounds: usize) {
+    for _ in 0..rounds {
+        let mut pending = Vec::new();
+        for _ in 0..64 {
+            let bound = if random.random_bool(0.3) { 8 } else { keys };
+            let key = random.random_range(0..bound);
+            let (reply, expected) = match random.random_range(0..100) {
+                0..40 => (worker.get(key).boxed_local(), vec![model.get(&key).cloned()]),
+                40..48 => {
+                    model.remove(&key);
+                    (worker.set(key, None).boxed_local(), vec![])
+                }
+                48..54 => {
+                    let other = (key + 4 * random.random_range(0..3)) % keys;
+                    let old = [key, other].map(|key| model.get(&key).cloned());
+                    for (key, value) in [other, key].into_iter().zip(old.clone()) {
+                        _ = match value {
+                            Some(value) => model.insert(key, value),
+                            None => model.remove(&key),
+                        };
+                    }
+                    let swap = worker.run(&[key, other], Access::Update, |keys| {
+                        let old = [0, 1].map(|number| keys.get(number).map(|entry| entry.value.to_vec()));
+                        for (number, value) in [1, 0].into_iter().zip(old.clone()) {
+                            match value {
+                                Some(value) => keys.put(number, 0, None, value.into()),
+                                None => keys.delete(number),
+                            }
+                        }
+                        old.to_vec()
+                    });
+                    (swap.boxed_local(), old.to_vec())
+                }
+                choice => {
+                    let length = random.random_range(0..if choice == 99 { 40_000 } else { 700 });
+                    let value = random_bytes(random, length);
+                    model.insert(key, value.clone());
+                    (worker.set(key, Some(value)).boxed_local(), vec![])
+                }
+            };
+            pending.push((key, reply, expected));
+        }
+        for (key, reply, expected) in pending {
+            assert!(reply.await.unwrap() == expected, "key {key}");
+        }
+    }
+}
+
+async fn assert_holds(worker: &Worker, model: &Model, keys: u32) {
+    for (key, reply) in join_all((0..keys).map(|key| worker.get(key))).await.into_iter().enumerate() {
+        assert!(reply.unwrap() == [model.get(&(key as u32)).cloned()], "key {key}");
+    }
+    assert_eq!(worker.store.key_count().await, Ok(model.len() as u64));
+    let mut listed = Vec::new();
+    for partition in worker.store.held() {
+        let mut from = Some(0);
+        while let Some(hash) = from {
+            let (keys, next) = worker.store.scan(partition, hash, 50).await.unwrap();
+            listed.extend(keys.into_iter().map(|(key, _)| key.to_vec()));
+            from = next;
+        }
+    }
+    listed.sort();
+    let expected: BTreeSet<_> = model.keys().map(|key| format!("key:{key}").into_bytes()).collect();
+    assert!(listed.iter().eq(&expected));
+}
+
+#[test]
+fn it_answers_like_a_map_through_takeovers_and_handovers() {
+    with_pool(250, 4, async |rig| {
+        let (mut model, mut random) = (Model::new(), ChaCha8Rng::seed_from_u64(1));
+        let mut owner = rig.owner(0, 1 << 20).await;
+        for (cell, cache_bytes) in (1..).zip([0, 20_000, 60_000, 1 << 20, 30_000, 0]) {
+            churn(&owner, &mut model, &mut random, 4000, 250).await;
+            let next = if cell % 2 == 0 {
+                rig.owner(cell, cache_bytes).await
+            } else {
+                let next = rig.worker(cell, cache_bytes).await;
+                for partition in 0..rig.partitions {
+                    let patience = Duration::from_secs(20);
+                    let moved = join(
+                        next.store.receive(partition, patience),
+                        owner.store.hand_over(partition, patience),
+                    );
+                    let (received, given) = moved.await;
+                    assert_eq!((received.map(drop), given.map(drop)), (Ok(()), Ok(())));
+                }
+                next
+            };
+            assert_eq!(owner.get(0).await, Err(Outcome::NotOwner));
+            assert_eq!(owner.set(0, None).await, Err(Outcome::NotOwner));
+            owner = next;
+            assert_holds(&owner, &model, 4000).await;
+        }
+        eventually("the sweep", async || rig.check().await.space.values().all(|space| space.orphaned == 0))
+            .await;
+    });
+}
+
+#[test]
+fn acknowledged_writes_survive_a_memory_node_restart() {
+    with_pool(250, 4, async |mut rig| {
+        let (mut model, mut random) = (Model::new(), ChaCha8Rng::seed_from_u64(2));
+        let owner = rig.owner(0, 30_000).await;
+        for node in [0, 1, 0] {
+            churn(&owner, &mut model, &mut random, 2000, 50).await;
+            rig.nodes[node].restart();
+            assert_holds(&owner, &model, 2000).await;
+        }
+        assert_holds(&rig.owner(1, 0).await, &model, 2000).await;
+    });
+}
+
+#[test]
+fn a_pool_that_is_four_fifths_full_can_be_overwritten_for_ever() {
+    const SEGMENTS: u32 = 600;
+    const VALUE_BYTES: u32 = 480;
+    with_pool(SEGMENTS.into(), 8, async |rig| {
+        let keys = 2 * SEGMENTS * SEGMENT_BYTES / 5 * 4 / (VALUE_BYTES + 32);
+        let (mut model, mut random) = (Model::new(), ChaCha8Rng::seed_from_u64(3));
+        let owner = rig.owner(0, 1 << 20).await;
+        for first in (0..5 * keys).step_by(64) {
+            let write = |number: u32| {
+                let key = if number < keys { number } else { random.random_range(0..keys) };
+                let value = random_bytes(&mut random, VALUE_BYTES as usize);
+                model.insert(key, value.clone());
+                owner.set(key, Some(value))
+            };
+            let replies = join_all((first..first + 64).map(write)).await;
+            assert!(replies.iter().all(Result::is_ok), "{replies:?}");
+        }
+        assert_holds(&owner, &model, keys).await;
+        assert!(owner.store.stats().segments_freed > u64::from(8 * SEGMENTS));
+        rig.check().await;
+    });
+}
+
+#[test]
+fn a_full_pool_refuses_puts_serves_the_rest_and_recovers() {
+    with_pool(100, 4, async |rig| {
+        let (mut model, mut random) = (Model::new(), ChaCha8Rng::seed_from_u64(4));
+        let owner = rig.owner(0, 30_000).await;
+        for round in 0..3 {
+            let mut key = 0;
+            loop {
+                let value = random_bytes(&mut random, 400);
+                match owner.set(key, Some(value.clone())).await {
+                    Ok(_) => model.insert(key, value),
+                    Err(outcome) => break assert_eq!(outcome, Outcome::Refused(Refusal::Full)),
+                };
+                key += 1;
+            }
+            assert!(
+                model.len() * 432 > 200 * SEGMENT_BYTES as usize * 6 / 10,
+                "full at {key} in round {round}"
+            );
+            assert_holds(&owner, &model, key + 1).await;
+            let doomed: Vec<_> = model.extract_if(.., |key, _| key % 3 > 0).map(|(key, _)| key).collect();
+            for keys in doomed.chunks(50) {
+                let replies = join_all(keys.iter().map(|&key| owner.set(key, None))).await;
+                assert!(replies.iter().all(Result::is_ok), "{replies:?}");
+            }
+            eventually("recovery", async || !owner.store.stats().pool_full).await;
+        }
+        rig.check().await;
+    });
+}
+
+#[test]
+fn keys_expire_whether_or_not_they_are_read() {
+    with_pool(100, 4, async |rig| {
+        let owner = rig.owner(0, 30_000).await;
+        let write = |key: u32| {
+            owner.run(&[key], Access::Overwrite, move |keys| {
+                let lifetime_ms = if key < 2000 { 200 + u64::from(key) } else { 3_600_000 };
+                keys.put(0, 0, Some(keys.now_ms() + lifetime_ms), vec![7; 300].into());
+                Vec::new()
+            })
+        };
+        for first in (0..2100).step_by(50) {
+            assert!(join_all((first..first + 50).map(write)).await.iter().all(Result::is_ok));
+        }
+        let heir = rig.owner(1, 30_000).await;
+        eventually("expiry", async || heir.store.key_count().await == Ok(100)).await;
+        assert_holds(&heir, &(2000..2100).map(|key| (key, vec![7; 300])).collect(), 2100).await;
+    });
+}
+
+#[test]
+fn a_value_over_the_limit_changes_nothing() {
+    with_pool(100, 4, async |rig| {
+        let owner = rig.owner(0, 30_000).await;
+        let limit = owner.store.limits().value_bytes;
+        owner.set(1, Some(vec![1; limit])).await.unwrap();
+        let refusal = Refusal::TooLarge { what: "the value", limit };
+        assert_eq!(owner.set(1, Some(vec![2; limit + 1])).await, Err(Outcome::Refused(refusal)));
+        assert_holds(&rig.owner(1, 0).await, &Model::from([(1, vec![1; limit])]), 2).await;
+    });
+}

@@ -1,0 +1,160 @@
+//! Real memory nodes, and stores that run closures as operations.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use tenure_host::{os::block_on, sleep};
+use tenure_memory::testing::TestNode;
+use tenure_partition::{Report, check, format_member};
+use tenure_pool::{Leases, PartitionId, Pool, init};
+use tenure_store::{Access, Keys, Operation, Options, Outcome, Store};
+use tenure_verbs::Secrets;
+
+pub const SEGMENT_BYTES: u32 = 16 << 10;
+
+pub type Values = Vec<Option<Vec<u8>>>;
+
+pub struct Step {
+    keys: Vec<Vec<u8>>,
+    access: Access,
+    action: Box<dyn Fn(&mut Keys<'_>) -> Values>,
+    seen: Values,
+    reply: oneshot::Sender<Result<Values, Outcome>>,
+}
+
+impl Operation for Step {
+    fn key_count(&self) -> usize {
+        self.keys.len()
+    }
+
+    fn key(&self, number: usize) -> &[u8] {
+        &self.keys[number]
+    }
+
+    fn access(&self) -> Access {
+        self.access
+    }
+
+    fn session(&self) -> u64 {
+        1
+    }
+
+    fn execute(&mut self, keys: &mut Keys<'_>) {
+        self.seen = (self.action)(keys);
+    }
+
+    fn finish(self, outcome: Outcome) {
+        _ = self.reply.send(if outcome == Outcome::Done { Ok(self.seen) } else { Err(outcome) });
+    }
+}
+
+pub struct Rig {
+    pub nodes: Vec<TestNode>,
+    pub partitions: PartitionId,
+}
+
+/// Runs `test` on a fresh pool of two memory nodes with about `segments` each.
+pub fn with_pool(segments: u64, partitions: PartitionId, test: impl AsyncFnOnce(Rig) + 'static) {
+    let nodes = (0..2).map(|_| TestNode::start((320 << 10) + segments * u64::from(SEGMENT_BYTES))).collect();
+    let rig = Rig { nodes, partitions };
+    let options = tenure_pool::Options {
+        partitions: Some(partitions.into()),
+        segment_bytes: SEGMENT_BYTES,
+        cells: Some(16),
+        member_limit: 4,
+        // Few enough that keys often share a hash.
+        hash_bits: Some(10),
+        ..Default::default()
+    };
+    let run = async move {
+        init(&rig.addresses(), &Secrets::default(), &options, format_member).await.unwrap();
+        test(rig).await;
+    };
+    block_on(run).unwrap();
+}
+
+impl Rig {
+    fn addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.address().to_string()).collect()
+    }
+
+    pub async fn pool(&self) -> Pool {
+        Pool::open(&self.addresses(), &Secrets::default()).await.unwrap()
+    }
+
+    pub async fn worker(&self, cell: u32, cache_bytes: usize) -> Worker {
+        let pool = self.pool().await;
+        let leases = Leases::new(pool.clone());
+        leases.set_cell(cell);
+        Worker {
+            store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
+            partitions: self.partitions,
+        }
+    }
+
+    /// A worker that has taken every partition over.
+    pub async fn owner(&self, cell: u32, cache_bytes: usize) -> Worker {
+        let worker = self.worker(cell, cache_bytes).await;
+        let takeovers = (0..self.partitions).map(|partition| worker.store.take_over(partition, u32::MAX));
+        futures_util::future::try_join_all(takeovers).await.unwrap();
+        worker
+    }
+
+    pub async fn check(&self) -> Report {
+        let report = check(&self.pool().await).await.unwrap();
+        assert_eq!(report.problems, Vec::<String>::new());
+        report
+    }
+}
+
+pub async fn eventually(what: &str, condition: impl AsyncFn() -> bool) {
+    for _ in 0..600 {
+        if condition().await {
+            return;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("{what} never happened");
+}
+
+pub struct Worker {
+    pub store: Store<Step>,
+    partitions: PartitionId,
+}
+
+impl Worker {
+    /// Submits at once. Key `n` is in partition `n % partitions`.
+    pub fn run<Action: Fn(&mut Keys<'_>) -> Values + 'static>(
+        &self,
+        keys: &[u32],
+        access: Access,
+        action: Action,
+    ) -> impl Future<Output = Result<Values, Outcome>> + use<Action> {
+        let (reply, outcome) = oneshot::channel();
+        let partition = (keys[0] % u32::from(self.partitions)) as PartitionId;
+        let keys = keys.iter().map(|key| format!("key:{key}").into_bytes()).collect();
+        self.store
+            .submit(partition, Step { keys, access, action: Box::new(action), seen: Vec::new(), reply });
+        async { outcome.await.unwrap() }
+    }
+
+    pub fn get(&self, key: u32) -> impl Future<Output = Result<Values, Outcome>> + use<> {
+        self.run(&[key], Access::Read, |keys| vec![keys.get(0).map(|entry| entry.value.to_vec())])
+    }
+
+    /// `None` deletes.
+    pub fn set(
+        &self,
+        key: u32,
+        value: Option<Vec<u8>>,
+    ) -> impl Future<Output = Result<Values, Outcome>> + use<> {
+        self.run(&[key], Access::Overwrite, move |keys| {
+            match value.clone() {
+                Some(value) => keys.put(0, 0, None, Bytes::from(value)),
+                None => keys.delete(0),
+            }
+            Vec::new()
+        })
+    }
+}
