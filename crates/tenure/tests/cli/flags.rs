@@ -1,0 +1,49 @@
+use tempfile::TempDir;
+
+use crate::support::{Tenure, fails, port, succeeds};
+
+#[test]
+fn bad_flags_are_named_and_change_nothing() {
+    let parent = TempDir::new().unwrap();
+    let memory = format!("memory --dir {}", parent.path().join("data").display());
+    fails(&format!("{memory} --size lots"), "expected a size");
+    fails(&format!("{memory} --size 0"), "--size");
+    fails(&format!("{memory} --size 64MiB --delay 5"), "--delay");
+    fails(&format!("{memory} --size 64MiB --bandwidth 2GB"), "expected a rate");
+    fails(&format!("{memory} --size 64MiB --listen 7000"), "HOST:PORT");
+    fails("compute --pool 127.0.0.1:1 --threads 0", "--threads");
+    fails("compute", "--pool");
+    fails("dev --compute 0", "--compute");
+    assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn flags_come_from_the_environment_unless_given() {
+    let (directory, port) = (TempDir::new().unwrap(), port());
+    let memory = Tenure::start_with("memory --size 64MiB", |command| {
+        command.env("TENURE_LISTEN", port.address.to_string()).env("TENURE_DIR", directory.path());
+        command.envs([("TENURE_SIZE", "1KiB"), ("TENURE_DELAY", "5us"), ("TENURE_BANDWIDTH", "2Gbit")]);
+        command.env("TENURE_LOG_FORMAT", "json");
+    });
+    let mut init = Tenure::start_with("init", |command| {
+        command.env("TENURE_POOL", port.address.to_string()).env("TENURE_PARTITIONS", "4");
+    });
+    assert!(init.wait().success() && init.output().contains("4 partitions"));
+    let first_log: serde_json::Value = serde_json::from_str(memory.output().lines().next().unwrap()).unwrap();
+    assert_eq!(first_log["size"], 64 << 20);
+}
+
+#[test]
+fn every_flag_of_every_subcommand_has_a_variable() {
+    let help = succeeds("--help");
+    let listed =
+        help.lines().skip_while(|&line| line != "Commands:").skip(1).take_while(|line| !line.is_empty());
+    let subcommands: Vec<&str> =
+        listed.filter_map(|line| line.split_whitespace().next()).filter(|&name| name != "help").collect();
+    assert!(["dev", "memory", "init", "compute", "status"].iter().all(|name| subcommands.contains(name)));
+    for name in subcommands {
+        let help = succeeds(&format!("{name} --help"));
+        let flags = help.lines().filter(|line| line.starts_with("      --")).count();
+        assert!(flags > 0 && help.matches("[env:").count() >= flags, "{help}");
+    }
+}

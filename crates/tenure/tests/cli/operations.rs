@@ -1,0 +1,82 @@
+//! Looking at a running cluster, and changing its memory nodes.
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tenure_fleet::NodeId::{Compute, Memory};
+use tenure_fleet::{Client, Fleet, Reply};
+
+use crate::support::{
+    Tenure, call, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys,
+};
+
+#[track_caller]
+fn status_when(fleet: &Fleet, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    let status = || succeeds(&format!("status --json --log off --pool {}", fleet.pool()));
+    eventually(what, || Some(serde_json::from_str(&status()).unwrap()).filter(&holds))
+}
+
+#[test]
+fn status_and_top_follow_the_cluster() {
+    let directory = TempDir::new().unwrap();
+    let mut fleet = fleet(directory.path());
+    let seed = fleet.address(Compute(0)).unwrap();
+    write_keys(seed, "value");
+    check_keys(seed, "value");
+    let status = status_when(&fleet, "two active nodes", |status| {
+        status["ok"] == true && (0..2).all(|node| status["compute_nodes"][node]["state"] == "active")
+    });
+    let sum = |list: &str, field: &str| -> u64 {
+        status[list].as_array().unwrap().iter().map(|item| item[field].as_u64().unwrap()).sum()
+    };
+    assert_eq!(status["partitions"]["total"], sum("compute_nodes", "partitions"));
+    assert!((1..sum("memory_nodes", "capacity_bytes")).contains(&sum("memory_nodes", "used_bytes")));
+    assert!((0..2).any(|node| status["compute_nodes"][node]["value_hit_rate"].is_f64()));
+    let top = succeeds(&format!("top --frames 2 --pool {}", fleet.pool()));
+    assert!(top.matches(&seed.to_string()).count() >= 2, "{top}");
+
+    fleet.kill(Memory(1)).unwrap();
+    status_when(&fleet, "a memory node down", |status| {
+        status["ok"] == false && status["memory_nodes"][1]["state"] == "down"
+    });
+    fleet.restart(Memory(1)).unwrap();
+    [0, 1].into_iter().for_each(|node| fleet.kill(Compute(node)).unwrap());
+    status_when(&fleet, "nothing served", |status| {
+        status["memory_nodes"][1]["state"] == "up" && status["partitions"]["served"] == 0
+    });
+}
+
+#[test]
+fn an_added_memory_node_takes_what_a_full_pool_refused() {
+    let directory = TempDir::new().unwrap();
+    let mut fleet = fleet(directory.path());
+    let (seed, value) = (fleet.address(Compute(0)).unwrap(), "v".repeat(500_000));
+    let put = |key: u32| call(seed, &["SET", &format!("large {key}"), &value]) == Reply::Status("OK".into());
+    write_keys(seed, "before");
+    let refused = (0..).find(|&key| !put(key)).unwrap();
+
+    let members = fleet.pool();
+    let added = fleet.add_memory().unwrap();
+    fleet.wait_until_ready().unwrap();
+    let add = format!("add-memory --pool {members} --address {}", fleet.address(added).unwrap());
+    assert!(succeeds(&add).contains("memory node 2"));
+    fails(&add, "already memory node 2");
+    (refused..refused + 50).for_each(|key| eventually("room", || put(key).then_some(())));
+    status_when(&fleet, "data on the new node", |status| {
+        status["memory_nodes"][2]["used_bytes"].as_u64() > Some(10_000_000)
+    });
+    check_keys(seed, "before");
+}
+
+#[test]
+fn a_memory_node_can_restart_at_a_new_address() {
+    let (directory, elsewhere) = (TempDir::new().unwrap(), port());
+    let mut fleet = fleet(directory.path());
+    let seed = fleet.address(Compute(0)).unwrap();
+    write_keys(seed, "before");
+    fleet.kill(Memory(0)).unwrap();
+    let _moved = Tenure::start(&memory_line(elsewhere.address, &fleet.data_directory(Memory(0))));
+    eventually("the memory node", || Client::connect(elsewhere.address).ok());
+    succeeds(&format!("move-memory --pool {} --address {}", fleet.pool(), elsewhere.address));
+    check_keys(seed, "before");
+    write_keys(seed, "after");
+}

@@ -1,0 +1,56 @@
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tenure_fleet::{Client, NodeId};
+
+use crate::support::{Tenure, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys};
+
+#[test]
+fn nodes_start_in_any_order_and_say_what_they_wait_for() {
+    let (directory, memory, compute) = (TempDir::new().unwrap(), port(), port());
+    let mut node =
+        Tenure::start(&format!("compute --listen {} --pool {} --threads 2", compute.address, memory.address));
+    node.expect(&format!("memory node {}: unreachable", memory.address));
+    let mut holder = Tenure::start(&memory_line(memory.address, directory.path()));
+    node.expect("tenure init");
+    succeeds(&format!("init --pool {}", memory.address));
+    let state =
+        || Client::connect(compute.address).ok()?.fields(&["CLUSTER", "INFO"]).ok()?.remove("cluster_state");
+    eventually("the cluster", || state().filter(|state| state == "ok"));
+
+    node.signal(Signal::HUP);
+    holder.signal(Signal::HUP);
+    write_keys(compute.address, "value");
+    for process in [&mut node, &mut holder] {
+        process.signal(Signal::TERM);
+        assert!(process.wait().success());
+    }
+}
+
+#[test]
+fn a_node_that_is_still_waiting_stops_when_told() {
+    let (memory, compute) = (port(), port());
+    let mut node = Tenure::start(&format!("compute --listen {} --pool {}", compute.address, memory.address));
+    node.expect("waiting for the pool");
+    node.signal(Signal::TERM);
+    assert!(node.wait().success());
+}
+
+#[test]
+fn init_waits_for_memory_nodes_but_not_for_ever() {
+    let (directory, memory) = (TempDir::new().unwrap(), port());
+    fails(&format!("init --pool {} --wait 100ms", memory.address), &memory.address.to_string());
+    let mut init = Tenure::start(&format!("init --pool {} --wait 90s", memory.address));
+    init.expect("waiting");
+    let _holder = Tenure::start(&memory_line(memory.address, directory.path()));
+    assert!(init.wait().success());
+}
+
+#[test]
+fn a_node_hands_its_keys_over_on_sigterm() {
+    let directory = TempDir::new().unwrap();
+    let mut fleet = fleet(directory.path());
+    write_keys(fleet.address(NodeId::Compute(0)).unwrap(), "kept");
+    fleet.terminate(NodeId::Compute(0)).unwrap();
+    assert!(fleet.wait_for_exit(NodeId::Compute(0)).unwrap().success());
+    check_keys(fleet.address(NodeId::Compute(1)).unwrap(), "kept");
+}
