@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_cache::Shortcuts;
-use tenure_host::{Instant, hooks, now, sleep};
+use tenure_host::{Instant, hooks, now, sleep_until};
 use tenure_pool::{Lane, Lease, LeaseId, PartitionId, Swapped};
 
 use crate::format::root::{self, Claim, OFFER_AT, OFFER_BYTES, ROOT_BYTES, Root};
@@ -16,9 +16,14 @@ use crate::log::Replay;
 use crate::segments::{Cursor, Segments};
 use crate::{Error, Partition, Site};
 
-const ROOT_POLL: Duration = Duration::from_micros(700);
+const ROOT_POLL: Duration = Duration::from_millis(1);
 const OFFER_POLL: Duration = Duration::from_millis(4);
 const PRELOAD_ATTEMPTS: usize = 3;
+
+/// Polls fall on multiples of their period, so that those of concurrent moves share a frame.
+async fn next_beat(period: Duration) {
+    sleep_until(Instant((now().0 + 1).next_multiple_of(period.as_nanos() as u64))).await;
+}
 
 /// A partition that has been taken over.
 pub struct Arrival {
@@ -242,7 +247,7 @@ impl Offering {
                 segments.write_offer(id, &offer, Claim { epoch: 0, owner: None }).await?;
                 return Err(Error::TimedOut("the owner to hand over"));
             }
-            sleep(ROOT_POLL).await;
+            next_beat(ROOT_POLL).await;
         }
     }
 }
@@ -257,7 +262,7 @@ impl Partition {
             match receiver.filter(|&receiver| receiver != self.lease.id()) {
                 Some(receiver) => return Ok(receiver),
                 None if now() >= deadline => return Err(Error::TimedOut("an offer")),
-                None => sleep(OFFER_POLL).await,
+                None => next_beat(OFFER_POLL).await,
             }
         }
         Err(Error::Deposed)

@@ -15,7 +15,7 @@ const _: () =
 pub struct Quota {
     /// Segments for one whole cleaning cycle.
     pub bundle: usize,
-    /// Two bundles, and room for deletes.
+    /// Room for two cycles, and for a segment of deletes in each partition.
     pub total: usize,
 }
 
@@ -24,10 +24,11 @@ impl Quota {
     pub fn new(segments: u32, partitions: u32, homes: usize) -> Quota {
         let segments = segments as usize;
         let homed = (partitions as usize).div_ceil(homes);
-        // The index of the smallest records takes a tenth of their space.
-        let index = (segments / homed / 10).min(segments / 16);
-        let bundle = ((segments / 32).clamp(4, 10) + index).min(MOST_RESERVED / 4);
-        Quota { bundle, total: 2 * bundle + homed.min(MOST_RESERVED / 2) }
+        let survivors = (segments / 64).clamp(4, 10);
+        // The index of the smallest records takes a tenth of their space. Most are far smaller, so that a
+        // second cycle needs little more than room for its survivors.
+        let index = (segments / homed / 10).min(segments / 64).min(MOST_RESERVED / 4);
+        Quota { bundle: survivors + index, total: 2 * survivors + index + homed.min(MOST_RESERVED / 2) }
     }
 
     pub fn list_bytes(self) -> usize {

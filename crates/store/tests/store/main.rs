@@ -150,7 +150,8 @@ fn a_pool_that_is_four_fifths_full_can_be_overwritten_for_ever() {
                 owner.set(key, Some(value))
             };
             let replies = join_all((first..first + 64).map(write)).await;
-            assert!(replies.iter().all(Result::is_ok), "{replies:?}");
+            let refused = replies.iter().find_map(|reply| reply.clone().err());
+            assert!(refused.is_none(), "{refused:?} with {:?}", rig.check().await);
         }
         assert_holds(&owner, &model, keys).await;
         assert!(owner.store.stats().segments_freed > u64::from(8 * SEGMENTS));
@@ -181,7 +182,8 @@ fn a_full_pool_refuses_puts_serves_the_rest_and_recovers() {
             let doomed: Vec<_> = model.extract_if(.., |key, _| key % 3 > 0).map(|(key, _)| key).collect();
             for keys in doomed.chunks(50) {
                 let replies = join_all(keys.iter().map(|&key| owner.set(key, None))).await;
-                assert!(replies.iter().all(Result::is_ok), "{replies:?}");
+                let refused = replies.iter().find_map(|reply| reply.clone().err());
+                assert!(refused.is_none(), "{refused:?} with {:?}", rig.check().await);
             }
             eventually("recovery", async || !owner.store.stats().pool_full).await;
         }
