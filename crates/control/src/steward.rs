@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, hooks, now, spawn};
+use tenure_host::{Instant, hooks, now, random_below, spawn};
 
 use crate::control::{Shared, Stats};
 use crate::plan::{Placement, Transfer};
@@ -118,6 +118,11 @@ impl<H: Holder> Steward<H> {
                 |partition: &&PartitionId| duties.binary_search_by_key(*partition, |duty| duty.0).is_err();
             shared.disputed.borrow_mut().extend(held.iter().filter(unplanned));
             shared.wanted.take().into_iter().filter(|_| !leaving).for_each(|partition| self.watch(partition));
+            // No answer may depend on the plan, so any worker may take any partition at any time.
+            if !leaving && hooks::provoke("control: a rival takes a partition") {
+                let partition = random_below(shared.pool.layout().partitions.into()) as PartitionId;
+                self.start(partition, Duty::Rescue { epoch: u32::MAX });
+            }
         }
         let running = self.attempts.borrow().values().filter(|attempt| attempt.ended.is_none()).count();
         shared.unfinished.set(held.len() + running);

@@ -1,0 +1,36 @@
+//! The names that the product's source gives to its hooks, to set against those that a campaign reached.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, io};
+
+pub fn probes() -> io::Result<BTreeSet<String>> {
+    arguments_of("probe(")
+}
+
+pub fn sabotages() -> io::Result<BTreeSet<String>> {
+    arguments_of("sabotaged(")
+}
+
+fn arguments_of(call: &str) -> io::Result<BTreeSet<String>> {
+    let own = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(own.join(".."))? {
+        let path = entry?.path();
+        paths.extend((path.file_name() != own.file_name()).then(|| path.join("src")));
+    }
+    let mut names = BTreeSet::new();
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            for entry in fs::read_dir(path)? {
+                paths.push(entry?.path());
+            }
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            let source = fs::read_to_string(path)?;
+            let literal =
+                |rest: &str| Some(rest.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned());
+            names.extend(source.split(call).skip(1).filter_map(literal));
+        }
+    }
+    Ok(names)
+}

@@ -1,0 +1,134 @@
+//! Runs ranges of seeds, or replays one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::ControlFlow;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use tenure_sim::{Report, Run, hook_names, run_seeds};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(about = "Simulates Tenure clusters under faults")]
+enum Command {
+    /// Runs a range of seeds, and lists the failures and the rare branches that none reached
+    Run(Seeds),
+    /// Prints one seed's story: faults, logs and requests, each with its time and thread
+    Replay {
+        seed: u64,
+        /// Breaks this safety rule
+        #[arg(long)]
+        sabotage: Option<String>,
+    },
+    /// Breaks each safety rule in turn, and looks for a seed that notices
+    Sabotage {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// Only these rules
+        rules: Vec<String>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Seeds {
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// Starts no seed after this long (for each rule, when sabotaging)
+    #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
+    seconds: u64,
+    #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
+    threads: usize,
+}
+
+impl Seeds {
+    fn run(&self, sabotage: Option<&str>, mut collect: impl FnMut(Report) -> ControlFlow<()> + Send) {
+        let (began, seeds) = (Instant::now(), self.from..self.from.saturating_add(self.count));
+        let run = |seed| Run { sabotage, ..Run::new(seed) }.simulate();
+        run_seeds(seeds, self.threads, run, |report| {
+            collect(report)?;
+            if began.elapsed().as_secs() < self.seconds {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        });
+    }
+}
+
+fn main() -> io::Result<ExitCode> {
+    if !tenure_host::hooks::ENABLED {
+        eprintln!("A release build has no hooks. Run the simulator without --release.");
+        return Ok(ExitCode::FAILURE);
+    }
+    let passed = match Command::parse() {
+        Command::Run(seeds) => campaign(&seeds)?,
+        Command::Sabotage { seeds, rules } => sabotage(&seeds, rules)?,
+        Command::Replay { seed, sabotage } => {
+            let report = Run { seed, sabotage: sabotage.as_deref(), trace: true }.simulate();
+            println!("{}", report.verdict.as_ref().err().map_or("passed", String::as_str));
+            report.verdict.is_ok()
+        }
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn first_line(text: &str) -> &str {
+    text.lines().next().unwrap_or_default()
+}
+
+fn campaign(seeds: &Seeds) -> io::Result<bool> {
+    let mut reached: BTreeMap<String, u64> =
+        hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
+    let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
+    seeds.run(None, |report| {
+        (runs, operations, simulated) =
+            (runs + 1, operations + report.operations, simulated + report.simulated);
+        report.probes.keys().for_each(|name| *reached.entry((*name).to_owned()).or_default() += 1);
+        if let Err(failure) = report.verdict {
+            failures += 1;
+            println!("seed {} failed: {}", report.seed, first_line(&failure));
+        }
+        ControlFlow::Continue(())
+    });
+    for (name, count) in &reached {
+        println!("{:>11}  {name}", if *count == 0 { "NOT REACHED".into() } else { format!("{count} seeds") });
+    }
+    println!(
+        "{runs} seeds, {failures} failed; {operations} operations in {} simulated seconds; {} of {} probes reached",
+        simulated.as_secs(),
+        reached.values().filter(|&&count| count > 0).count(),
+        reached.len()
+    );
+    Ok(failures == 0)
+}
+
+fn sabotage(seeds: &Seeds, mut rules: Vec<String>) -> io::Result<bool> {
+    if rules.is_empty() {
+        rules.extend(hook_names::sabotages()?);
+    }
+    let mut all_caught = true;
+    for rule in &rules {
+        let (mut caught, mut runs) = (None, 0);
+        seeds.run(Some(rule), |report| {
+            runs += 1;
+            // A seed that fails anyway shows nothing about the rule.
+            if caught.is_none() && report.verdict.is_err() && Run::new(report.seed).simulate().verdict.is_ok()
+            {
+                caught = report.verdict.err().map(|failure| (report.seed, failure));
+            }
+            if caught.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        match &caught {
+            Some((seed, failure)) => println!("{rule}: caught by seed {seed}: {}", first_line(failure)),
+            None => println!("{rule}: NOT CAUGHT in {runs} seeds"),
+        }
+        all_caught &= caught.is_some();
+    }
+    Ok(all_caught)
+}

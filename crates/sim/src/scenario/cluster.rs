@@ -1,0 +1,234 @@
+//! The nodes of a run, and the supervisor that restarts those that die.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Listener, sleep};
+use tenure_memory::{Error, image_area_bytes};
+use tenure_pool::{CLOCK_RATE_TOLERANCE_PPM, Pool};
+use tenure_verbs::Secrets;
+
+use super::setup::{STILL_PREFIX, Setup};
+use crate::workload::{Client, Workload};
+use crate::world::{Clock, Death, Drive, MachineId, Mounted, Platters, Process, World};
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(10);
+const MOST_COMPUTE_NODES: usize = 6;
+
+pub struct MemoryNode {
+    pub machine: MachineId,
+    pub drive: Rc<Drive>,
+    pub process: RefCell<Option<Rc<Process>>>,
+    restart_at: Cell<Duration>,
+}
+
+pub struct ComputeNode {
+    pub process: Rc<Process>,
+    handle: tenure_compute::Handle,
+    pub leaving: Cell<bool>,
+}
+
+pub struct Cluster {
+    pub world: Rc<World>,
+    pub setup: Setup,
+    pub workload: Rc<Workload>,
+    memory: RefCell<Vec<Rc<MemoryNode>>>,
+    compute: RefCell<Vec<Rc<ComputeNode>>>,
+    /// Dead compute nodes that will be replaced: when, and on which machine if the same.
+    replacements: RefCell<Vec<(Duration, Option<MachineId>)>>,
+    machines: Cell<u8>,
+    /// For each still key, the memory node that it must stay on.
+    still_homes: Rc<RefCell<BTreeMap<Vec<u8>, MachineId>>>,
+}
+
+impl MemoryNode {
+    pub fn address(&self) -> String {
+        format!("{}:6000", self.machine.ip())
+    }
+
+    pub fn kill(&self, world: &World, death: Death) {
+        self.process.borrow().iter().for_each(|process| process.kill(world, death));
+    }
+}
+
+impl ComputeNode {
+    pub fn leave(&self) {
+        self.leaving.set(true);
+        self.handle.leave();
+    }
+}
+
+impl Cluster {
+    pub fn new(workload: Rc<Workload>, setup: Setup) -> Rc<Cluster> {
+        Rc::new(Cluster {
+            world: workload.world.clone(),
+            setup,
+            workload,
+            memory: RefCell::default(),
+            compute: RefCell::default(),
+            replacements: RefCell::default(),
+            machines: Cell::new(0),
+            still_homes: Rc::default(),
+        })
+    }
+
+    pub fn memory_nodes(&self) -> Vec<Rc<MemoryNode>> {
+        self.memory.borrow().clone()
+    }
+
+    pub fn compute_nodes(&self) -> Vec<Rc<ComputeNode>> {
+        self.compute.borrow().iter().filter(|node| node.process.is_alive()).cloned().collect()
+    }
+
+    pub fn founders(&self) -> Vec<String> {
+        self.memory.borrow().iter().take(self.setup.members).map(|node| node.address()).collect()
+    }
+
+    pub async fn open_pool(&self) -> Result<Pool, String> {
+        Pool::open(&self.founders(), &Secrets::none()).await.map_err(|error| error.to_string())
+    }
+
+    pub fn new_machine(&self) -> MachineId {
+        self.machines.update(|count| count + 1);
+        MachineId(self.machines.get())
+    }
+
+    /// Its clock runs as fast or slow as the stated bound allows, more often than not.
+    fn new_process(&self, role: &str, machine: MachineId) -> Rc<Process> {
+        let (dice, bound) = (&self.world.dice, i64::from(CLOCK_RATE_TOLERANCE_PPM));
+        let clock = Clock {
+            origin_ns: dice.magnitude(1..=1 << 50),
+            drift_ppm: dice.pick(&[-bound, 0, bound]),
+            wall_skew_ms: Cell::new(self.draw_wall_skew()),
+        };
+        self.world.network.set_power(&self.world, machine, true);
+        self.world.note(format_args!("{role}{} starts", machine.0));
+        Process::new(format!("{role}{}", machine.0), machine, clock)
+    }
+
+    pub fn draw_wall_skew(&self) -> i64 {
+        self.world.dice.between(0..=2 * self.setup.wall_skew_ms) as i64 - self.setup.wall_skew_ms as i64
+    }
+
+    pub fn blank_platters(&self) -> Platters {
+        [vec![0; self.setup.journal_bytes], vec![0; image_area_bytes(self.setup.member_bytes) as usize]]
+    }
+
+    pub fn add_memory_node(&self) -> Rc<MemoryNode> {
+        let (machine, world, homes) = (self.new_machine(), self.world.clone(), self.still_homes.clone());
+        let watch_for_moves = move |journal: &[u8]| {
+            let sightings = memchr::memmem::find_iter(journal, STILL_PREFIX);
+            for key in sightings.filter_map(|at| journal.get(at..at + STILL_PREFIX.len() + 2)) {
+                if *homes.borrow_mut().entry(key.to_vec()).or_insert(machine) != machine {
+                    world.fail(format_args!("a value moved between memory nodes: {}", key.escape_ascii()));
+                }
+            }
+        };
+        let drive =
+            Drive::new(self.world.clone(), self.blank_platters(), self.setup.disk_latency, watch_for_moves);
+        let node = Rc::new(MemoryNode {
+            machine,
+            drive: Rc::new(drive),
+            process: RefCell::default(),
+            restart_at: Cell::default(),
+        });
+        self.memory.borrow_mut().push(node.clone());
+        node
+    }
+
+    fn start_memory_node(&self, node: &MemoryNode) {
+        let (process, workload) = (self.new_process("memory", node.machine), self.workload.clone());
+        let options = tenure_memory::Options { size: self.setup.member_bytes, ..Default::default() };
+        let (address, disk, own) = (node.address(), Mounted(node.drive.clone()), process.clone());
+        process.spawn_thread(&self.world, async move {
+            let Ok(listener) = Listener::bind(&address) else { return };
+            let Err(error) = tenure_memory::serve(listener, disk, options).await;
+            workload.world.note(format_args!("exits: {error}"));
+            if !matches!(error, Error::Disk(_)) && !workload.damaged.get() {
+                workload.world.fail(format_args!("a memory node stopped with no cause: {error}"));
+            }
+            own.kill(&workload.world, Death::Kill);
+        });
+        node.process.replace(Some(process));
+    }
+
+    pub fn start_compute_node(&self, machine: Option<MachineId>) {
+        if self.compute_nodes().len() >= MOST_COMPUTE_NODES {
+            return;
+        }
+        let process = self.new_process("compute", machine.unwrap_or_else(|| self.new_machine()));
+        let address = |port| format!("{}{port}", process.machine.ip());
+        let mut config = tenure_compute::Config::new(address(Client::PORT), self.founders());
+        config.threads = self.world.dice.between(1..=self.setup.most_threads) as usize;
+        config.cache_bytes = self.setup.cache_bytes;
+        config.any_key_listen = Some(address(Client::ANY_KEY_PORT));
+        let running = Rc::new(Cell::new(config.threads));
+        let node = tenure_compute::Node::new(config);
+        let handle = node.handle();
+        for seed in node.into_seeds() {
+            let (world, own, running) = (self.world.clone(), process.clone(), running.clone());
+            process.spawn_thread(&self.world, async move {
+                match seed.run().await {
+                    Err(error) if own.is_alive() => {
+                        world.fail(format_args!("a compute node stopped: {error}"))
+                    }
+                    _ => world.note(format_args!("has left")),
+                }
+                running.update(|count| count - 1);
+                if running.get() == 0 {
+                    own.kill(&world, Death::Kill);
+                }
+                world.exit_thread();
+            });
+        }
+        self.workload.addresses.borrow_mut().push(address(Client::PORT));
+        self.compute.borrow_mut().push(Rc::new(ComputeNode { process, handle, leaving: Cell::new(false) }));
+    }
+
+    pub async fn supervise_forever(self: Rc<Self>) {
+        loop {
+            self.supervise();
+            sleep(SUPERVISION_INTERVAL).await;
+        }
+    }
+
+    /// Notices deaths, and restarts what is due. In a calm, everything is due.
+    pub fn supervise(&self) {
+        let (world, dice) = (&self.world, &self.world.dice);
+        let is_due = |time| world.is_calm() || time <= world.now();
+        for node in self.memory_nodes() {
+            if let Some(dead) = node.process.borrow_mut().take_if(|process| !process.is_alive()) {
+                node.restart_at.set(world.now() + dice.millis(1..=2500));
+                if dead.death() == Some(Death::PowerLoss) {
+                    node.drive.lose_power();
+                }
+            } else if node.process.borrow().is_some() {
+                continue;
+            }
+            if is_due(node.restart_at.get()) {
+                self.start_memory_node(&node);
+            }
+        }
+        let dead: Vec<_> =
+            self.compute.borrow_mut().extract_if(.., |node| !node.process.is_alive()).collect();
+        for node in dead {
+            let machine = dice.one_in(2).then_some(node.process.machine);
+            self.replacements.borrow_mut().push((world.now() + dice.millis(10..=3000), machine));
+        }
+        let due: Vec<_> = self.replacements.borrow_mut().extract_if(.., |(time, _)| is_due(*time)).collect();
+        for (_, machine) in due {
+            if self.compute_nodes().iter().filter(|node| !node.leaving.get()).count()
+                < self.setup.compute_nodes
+            {
+                self.start_compute_node(machine);
+            }
+        }
+        let address = |node: &Rc<ComputeNode>| format!("{}{}", node.process.machine.ip(), Client::PORT);
+        let live: Vec<String> = self.compute_nodes().iter().map(address).collect();
+        if !live.is_empty() {
+            self.workload.addresses.replace(live);
+        }
+    }
+}

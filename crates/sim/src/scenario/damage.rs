@@ -1,0 +1,60 @@
+//! Faults that destroy stored data. Afterwards an error is a right answer, but an old value never is.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::sleep;
+use tenure_partition::{accept_loss, format_member};
+use tenure_pool::{AdminError, MemberId};
+
+use super::cluster::Cluster;
+use super::setup::Theme;
+use crate::world::Death;
+
+/// A rollback shows only once another memory node has a note of a later point, which takes this long.
+const WITNESS_DELAY: Duration = Duration::from_millis(2500);
+
+impl Cluster {
+    /// Call in a calm.
+    pub async fn damage_a_disk(self: &Rc<Self>) {
+        let (world, dice) = (&self.world, &self.world.dice);
+        let node = self.memory_nodes().swap_remove(self.setup.damaged_member.into());
+        let old_copy = node.drive.platters.borrow().clone();
+        sleep(WITNESS_DELAY).await;
+        world.note(format_args!("FAULT {:?} (memory{})", self.setup.theme, node.machine.0));
+        node.kill(world, Death::Kill);
+        node.drive.lose_power();
+        self.workload.damaged.set(true);
+        let mut platters = node.drive.platters.borrow_mut();
+        match self.setup.theme {
+            Theme::OldDisk => *platters = old_copy,
+            Theme::EmptyDisk => *platters = self.blank_platters(),
+            _ => {
+                for _ in 0..dice.magnitude(1..=64) {
+                    let area = &mut platters[usize::from(!dice.one_in(20))];
+                    // Most of a disk is zeros that nobody reads.
+                    let tries = (0..4).map(|_| dice.below(area.len())).collect::<Vec<_>>();
+                    let offset = tries.iter().copied().find(|&offset| area[offset] != 0).unwrap_or(tries[0]);
+                    world.note(format_args!("flips a bit at {offset} of {}", area.len()));
+                    area[offset] ^= 1 << dice.below(8);
+                }
+            }
+        }
+        if dice.one_in(2) {
+            self.compute_nodes().iter().for_each(|node| node.process.kill(world, Death::Kill));
+        }
+    }
+
+    /// The operator's way forward (S15), after which the pool must be sound and take every key again.
+    pub async fn accept_the_loss(&self) -> Result<(), String> {
+        let (pool, member) = (self.open_pool().await?, MemberId(self.setup.damaged_member));
+        self.world.note(format_args!("ACCEPT LOSS"));
+        match tenure_pool::accept_loss(&pool, member, None, format_member, accept_loss).await {
+            // An old copy of a disk that was never written to since has lost nothing.
+            Ok(()) | Err(AdminError::Invalid(_)) => self.workload.begin_new_histories(),
+            Err(error) => return Err(format!("the loss could not be accepted: {error}")),
+        }
+        self.stores_afresh().await?;
+        self.accounts_for_its_space(|space| space.orphaned).await
+    }
+}

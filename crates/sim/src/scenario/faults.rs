@@ -1,0 +1,191 @@
+//! Faults that may cost time, and never an answer or a stored byte.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::sleep;
+
+use super::cluster::Cluster;
+use crate::world::{Death, Effect, MachineId, Step, Trap};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Join,
+    Leave,
+    KillCompute,
+    KillFleet,
+    FreezeCompute,
+    /// Its clients still reach it.
+    CutFromPool,
+    CutOneWay,
+    ResetConnections,
+    JumpWallClock,
+    PauseAtStep,
+    DieAtStep,
+    DelayVerb,
+    KillMemory,
+    KillMemoryAtStep,
+    FreezeMemory,
+    StallDisk,
+    FailSync,
+    PowerCut,
+    AddMember,
+}
+
+/// With repeats for weight.
+const FAULTS: [Fault; 28] = {
+    use Fault::*;
+    [
+        Join,
+        Join,
+        Leave,
+        Leave,
+        KillCompute,
+        KillFleet,
+        FreezeCompute,
+        CutFromPool,
+        CutFromPool,
+        CutOneWay,
+        ResetConnections,
+        JumpWallClock,
+        PauseAtStep,
+        PauseAtStep,
+        PauseAtStep,
+        DieAtStep,
+        DieAtStep,
+        DelayVerb,
+        DelayVerb,
+        DelayVerb,
+        DelayVerb,
+        KillMemory,
+        KillMemoryAtStep,
+        FreezeMemory,
+        StallDisk,
+        FailSync,
+        PowerCut,
+        AddMember,
+    ]
+};
+
+const VERB_STEPS: [Step; 5] =
+    [Step::Send, Step::SendWipe, Step::SendRootSwap, Step::SendSegmentSwap, Step::SendSegmentRead];
+const OTHER_STEPS: [Step; 5] = [Step::Clock, Step::Random, Step::Receive, Step::RareBranch, Step::RareBranch];
+
+impl Cluster {
+    /// Each run has only some kinds of fault, so that the others do not drown out what these would find.
+    pub async fn make_trouble(self: &Rc<Self>, span: Duration) {
+        let (dice, end) = (&self.world.dice, self.world.now() + span);
+        let odds = dice.pick(&[1, 2, 4]);
+        let menu: Vec<Fault> =
+            FAULTS.into_iter().filter(|_| dice.one_in(odds)).chain([dice.pick(&FAULTS)]).collect();
+        while self.world.now() < end {
+            self.inflict(dice.pick(&menu));
+            let gap = if dice.one_in(3) { dice.millis(1..=400) } else { self.setup.mean_gap };
+            sleep(gap.mul_f64(dice.between(0..=200) as f64 / 100.0)).await;
+        }
+    }
+
+    fn inflict(self: &Rc<Self>, fault: Fault) {
+        let (world, dice, network) = (&self.world, &self.world.dice, &self.world.network);
+        let fleet = self.compute_nodes();
+        if fleet.is_empty() {
+            return;
+        }
+        let (compute, memory) = (dice.pick(&fleet), dice.pick(&self.memory_nodes()));
+        let (process, machine) = (&compute.process, compute.process.machine);
+        let span = if dice.one_in(3) { dice.millis(1..=500) } else { dice.millis(500..=4000) };
+        let death = dice.pick(&[Death::Kill, Death::Kill, Death::PowerLoss]);
+        let fleet_machines = || fleet.iter().map(|node| node.process.machine).collect::<Vec<_>>();
+        let any_step = || dice.pick(&[VERB_STEPS, OTHER_STEPS].concat());
+        world.note(format_args!(
+            "FAULT {fault:?} ({}, memory{}, {span:?}, {death:?})",
+            process.name, memory.machine.0
+        ));
+        match fault {
+            Fault::Join => (0..dice.between(1..=2)).for_each(|_| self.start_compute_node(None)),
+            Fault::Leave => fleet
+                .iter()
+                .filter(|node| node.process.machine == machine || dice.one_in(4))
+                .for_each(|node| node.leave()),
+            Fault::KillCompute => process.kill(world, death),
+            Fault::KillFleet => fleet.iter().for_each(|node| node.process.kill(world, death)),
+            Fault::FreezeCompute => process.freeze(world, span),
+            Fault::CutFromPool => {
+                for member in self.memory_nodes() {
+                    self.cut_either_way(machine, member.machine, span);
+                }
+            }
+            Fault::CutOneWay => {
+                self.cut_either_way(
+                    machine,
+                    dice.pick(&[memory.machine, dice.pick(&fleet_machines())]),
+                    span,
+                );
+            }
+            Fault::ResetConnections => network.reset_connections(world, machine, dice.pick(&[1, 3]), span),
+            Fault::JumpWallClock => process.clock.wall_skew_ms.set(self.draw_wall_skew()),
+            Fault::PauseAtStep => {
+                let effect = dice.pick(&[Effect::PauseThread(span), Effect::PauseProcess(span)]);
+                self.arm(fleet_machines(), any_step(), effect);
+            }
+            Fault::DieAtStep => self.arm(fleet_machines(), any_step(), Effect::Die(death)),
+            Fault::DelayVerb => {
+                let effect = dice.pick(&[Effect::Delay(span), Effect::Strand(span)]);
+                self.arm(fleet_machines(), dice.pick(&VERB_STEPS), effect);
+            }
+            Fault::KillMemory => memory.kill(world, death),
+            Fault::KillMemoryAtStep => {
+                let step = dice.pick(&[Step::DiskWrite, Step::DiskWrite, Step::Send, Step::RareBranch]);
+                self.arm(vec![memory.machine], step, Effect::Die(dice.pick(&[death, Death::PowerLoss])));
+            }
+            Fault::FreezeMemory => {
+                memory.process.borrow().iter().for_each(|process| process.freeze(world, span))
+            }
+            Fault::StallDisk => memory.drive.stalled_until.set(world.now() + span),
+            Fault::FailSync => memory.drive.fails_next_write.set(true),
+            Fault::PowerCut => self.memory_nodes().iter().for_each(|node| node.kill(world, Death::PowerLoss)),
+            Fault::AddMember if self.memory_nodes().len() == self.setup.members => {
+                tenure_host::spawn(self.clone().add_member(self.add_memory_node().address()));
+            }
+            Fault::AddMember => {}
+        }
+    }
+
+    fn cut_either_way(&self, one: MachineId, other: MachineId, span: Duration) {
+        let (from, to) = self.world.dice.pick(&[(one, other), (other, one)]);
+        self.world.network.cut(&self.world, from, to, span);
+    }
+
+    fn arm(&self, machines: Vec<MachineId>, step: Step, effect: Effect) {
+        let most_spared = match step {
+            Step::SendWipe | Step::SendRootSwap | Step::RareBranch => 4,
+            _ => 200,
+        };
+        self.world.arm(Trap { machines, step, spared: self.world.dice.magnitude(0..=most_spared), effect });
+    }
+
+    /// As an operator would: again and again until it works.
+    async fn add_member(self: Rc<Self>, address: String) {
+        while let Ok(pool) = self.open_pool().await {
+            match tenure_pool::add_member(&pool, &address, tenure_partition::format_member).await {
+                Ok(_) | Err(tenure_pool::AdminError::Invalid(_)) => return,
+                Err(error) => self.world.note(format_args!("add_member: {error}")),
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Ends every fault, and restarts what is down.
+    pub fn calm(&self) {
+        self.world.note(format_args!("CALM"));
+        self.world.set_calm(true);
+        for node in self.memory_nodes() {
+            node.drive.stalled_until.take();
+            node.drive.fails_next_write.take();
+        }
+        self.supervise();
+        if self.compute_nodes().iter().all(|node| node.leaving.get()) {
+            self.start_compute_node(None);
+        }
+    }
+}

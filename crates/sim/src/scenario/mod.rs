@@ -1,0 +1,182 @@
+//! One run, from `init` to the last check.
+
+mod cluster;
+mod damage;
+mod faults;
+mod promises;
+mod raw_verbs;
+mod setup;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{sleep, spawn};
+use tenure_pool::MemberId;
+use tenure_verbs::Secrets;
+
+use crate::dice::Dice;
+use crate::workload::{Client, Habits, Workload};
+use crate::world::{Clock, Hooks, MachineId, Process, World};
+use cluster::Cluster;
+use setup::{Setup, Theme};
+
+const OPERATOR_MACHINE: MachineId = MachineId(254);
+/// Segments that an owner may hold ready for its log.
+const SPARES_PER_PARTITION: u32 = 2;
+/// No run that is making progress lasts this long.
+const LONGEST_RUN: Duration = Duration::from_secs(180);
+
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    pub seed: u64,
+    /// The safety rule to break.
+    pub sabotage: Option<&'a str>,
+    /// Whether to print the run's story.
+    pub trace: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    pub seed: u64,
+    pub verdict: Result<(), String>,
+    pub probes: BTreeMap<&'static str, u64>,
+    pub operations: usize,
+    pub simulated: Duration,
+    pub events: u64,
+    /// The dice's next roll, which differs between runs that differed anywhere.
+    pub fingerprint: u128,
+}
+
+impl Run<'_> {
+    pub fn new(seed: u64) -> Self {
+        Run { seed, sabotage: None, trace: false }
+    }
+
+    pub fn simulate(self) -> Report {
+        let dice = Dice::new(self.seed);
+        let setup = Setup::draw(&dice);
+        let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);
+        let world = World::new(dice, Hooks::new(self.sabotage), setup.weather, self.trace);
+        world.note(format_args!("{setup:?}"));
+        let workload = Rc::new(Workload::new(world.clone(), groups));
+        let cluster = Cluster::new(workload.clone(), setup);
+        Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
+            &world,
+            async move {
+                let verdict = tenure_host::timeout(LONGEST_RUN, cluster.direct()).await;
+                cluster.world.conclude(verdict.unwrap_or(Err("the run never ended".into())));
+            },
+        );
+        let verdict = world.run();
+        // A run that was cut short has requests outstanding, so its history is incomplete.
+        let verdict = verdict.and_then(|()| workload.check(skew_ms));
+        Report {
+            seed: self.seed,
+            verdict,
+            probes: world.hooks.probes(),
+            operations: workload.operations(),
+            simulated: world.now(),
+            events: world.events(),
+            fingerprint: world.dice.bits(),
+        }
+    }
+}
+
+/// Lets the operator stop the clients, and wait until each has recorded its last request.
+type Shift = Rc<Cell<bool>>;
+
+impl Cluster {
+    async fn direct(self: &Rc<Self>) -> Result<(), String> {
+        self.start().await?;
+        self.load().await?;
+        let shift = Rc::new(Cell::new(true));
+        (0..self.setup.clients).for_each(|_| self.start_client(shift.clone()));
+        if self.setup.theme == Theme::FullPool {
+            spawn(self.clone().fill_the_pool(shift.clone()));
+        }
+        self.make_trouble(self.setup.trouble).await;
+        self.calm();
+        self.serves_again().await?;
+        if !matches!(self.setup.theme, Theme::Plain | Theme::FullPool) {
+            self.damage_a_disk().await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        shift.set(false);
+        while Rc::strong_count(&shift) > 1 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        if self.workload.damaged.get() {
+            self.read_what_is_left().await;
+            return if self.setup.theme == Theme::FlippedBits {
+                Ok(())
+            } else {
+                self.accept_the_loss().await
+            };
+        }
+        self.takes_writes_again().await?;
+        let most_spares = SPARES_PER_PARTITION * self.setup.pool.partitions.unwrap_or(1);
+        self.accounts_for_its_space(|space| space.pending.saturating_sub(most_spares)).await?;
+        self.survives_a_blackout().await?;
+        // Every memory node has restarted, so not even S9's stranded frees may remain.
+        self.accounts_for_its_space(|space| space.orphaned + space.stranded).await
+    }
+
+    async fn start(self: &Rc<Self>) -> Result<(), String> {
+        (0..self.setup.members).for_each(|_| drop(self.add_memory_node()));
+        spawn(self.clone().supervise_forever());
+        (0..self.setup.compute_nodes).for_each(|_| self.start_compute_node(None));
+        sleep(Duration::from_millis(100)).await;
+        tenure_pool::init(
+            &self.founders(),
+            &Secrets::none(),
+            &self.setup.pool,
+            tenure_partition::format_member,
+        )
+        .await
+        .map_err(|error| format!("init failed: {error}"))?;
+        spawn(self.clone().race_on_a_spare_word(self.founders().remove(0)));
+        let pool = self.open_pool().await?;
+        self.world.network.landmarks.set((pool.root_address(0), pool.segment_address(MemberId(0), 0)));
+        Ok(())
+    }
+
+    fn start_client(&self, shift: Shift) {
+        let dice = &self.world.dice;
+        let habits = Habits {
+            patience: dice.millis(200..=4000),
+            longest_pipeline: dice.pick(&[1, 4, 16]),
+            pause: dice.millis(4..=40),
+            reads_percent: dice.pick(&[20, 50, 50, 95]),
+            stubborn: dice.one_in(3),
+            any_key: dice.one_in(6),
+        };
+        let (machine, busy_groups) = (self.new_machine(), self.setup.busy_groups as u64);
+        let (world, mut client) = (self.world.clone(), Client::new(self.workload.clone(), habits));
+        let choose = move || match world.dice.one_in(3) {
+            true => world.dice.below(busy_groups as usize),
+            false => world.dice.magnitude(0..=busy_groups - 1) as usize,
+        };
+        Process::new(format!("client{}", machine.0), machine, Clock::default()).spawn_thread(
+            &self.world,
+            async move {
+                while shift.get() {
+                    client.act(&choose).await;
+                }
+            },
+        );
+    }
+
+    fn ballast(&self) -> std::ops::Range<usize> {
+        self.setup.still_groups().end..self.workload.groups.len()
+    }
+
+    async fn fill_the_pool(self: Rc<Self>, shift: Shift) {
+        let mut client = Client::new(self.workload.clone(), Habits::default());
+        for group in self.ballast().cycle().take_while(|_| shift.get()) {
+            client.attempt(self.workload.write(group, 0)).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+}

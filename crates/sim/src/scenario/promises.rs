@@ -1,0 +1,127 @@
+//! What must hold once the faults have ended. The answers themselves are judged later, with the history.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use tenure_host::sleep;
+use tenure_partition::SpaceReport;
+use tenure_resp::{SLOT_COUNT, key_slot};
+
+use super::cluster::Cluster;
+use crate::workload::{Action, Client, Family, Habits};
+use crate::world::Death;
+
+const SERVICE_DEADLINE: Duration = Duration::from_secs(5);
+/// For work that has no promised time.
+const GENEROUS_DEADLINE: Duration = Duration::from_secs(20);
+/// An idle worker reads few segment headers a second.
+const SWEEP_DEADLINE: Duration = Duration::from_secs(60);
+const ERRAND_CLIENTS: usize = 8;
+
+impl Cluster {
+    fn client(&self) -> Client {
+        Client::new(self.workload.clone(), Habits::default())
+    }
+
+    /// Makes one action succeed on each group.
+    async fn on_each(
+        &self,
+        groups: &[usize],
+        within: Duration,
+        action: impl Fn(usize) -> Action,
+    ) -> Result<(), String> {
+        let deadline = self.world.now() + within;
+        let errand = async |first: usize| {
+            let mut client = self.client();
+            for &group in groups.iter().skip(first).step_by(ERRAND_CLIENTS) {
+                client.insist(deadline, || action(group)).await?;
+            }
+            Ok::<(), String>(())
+        };
+        try_join_all((0..ERRAND_CLIENTS).map(errand)).await.map(drop)
+    }
+
+    fn one_in_each_partition(&self, groups: Range<usize>) -> Vec<usize> {
+        let width = u32::from(SLOT_COUNT) / self.setup.pool.partitions.unwrap_or(1);
+        let partition = |group: usize| u32::from(key_slot(&self.workload.groups[group].key(0))) / width;
+        groups.map(|group| (partition(group), group)).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    pub async fn load(&self) -> Result<(), String> {
+        let groups: Vec<usize> = (0..self.setup.still_groups().end).rev().collect();
+        let loaded = self.on_each(&groups, GENEROUS_DEADLINE, |group| self.workload.write(group, 0)).await;
+        loaded.map_err(|failure| format!("a new cluster did not take its keys: {failure}"))
+    }
+
+    pub async fn serves_again(&self) -> Result<(), String> {
+        let groups = self.one_in_each_partition(0..self.setup.still_groups().end);
+        let served = self.on_each(&groups, SERVICE_DEADLINE, |group| self.workload.read_all(group)).await;
+        served.map_err(|failure| format!("no service within 5 s of the last fault: {failure}"))
+    }
+
+    /// S10: deletes work in a full pool, and puts follow by themselves.
+    pub async fn takes_writes_again(&self) -> Result<(), String> {
+        let ballast: Vec<usize> = self.ballast().collect();
+        let deleted = self.on_each(&ballast, GENEROUS_DEADLINE, |group| self.workload.delete(group, 0)).await;
+        deleted.map_err(|failure| format!("a full pool refused deletes: {failure}"))?;
+        let groups = self.one_in_each_partition(0..self.setup.busy_groups);
+        let written = self.on_each(&groups, SERVICE_DEADLINE, |group| self.workload.write(group, 0)).await;
+        written.map_err(|failure| format!("puts did not resume: {failure}"))
+    }
+
+    /// Every key is read back with nothing but the disks to go on.
+    pub async fn survives_a_blackout(&self) -> Result<(), String> {
+        self.world.note(format_args!("BLACKOUT"));
+        self.compute_nodes().iter().for_each(|node| node.process.kill(&self.world, Death::Kill));
+        self.memory_nodes().iter().for_each(|node| node.kill(&self.world, Death::PowerLoss));
+        self.calm();
+        self.serves_again().await?;
+        let groups: Vec<usize> = (0..self.workload.groups.len()).collect();
+        let read = self.on_each(&groups, GENEROUS_DEADLINE, |group| self.workload.read_all(group)).await;
+        read.map_err(|failure| format!("a key could not be read back: {failure}"))
+    }
+
+    pub async fn read_what_is_left(&self) {
+        let errand = async |first: usize| {
+            let (mut client, deadline) = (self.client(), self.world.now() + SERVICE_DEADLINE);
+            let groups = (first..self.workload.groups.len()).step_by(ERRAND_CLIENTS);
+            for group in groups.take_while(|_| self.world.now() < deadline) {
+                // The first attempt may only learn the owner.
+                let _ = client.attempt(self.workload.read_all(group)).await
+                    || client.attempt(self.workload.read_all(group)).await;
+            }
+        };
+        join_all((0..ERRAND_CLIENTS).map(errand)).await;
+    }
+
+    pub async fn stores_afresh(&self) -> Result<(), String> {
+        let is_string = |&group: &usize| self.workload.groups[group].family == Family::Strings;
+        let groups: Vec<usize> = (0..self.setup.busy_groups).filter(is_string).collect();
+        let stored = async {
+            self.on_each(&groups, GENEROUS_DEADLINE, |group| self.workload.write(group, 0)).await?;
+            self.on_each(&groups, GENEROUS_DEADLINE, |group| self.workload.read(group, 0)).await
+        };
+        stored.await.map_err(|failure| format!("no service after the loss was accepted: {failure}"))
+    }
+
+    /// Waits until the pool is sound and `leaked` counts no segments.
+    pub async fn accounts_for_its_space(&self, leaked: impl Fn(&SpaceReport) -> u32) -> Result<(), String> {
+        let (pool, deadline) = (self.open_pool().await?, self.world.now() + SWEEP_DEADLINE);
+        loop {
+            let complaint = match tenure_partition::check(&pool).await {
+                Ok(report) if !report.problems.is_empty() => {
+                    return Err(format!("the pool is unsound: {}", report.problems.join("; ")));
+                }
+                Ok(report) if report.space.values().all(|space| leaked(space) == 0) => return Ok(()),
+                Ok(report) => format!("space leaked: {:?}", report.space),
+                Err(error) => format!("the pool could not be checked: {error}"),
+            };
+            if self.world.now() > deadline {
+                return Err(complaint);
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! S1, seen directly: rivals count up a spare word of a memory node, and it never falls behind what any
+//! reply has revealed. The layers above would survive some breaches of S1 unharmed, and so hide them.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use bytes::{Buf, Bytes};
+use futures_util::future::join;
+use tenure_host::sleep;
+use tenure_verbs::{Link, LinkLost, Secrets};
+
+use super::cluster::Cluster;
+
+const WORD_BYTES: u32 = 8;
+
+impl Cluster {
+    pub async fn race_on_a_spare_word(self: Rc<Self>, address: String) {
+        let (revealed, secrets) = (Cell::new(0), Secrets::none());
+        while !self.workload.damaged.get() {
+            let connect = || Link::connect(&address, &secrets, Rc::default());
+            if let (Ok(first), Ok(second)) = join(connect(), connect()).await {
+                let Err(_) = self.race(&first, &second, &revealed).await;
+            }
+            sleep(self.world.dice.millis(10..=100)).await;
+        }
+    }
+
+    async fn race(&self, first: &Link, second: &Link, revealed: &Cell<u64>) -> Result<Infallible, LinkLost> {
+        let word = self.setup.member_bytes - u64::from(WORD_BYTES);
+        loop {
+            let count = first.read(word, WORD_BYTES).await?.get_u64_le();
+            if count < revealed.get() && !self.workload.damaged.get() {
+                self.world
+                    .fail(format_args!("a memory node revealed {} and went back to {count}", revealed.get()));
+            }
+            revealed.set(count);
+            // Whether it swaps or finds other bytes, a reply says that the word has passed `count`.
+            let increment = async |link: &Link| {
+                let next = Bytes::copy_from_slice(&(count + 1).to_le_bytes());
+                let swapped = link.cas(word, WORD_BYTES, &count.to_le_bytes(), next).await?;
+                revealed.set(count + 1);
+                Ok(swapped)
+            };
+            match join(increment(first), increment(second)).await {
+                (Ok(true), Ok(true)) => self.world.fail("two swaps from the same bytes both succeeded"),
+                (Err(lost), _) | (_, Err(lost)) => return Err(lost),
+                _ => {}
+            }
+            sleep(self.world.dice.millis(2..=20)).await;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What a seed decides before the run: the cluster's shape, the keys, and the kind of trouble.
+
+use std::time::Duration;
+
+use crate::dice::Dice;
+use crate::workload::{Family, Group};
+use crate::world::Weather;
+
+/// Begins the tag of keys that are written once, so that any later sight of them is a copy.
+pub const STILL_PREFIX: &str = "still:";
+const STILL_GROUPS: usize = 16;
+/// Room for everything on a member but its segments.
+const FIXED_BYTES: u64 = (64 << 10) + SPARE_BYTES;
+/// Too few for a segment, so the pool leaves them alone.
+const SPARE_BYTES: u64 = 512;
+
+/// What happens besides the faults that any run may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Theme {
+    Plain,
+    FullPool,
+    FlippedBits,
+    OldDisk,
+    EmptyDisk,
+}
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub theme: Theme,
+    pub weather: Weather,
+    pub pool: tenure_pool::Options,
+    pub members: usize,
+    pub damaged_member: u16,
+    pub member_bytes: u64,
+    pub journal_bytes: usize,
+    pub disk_latency: Duration,
+    pub compute_nodes: usize,
+    pub most_threads: u64,
+    pub cache_bytes: usize,
+    pub clients: u64,
+    pub wall_skew_ms: u64,
+    pub trouble: Duration,
+    pub mean_gap: Duration,
+    /// Groups are numbered: busy ones, then still ones, then the ballast that fills the pool.
+    pub busy_groups: usize,
+    fill_percent: u64,
+}
+
+impl Setup {
+    pub fn draw(dice: &Dice) -> Setup {
+        use Theme::*;
+        let theme = dice.pick(&[
+            Plain,
+            Plain,
+            Plain,
+            Plain,
+            Plain,
+            Plain,
+            FullPool,
+            FullPool,
+            FlippedBits,
+            OldDisk,
+            EmptyDisk,
+        ]);
+        // A lone member has no other to witness its history.
+        let members = dice.between(if matches!(theme, OldDisk | EmptyDisk) { 2..=4 } else { 1..=4 });
+        let (partitions, segment_bytes) =
+            (dice.pick(&[1, 2, 4, 4, 8]), dice.pick(&[4 << 10, 4 << 10, 8 << 10, 16 << 10]));
+        let segments = 64 + u64::from(partitions) * dice.between(16..=48) / members;
+        Setup {
+            theme,
+            weather: Weather {
+                latency_ns: dice.magnitude(20_000..=2_000_000),
+                wake_ns: dice.magnitude(2000..=300_000),
+                window_bytes: dice.pick(&[8 << 10, 64 << 10, 1 << 20, 1 << 20]),
+                split_odds: dice.pick(&[3, 20, 1000]),
+            },
+            pool: tenure_pool::Options {
+                partitions: Some(partitions),
+                segment_bytes,
+                cells: Some(64),
+                plan_bytes: Some(dice.pick(&[8 << 10, 16 << 10])),
+                lease: Duration::from_millis(dice.pick(&[60, 250, 250, 400])),
+                hash_bits: dice.pick(&[Some(6), Some(10), None]),
+                member_limit: 8,
+            },
+            members: members as usize,
+            damaged_member: dice.below(members as usize) as u16,
+            member_bytes: FIXED_BYTES + segments * u64::from(segment_bytes),
+            journal_bytes: dice.pick(&[128 << 10, 512 << 10]),
+            disk_latency: Duration::from_micros(dice.magnitude(50..=3000)),
+            compute_nodes: dice.between(2..=4) as usize,
+            most_threads: dice.pick(&[1, 1, 2, 3]),
+            cache_bytes: dice.magnitude(2 << 10..=512 << 10) as usize,
+            clients: dice.between(3..=7),
+            wall_skew_ms: dice.pick(&[0, 50, 2000]),
+            trouble: Duration::from_millis(dice.between(3000..=9000)),
+            mean_gap: dice.millis(100..=1500),
+            busy_groups: dice.magnitude(4..=300) as usize,
+            fill_percent: dice.between(5..=40),
+        }
+    }
+
+    pub fn still_groups(&self) -> std::ops::Range<usize> {
+        self.busy_groups..self.busy_groups + STILL_GROUPS
+    }
+
+    pub fn draw_groups(&self, dice: &Dice) -> Vec<Group> {
+        use Family::*;
+        let segment_bytes = self.pool.segment_bytes as usize;
+        let pool_bytes = (self.member_bytes - FIXED_BYTES) as usize * self.members;
+        let share = (pool_bytes * self.fill_percent as usize / 100 / self.busy_groups / 2)
+            .clamp(16, segment_bytes / 2);
+        let large = (0..dice.below(3)).map(|_| dice.below(self.busy_groups.min(12))).collect::<Vec<_>>();
+        let strings = |tag, longest_value| Group { tag, family: Strings, cells: 1, longest_value };
+        let busy = (0..self.busy_groups).map(|index| {
+            let tag = format!("{index}.{:x}", dice.bits() as u8);
+            if large.contains(&index) {
+                return strings(tag, segment_bytes * 3);
+            }
+            let family = dice.pick(&[Strings, Strings, Strings, Strings, Strings, Fields, Counters, Lists]);
+            Group { tag, family, cells: dice.between(1..=3) as usize, longest_value: share }
+        });
+        let still = (0..STILL_GROUPS).map(|index| strings(format!("{STILL_PREFIX}{index:02}"), 64));
+        let ballast_groups = if self.theme == Theme::FullPool { 4 * pool_bytes / segment_bytes } else { 0 };
+        let ballast = (0..ballast_groups).map(|index| strings(format!("ballast:{index}"), segment_bytes / 2));
+        busy.chain(still).chain(ballast).collect()
+    }
+}

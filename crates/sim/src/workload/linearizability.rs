@@ -1,0 +1,352 @@
+//! Looks for one order of a group's operations that explains every reply.
+//!
+//! The order must respect real time, and each connection's order on a cell. A value may vanish once some
+//! clock could have passed its deadline, must once all have, and never returns. Refused operations are not
+//! in the history, so one that took effect shows as a token that nobody wrote.
+//!
+//! The search is depth-first with a memory of dead ends. Unanswered operations would make it exponential,
+//! so one whose token was revealed is treated as answered by then, and the rest, *ghosts*, lose their tokens,
+//! which makes ghosts with equal steps interchangeable.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::history::{CELLS, Content, Operation, Step, Token};
+use crate::world::WALL_ORIGIN_MS;
+
+const GHOST_TOKEN: Token = 0;
+const MOST_VISITS: usize = 3_000_000;
+const OPERATIONS_REPORTED: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Held {
+    content: Content,
+    deadline: Option<u64>,
+}
+
+type Cells = [Option<Held>; CELLS];
+
+struct Answered<'a> {
+    operation: &'a Operation,
+    returned: Duration,
+    /// For each of its cells, the connection's previous operation there.
+    after: Vec<usize>,
+    done: bool,
+}
+
+struct Ghosts {
+    steps: Vec<(usize, Step)>,
+    called: Vec<Duration>,
+}
+
+#[derive(Clone, Copy)]
+enum Move {
+    Answered(usize),
+    Ghost(usize),
+}
+
+struct Frame {
+    made_by: Option<Move>,
+    first_undone: usize,
+    untried: Vec<(Move, Cells)>,
+}
+
+struct Search<'a> {
+    skew_ms: u64,
+    answered: Vec<Answered<'a>>,
+    ghosts: Vec<Ghosts>,
+    ghosts_used: Vec<u16>,
+    /// A hash of the set of operations done.
+    done: u64,
+    readers_left: FxHashMap<(usize, Content), usize>,
+    visited: FxHashMap<(u64, Cells), Vec<Vec<u16>>>,
+}
+
+/// `history` is in call order. No wall clock was ever further than `skew_ms` from the truth.
+pub fn check(history: &[Operation], skew_ms: u64) -> Result<(), String> {
+    let mut search = Search::new(history, skew_ms)?;
+    let mut stack = vec![search.frame(None, 0, Cells::default())];
+    let (mut furthest, mut visits) = (0, 0);
+    while let Some(frame) = stack.last_mut() {
+        if frame.first_undone == search.answered.len() {
+            return Ok(());
+        }
+        furthest = furthest.max(frame.first_undone);
+        visits += 1;
+        if visits > MOST_VISITS {
+            return Err(report("the search for an order gave up", history, &search.answered[furthest]));
+        }
+        if let Some((next, cells)) = frame.untried.pop() {
+            let first_undone = frame.first_undone;
+            search.set(next, true);
+            stack.push(search.frame(Some(next), first_undone, cells));
+        } else if let Some(last) = stack.pop().and_then(|frame| frame.made_by) {
+            search.set(last, false);
+        }
+    }
+    Err(report("not linearizable", history, &search.answered[furthest]))
+}
+
+fn report(problem: &str, history: &[Operation], stuck: &Answered<'_>) -> String {
+    let position = history.iter().position(|operation| std::ptr::eq(operation, stuck.operation)).unwrap_or(0);
+    let nearby =
+        history.iter().skip(position.saturating_sub(OPERATIONS_REPORTED / 2)).take(OPERATIONS_REPORTED);
+    nearby.fold(format!("{problem}: no order gets past {}", stuck.operation), |text, operation| {
+        format!("{text}\n  {operation}")
+    })
+}
+
+impl<'a> Search<'a> {
+    fn new(history: &'a [Operation], skew_ms: u64) -> Result<Search<'a>, String> {
+        let tokens = |operation: &'a Operation| operation.steps.iter().filter_map(|(_, step)| step.token());
+        let mut revealed_by: FxHashMap<Token, Option<Duration>> =
+            history.iter().flat_map(tokens).map(|token| (token, None)).collect();
+        for operation in history {
+            for token in &operation.revealed {
+                let earliest = revealed_by
+                    .get_mut(token)
+                    .ok_or_else(|| format!("a refused or foreign write was read: {token} in {operation}"))?;
+                *earliest = earliest.iter().copied().chain(operation.returned).min();
+            }
+        }
+        let mut search = Search {
+            skew_ms,
+            answered: Vec::new(),
+            ghosts: Vec::new(),
+            ghosts_used: Vec::new(),
+            done: 0,
+            readers_left: FxHashMap::default(),
+            visited: FxHashMap::default(),
+        };
+        let mut previous = FxHashMap::default();
+        for operation in history {
+            let revealed = || tokens(operation).filter_map(|token| revealed_by[&token]).min();
+            let Some(returned) = operation.returned.or_else(revealed) else {
+                search.add_ghost(operation);
+                continue;
+            };
+            let index = search.answered.len();
+            let cells = operation.steps.iter().map(|&(cell, _)| (operation.connection, cell));
+            let after =
+                cells.filter_map(|cell| previous.insert(cell, index)).filter(|&at| at != index).collect();
+            search.answered.push(Answered { operation, returned, after, done: false });
+            search.count_readers(index, 1);
+        }
+        Ok(search)
+    }
+
+    fn add_ghost(&mut self, operation: &Operation) {
+        let anonymous = |&(cell, step): &(usize, Step)| match step {
+            Step::Put(_, deadline) => (cell, Step::Put(GHOST_TOKEN, deadline.map(|_| 0))),
+            Step::PutIfAbsent(_) => (cell, Step::PutIfAbsent(GHOST_TOKEN)),
+            Step::Append(_) => (cell, Step::Append(GHOST_TOKEN)),
+            _ => (cell, step),
+        };
+        let steps: Vec<_> = operation.steps.iter().map(anonymous).collect();
+        match self.ghosts.iter_mut().find(|ghosts| ghosts.steps == steps) {
+            Some(ghosts) => ghosts.called.push(operation.called),
+            None => {
+                self.ghosts.push(Ghosts { steps, called: vec![operation.called] });
+                self.ghosts_used.push(0);
+            }
+        }
+    }
+
+    fn count_readers(&mut self, index: usize, change: isize) {
+        for (cell, step) in &self.answered[index].operation.steps {
+            if let Step::Saw(Some(content)) = step {
+                let readers = self.readers_left.entry((*cell, *content)).or_default();
+                *readers = readers.strict_add_signed(change);
+            }
+        }
+    }
+
+    fn set(&mut self, made: Move, done: bool) {
+        let change = if done { 1 } else { -1 };
+        match made {
+            Move::Ghost(class) => self.ghosts_used[class] = self.ghosts_used[class].strict_add_signed(change),
+            Move::Answered(index) => {
+                self.answered[index].done = done;
+                self.done ^= BuildHasherDefault::<DefaultHasher>::new().hash_one(index);
+                self.count_readers(index, -isize::from(change));
+            }
+        }
+    }
+
+    fn frame(&mut self, made_by: Option<Move>, from: usize, cells: Cells) -> Frame {
+        let first_undone = from + self.answered[from..].iter().take_while(|answered| answered.done).count();
+        let tried = self.visited.entry((self.done, cells)).or_default();
+        // Having spent more ghosts to reach the same place cannot help.
+        if tried.iter().any(|used| used.iter().zip(&self.ghosts_used).all(|(then, now)| then <= now)) {
+            return Frame { made_by, first_undone, untried: Vec::new() };
+        }
+        tried.push(self.ghosts_used.clone());
+        Frame { made_by, first_undone, untried: self.moves(first_undone, cells) }
+    }
+
+    /// The legal next moves, the most promising last.
+    fn moves(&self, first_undone: usize, cells: Cells) -> Vec<(Move, Cells)> {
+        let (mut horizon, mut moves) = (Duration::MAX, Vec::new());
+        for (index, answered) in self.answered.iter().enumerate().skip(first_undone) {
+            let Answered { operation, returned, after, done } = answered;
+            if operation.called > horizon {
+                break;
+            } else if *done {
+                continue;
+            }
+            horizon = horizon.min(*returned);
+            if after.iter().any(|&earlier| !self.answered[earlier].done) {
+                continue;
+            }
+            for next in self.outcomes(cells, &operation.steps, (operation.called, *returned)) {
+                // A read that fits now loses nothing by going now.
+                if next == cells && operation.steps.iter().all(|(_, step)| step.is_read()) {
+                    return vec![(Move::Answered(index), next)];
+                }
+                moves.push((*returned, Move::Answered(index), next));
+            }
+        }
+        for (class, ghosts) in self.ghosts.iter().enumerate() {
+            if let Some(&called) = ghosts.called.get(usize::from(self.ghosts_used[class]))
+                && called <= horizon
+            {
+                let outcomes =
+                    self.outcomes(cells, &ghosts.steps, (called, horizon)).filter(|next| *next != cells);
+                moves.extend(outcomes.map(|next| (Duration::MAX, Move::Ghost(class), next)));
+            }
+        }
+        moves.sort_by_key(|&(returned, ..)| returned);
+        moves.into_iter().rev().map(|(_, next, cells)| (next, cells)).collect()
+    }
+
+    /// The states that the steps can lead to. A conditional put may or may not find that a value has expired.
+    fn outcomes(
+        &self,
+        cells: Cells,
+        steps: &[(usize, Step)],
+        span: (Duration, Duration),
+    ) -> impl Iterator<Item = Cells> {
+        let [kept, expired] = [false, true].map(|expiring| self.apply(cells, steps, span, expiring));
+        kept.into_iter().chain(expired.filter(|_| expired != kept))
+    }
+
+    fn apply(
+        &self,
+        mut cells: Cells,
+        steps: &[(usize, Step)],
+        span: (Duration, Duration),
+        expiring: bool,
+    ) -> Option<Cells> {
+        let (called, by) = span;
+        let wall = |time: Duration| WALL_ORIGIN_MS.saturating_add(time.as_millis() as u64);
+        for &(cell, step) in steps {
+            let held = cells[cell];
+            let content = held.map(|held| held.content);
+            let deadline = held.and_then(|held| held.deadline).unwrap_or(u64::MAX);
+            let may_expire = deadline <= wall(by).saturating_add(self.skew_ms);
+            let must_expire = deadline != 0 && deadline < wall(called) - self.skew_ms;
+            let changed = |content| Some(Held { content, deadline: None });
+            cells[cell] = match step {
+                Step::Saw(None) | Step::SawLength(0) if held.is_none() || may_expire => None,
+                Step::Saw(seen) if seen == content && !must_expire => held,
+                Step::SawLength(length) if content.is_some_and(|held| held.1 == length) && !must_expire => {
+                    held
+                }
+                Step::Saw(_) | Step::SawLength(_) => return None,
+                Step::Put(token, deadline) => Some(Held { content: Content(token, 1), deadline }),
+                Step::PutIfAbsent(_) if held.is_some() && !(may_expire && expiring) => held,
+                Step::PutIfAbsent(token) => changed(Content(token, 1)),
+                Step::Delete => None,
+                Step::Increment => changed(Content(content.unwrap_or_default().0 + 1, 0)),
+                Step::Append(token) => changed(content.unwrap_or_default().appended(token)),
+            };
+            // No content recurs, so losing one that others have yet to read is a dead end.
+            if let Some(lost) = content.filter(|_| cells[cell] != held) {
+                let own = steps.iter().filter(|&&other| other == (cell, Step::Saw(content))).count();
+                if self.readers_left.get(&(cell, lost)).is_some_and(|&readers| readers > own) {
+                    return None;
+                }
+            }
+        }
+        Some(cells)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn saw(token: Token) -> Step {
+        Step::Saw(Some(Content(token, 1)))
+    }
+
+    fn put(token: Token) -> Step {
+        Step::Put(token, None)
+    }
+
+    /// Each row: connection, call and return in milliseconds (0 for no reply), and a step for each cell.
+    fn passes(rows: &[(u64, u64, u64, &[Step])]) -> bool {
+        let operation = |&(connection, called, returned, steps): &(u64, u64, u64, &[Step])| Operation {
+            text: String::new(),
+            steps: steps.iter().copied().enumerate().collect(),
+            revealed: steps
+                .iter()
+                .filter_map(
+                    |step| if let Step::Saw(Some(Content(token, 1))) = step { Some(*token) } else { None },
+                )
+                .collect(),
+            connection,
+            called: Duration::from_millis(called),
+            returned: (returned > 0).then(|| Duration::from_millis(returned)),
+        };
+        check(&rows.iter().map(operation).collect::<Vec<_>>(), 5).is_ok()
+    }
+
+    #[test]
+    fn a_read_may_be_old_only_while_the_write_is_under_way() {
+        assert!(passes(&[(1, 1, 2, &[put(1)]), (1, 3, 6, &[put(2)]), (2, 4, 5, &[saw(1)])]));
+        assert!(!passes(&[(1, 1, 2, &[put(1)]), (1, 3, 4, &[put(2)]), (2, 5, 6, &[saw(1)])]));
+        assert!(!passes(&[
+            (1, 1, 2, &[put(1)]),
+            (1, 3, 9, &[put(2)]),
+            (2, 4, 5, &[saw(2)]),
+            (3, 6, 7, &[saw(1)])
+        ]));
+    }
+
+    #[test]
+    fn a_connection_keeps_its_order() {
+        assert!(passes(&[(1, 1, 5, &[put(1)]), (2, 1, 5, &[put(2)]), (3, 6, 7, &[saw(1)])]));
+        assert!(!passes(&[(1, 1, 5, &[put(1)]), (1, 1, 5, &[put(2)]), (3, 6, 7, &[saw(1)])]));
+    }
+
+    #[test]
+    fn an_unanswered_write_happens_at_most_once() {
+        let (delete, absent) = (&[Step::Delete][..], &[Step::Saw(None)][..]);
+        let once = [(1, 1, 0, delete), (2, 2, 3, &[put(1)]), (2, 4, 5, absent)];
+        assert!(passes(&once));
+        assert!(!passes(&[&once[..], &[(2, 6, 7, &[put(2)]), (2, 8, 9, absent)]].concat()));
+        assert!(passes(&[(1, 1, 0, &[put(1)]), (2, 2, 3, absent), (2, 4, 5, &[saw(1)])]));
+    }
+
+    #[test]
+    fn a_refused_write_is_never_read() {
+        assert!(!passes(&[(1, 1, 2, &[saw(1)])]));
+    }
+
+    #[test]
+    fn several_cells_change_together() {
+        assert!(!passes(&[(1, 1, 9, &[put(1), put(2)]), (2, 2, 3, &[saw(1), Step::Saw(None)])]));
+    }
+
+    #[test]
+    fn a_value_expires_near_its_deadline_and_for_good() {
+        let (expiring, absent) = (&[Step::Put(1, Some(WALL_ORIGIN_MS + 50))][..], &[Step::Saw(None)][..]);
+        assert!(passes(&[(1, 1, 2, expiring), (1, 46, 47, absent)]));
+        assert!(!passes(&[(1, 1, 2, expiring), (1, 40, 41, absent)]));
+        assert!(!passes(&[(1, 1, 2, expiring), (1, 60, 61, &[saw(1)])]));
+        assert!(!passes(&[(1, 1, 2, expiring), (1, 46, 47, absent), (2, 48, 49, &[saw(1)])]));
+    }
+}

@@ -1,0 +1,65 @@
+//! Simulated clients, the record of what they saw, and the check of that record.
+
+mod action;
+mod client;
+mod history;
+mod linearizability;
+mod value;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+pub use action::{Action, Family, Group};
+pub use client::{Client, Habits};
+
+use crate::world::World;
+use history::{Operation, Token};
+
+pub struct Workload {
+    pub world: Rc<World>,
+    pub groups: Vec<Group>,
+    /// The ports of compute nodes that have been started lately. Some may be dead.
+    pub addresses: RefCell<Vec<String>>,
+    /// Whether stored data has been destroyed, so that errors which say so are right.
+    pub damaged: Cell<bool>,
+    histories: RefCell<Vec<Vec<Operation>>>,
+    serial: Cell<u64>,
+}
+
+impl Workload {
+    pub fn new(world: Rc<World>, groups: Vec<Group>) -> Workload {
+        Workload {
+            world,
+            histories: RefCell::new(vec![Vec::new(); groups.len()]),
+            groups,
+            addresses: RefCell::default(),
+            damaged: Cell::new(false),
+            serial: Cell::new(0),
+        }
+    }
+
+    fn fresh_token(&self) -> Token {
+        self.serial.update(|serial| serial + 1);
+        self.serial.get()
+    }
+
+    /// Enters the operation where its call belongs: clients report batches in the order that they end.
+    fn record(&self, group: usize, operation: Operation) {
+        let history = &mut self.histories.borrow_mut()[group];
+        history.insert(history.partition_point(|earlier| earlier.called <= operation.called), operation);
+    }
+
+    /// After a loss has been accepted, keys may hold anything until they are written again. The histories so
+    /// far are kept, to be checked on their own.
+    pub fn begin_new_histories(&self) {
+        self.histories.borrow_mut().splice(0..0, vec![Vec::new(); self.groups.len()]);
+    }
+
+    pub fn operations(&self) -> usize {
+        self.histories.borrow().iter().map(Vec::len).sum()
+    }
+
+    pub fn check(&self, skew_ms: u64) -> Result<(), String> {
+        self.histories.borrow().iter().try_for_each(|history| linearizability::check(history, skew_ms))
+    }
+}

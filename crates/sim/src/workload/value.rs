@@ -1,0 +1,19 @@
+//! Values that name the write that made them, and that show any change to their bytes.
+
+use super::history::Token;
+
+pub const TOKEN_BYTES: usize = 8;
+
+/// At least [`TOKEN_BYTES`] long. Some end in zeros, which the wire and the journal leave out.
+pub fn encode(token: Token, length: usize) -> Vec<u8> {
+    let mut value = format!("{token:07x};").into_bytes();
+    let filler =
+        |index: usize| if token.is_multiple_of(5) { 0 } else { (token as usize + length + index / 3) as u8 };
+    value.extend((TOKEN_BYTES..length).map(filler));
+    value
+}
+
+pub fn decode(value: &[u8]) -> Option<Token> {
+    let token = Token::from_str_radix(str::from_utf8(value.get(..TOKEN_BYTES - 1)?).ok()?, 16).ok()?;
+    (encode(token, value.len()) == value).then_some(token)
+}

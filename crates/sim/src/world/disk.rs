@@ -1,0 +1,132 @@
+//! A disk that is slow, stalls, fails, and loses or tears what was not synced when the power went.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_host::sleep;
+use tenure_memory::{Area, Disk, Extent, Pages, pieces};
+
+use super::{Step, World};
+
+const SECTOR_BYTES: usize = 512;
+
+/// The journal area and the image area.
+pub type Platters = [Vec<u8>; 2];
+
+type Watcher = dyn Fn(&[u8]);
+
+struct Unsynced {
+    write: u64,
+    area: Area,
+    range: Range<usize>,
+    before: Vec<u8>,
+}
+
+/// Outlives the processes that use it.
+pub struct Drive {
+    world: Rc<World>,
+    latency: Duration,
+    /// What a read returns, synced or not.
+    pub platters: RefCell<Platters>,
+    unsynced: RefCell<Vec<Unsynced>>,
+    writes: Cell<u64>,
+    pub stalled_until: Cell<Duration>,
+    pub fails_next_write: Cell<bool>,
+    /// Shown everything that goes into the journal.
+    watcher: Box<Watcher>,
+}
+
+impl Drive {
+    pub fn new(
+        world: Rc<World>,
+        platters: Platters,
+        latency: Duration,
+        watcher: impl Fn(&[u8]) + 'static,
+    ) -> Drive {
+        Drive {
+            world,
+            latency,
+            platters: RefCell::new(platters),
+            unsynced: RefCell::default(),
+            writes: Cell::new(0),
+            stalled_until: Cell::default(),
+            fails_next_write: Cell::new(false),
+            watcher: Box::new(watcher),
+        }
+    }
+
+    /// Each unsynced write is kept, lost, or torn sector by sector, with garbage where bytes were changing.
+    pub fn lose_power(&self) {
+        let (dice, mut platters) = (&self.world.dice, self.platters.borrow_mut());
+        for Unsynced { area, range, before, .. } in self.unsynced.take().into_iter().rev() {
+            let fates: &[u8] = dice.pick(&[&b"k"[..], b"l", b"kl", b"kkklg"]);
+            let sectors =
+                platters[area as usize][range].chunks_mut(SECTOR_BYTES).zip(before.chunks(SECTOR_BYTES));
+            for (sector, before) in sectors {
+                match dice.pick(fates) {
+                    b'l' => sector.copy_from_slice(before),
+                    b'g' => (sector.iter_mut().zip(before))
+                        .filter(|(new, old)| **new != **old)
+                        .for_each(|(new, _)| *new = dice.bits() as u8),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    async fn take_time(&self) {
+        sleep(self.latency.mul_f64(self.world.dice.between(10..=100) as f64 / 100.0)).await;
+        while self.world.now() < self.stalled_until.get() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+pub struct Mounted(pub Rc<Drive>);
+
+impl Disk for Mounted {
+    fn length(&self, area: Area) -> u64 {
+        self.0.platters.borrow()[area as usize].len() as u64
+    }
+
+    async fn read(&self, area: Area, extents: &[Extent], mut buffer: Pages) -> io::Result<Pages> {
+        self.0.take_time().await;
+        for (offset, place) in pieces(extents) {
+            let stored = &self.0.platters.borrow()[area as usize][offset as usize..][..place.len()];
+            buffer[place].copy_from_slice(stored);
+        }
+        Ok(buffer)
+    }
+
+    async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
+        let drive = &self.0;
+        drive.take_time().await;
+        if !drive.world.is_running_thread_alive() {
+            return std::future::pending().await;
+        }
+        let write = drive.writes.replace(drive.writes.get() + 1);
+        for (offset, place) in pieces(extents) {
+            let (range, bytes) = (offset as usize..offset as usize + place.len(), &buffer[place]);
+            let stored = &mut drive.platters.borrow_mut()[area as usize][range.clone()];
+            drive.unsynced.borrow_mut().push(Unsynced { write, area, range, before: stored.to_vec() });
+            stored.copy_from_slice(bytes);
+            if area == Area::Journal {
+                (drive.watcher)(bytes);
+            }
+        }
+        drive.world.step(Step::DiskWrite);
+        drive.take_time().await;
+        if !drive.world.is_running_thread_alive() {
+            return std::future::pending().await;
+        } else if drive.fails_next_write.take() {
+            drive.lose_power();
+            return Err(io::Error::other("the simulated disk failed"));
+        }
+        drive.unsynced.borrow_mut().retain(|unsynced| unsynced.area != area || unsynced.write > write);
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! The simulator's side of [`tenure_host::hooks`].
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tenure_host::hooks::Observer;
+
+use super::{Step, World};
+
+#[derive(Default)]
+pub struct Hooks {
+    sabotage: Option<String>,
+    probes: RefCell<BTreeMap<&'static str, u64>>,
+    /// Each site's odds, drawn when it is first asked. Most sites are off in most runs.
+    provocations: RefCell<BTreeMap<&'static str, Option<usize>>>,
+}
+
+impl Hooks {
+    pub fn new(sabotage: Option<&str>) -> Hooks {
+        Hooks { sabotage: sabotage.map(str::to_owned), ..Hooks::default() }
+    }
+
+    pub fn probes(&self) -> BTreeMap<&'static str, u64> {
+        self.probes.borrow().clone()
+    }
+}
+
+struct Watcher(Rc<World>);
+
+impl Observer for Watcher {
+    fn probe(&self, name: &'static str) {
+        let world = &self.0;
+        world.note(format_args!("probe: {name}"));
+        let count = *world.hooks.probes.borrow_mut().entry(name).and_modify(|count| *count += 1).or_insert(1);
+        // A fault is most telling just after a rare branch, so common ones seldom count as steps.
+        if world.dice.one_in(count as usize) {
+            world.step(Step::RareBranch);
+        }
+    }
+
+    fn provoke(&self, name: &'static str) -> bool {
+        let dice = &self.0.dice;
+        let mut provocations = self.0.hooks.provocations.borrow_mut();
+        let odds =
+            provocations.entry(name).or_insert_with(|| dice.one_in(3).then(|| dice.pick(&[4, 20, 100])));
+        !self.0.calm.get() && odds.is_some_and(|odds| dice.one_in(odds))
+    }
+
+    fn sabotaged(&self, rule: &'static str) -> bool {
+        self.0.hooks.sabotage.as_deref() == Some(rule)
+    }
+}
+
+thread_local! {
+    static INSTALLED: RefCell<Option<Rc<World>>> = const { RefCell::new(None) };
+}
+
+pub fn install(world: Option<&Rc<World>>) {
+    INSTALLED.set(world.cloned());
+    tenure_host::hooks::observe(world.map(|world| Rc::new(Watcher(world.clone())) as Rc<dyn Observer>));
+}
+
+pub fn installed() -> Option<Rc<World>> {
+    INSTALLED.with_borrow(Clone::clone)
+}

@@ -1,0 +1,341 @@
+//! Reliable, ordered byte streams that can be slow, split, cut and reset.
+//!
+//! Bytes that a socket accepted stay in the network whatever becomes of their sender, and may arrive long
+//! after it has closed, died or seen a reset. That is how verbs come to be late.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use tenure_host::{Event, SocketId};
+use tenure_verbs::wire::{Request, Verb};
+use zerocopy::FromBytes;
+
+use super::process::{Socket, ThreadId};
+use super::{Death, Due, Effect, MachineId, Step, World};
+
+/// One direction of a connection. The other is `id ^ 1`, and the even one leaves the side that connected.
+pub type PipeId = usize;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub latency_ns: u64,
+    /// The longest that a ready thread waits for a processor.
+    pub wake_ns: u64,
+    pub window_bytes: usize,
+    /// One write in this many is split in two, or only partly accepted.
+    pub split_odds: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Endpoint {
+    pub thread: ThreadId,
+    pub socket: SocketId,
+}
+
+enum Packet {
+    Open(String),
+    Data(Bytes),
+    End,
+    Reset,
+}
+
+struct Pipe {
+    from: MachineId,
+    to: MachineId,
+    in_flight: VecDeque<(u64, Packet)>,
+    held_until: u64,
+    arrived: BytesMut,
+    /// Bytes written and not yet read.
+    backlog: usize,
+    writer_blocked: bool,
+    /// `None` before the accept and after the close.
+    reader: Option<Endpoint>,
+    reader_closed: bool,
+    ended: bool,
+    reset: bool,
+}
+
+#[derive(Default)]
+struct State {
+    pipes: Vec<Pipe>,
+    /// For each address, the threads that listen there and the connections that each has yet to accept.
+    listeners: BTreeMap<String, BTreeMap<Endpoint, VecDeque<PipeId>>>,
+    /// When each one-way cut heals.
+    cuts: BTreeMap<(MachineId, MachineId), u64>,
+    unpowered: BTreeSet<MachineId>,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    /// Where the roots and the segments begin on a memory node, so that traps can tell verbs apart.
+    pub landmarks: Cell<(u64, u64)>,
+    state: RefCell<State>,
+}
+
+impl Network {
+    pub fn new(weather: Weather) -> Network {
+        Network { weather, landmarks: Cell::default(), state: RefCell::default() }
+    }
+
+    /// Nothing passes from `from` to `to` for `span`; then it all arrives.
+    pub fn cut(&self, world: &World, from: MachineId, to: MachineId, span: Duration) {
+        self.state.borrow_mut().cuts.insert((from, to), world.now.get() + span.as_nanos() as u64);
+    }
+
+    /// A machine without power neither accepts nor refuses what is sent to it.
+    pub fn set_power(&self, world: &World, machine: MachineId, on: bool) {
+        let mut state = self.state.borrow_mut();
+        if !on {
+            state.unpowered.insert(machine);
+        } else if state.unpowered.remove(&machine) {
+            state.retry_deliveries(world);
+        }
+    }
+
+    pub(super) fn heal(&self, world: &World) {
+        let mut state = self.state.borrow_mut();
+        state.cuts.clear();
+        state.pipes.iter_mut().for_each(|pipe| pipe.held_until = 0);
+        state.retry_deliveries(world);
+    }
+
+    /// Resets each connection that `machine` made, with these odds. What it had sent arrives `late`.
+    pub fn reset_connections(&self, world: &World, machine: MachineId, odds: usize, late: Duration) {
+        let mut state = self.state.borrow_mut();
+        for id in (0..state.pipes.len()).step_by(2) {
+            if state.pipes[id].from == machine
+                && state.pipes[id ^ 1].reader.is_some()
+                && world.dice.one_in(odds)
+            {
+                state.strand(world, id, late);
+            }
+        }
+    }
+
+    pub(super) fn listen(&self, address: &str, endpoint: Endpoint) {
+        self.state
+            .borrow_mut()
+            .listeners
+            .entry(address.to_owned())
+            .or_default()
+            .insert(endpoint, VecDeque::new());
+    }
+
+    pub(super) fn connect(
+        &self,
+        world: &World,
+        from: MachineId,
+        own: Endpoint,
+        address: &str,
+    ) -> io::Result<PipeId> {
+        let target: SocketAddrV4 = address.parse().map_err(|_| ErrorKind::InvalidInput)?;
+        let to = MachineId(target.ip().octets()[3]);
+        let mut state = self.state.borrow_mut();
+        let id = state.pipes.len();
+        state.pipes.extend([Pipe::new(from, to, None), Pipe::new(to, from, Some(own))]);
+        state.send(world, id, Packet::Open(address.to_owned()));
+        Ok(id)
+    }
+
+    pub(super) fn accept(&self, address: &str, listener: Endpoint) -> Option<(PipeId, MachineId)> {
+        let mut state = self.state.borrow_mut();
+        let id = state.listeners.get_mut(address)?.get_mut(&listener)?.pop_front()?;
+        Some((id, state.pipes[id].to))
+    }
+
+    pub(super) fn attach(&self, world: &World, sending: PipeId, endpoint: Endpoint) {
+        let pipe = &mut self.state.borrow_mut().pipes[sending ^ 1];
+        pipe.reader = Some(endpoint);
+        if pipe.ended || pipe.reset {
+            pipe.tell_reader(world, Event::HungUp);
+        }
+    }
+
+    pub(super) fn read(&self, world: &World, sending: PipeId, buffer: &mut BytesMut) -> io::Result<usize> {
+        let pipes = &mut self.state.borrow_mut().pipes;
+        let pipe = &mut pipes[sending ^ 1];
+        let count = pipe.arrived.len().min(buffer.capacity() - buffer.len());
+        match count {
+            _ if pipe.reset => return Err(ErrorKind::ConnectionReset.into()),
+            0 if !pipe.ended => return Err(ErrorKind::WouldBlock.into()),
+            _ => buffer.extend_from_slice(&pipe.arrived[..count]),
+        }
+        pipe.arrived.advance(count);
+        pipe.backlog -= count;
+        if std::mem::take(&mut pipe.writer_blocked) {
+            pipes[sending].tell_reader(world, Event::Writable);
+        }
+        Ok(count)
+    }
+
+    pub(super) fn write(
+        &self,
+        world: &World,
+        id: PipeId,
+        mut bytes: Bytes,
+        effect: Option<Effect>,
+    ) -> io::Result<usize> {
+        let mut state = self.state.borrow_mut();
+        let (reset, ended) = (state.pipes[id ^ 1].reset, state.pipes[id ^ 1].ended);
+        let pipe = &mut state.pipes[id];
+        let room = self.weather.window_bytes.saturating_sub(pipe.backlog);
+        if reset || (room == 0 && ended) {
+            return Err(ErrorKind::BrokenPipe.into());
+        } else if room == 0 {
+            pipe.writer_blocked = true;
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        bytes.truncate(room);
+        let split = bytes.len() > 1 && world.dice.one_in(self.weather.split_odds);
+        let rest = split.then(|| bytes.split_off(1 + world.dice.below(bytes.len() - 1)));
+        let rest = rest.filter(|_| world.dice.one_in(2));
+        let count = bytes.len() + rest.as_ref().map_or(0, Bytes::len);
+        pipe.backlog += count;
+        for part in [bytes].into_iter().chain(rest) {
+            state.send(world, id, Packet::Data(part));
+        }
+        match effect {
+            Some(Effect::Delay(late)) => state.pipes[id].hold(world, late),
+            Some(Effect::Strand(late)) => state.strand(world, id, late),
+            _ => {}
+        }
+        Ok(count)
+    }
+
+    pub(super) fn close(&self, world: &World, socket: Socket, death: Death) {
+        let mut state = self.state.borrow_mut();
+        let (pipes, last) = match socket {
+            Socket::Stream(id) => (VecDeque::from([id]), true),
+            Socket::Listener(address, endpoint) => (
+                state.listeners.get_mut(&address).and_then(|all| all.remove(&endpoint)).unwrap_or_default(),
+                false,
+            ),
+        };
+        for id in pipes {
+            let inbound = &mut state.pipes[id ^ 1];
+            (inbound.reader, inbound.reader_closed) = (None, true);
+            let orderly = last && std::mem::take(&mut inbound.arrived).is_empty();
+            if death == Death::Kill {
+                state.send(world, id, if orderly { Packet::End } else { Packet::Reset });
+            }
+        }
+    }
+
+    pub(super) fn deliver(&self, world: &World, id: PipeId) {
+        let state = &mut *self.state.borrow_mut();
+        while let Some(&(time, _)) = state.pipes[id].in_flight.front() {
+            let pipe = &mut state.pipes[id];
+            if state.unpowered.contains(&pipe.to) {
+                return;
+            }
+            let time = time.max(pipe.held_until).max(*state.cuts.get(&(pipe.from, pipe.to)).unwrap_or(&0));
+            if time > world.now.get() {
+                return world.schedule(time, Due::Delivery(id));
+            }
+            let (_, packet) = pipe.in_flight.pop_front().expect("it has a front");
+            state.arrive(world, id, packet);
+        }
+    }
+
+    /// The kinds of step that sending these bytes amounts to. Bytes that are not verbs are just a send.
+    pub(super) fn steps_in(&self, mut bytes: &[u8]) -> Vec<Step> {
+        let (roots, segments) = self.landmarks.get();
+        let mut steps = vec![Step::Send];
+        while let Ok((request, _)) = Request::ref_from_prefix(bytes)
+            && let Some(verb) = request.verb()
+        {
+            steps.extend(match (verb, request.address.get()) {
+                (Verb::Write, _) => Some(Step::SendWipe),
+                (Verb::Cas, address) if address >= segments => Some(Step::SendSegmentSwap),
+                (Verb::Read, address) if address >= segments => Some(Step::SendSegmentRead),
+                (Verb::Cas, address) if address >= roots => Some(Step::SendRootSwap),
+                _ => None,
+            });
+            bytes = bytes.get(request.message_bytes()..).unwrap_or_default();
+        }
+        steps
+    }
+}
+
+impl State {
+    fn send(&mut self, world: &World, id: PipeId, packet: Packet) {
+        let latency = world.network.weather.latency_ns;
+        let time = world.now.get() + world.dice.between(latency / 2..=latency);
+        if self.pipes[id].in_flight.is_empty() {
+            world.schedule(time, Due::Delivery(id));
+        }
+        self.pipes[id].in_flight.push_back((time, packet));
+    }
+
+    fn arrive(&mut self, world: &World, id: PipeId, packet: Packet) {
+        let pipe = &mut self.pipes[id];
+        match packet {
+            Packet::Open(address) => match self.listeners.get_mut(&address).filter(|all| !all.is_empty()) {
+                Some(all) => {
+                    let chosen = world.dice.below(all.len());
+                    let (listener, waiting) = all.iter_mut().nth(chosen).expect("chosen among them");
+                    waiting.push_back(id ^ 1);
+                    world.thread(listener.thread).post(world, Event::Readable(listener.socket));
+                }
+                None => {
+                    pipe.reader_closed = true;
+                    self.send(world, id ^ 1, Packet::Reset);
+                }
+            },
+            Packet::Data(_) if pipe.reader_closed => self.send(world, id ^ 1, Packet::Reset),
+            Packet::Data(bytes) => {
+                pipe.arrived.extend_from_slice(&bytes);
+                pipe.tell_reader(world, Event::Readable);
+            }
+            Packet::End | Packet::Reset => {
+                pipe.ended = true;
+                pipe.reset |= matches!(packet, Packet::Reset);
+                pipe.tell_reader(world, Event::HungUp);
+            }
+        }
+    }
+
+    /// As a middlebox might: the sender is reset at once, and the receiver gets everything, late.
+    fn strand(&mut self, world: &World, id: PipeId, late: Duration) {
+        self.pipes[id].hold(world, late);
+        self.arrive(world, id ^ 1, Packet::Reset);
+    }
+
+    fn retry_deliveries(&self, world: &World) {
+        for (id, _) in self.pipes.iter().enumerate().filter(|(_, pipe)| !pipe.in_flight.is_empty()) {
+            world.schedule(world.now.get(), Due::Delivery(id));
+        }
+    }
+}
+
+impl Pipe {
+    fn new(from: MachineId, to: MachineId, reader: Option<Endpoint>) -> Pipe {
+        Pipe {
+            from,
+            to,
+            in_flight: VecDeque::new(),
+            held_until: 0,
+            arrived: BytesMut::new(),
+            backlog: 0,
+            writer_blocked: false,
+            reader,
+            reader_closed: false,
+            ended: false,
+            reset: false,
+        }
+    }
+
+    fn hold(&mut self, world: &World, span: Duration) {
+        self.held_until = self.held_until.max(world.now.get() + span.as_nanos() as u64);
+    }
+
+    fn tell_reader(&self, world: &World, event: fn(SocketId) -> Event) {
+        if let Some(reader) = self.reader {
+            world.thread(reader.thread).post(world, event(reader.socket));
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! Processes and their threads. Each thread is a [`Host`] with a runtime of its own.
+
+use std::cell::{Cell, RefCell};
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::{IpAddr, Ipv4Addr};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use slab::Slab;
+use tenure_host::{Doorbell, Event, Host, Instant, Runtime, SocketId};
+
+use super::network::{Endpoint, PipeId};
+use super::{Due, Step, World};
+
+pub type ThreadId = usize;
+const MILLION: i128 = 1_000_000;
+
+/// A machine outlives its processes. Its number is the last part of its address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MachineId(pub u8);
+
+impl MachineId {
+    pub fn ip(self) -> Ipv4Addr {
+        Ipv4Addr::new(127, 0, 1, self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// The kernel closes the process's connections.
+    Kill,
+    /// Peers hear nothing.
+    PowerLoss,
+}
+
+#[derive(Default)]
+pub struct Clock {
+    pub origin_ns: u64,
+    pub drift_ppm: i64,
+    pub wall_skew_ms: Cell<i64>,
+}
+
+impl Clock {
+    fn reading(&self, time: u64) -> Instant {
+        Instant(self.origin_ns + (i128::from(time) * (MILLION + i128::from(self.drift_ppm)) / MILLION) as u64)
+    }
+
+    /// A true time by which the clock has reached `reading`.
+    fn time_of(&self, reading: Instant) -> u64 {
+        let elapsed = i128::from(reading.0.saturating_sub(self.origin_ns));
+        u64::try_from(elapsed * MILLION / (MILLION + i128::from(self.drift_ppm)) + 1).unwrap_or(u64::MAX)
+    }
+}
+
+pub struct Process {
+    pub name: String,
+    pub machine: MachineId,
+    pub clock: Clock,
+    death: Cell<Option<Death>>,
+    threads: RefCell<Vec<ThreadId>>,
+}
+
+impl Process {
+    pub fn new(name: String, machine: MachineId, clock: Clock) -> Rc<Process> {
+        Rc::new(Process { name, machine, clock, death: Cell::new(None), threads: RefCell::default() })
+    }
+
+    pub fn death(&self) -> Option<Death> {
+        self.death.get()
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.death().is_none()
+    }
+
+    pub fn spawn_thread(self: &Rc<Process>, world: &Rc<World>, main: impl Future<Output = ()> + 'static) {
+        let id = world.threads.borrow().len();
+        let thread = Rc::new(Thread {
+            id,
+            name: format!("{}.{}", self.name, self.threads.borrow().len()),
+            process: self.clone(),
+            runtime: RefCell::default(),
+            events: RefCell::default(),
+            sockets: RefCell::default(),
+            next_turn: Cell::new(u64::MAX),
+            frozen_until: Cell::new(0),
+            exited: Cell::new(false),
+        });
+        let bell = Arc::new(Bell { thread: id, rung: world.doorbells.clone() });
+        let runtime = Runtime::new(Rc::new(Machine { world: world.clone(), thread: thread.clone(), bell }));
+        runtime.enter(|| tenure_host::spawn(main));
+        thread.runtime.replace(Some(runtime));
+        thread.turn_by(world, 0);
+        self.threads.borrow_mut().push(id);
+        world.threads.borrow_mut().push(thread);
+    }
+
+    pub fn freeze(&self, world: &World, span: Duration) {
+        self.threads.borrow().iter().for_each(|&id| world.thread(id).freeze(world, span));
+    }
+
+    /// At the end of a run, when nobody is left to tell.
+    pub(super) fn abandon(&self) {
+        self.death.set(Some(Death::PowerLoss));
+    }
+
+    /// A thread that is inside a turn runs on to its end, but nothing that it does leaves the process.
+    pub fn kill(&self, world: &World, death: Death) {
+        if !self.is_alive() {
+            return;
+        }
+        self.death.set(Some(death));
+        world.network.set_power(world, self.machine, death == Death::Kill);
+        for thread in self.threads.borrow().iter().map(|&id| world.thread(id)) {
+            for (_, socket) in thread.sockets.borrow().iter() {
+                world.network.close(world, socket.clone(), death);
+            }
+            thread.thaw(world);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub enum Socket {
+    Listener(String, Endpoint),
+    /// Named by the pipe that it sends on.
+    Stream(PipeId),
+}
+
+pub struct Thread {
+    id: ThreadId,
+    pub name: String,
+    pub process: Rc<Process>,
+    /// Taken out during a turn.
+    runtime: RefCell<Option<Runtime>>,
+    events: RefCell<Vec<Event>>,
+    sockets: RefCell<Slab<Socket>>,
+    next_turn: Cell<u64>,
+    frozen_until: Cell<u64>,
+    pub exited: Cell<bool>,
+}
+
+impl Thread {
+    pub fn post(&self, world: &World, event: Event) {
+        self.events.borrow_mut().push(event);
+        self.turn_by(world, 0);
+    }
+
+    /// Asks for a turn at `time`, plus the scheduler's whim.
+    fn turn_by(&self, world: &World, time: u64) {
+        let earliest = time.max(world.now.get()).max(self.frozen_until.get());
+        let time = earliest.saturating_add(world.dice.between(1000..=world.network.weather.wake_ns));
+        if time < self.next_turn.get() {
+            self.next_turn.set(time);
+            world.schedule(time, Due::Turn(self.id));
+        }
+    }
+
+    pub fn freeze(&self, world: &World, span: Duration) {
+        self.frozen_until.set(self.frozen_until.get().max(world.now.get() + span.as_nanos() as u64));
+        self.next_turn.set(u64::MAX);
+        self.turn_by(world, 0);
+    }
+
+    pub fn thaw(&self, world: &World) {
+        self.frozen_until.set(0);
+        self.turn_by(world, 0);
+    }
+
+    pub fn is_frozen(&self, world: &World) -> bool {
+        world.now.get() < self.frozen_until.get()
+    }
+
+    pub fn turn(self: Rc<Thread>, world: &Rc<World>, scheduled: u64) {
+        if scheduled != self.next_turn.get() {
+            return;
+        }
+        self.next_turn.set(u64::MAX);
+        let Some(runtime) = self.runtime.take() else { return };
+        if self.process.is_alive() {
+            let due = self.enter(world, || runtime.turn(self.events.take())).flatten();
+            if !self.events.borrow().is_empty() {
+                self.turn_by(world, 0);
+            } else if let Some(due) = due {
+                self.turn_by(world, self.process.clock.time_of(due));
+            }
+        }
+        self.runtime.replace(Some(runtime));
+        if !self.process.is_alive() || self.exited.get() {
+            self.destroy(world);
+        }
+    }
+
+    pub fn destroy(self: Rc<Thread>, world: &World) {
+        self.enter(world, || drop(self.runtime.take()));
+    }
+
+    fn enter<T>(self: &Rc<Thread>, world: &World, action: impl FnOnce() -> T) -> Option<T> {
+        world.running.borrow_mut().push(self.clone());
+        let outcome = catch_unwind(AssertUnwindSafe(action)).map_err(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            world.fail(format_args!("panic: {} (in {})", text.unwrap_or("?"), self.name));
+        });
+        world.running.borrow_mut().pop();
+        outcome.ok()
+    }
+}
+
+struct Bell {
+    thread: ThreadId,
+    rung: Arc<Mutex<Vec<ThreadId>>>,
+}
+
+impl Doorbell for Bell {
+    fn ring(&self) {
+        self.rung.lock().expect("only this thread locks it").push(self.thread);
+    }
+}
+
+/// What one thread sees of the world.
+struct Machine {
+    world: Rc<World>,
+    thread: Rc<Thread>,
+    bell: Arc<Bell>,
+}
+
+impl Machine {
+    fn socket(&self, id: SocketId) -> io::Result<Socket> {
+        match self.thread.process.is_alive() {
+            true => Ok(self.thread.sockets.borrow()[id].clone()),
+            false => Err(ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn pipe(&self, id: SocketId) -> io::Result<PipeId> {
+        let Socket::Stream(pipe) = self.socket(id)? else { return Err(ErrorKind::NotConnected.into()) };
+        Ok(pipe)
+    }
+
+    fn open(&self, open: impl FnOnce(Endpoint) -> io::Result<Socket>) -> io::Result<SocketId> {
+        if !self.thread.process.is_alive() {
+            return Err(ErrorKind::NetworkDown.into());
+        }
+        let socket = self.thread.sockets.borrow().vacant_key();
+        let opened = open(Endpoint { thread: self.thread.id, socket })?;
+        Ok(self.thread.sockets.borrow_mut().insert(opened))
+    }
+}
+
+impl Host for Machine {
+    fn now(&self) -> Instant {
+        let reading = self.thread.process.clock.reading(self.world.now.get());
+        self.world.step(Step::Clock);
+        reading
+    }
+
+    fn wall_ms(&self) -> u64 {
+        self.world.wall_ms().saturating_add_signed(self.thread.process.clock.wall_skew_ms.get())
+    }
+
+    fn random(&self) -> u128 {
+        self.world.step(Step::Random);
+        self.world.dice.bits()
+    }
+
+    fn connect(&self, address: &str) -> io::Result<SocketId> {
+        let from = self.thread.process.machine;
+        self.open(|endpoint| {
+            self.world.network.connect(&self.world, from, endpoint, address).map(Socket::Stream)
+        })
+    }
+
+    fn listen(&self, address: &str) -> io::Result<SocketId> {
+        self.open(|endpoint| {
+            self.world.network.listen(address, endpoint);
+            Ok(Socket::Listener(address.to_owned(), endpoint))
+        })
+    }
+
+    fn accept(&self, listener: SocketId) -> io::Result<(SocketId, IpAddr)> {
+        let Socket::Listener(address, listening) = self.socket(listener)? else {
+            return Err(ErrorKind::InvalidInput.into());
+        };
+        let (pipe, peer) = self.world.network.accept(&address, listening).ok_or(ErrorKind::WouldBlock)?;
+        let socket = self.open(|endpoint| {
+            self.world.network.attach(&self.world, pipe, endpoint);
+            Ok(Socket::Stream(pipe))
+        })?;
+        Ok((socket, peer.ip().into()))
+    }
+
+    fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
+        self.world.step(Step::Receive);
+        self.world.network.read(&self.world, self.pipe(socket)?, buffer)
+    }
+
+    fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        let (world, mut bytes) = (&self.world, BytesMut::new());
+        pieces.iter().for_each(|piece| bytes.extend_from_slice(piece));
+        let steps = if world.is_armed() { world.network.steps_in(&bytes) } else { Vec::new() };
+        let effect = steps.into_iter().find_map(|step| world.step(step));
+        world.network.write(world, self.pipe(socket)?, bytes.freeze(), effect)
+    }
+
+    fn close(&self, id: SocketId) {
+        if let Ok(socket) = self.socket(id) {
+            self.thread.sockets.borrow_mut().remove(id);
+            self.world.network.close(&self.world, socket, Death::Kill);
+        }
+    }
+
+    fn doorbell(&self) -> Arc<dyn Doorbell> {
+        self.bell.clone()
+    }
+}

@@ -1,0 +1,90 @@
+//! Faults that strike in the middle of a turn, at a chosen kind of step.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::{Death, MachineId, World};
+
+/// Pauses nest on the real stack, and an outer one cannot end before an inner one.
+const MOST_NESTED_PAUSES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// After the clock is read and before the reading is used.
+    Clock,
+    /// Drawing a stamp, which precedes every CAS.
+    Random,
+    Receive,
+    RareBranch,
+    /// Any write to a socket. The kinds below say what the bytes hold.
+    Send,
+    SendWipe,
+    SendRootSwap,
+    SendSegmentSwap,
+    SendSegmentRead,
+    DiskWrite,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Effect {
+    PauseThread(Duration),
+    PauseProcess(Duration),
+    Die(Death),
+    /// What is being sent, and all that follows it on that connection, arrives this late.
+    Delay(Duration),
+    /// What is being sent arrives this late, though the sender sees its connection reset at once.
+    Strand(Duration),
+}
+
+#[derive(Clone, Debug)]
+pub struct Trap {
+    pub machines: Vec<MachineId>,
+    pub step: Step,
+    /// How many such steps pass unharmed first.
+    pub spared: u64,
+    pub effect: Effect,
+}
+
+impl World {
+    pub fn arm(&self, trap: Trap) {
+        self.traps.borrow_mut().push(trap);
+    }
+
+    pub(super) fn is_armed(&self) -> bool {
+        !self.traps.borrow().is_empty()
+    }
+
+    /// Counts a step of the running thread. Effects on a connection are returned for the caller to apply.
+    pub(super) fn step(self: &Rc<World>, step: Step) -> Option<Effect> {
+        if !self.is_armed() {
+            return None;
+        }
+        let thread = self.running.borrow().last().cloned().filter(|thread| thread.process.is_alive())?;
+        let effect = self.spring(thread.process.machine, step)?;
+        self.note(format_args!("FAULT at {step:?}: {effect:?}"));
+        match effect {
+            Effect::Delay(_) | Effect::Strand(_) => return Some(effect),
+            Effect::Die(death) => thread.process.kill(self, death),
+            _ if self.running.borrow().len() > MOST_NESTED_PAUSES => {}
+            Effect::PauseThread(span) | Effect::PauseProcess(span) => {
+                thread.freeze(self, span);
+                if let Effect::PauseProcess(_) = effect {
+                    thread.process.freeze(self, span);
+                }
+                self.run_while(|| thread.is_frozen(self));
+                self.note(format_args!("resumes"));
+            }
+        }
+        None
+    }
+
+    fn spring(&self, machine: MachineId, step: Step) -> Option<Effect> {
+        let mut traps = self.traps.borrow_mut();
+        let index = traps.iter().position(|trap| trap.step == step && trap.machines.contains(&machine))?;
+        match traps[index].spared.checked_sub(1) {
+            Some(spared) => traps[index].spared = spared,
+            None => return Some(traps.remove(index).effect),
+        }
+        None
+    }
+}
