@@ -14,6 +14,8 @@ use crate::pool::LANES;
 const RETRY: Duration = Duration::from_millis(15);
 /// A refusal costs several reads to reach, and seldom changes.
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_millis(250);
+/// The longest that a refusal is repeated without another look.
+pub(crate) const REFUSAL_LIFE: Duration = RETRY_AFTER_REFUSAL.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) struct Line {
@@ -56,10 +58,11 @@ impl Line {
             if let Some(link) = self.live(lane) {
                 return Ok(link);
             }
-            if let Some(refusal) = self.failure().filter(PoolError::is_permanent) {
-                self.start(lane, &attempt);
+            if let Some(refusal) = self.failure().filter(PoolError::is_permanent)
+                && now() < self.next_attempt.get()
+            {
                 sleep(RETRY).await;
-                return self.live(lane).ok_or(refusal);
+                return Err(refusal);
             }
             self.start(lane, &attempt);
             self.attempt_ended.notified().await;

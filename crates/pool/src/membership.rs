@@ -9,6 +9,7 @@ use tenure_verbs::{Link, LinkLost};
 use crate::disk::Disk;
 use crate::init::prepare;
 use crate::lease::outlasting;
+use crate::line::REFUSAL_LIFE;
 use crate::options::check_member_size;
 use crate::records::{ENTRY_BYTES, Entry};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError};
@@ -104,7 +105,10 @@ pub async fn accept_loss<Failure: Display>(
     let noted = member.notes.iter().filter_map(|note| Some(note.get()?.incarnation));
     let incarnation = noted.fold(entry.incarnation, u32::max) + 1;
     announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
-    disk.mark_ready().await.map(drop)
+    disk.mark_ready().await?;
+    // Success should mean that no worker refuses the member any more.
+    sleep(REFUSAL_LIFE).await;
+    Ok(())
 }
 
 /// A private handle on the pool that admits `disk` as `id`, and writes no notes.

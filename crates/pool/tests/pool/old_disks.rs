@@ -109,6 +109,7 @@ fn accepting_a_loss_begins_a_new_history() {
             replace_disk(&mut nodes[1], &if empty { TempDir::new().unwrap() } else { old });
             assert_eq!(verdict(&running, VICTIM).await, Some(refusal));
             accept(&open(&nodes).await).await.unwrap();
+            assert_eq!(verdict(&running, VICTIM).await, None);
             lease.changed().until(|| lease.is_revoked()).await;
             let written = write(&running, VICTIM).await;
             assert_eq!(word(&open(&nodes[1..]).await, VICTIM).await.unwrap(), written);

@@ -30,8 +30,8 @@ pub struct Args {
     /// A file with the clients' password. Each further line is accepted too, and changes apply within a second
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
-    /// Let clients in without a password, even from other machines
-    #[arg(long, conflicts_with = "password_file")]
+    /// Allow listening beyond loopback without --password-file
+    #[arg(long)]
     no_password: bool,
     /// Also serve any key here, for clients with no cluster support
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]

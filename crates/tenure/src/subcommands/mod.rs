@@ -1,5 +1,6 @@
 //! One module a subcommand.
 
+mod accept_loss;
 mod add_memory;
 mod check;
 mod compute;
@@ -34,6 +35,8 @@ pub enum Subcommand {
     AddMemory(add_memory::Args),
     /// Tell a running cluster that a memory node has a new address
     MoveMemory(move_memory::Args),
+    /// Go on with a refused memory node's old or empty disk, giving up the writes that it lacks
+    AcceptLoss(accept_loss::Args),
     /// Measure a cluster under load, and check every answer
     Bench(Box<tenure_bench::Args>),
     /// Save a live cluster's keys to a file
@@ -56,6 +59,7 @@ impl Subcommand {
             Subcommand::Check(args) => check::run(args)?,
             Subcommand::AddMemory(args) => add_memory::run(args)?,
             Subcommand::MoveMemory(args) => move_memory::run(args)?,
+            Subcommand::AcceptLoss(args) => accept_loss::run(args)?,
             Subcommand::Bench(args) => return tenure_bench::run(*args),
             Subcommand::Backup(args) => tenure_transfer::backup::run(args)?,
             Subcommand::Restore(args) => tenure_transfer::restore::run(args)?,

@@ -1,12 +1,16 @@
 //! Looking at a running cluster, and changing its memory nodes.
 
+use std::fs;
+use std::process::Command;
+
 use serde_json::Value;
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, Fleet, Reply};
 
 use crate::support::{
-    Tenure, call, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys,
+    KEYS, Tenure, call, check_keys, eventually, fails, fleet, memory_line, port, read_keys, succeeds,
+    write_keys,
 };
 
 #[track_caller]
@@ -79,4 +83,57 @@ fn a_memory_node_can_restart_at_a_new_address() {
     succeeds(&format!("move-memory --pool {} --address {}", fleet.pool(), elsewhere.address));
     check_keys(seed, "before");
     write_keys(seed, "after");
+}
+
+/// Brings memory node 1 back with an old copy of its disk, or with none, and returns the keys' values once
+/// that loss has been accepted.
+fn lose_a_disk(empty: bool) -> Vec<Reply> {
+    let directory = TempDir::new().unwrap();
+    let mut fleet = fleet(directory.path());
+    let (seed, disk, copy) =
+        (fleet.address(Compute(0)).unwrap(), fleet.data_directory(Memory(1)), directory.path().join("copy"));
+    write_keys(seed, "old");
+    fleet.kill(Memory(1)).unwrap();
+    assert!(Command::new("cp").arg("-r").arg(&disk).arg(&copy).status().unwrap().success());
+    fleet.restart(Memory(1)).unwrap();
+    write_keys(seed, "new");
+    let accept = format!("accept-loss --member 1 --pool {}", fleet.pool());
+    fails(&accept, "not refused");
+
+    fleet.kill(Memory(1)).unwrap();
+    fs::remove_dir_all(&disk).unwrap();
+    if !empty {
+        fs::rename(copy, disk).unwrap();
+    }
+    fleet.restart(Memory(1)).unwrap();
+    status_when(&fleet, "the refusal", |status| status["memory_nodes"][1]["state"] == "refused");
+    fails(&format!("init --pool {}", fleet.pool()), "already");
+    eventually("an error that names the memory node", || {
+        let ask = |key: u32| Client::connect(seed).unwrap().call(&["GET", &key.to_string()]).unwrap();
+        let errors = KEYS.map(ask).filter_map(|reply| match reply {
+            Reply::Error(error) => Some(error),
+            value => (value != Reply::Bulk("new".into())).then(|| panic!("answered {value:?}")),
+        });
+        errors.filter(|error| error.contains("memory node 1") && error.contains("accept-loss")).last()
+    });
+
+    succeeds(&accept);
+    let values = read_keys(seed);
+    write_keys(seed, "after");
+    check_keys(seed, "after");
+    status_when(&fleet, "health", |status| status["ok"] == true);
+    assert!(succeeds(&format!("check --pool {}", fleet.pool())).contains("sound"));
+    values
+}
+
+#[test]
+fn an_old_or_empty_disk_is_refused_until_its_loss_is_accepted() {
+    for (empty, lost) in [(false, Reply::Bulk("old".into())), (true, Reply::Nil)] {
+        let (kept, others): (Vec<Reply>, Vec<Reply>) =
+            lose_a_disk(empty).into_iter().partition(|value| *value == Reply::Bulk("new".into()));
+        assert!(
+            !kept.is_empty() && !others.is_empty() && others.iter().all(|value| *value == lost),
+            "{others:?}"
+        );
+    }
 }

@@ -125,7 +125,7 @@ pub fn call(seed: SocketAddr, command: &[&str]) -> Reply {
     })
 }
 
-const KEYS: std::ops::Range<u32> = 0..40;
+pub const KEYS: std::ops::Range<u32> = 0..40;
 
 #[track_caller]
 pub fn write_keys(seed: SocketAddr, value: &str) {
