@@ -1,0 +1,150 @@
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use crate::support::*;
+
+const KEYS: usize = 64;
+
+fn await_progress(rounds: &AtomicU64) {
+    let before = rounds.load(Relaxed);
+    eventually("the client makes progress", || rounds.load(Relaxed) > before + 10);
+}
+
+/// Joins two nodes, and has them and the first node leave.
+fn join_and_leave(cluster: &mut Cluster, rounds: &AtomicU64) {
+    await_progress(rounds);
+    let joiners = [0, 1].map(|_| cluster.fleet.add_compute().unwrap());
+    cluster.wait_until_all_have_slots();
+    await_progress(rounds);
+    for node in [joiners[0], joiners[1], NodeId::Compute(0)] {
+        cluster.fleet.terminate(node).unwrap();
+        assert!(cluster.fleet.wait_for_exit(node).unwrap().success());
+    }
+    await_progress(rounds);
+}
+
+#[test]
+fn forwarded_pipelines_keep_their_order_and_meet_no_error_while_partitions_move() {
+    let mut cluster = Cluster::start(1, 2);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let (rounds, stop) = (AtomicU64::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _stop = SetOnDrop(&stop);
+        scope.spawn(|| {
+            let (mut wire, mut counts) = (Wire::connect(port), [0; KEYS]);
+            while !stop.load(Relaxed) {
+                let (mut commands, mut expected) = (Vec::new(), Vec::new());
+                for key in (0..KEYS).cycle().take(4 * KEYS) {
+                    counts[key] += 1;
+                    commands.extend([format!("INCR k{key}"), format!("GET k{key}")]);
+                    expected.extend([Value::Integer(counts[key]), bulk(counts[key].to_string())]);
+                }
+                for (reply, expected) in wire.pipeline(&commands).unwrap().iter().zip(&expected) {
+                    assert_eq!(reply, expected);
+                }
+                rounds.fetch_add(1, Relaxed);
+            }
+        });
+        join_and_leave(&mut cluster, &rounds);
+    });
+}
+
+#[test]
+fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves() {
+    let mut cluster = Cluster::start(2, 2);
+    let seed = cluster.address(0);
+    let (rounds, stop) = (AtomicU64::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _stop = SetOnDrop(&stop);
+        scope.spawn(|| {
+            let (mut wires, mut owners) = (BTreeMap::<SocketAddr, Wire>::new(), [seed; KEYS]);
+            while !stop.load(Relaxed) {
+                let expected = Value::Integer(rounds.load(Relaxed) as i64 + 1);
+                for (key, owner) in owners.iter_mut().enumerate() {
+                    // The least patient of the common clients tries four times.
+                    let reply = (0..4).find_map(|_| {
+                        let wire = wires.entry(*owner).or_insert_with(|| Wire::connect(*owner));
+                        let reply = wire.call(&format!("INCR k{key}"));
+                        let Some(target) = moved_to(&reply) else { return Some(reply) };
+                        assert_ne!(std::mem::replace(owner, target), target, "redirected to itself");
+                        None
+                    });
+                    assert_eq!(reply.as_ref(), Some(&expected));
+                }
+                rounds.fetch_add(1, Relaxed);
+            }
+        });
+        join_and_leave(&mut cluster, &rounds);
+    });
+}
+
+#[test]
+fn a_write_forwarded_to_a_node_that_goes_silent_is_neither_refused_nor_sent_twice() {
+    let mut cluster = Cluster::start(1, 1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let (mut writer, mut reader) = (Wire::connect(port), Wire::connect(port));
+    let mut key = String::new();
+    eventually("the first node serves a key", || {
+        let mut keys = (0..1000).map(|key| format!("k{key}"));
+        key = keys.find(|key| cluster.connect(1).named_for(key) == Some(cluster.address(0))).unwrap();
+        let before = writer.counter("forwarded_requests");
+        writer.call(&format!("SET {key} 1")) == ok() && writer.counter("forwarded_requests") > before
+    });
+
+    cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(writer.pipeline(&[format!("INCR {key}")]).is_err(), "the outcome is unknown"));
+        eventually("the key is back", || error_code(&reader.call(&format!("GET {key}"))) != Some("TRYAGAIN"));
+    });
+    cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
+    cluster.wait_until_all_have_slots();
+    assert!([bulk("1"), bulk("2")].contains(&reader.call(&format!("GET {key}"))));
+    assert_eq!(reader.counter("unknown_outcomes"), 1);
+}
+
+#[test]
+fn after_a_kill_requests_wait_or_are_refused_in_order() {
+    let mut cluster = Cluster::start(1, 1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let (mut wire, mut counts) = (Wire::connect(port), [0; KEYS]);
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let commands: Vec<String> = (0..2 * KEYS).map(|index| format!("INCR k{}", index % KEYS)).collect();
+    eventually("every key is served", || {
+        let mut refused = [false; KEYS];
+        for (index, reply) in wire.pipeline(&commands).unwrap().iter().enumerate() {
+            let key = index % KEYS;
+            if error_code(reply) == Some("TRYAGAIN") {
+                refused[key] = true;
+                continue;
+            }
+            assert!(!refused[key], "a request overtook a refused one");
+            counts[key] += 1;
+            assert_eq!(reply, &Value::Integer(counts[key]));
+        }
+        !refused.contains(&true)
+    });
+}
+
+#[test]
+fn a_write_given_up_on_in_a_frozen_node_does_not_come_back_when_it_wakes() {
+    let mut cluster = Cluster::start(1, 1);
+    let (frozen, port) = cluster.add_with_port("--any-key-listen");
+    let mut impatient = Wire::connect(port);
+    assert_eq!(impatient.call("SET key first"), ok());
+    cluster.fleet.freeze(frozen).unwrap();
+    for mut wire in [impatient, Wire::connect(port)] {
+        wire.stream.write_all(&encode(&["SET key old"])).unwrap();
+    }
+    cluster.fleet.wait_until_ready().unwrap();
+    eventually("the other node serves the key", || cluster.connect(0).call("SET key new") == ok());
+
+    cluster.fleet.thaw(frozen).unwrap();
+    cluster.wait_until_all_have_slots();
+    assert_eq!(Wire::connect(port).call("GET key"), bulk("new"));
+}

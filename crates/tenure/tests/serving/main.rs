@@ -1,0 +1,9 @@
+//! What clients see of compute nodes, on real processes.
+
+mod forwarding;
+mod hot_keys;
+mod monitoring;
+mod overload;
+mod protocol;
+mod support;
+mod transactions;

@@ -1,0 +1,189 @@
+use std::io::{self, Read, Write};
+use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use socket2::{Domain, Socket, Type};
+use tempfile::TempDir;
+use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
+use tenure_resp::{ReplyParser, Value, key_slot, write_request};
+
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub fleet: Fleet,
+    _directory: TempDir,
+    reserved_ports: Vec<Port>,
+}
+
+impl Cluster {
+    pub fn start(compute_nodes: usize, threads: usize) -> Cluster {
+        Cluster::start_with(|config| (config.compute_nodes, config.threads) = (compute_nodes, threads))
+    }
+
+    pub fn start_with(adjust: impl FnOnce(&mut Config)) -> Cluster {
+        let directory = TempDir::new().unwrap();
+        let mut config = Config::new(env!("CARGO_BIN_EXE_tenure"), directory.path());
+        adjust(&mut config);
+        let mut cluster = Cluster { fleet: Fleet::start(config).unwrap(), _directory: directory, reserved_ports: Vec::new() };
+        cluster.wait_until_all_have_slots();
+        cluster
+    }
+
+    /// Adds a node that also listens on the opt-in port that `flag` names.
+    pub fn add_with_port(&mut self, flag: &str) -> (NodeId, SocketAddr) {
+        let port = Port::reserve(0).unwrap();
+        let address = port.address;
+        self.reserved_ports.push(port);
+        let node = self.fleet.add_compute_with(&[flag, &address.to_string()]).unwrap();
+        self.wait_until_all_have_slots();
+        (node, address)
+    }
+
+    pub fn wait_until_all_have_slots(&mut self) {
+        self.fleet.wait_until_ready().unwrap();
+        let addresses = self.fleet.compute_addresses();
+        if addresses.len() == 1 {
+            return;
+        }
+        eventually("every node has slots", || {
+            let map = Client::connect(self.address(0)).unwrap().slots().unwrap();
+            addresses.iter().all(|&address| map.iter().any(|range| range.owner == address))
+        });
+    }
+
+    pub fn address(&self, node: usize) -> SocketAddr {
+        self.fleet.address(NodeId::Compute(node)).unwrap()
+    }
+
+    pub fn connect(&self, node: usize) -> Wire {
+        Wire::connect(self.address(node))
+    }
+
+    pub fn node_at(&mut self, address: SocketAddr) -> NodeId {
+        let running = self.fleet.running();
+        running.into_iter().find(|&node| self.fleet.address(node).unwrap() == address).unwrap()
+    }
+}
+
+/// A connection that can pipeline, and speak either protocol.
+pub struct Wire {
+    pub stream: TcpStream,
+    input: BytesMut,
+    parser: ReplyParser,
+}
+
+impl Wire {
+    pub fn connect(address: SocketAddr) -> Wire {
+        Wire::connect_from([127, 0, 0, 1].into(), address).unwrap()
+    }
+
+    pub fn connect_from(source: IpAddr, address: SocketAddr) -> io::Result<Wire> {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.bind(&SocketAddr::new(source, 0).into())?;
+        socket.connect(&address.into())?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.set_write_timeout(Some(PATIENCE))?;
+        Ok(Wire { stream: socket.into(), input: BytesMut::new(), parser: ReplyParser::default() })
+    }
+
+    pub fn receive(&mut self) -> io::Result<Value> {
+        let mut buffer = [0; 16 << 10];
+        loop {
+            if let Some(value) = self.parser.parse(&mut self.input).unwrap() {
+                return Ok(value);
+            }
+            match self.stream.read(&mut buffer)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => self.input.extend_from_slice(&buffer[..count]),
+            }
+        }
+    }
+
+    /// Sends all the commands, whose words are separated by spaces, and then reads all the replies.
+    pub fn pipeline(&mut self, commands: &[impl AsRef<str>]) -> io::Result<Vec<Value>> {
+        self.stream.write_all(&encode(commands))?;
+        commands.iter().map(|_| self.receive()).collect()
+    }
+
+    pub fn call(&mut self, command: &str) -> Value {
+        self.pipeline(&[command]).unwrap().remove(0)
+    }
+
+    pub fn counter(&mut self, name: &str) -> u64 {
+        let info = self.call("INFO");
+        let mut fields = info.as_text().unwrap().lines().filter_map(|line| line.split_once(':'));
+        fields.find(|(field, _)| *field == name).unwrap().1.parse().unwrap()
+    }
+
+    /// The node that this node's slot map names for `key`.
+    pub fn named_for(&mut self, key: &str) -> Option<SocketAddr> {
+        let slot = i64::from(key_slot(key.as_bytes()));
+        let map = self.pipeline(&["CLUSTER SLOTS"]).ok()?.remove(0);
+        map.as_array()?.iter().find_map(|range| {
+            let [Value::Integer(first), Value::Integer(last), node] = range.as_array()? else { return None };
+            let [host, Value::Integer(port), _] = node.as_array()? else { return None };
+            let address = SocketAddr::new(host.as_text()?.parse().ok()?, *port as u16);
+            (*first..=*last).contains(&slot).then_some(address)
+        })
+    }
+
+    pub fn is_closed(&mut self) -> bool {
+        use io::ErrorKind::{ConnectionReset, UnexpectedEof};
+        self.receive().is_err_and(|error| matches!(error.kind(), UnexpectedEof | ConnectionReset))
+    }
+}
+
+pub fn encode(commands: &[impl AsRef<str>]) -> BytesMut {
+    let mut bytes = BytesMut::new();
+    for command in commands {
+        write_request(&mut bytes, &command.as_ref().split(' ').collect::<Vec<_>>());
+    }
+    bytes
+}
+
+pub fn status(text: &'static str) -> Value {
+    Value::Status(Bytes::from(text))
+}
+
+pub fn ok() -> Value {
+    status("OK")
+}
+
+pub fn bulk(text: impl Into<String>) -> Value {
+    Value::Bulk(Bytes::from(text.into()))
+}
+
+/// The first word of an error.
+pub fn error_code(value: &Value) -> Option<&str> {
+    let Value::Error(text) = value else { return None };
+    str::from_utf8(text).unwrap().split(' ').next()
+}
+
+pub fn moved_to(value: &Value) -> Option<SocketAddr> {
+    let Value::Error(text) = value else { return None };
+    Some(str::from_utf8(text).unwrap().strip_prefix("MOVED ")?.split_once(' ')?.1.parse().unwrap())
+}
+
+/// The value after `name` in a map, which RESP2 sends as an array.
+pub fn field<'a>(map: &'a Value, name: &str) -> &'a Value {
+    &map.as_array().unwrap().chunks(2).find(|pair| pair[0].as_text() == Some(name)).unwrap()[1]
+}
+
+pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Sets a flag when dropped, so that a failed assertion still stops a test's threads.
+pub struct SetOnDrop<'a>(pub &'a std::sync::atomic::AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+}
