@@ -1,6 +1,6 @@
 use tenure_verbs::Secrets;
 
-/// A compute node's settings. Budgets are for the whole node, and are divided among its threads.
+/// A compute node's settings.
 #[derive(Clone)]
 pub struct Config {
     /// For cluster clients and for peers.
@@ -12,6 +12,7 @@ pub struct Config {
     pub secrets: Secrets,
     /// The passwords that clients may give. With none, they need not log in.
     pub passwords: Secrets,
+    /// Divided among the threads.
     pub cache_bytes: usize,
     pub threads: usize,
     /// A port that serves every key and never redirects, for clients without cluster support.
@@ -19,7 +20,7 @@ pub struct Config {
     /// A port for `/metrics`, `/health` and `/ready`.
     pub metrics_listen: Option<String>,
     pub max_clients: usize,
-    /// Requests and replies in transit. Beyond it, the connections that hold the most are closed.
+    /// Requests and replies in transit, on each thread. Beyond it, the connections that hold the most are closed.
     pub client_buffer_bytes: usize,
     /// Its `cache_bytes` is ignored in favour of the node's.
     pub store: tenure_store::Options,

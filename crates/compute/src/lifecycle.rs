@@ -21,7 +21,9 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, partitions that could not be handed over are left to be taken over.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(20);
 /// A node that has left keeps its port until cluster clients have sent it no key for this long...
-const QUIET: Duration = Duration::from_millis(400);
+const QUIET: Duration = Duration::from_millis(300);
+/// ...or this long, while any that have sent it keys are still connected...
+const QUIET_WHILE_CONNECTED: Duration = Duration::from_millis(2100);
 /// ...but no longer than this. Lettuce refetches the slot map at most every 5 s.
 const LONGEST_LINGER: Duration = Duration::from_secs(6);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
@@ -108,11 +110,14 @@ async fn hand_over_and_linger(worker: &Worker) {
         tracing::warn!(partitions = worker.store.held().len(), "leaving without handing everything over");
     }
     // Clients still have the old slot map. Each learns the new one from a redirect, and meets no error.
-    let deadline = now() + LONGEST_LINGER;
+    let (deadline, mut silence) = (now() + LONGEST_LINGER, Duration::ZERO);
     while now() < deadline {
         let before = worker.counters.cluster_requests.get();
         sleep(QUIET).await;
-        if worker.counters.cluster_requests.get() == before {
+        silence =
+            if worker.counters.cluster_requests.get() == before { silence + QUIET } else { Duration::ZERO };
+        let is_connected = worker.clients.all().iter().any(|connection| connection.follows_map.get());
+        if silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET } {
             break;
         }
     }

@@ -75,7 +75,7 @@ impl Worker {
             thread,
             started: now(),
             leaving: Cell::new(false),
-            clients: Clients::new(config.client_buffer_bytes / config.threads),
+            clients: Clients::new(config.client_buffer_bytes),
             placement: Placement::new(control.view(), partitions),
             lanes: Lanes::new(partitions),
             channels: Channels::new(threads),

@@ -94,9 +94,11 @@ impl View {
         Some(Route { owner, failed, target })
     }
 
-    /// Whether every partition has a route. Looks at them all.
+    /// Whether every partition has an owner, and not merely an heir. Looks at them all.
     pub fn is_complete(&self) -> bool {
-        self.plan.placements().all(|(partition, _)| self.route(partition).is_some())
+        self.plan
+            .placements()
+            .all(|(_, placement)| placement.owner.is_some_and(|cell| self.worker(cell).is_some()))
     }
 
     /// The worker with this cell or lease word.

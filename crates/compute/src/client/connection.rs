@@ -34,6 +34,8 @@ pub struct Connection {
     pub address: IpAddr,
     pub port: Port,
     pub session: RefCell<Session>,
+    /// Has sent a key to the cluster port, so its client's slot map names this node.
+    pub follows_map: Cell<bool>,
     stream: RefCell<Option<Stream>>,
     pub(super) input: RefCell<Input>,
     pub(super) output: RefCell<Output>,
@@ -66,6 +68,7 @@ impl Connection {
             address,
             port,
             session: RefCell::default(),
+            follows_map: Cell::new(false),
             stream: RefCell::new(Some(stream)),
             input: RefCell::default(),
             output: RefCell::default(),
@@ -99,10 +102,10 @@ impl Connection {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
     }
 
-    /// Reserves the place of the reply to the request that has just been read.
+    /// Reserves the place of the reply to the request that has just been read. `is_unsized`: it could be large.
     #[inline]
-    pub fn reserve(&self, request_bytes: usize) -> Ticket {
-        self.output.borrow_mut().reserve(request_bytes)
+    pub fn reserve(&self, request_bytes: usize, is_unsized: bool) -> Ticket {
+        self.output.borrow_mut().reserve(request_bytes, is_unsized)
     }
 
     pub fn owes_replies(&self) -> bool {

@@ -128,7 +128,7 @@ pub fn answer(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, repl
 
 /// Answers the request that has just been read.
 pub fn answer_now(worker: &Worker, connection: &Rc<Connection>, reply: Bytes) {
-    answer(worker, connection, connection.reserve(0), reply);
+    answer(worker, connection, connection.reserve(0, false), reply);
 }
 
 /// S3, S16: a client is never told that a write failed when it may have happened. It loses its connection.

@@ -13,6 +13,8 @@ use crate::arena::CHUNK_BYTES;
 const WINDOW_REQUESTS: usize = 1024;
 /// ...or while those and their replies are expected to take this much memory.
 const WINDOW_BYTES: usize = 4 << 20;
+/// Estimates can be wrong. This many replies of 1 MiB still fit in a worker's budget.
+const WINDOW_UNSIZED_REPLIES: usize = 192;
 /// Until replies show otherwise, they are expected to be large.
 const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
 const PIECES_PER_WRITE: usize = 256;
@@ -21,7 +23,7 @@ const PIECES_PER_WRITE: usize = 256;
 pub type Ticket = u64;
 
 enum Place {
-    Waiting { request_bytes: usize },
+    Waiting { request_bytes: usize, is_unsized: bool },
     Ready(Bytes),
 }
 
@@ -29,7 +31,8 @@ pub struct Output {
     places: VecDeque<Place>,
     /// The ticket of the first place.
     first: Ticket,
-    waiting: usize,
+    /// Awaited replies that could be large.
+    unsized_replies: usize,
     /// Unanswered requests and unsent replies.
     bytes: usize,
     /// The largest recent reply, fading.
@@ -44,7 +47,7 @@ impl Default for Output {
         Output {
             places: VecDeque::new(),
             first: 0,
-            waiting: 0,
+            unsized_replies: 0,
             bytes: 0,
             estimate_bytes: FIRST_ESTIMATE_BYTES,
             copied_until: 0,
@@ -76,13 +79,15 @@ impl Output {
 
     #[inline]
     pub fn has_room(&self) -> bool {
-        self.places.len() < WINDOW_REQUESTS && self.bytes + self.waiting * self.estimate_bytes < WINDOW_BYTES
+        self.places.len() < WINDOW_REQUESTS
+            && self.unsized_replies < WINDOW_UNSIZED_REPLIES
+            && self.bytes + self.unsized_replies * self.estimate_bytes < WINDOW_BYTES
     }
 
     #[inline]
-    pub fn reserve(&mut self, request_bytes: usize) -> Ticket {
-        self.places.push_back(Place::Waiting { request_bytes });
-        self.waiting += 1;
+    pub fn reserve(&mut self, request_bytes: usize, is_unsized: bool) -> Ticket {
+        self.places.push_back(Place::Waiting { request_bytes, is_unsized });
+        self.unsized_replies += usize::from(is_unsized);
         self.bytes += request_bytes;
         self.next_ticket() - 1
     }
@@ -90,11 +95,13 @@ impl Output {
     /// Returns whether there is now something to write.
     #[inline]
     pub fn fill(&mut self, ticket: Ticket, reply: Bytes) -> bool {
-        self.waiting -= 1;
         self.bytes += reply.len();
         self.estimate_bytes = reply.len().max(self.estimate_bytes - self.estimate_bytes / 8);
         match std::mem::replace(&mut self.places[(ticket - self.first) as usize], Place::Ready(reply)) {
-            Place::Waiting { request_bytes } => self.bytes -= request_bytes,
+            Place::Waiting { request_bytes, is_unsized } => {
+                self.bytes -= request_bytes;
+                self.unsized_replies -= usize::from(is_unsized);
+            }
             Place::Ready(_) => unreachable!("a request is answered once"),
         }
         matches!(self.places[0], Place::Ready(_))

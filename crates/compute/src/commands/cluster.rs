@@ -10,7 +10,7 @@ use std::net::IpAddr;
 
 use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
-use tenure_resp::{Protocol, Reply, Request, SLOT_COUNT, key_slot};
+use tenure_resp::{Protocol, Reply, Request, key_slot};
 
 use super::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
@@ -210,7 +210,7 @@ fn info_text(worker: &Worker) -> String {
         "cluster_state:{}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:{failed}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
          cluster_current_epoch:{}\r\ncluster_my_epoch:0\r\n",
-        if assigned == SLOT_COUNT { "ok" } else { "fail" },
+        if view.is_complete() { "ok" } else { "fail" },
         assigned - failed,
         nodes.len(),
         nodes.iter().filter(|&&ranges| ranges > 0).count(),

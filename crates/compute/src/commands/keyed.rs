@@ -32,7 +32,8 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     } else {
         connection.session_id
     };
-    let ticket = connection.reserve(request_bytes);
+    let access = work.access();
+    let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
     if let Some(refusal) =
         redirection(worker, connection, slot).or_else(|| connection.inherited_refusal(slot, ticket))
     {
@@ -40,7 +41,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         return client::answer(worker, connection, ticket, refusal);
     }
     if let Work::Call(_) | Work::Transaction(_) = work {
-        worker.heat.count(slot, work.key(0), work.access() == Access::Read);
+        worker.heat.count(slot, work.key(0), access == Access::Read);
     }
     let protocol = connection.session.borrow().protocol;
     let origin = Origin::Client(connection.clone(), ticket);
@@ -56,6 +57,7 @@ pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Optio
         return None;
     }
     worker.counters.cluster_requests.add();
+    connection.follows_map.set(true);
     let address = worker.placement.redirect(worker, slot, connection.address)?;
     worker.counters.redirects.add();
     let (host, port) = super::cluster::host_and_port(&address);

@@ -118,7 +118,7 @@ fn defer(
     if connection.owes_replies() {
         return connection.park(call);
     }
-    let ticket = connection.reserve(call.request().frame().len());
+    let ticket = connection.reserve(call.request().frame().len(), true);
     connection.raise_barrier();
     let (worker, connection) = (worker.clone(), connection.clone());
     spawn(async move {

@@ -27,7 +27,8 @@ fn hammer(client: u8, seeds: &[SocketAddr], newest: &AtomicI64, stop: &AtomicBoo
     commands[200] = "INCR hot";
     for &seed in seeds.iter().cycle().take_while(|_| !stop.load(SeqCst)) {
         let connect = |address| Wire::connect_from(source(client), address).ok();
-        let Some(mut wire) = connect(seed).and_then(|mut wire| wire.named_for("hot")).and_then(connect) else {
+        let Some(mut wire) = connect(seed).and_then(|mut wire| wire.named_for("hot")).and_then(connect)
+        else {
             thread::sleep(std::time::Duration::from_millis(10));
             continue;
         };

@@ -62,7 +62,8 @@ fn a_pipeline_sent_whole_before_any_reply_is_read_completes_in_little_memory() {
 fn endless_pipelines_starve_nobody_and_cause_no_takeover() {
     let mut cluster = Cluster::start(1, 1);
     let port = cluster.add_with_port("--any-key-listen").1;
-    let commands: Vec<String> = (0..2000).map(|key| format!("{} k{key}", ["INCR", "GET", "GET"][key % 3])).collect();
+    let commands: Vec<String> =
+        (0..2000).map(|key| format!("{} k{key}", ["INCR", "GET", "GET"][key % 3])).collect();
     let (requests, stop) = (encode(&commands), AtomicBool::new(false));
     let mut wire = Wire::connect(port);
     thread::scope(|scope| {
@@ -102,7 +103,11 @@ fn oversized_requests_cost_no_memory_and_change_nothing() {
     assert_serves(&mut wire);
     assert!(wire.counter("client_buffer_bytes") < MIB && resident_bytes(&mut cluster) < 256 * MIB);
     let large = |bytes: u64| "x".repeat(bytes as usize);
-    for command in [format!("SET k {}", large(20 * MIB)), format!("SET k {}", large(5 * MIB)), format!("SET {} v", large(5000))] {
+    for command in [
+        format!("SET k {}", large(20 * MIB)),
+        format!("SET k {}", large(5 * MIB)),
+        format!("SET {} v", large(5000)),
+    ] {
         assert_eq!(error_code(&wire.call(&command)), Some("ERR"));
     }
     assert_eq!(wire.call("DBSIZE"), tenure_resp::Value::Integer(1));

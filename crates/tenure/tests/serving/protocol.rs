@@ -15,7 +15,12 @@ fn pipelined_replies_keep_their_order_across_threads() {
         let key = round % 97;
         commands.extend([format!("SET k{key} {round}"), format!("INCR k{key}"), format!("ECHO {round}")]);
         commands.push(format!("GET k{key}"));
-        expected.extend([ok(), Value::Integer(round + 1), bulk(round.to_string()), bulk((round + 1).to_string())]);
+        expected.extend([
+            ok(),
+            Value::Integer(round + 1),
+            bulk(round.to_string()),
+            bulk((round + 1).to_string()),
+        ]);
     }
     assert!(wire.pipeline(&commands).unwrap() == expected);
     assert!(wire.counter("forwarded_requests") > 0);
@@ -80,7 +85,9 @@ fn a_password_guards_commands_and_the_peer_protocol() {
     for command in ["GET k", "INFO", "CLUSTER SLOTS", "HELLO 3", "MULTI"] {
         assert_eq!(error_code(&wire.call(command)), Some("NOAUTH"), "{command}");
     }
-    for command in ["AUTH wrong", "AUTH current\0", "AUTH ", "AUTH other current", "HELLO 3 AUTH default wrong"] {
+    for command in
+        ["AUTH wrong", "AUTH current\0", "AUTH ", "AUTH other current", "HELLO 3 AUTH default wrong"]
+    {
         assert_eq!(error_code(&wire.call(command)), Some("WRONGPASS"), "{command}");
     }
     assert_eq!(wire.pipeline(&["AUTH previous", "SET k v"]).unwrap(), [ok(), ok()]);
@@ -103,7 +110,8 @@ fn redirects_and_every_form_of_the_map_agree() {
         let owner = wires[0].named_for("foo").unwrap();
         let maps = wires.each_mut().map(|wire| wire.call("CLUSTER SLOTS"));
         let redirects_rightly = |node: usize| {
-            moved_to(&wires[node].call("GET foo")) == Some(owner).filter(|&owner| owner != cluster.address(node))
+            moved_to(&wires[node].call("GET foo"))
+                == Some(owner).filter(|&owner| owner != cluster.address(node))
         };
         maps[0] == maps[1] && maps[1] == maps[2] && (0..3).all(redirects_rightly)
     });
@@ -113,8 +121,13 @@ fn redirects_and_every_form_of_the_map_agree() {
     assert_eq!(lines.len(), 3);
     assert!(lines.iter().all(|line| line.contains("myself") == line.starts_with(id.as_text().unwrap())));
     let shards = wires[1].call("CLUSTER SHARDS");
-    let bounds = shards.as_array().unwrap().iter().flat_map(|shard| field(shard, "slots").as_array().unwrap().chunks(2));
-    let covered: i64 = bounds.map(|pair| pair[1].as_integer().unwrap() - pair[0].as_integer().unwrap() + 1).sum();
+    let bounds = shards
+        .as_array()
+        .unwrap()
+        .iter()
+        .flat_map(|shard| field(shard, "slots").as_array().unwrap().chunks(2));
+    let covered: i64 =
+        bounds.map(|pair| pair[1].as_integer().unwrap() - pair[0].as_integer().unwrap() + 1).sum();
     assert_eq!(covered, 16384);
 }
 

@@ -25,7 +25,11 @@ impl Cluster {
         let directory = TempDir::new().unwrap();
         let mut config = Config::new(env!("CARGO_BIN_EXE_tenure"), directory.path());
         adjust(&mut config);
-        let mut cluster = Cluster { fleet: Fleet::start(config).unwrap(), _directory: directory, reserved_ports: Vec::new() };
+        let mut cluster = Cluster {
+            fleet: Fleet::start(config).unwrap(),
+            _directory: directory,
+            reserved_ports: Vec::new(),
+        };
         cluster.wait_until_all_have_slots();
         cluster
     }
