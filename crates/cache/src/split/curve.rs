@@ -2,13 +2,14 @@
 //!
 //! Keys are taken to fall into classes, where a key of class `n` is read once in `2^n` reads, at random.
 //! The classes' shares of the traffic are fitted to the measured reuse times by expectation-maximisation,
-//! which also smooths away the sample's noise. A frequency-based cache then behaves much like one that holds
-//! the keys read twice within some window, and each length of window gives one point of the curve.
+//! which also smooths away the sample's noise. A cache then behaves much like one that holds the keys read
+//! within some window (once if it goes by recency, twice if by frequency), and each length of window gives
+//! one point of its curve.
 
 use std::array::from_fn;
 
 use super::reuse::{OCTAVES, Octave, first_age};
-use crate::values::ENTRY_OVERHEAD_BYTES;
+use crate::values::entry_bytes;
 
 const CLASSES: usize = OCTAVES;
 const FITTING_ROUNDS: usize = 24;
@@ -31,7 +32,7 @@ pub(super) struct Curve(Vec<Point>);
 impl Curve {
     pub fn at(&self, size: f64, measure: fn(&Point) -> f64) -> Point {
         let after = self.0.partition_point(|point| measure(point) <= size);
-        let low = self.0[after - 1];
+        let low = self.0[after.saturating_sub(1)];
         let Some(high) = self.0.get(after) else { return low };
         let along = (size - measure(&low)) / (measure(high) - measure(&low));
         let between = |low: f64, high: f64| low + (high - low) * along;
@@ -66,17 +67,28 @@ impl Popularity {
         }
     }
 
-    /// `mean_bytes` is the size of the average key and value read.
-    pub fn curve(&self, octaves: &[Octave; OCTAVES], keys: f64, mean_bytes: f64) -> Curve {
-        let overhead = ENTRY_OVERHEAD_BYTES as f64;
+    /// The share of reads whose key was not among the previous `reads`. No cache that young has it.
+    pub fn unseen_within(&self, reads: f64) -> f64 {
+        self.0.iter().enumerate().map(|(class, share)| share * (-reads / interval(class)).exp()).sum()
+    }
+
+    /// `holds` gives the chance that a key is cached, from the reads that it expects in the window.
+    /// `mean_bytes` is the length of the average key and value read.
+    pub fn curve(
+        &self,
+        holds: fn(f64) -> f64,
+        octaves: &[Octave; OCTAVES],
+        keys: f64,
+        mean_bytes: f64,
+    ) -> Curve {
         let sizes =
-            octaves.map(|octave| (octave.returned_bytes + mean_bytes) / (octave.returns + 1.0) + overhead);
+            octaves.map(|octave| entry_bytes((octave.returned_bytes + mean_bytes) / (octave.returns + 1.0)));
         let mut last = Point { miss: 1.0, ..Point::default() };
         let mut points = vec![last];
         for window in (0..2 * CLASSES).map(|half_octaves| (half_octaves as f64 / 2.0).exp2()) {
             let mut point = Point { miss: 1.0, ..Point::default() };
             for (class, (share, size)) in self.0.iter().zip(sizes).enumerate() {
-                let held = share * chance_of_two(window / interval(class));
+                let held = share * holds(window / interval(class));
                 point.keys += held * interval(class);
                 point.bytes += held * interval(class) * size;
                 point.miss -= held;
@@ -90,7 +102,7 @@ impl Popularity {
         }
         points.push(Point {
             keys,
-            bytes: last.bytes + (keys - last.keys) * (mean_bytes + overhead),
+            bytes: last.bytes + (keys - last.keys) * entry_bytes(mean_bytes),
             miss: 0.0,
         });
         Curve(points)
@@ -101,8 +113,11 @@ fn interval(class: usize) -> f64 {
     (1u64 << class) as f64
 }
 
-/// The chance of at least two reads, where `expected` are due.
-fn chance_of_two(expected: f64) -> f64 {
+pub(super) fn read_once(expected: f64) -> f64 {
+    -(-expected).exp_m1()
+}
+
+pub(super) fn read_twice(expected: f64) -> f64 {
     match expected {
         ..1e-3 => expected * expected / 2.0,
         30.0.. => 1.0,
@@ -120,7 +135,7 @@ fn outcomes(octaves: &[Octave; OCTAVES]) -> Vec<(f64, [f64; CLASSES])> {
         if octave.reads_watched < width * LEAST_COVERAGE {
             break;
         }
-        let returning = away * -(-width * octave.returns / octave.reads_watched).exp_m1();
+        let returning = away * read_once(width * octave.returns / octave.reads_watched);
         let still_away: [f64; CLASSES] =
             from_fn(|class| (-(first_age(index + 1) as f64) / interval(class)).exp());
         outcomes.push((returning, from_fn(|class| class_away[class] - still_away[class])));

@@ -5,13 +5,13 @@
 //! estimates how the miss ratio falls with size, prices every division on a grid, and moves to the cheapest
 //! once it has been clearly better for a while.
 
+mod cost;
 mod curve;
 mod reuse;
 
-use curve::{Curve, Popularity};
+use cost::{CostModel, Reads};
+use curve::Popularity;
 use reuse::Reuse;
-
-use crate::Shortcuts;
 
 const BUDGET_BYTES_PER_WATCH: usize = 2048;
 const WATCHES: std::ops::RangeInclusive<usize> = 8..=2048;
@@ -27,8 +27,10 @@ const WORTHWHILE_SHARE: f64 = 0.03;
 const WORTHWHILE_VERBS: f64 = 0.001;
 /// And do so in this many estimates in a row.
 const PATIENCE: u32 = 5;
-/// A set-associative table with no memory of evicted keys does as well as an ideal one of this size.
-const SHORTCUT_EFFICIENCY: f64 = 0.8;
+/// A hit ratio under this share of the usual one means that the traffic has been disturbed.
+const COLLAPSE: f64 = 0.6;
+/// Below this, the usual hit ratio is too small to collapse.
+const LEAST_USUAL_HIT_RATIO: f64 = 0.05;
 
 /// What told the store where a read's answer was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,16 +98,6 @@ fn part(bytes: usize, fraction: f64) -> usize {
     ((bytes as f64 * fraction) as usize).min(bytes)
 }
 
-/// Totals over the reads since the last estimate.
-#[derive(Default)]
-struct Reads {
-    absent: u64,
-    found: u64,
-    found_bytes: u64,
-    uncached: u64,
-    in_tail: u64,
-}
-
 pub struct Split {
     policy: Policy,
     reuse: Reuse,
@@ -115,6 +107,9 @@ pub struct Split {
     division: Division,
     /// Estimates in a row that found a clearly better division.
     outdone: u32,
+    usual_hit_ratio: f64,
+    /// Reads since the hit ratio collapsed.
+    disturbed_reads: u64,
 }
 
 impl Split {
@@ -137,6 +132,8 @@ impl Split {
             reads_per_estimate: watches as u64 * READS_PER_ESTIMATE_AND_WATCH,
             division,
             outdone: 0,
+            usual_hit_ratio: 0.0,
+            disturbed_reads: 0,
         }
     }
 
@@ -167,8 +164,9 @@ impl Split {
                 return Shares { values: divisible - pages - shortcuts, shortcuts, pages };
             }
         };
-        if self.reads.found + self.reads.absent >= self.reads_per_estimate {
-            let model = self.estimate(demand);
+        if self.reads.found + self.reads.absent >= self.reads_per_estimate
+            && let Some(model) = self.estimate(demand)
+        {
             self.reconsider(page_steps, |division| {
                 model.verbs(division.shares(divisible, demand.index_bytes))
             });
@@ -181,22 +179,26 @@ impl Split {
         self.reuse.bytes()
     }
 
-    fn estimate(&mut self, demand: Demand) -> CostModel {
+    /// `None` while the traffic is disturbed. A scan or a new hot set says nothing about the traffic that
+    /// will follow, and acting on it would throw away what that traffic needs. A disturbance that outlasts
+    /// a scan of every key is the new normal.
+    fn estimate(&mut self, demand: Demand) -> Option<CostModel> {
         let reads = std::mem::take(&mut self.reads);
-        let ratio = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
-        let keys = demand.keys.max(1);
-        self.reuse.settle(keys.saturating_mul(16));
-        self.popularity.fit(&self.reuse.octaves);
-        CostModel {
-            curve: self.popularity.curve(
-                &self.reuse.octaves,
-                keys as f64,
-                ratio(reads.found_bytes, reads.found),
-            ),
-            index_bytes: demand.index_bytes,
-            absent: ratio(reads.absent, reads.absent + reads.found),
-            in_tail: ratio(reads.in_tail, reads.uncached),
+        let collapsed = reads.found > reads.absent / 4
+            && self.usual_hit_ratio > LEAST_USUAL_HIT_RATIO
+            && reads.hit_ratio() < self.usual_hit_ratio * COLLAPSE;
+        if collapsed && self.disturbed_reads <= demand.keys {
+            self.disturbed_reads += reads.found;
+            self.reuse.discard();
+            return None;
         }
+        if !collapsed {
+            self.disturbed_reads = 0;
+        }
+        self.usual_hit_ratio += (reads.hit_ratio() - self.usual_hit_ratio) / 8.0;
+        self.reuse.settle(demand.keys.saturating_mul(16));
+        self.popularity.fit(&self.reuse.octaves);
+        Some(CostModel::new(&self.popularity, &self.reuse, &reads, demand.keys, demand.index_bytes))
     }
 
     fn reconsider(&mut self, page_steps: u32, verbs: impl Fn(Division) -> f64) {
@@ -213,32 +215,7 @@ impl Split {
         self.outdone =
             if saving > (least * WORTHWHILE_SHARE).max(WORTHWHILE_VERBS) { self.outdone + 1 } else { 0 };
         if self.outdone == PATIENCE {
-            (self.division, self.outdone) = (best, 0);
+            (self.division, self.outdone, self.usual_hit_ratio) = (best, 0, 0.0);
         }
-    }
-}
-
-struct CostModel {
-    curve: Curve,
-    index_bytes: usize,
-    /// The share of reads whose key is absent.
-    absent: f64,
-    /// The share of uncached keys read that a tail points to.
-    in_tail: f64,
-}
-
-impl CostModel {
-    /// Pool verbs per read, once the cache has filled to these shares.
-    fn verbs(&self, shares: Shares) -> f64 {
-        let values = self.curve.at(shares.values as f64, |point| point.bytes);
-        if shares.pages == self.index_bytes {
-            return (1.0 - self.absent) * values.miss;
-        }
-        let unpaged = 1.0 - shares.pages as f64 / self.index_bytes as f64;
-        // Shortcuts are spent only on unpaged keys, so they reach that much further down the ranking.
-        let reach = (shares.shortcuts / Shortcuts::ENTRY_BYTES) as f64 * SHORTCUT_EFFICIENCY / unpaged;
-        let beyond_shortcuts = self.curve.at(values.keys + reach, |point| point.keys).miss;
-        let unlocated = beyond_shortcuts.min(values.miss * (1.0 - self.in_tail));
-        (1.0 - self.absent) * (values.miss + unpaged * unlocated) + self.absent * unpaged
     }
 }

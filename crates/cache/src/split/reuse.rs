@@ -13,9 +13,11 @@ use crate::footprint::allocated;
 
 /// Octave `n` holds the ages from `2^n - 1` up to `2^(n+1) - 1`.
 pub(super) const OCTAVES: usize = 36;
-const MEAN_READS_BETWEEN_SAMPLES: u64 = 16;
-/// An octave forgets as fast as it can while it still has this many returns to judge by.
-const RETURNS_KEPT: f64 = 400.0;
+const MEAN_READS_BETWEEN_SAMPLES: u64 = 8;
+/// An octave remembers this many watches that passed through it, so the young ones follow a change quickly.
+const WATCHES_REMEMBERED: f64 = 2000.0;
+/// The old ones remember for this many times their age.
+const AGES_REMEMBERED: f64 = 16.0;
 
 #[derive(Clone, Copy)]
 struct Watch {
@@ -35,6 +37,8 @@ pub(super) struct Reuse {
     watches: Box<[Watch]>,
     by_hash: HashTable<u16>,
     pub octaves: [Octave; OCTAVES],
+    /// The octaves as they were when last settled.
+    trusted: [Octave; OCTAVES],
     pub now: u64,
     /// Time watched before this is already in the octaves.
     settled: u64,
@@ -49,6 +53,7 @@ impl Reuse {
             // Half empty, the table clears its tombstones in place and never grows.
             by_hash: HashTable::with_capacity(usize::from(watches) * 2 + 2),
             octaves: [Octave::default(); OCTAVES],
+            trusted: [Octave::default(); OCTAVES],
             now: 0,
             settled: 0,
             next_sample: 1,
@@ -83,14 +88,23 @@ impl Reuse {
             }
         }
         self.settled = self.now;
-        let patience = self.watches.len() as f64 * 256.0;
         for (index, octave) in self.octaves.iter_mut().enumerate() {
-            let memory = patience.max((4u64 << index) as f64);
-            let kept = (memory / (memory + elapsed)).min(RETURNS_KEPT / octave.returns.max(1.0));
+            let width = (1u64 << index) as f64;
+            let memory = (width * AGES_REMEMBERED).max(WATCHES_REMEMBERED * 256.0);
+            let kept = (memory / (memory + elapsed)).min(WATCHES_REMEMBERED * width / octave.reads_watched);
             octave.returns *= kept;
             octave.returned_bytes *= kept;
             octave.reads_watched *= kept;
         }
+        self.trusted = self.octaves;
+    }
+
+    /// Forgets what was seen since the last settlement, and all that is being watched.
+    pub fn discard(&mut self) {
+        self.watches.iter_mut().for_each(|watch| watch.started = 0);
+        self.by_hash.clear();
+        self.octaves = self.trusted;
+        self.settled = self.now;
     }
 
     pub fn bytes(&self) -> usize {

@@ -14,8 +14,9 @@ use entry::Candidate;
 use frequency::{Clock, Ghosts};
 use table::{Name, Tables};
 
-/// An entry's header, its padding, and its table slot at the average load.
-pub(crate) const ENTRY_OVERHEAD_BYTES: usize = entry::HEADER_BYTES + 13;
+use crate::footprint::allocated;
+
+const TABLE_AND_GHOST_BYTES: usize = 20;
 /// A key must be read this often before it may displace another, or be cached by a write.
 const REPEATED: u8 = 2;
 /// Reads between two steps of giving memory back.
@@ -23,6 +24,13 @@ const READS_PER_SHRINK_STEP: u32 = 64;
 /// Steps that `set_budget` takes itself.
 const IMMEDIATE_SHRINK_STEPS: usize = 2;
 const MOST_RANKED_ENTRIES: usize = 4096;
+
+/// About what the cache spends on a key and value of this length.
+pub(crate) fn entry_bytes(length: f64) -> f64 {
+    let span = length as usize + entry::HEADER_BYTES;
+    let stored = if span > arena::LARGEST_SHARED_SEGMENT / 4 { allocated(span) } else { span };
+    (stored + TABLE_AND_GHOST_BYTES) as f64
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cached<'a> {

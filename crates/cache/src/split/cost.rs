@@ -1,0 +1,77 @@
+//! Prices a division of the budget in pool verbs per read.
+
+use super::Shares;
+use super::curve::{Curve, Popularity, read_once, read_twice};
+use super::reuse::Reuse;
+use crate::Shortcuts;
+use crate::values::entry_bytes;
+
+/// Shortcuts must be learnt again whenever traffic shifts, and pages need not. So only this much of what
+/// shortcuts would save in a steady state is credited to them.
+const SHORTCUT_CREDIT: f64 = 0.95;
+
+/// Totals over the reads since the last estimate.
+#[derive(Default)]
+pub(super) struct Reads {
+    pub absent: u64,
+    pub found: u64,
+    pub found_bytes: u64,
+    pub uncached: u64,
+    pub in_tail: u64,
+}
+
+impl Reads {
+    /// Of the reads that found their key.
+    pub fn hit_ratio(&self) -> f64 {
+        ratio(self.found - self.uncached, self.found)
+    }
+}
+
+fn ratio(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}
+
+pub(super) struct CostModel {
+    by_frequency: Curve,
+    by_recency: Curve,
+    /// The share of reads that are the first for their key, which no size of cache would have saved.
+    unseen: f64,
+    entry_bytes: f64,
+    index_bytes: usize,
+    /// The share of reads whose key is absent.
+    absent: f64,
+    /// The share of uncached keys read that a tail points to.
+    in_tail: f64,
+}
+
+impl CostModel {
+    pub fn new(popularity: &Popularity, reuse: &Reuse, reads: &Reads, keys: u64, index_bytes: usize) -> Self {
+        let mean_bytes = ratio(reads.found_bytes, reads.found);
+        let curve = |holds| popularity.curve(holds, &reuse.octaves, keys.max(1) as f64, mean_bytes);
+        Self {
+            by_frequency: curve(read_twice),
+            by_recency: curve(read_once),
+            unseen: popularity.unseen_within(reuse.now as f64),
+            entry_bytes: entry_bytes(mean_bytes),
+            index_bytes,
+            absent: ratio(reads.absent, reads.absent + reads.found),
+            in_tail: ratio(reads.in_tail, reads.uncached),
+        }
+    }
+
+    pub fn verbs(&self, shares: Shares) -> f64 {
+        let whole_entries = (shares.values as f64 / self.entry_bytes).floor() * self.entry_bytes;
+        let uncached = self.by_frequency.at(whole_entries, |point| point.bytes).miss.max(self.unseen);
+        if shares.pages == self.index_bytes {
+            return (1.0 - self.absent) * uncached;
+        }
+        let unpaged = 1.0 - shares.pages as f64 / self.index_bytes as f64;
+        // Shortcuts carry on from where values stop. They are spent only on unpaged keys, and so reach
+        // that much further.
+        let reach = (shares.shortcuts / Shortcuts::ENTRY_BYTES) as f64 / unpaged;
+        let start = self.by_recency.at(1.0 - uncached, |point| 1.0 - point.miss).keys;
+        let beyond = self.by_recency.at(start + reach, |point| point.keys).miss.max(self.unseen);
+        let located = ((uncached - beyond) * SHORTCUT_CREDIT).max(uncached * self.in_tail);
+        (1.0 - self.absent) * (uncached + unpaged * (uncached - located)) + self.absent * unpaged
+    }
+}
