@@ -20,8 +20,10 @@ const MOST_VICTIMS: usize = 64;
 const MOST_RELEASES: usize = 3;
 /// One in this many candidates below the bar moves the hand anyway, so that the bar follows the entries.
 const DECLINES_PER_SEARCH: u32 = 32;
+/// How far a key's second miss advances the clock.
+const HITS_PER_REPEATED_MISS: usize = 32;
 const SMALLEST_SEGMENT: usize = 256;
-const GHOST_BYTES_PER_ENTRY: usize = 16;
+const GHOST_BYTES_PER_ENTRY: usize = 4;
 /// Enough ghosts to tell the popular keys even when only a few large values fit.
 const LEAST_GHOST_BYTES: usize = 4096;
 
@@ -58,6 +60,19 @@ impl Values {
         // The tables or the ghosts may have grown.
         while self.bytes() > limit {
             self.release_memory();
+        }
+    }
+
+    /// Keys that miss again and again show that the cached counts are out of date, and so age them, steeply:
+    /// under steady traffic the cache remembers for long, and under shifting traffic it goes by recency.
+    /// A scan's keys miss once each, and age nothing. A key counts for less the larger it is, since it may
+    /// have been kept out for its size.
+    pub(super) fn age_for_miss(&mut self, candidate: &Candidate<'_>) {
+        let repeats = usize::from(candidate.count.saturating_sub(1));
+        if repeats > 0 && candidate.span() <= self.budget / 2 {
+            let usual_span = self.arena.bytes() / self.tables.len().max(1);
+            let repeats = repeats.min(repeats * 2 * usual_span / candidate.span()).max(1);
+            self.pass_time(repeats.pow(4) * HITS_PER_REPEATED_MISS);
         }
     }
 
@@ -189,7 +204,8 @@ impl Values {
             }
             compared += 1;
         }
-        self.bar = self.bar.max(0.0) * 0.875 + least?.worth * 0.125;
+        // The bar falls at once and rises slowly: a needless search costs less than a wrongly declined key.
+        self.bar = (self.bar.max(0.0) * 0.875 + least?.worth * 0.125).min(least?.worth);
         least
     }
 
@@ -202,6 +218,6 @@ impl Values {
     }
 
     fn ghost_allowance(&self) -> usize {
-        (self.tables.len() * GHOST_BYTES_PER_ENTRY).max(LEAST_GHOST_BYTES).min(self.budget / 16)
+        (self.tables.len() * GHOST_BYTES_PER_ENTRY).max(LEAST_GHOST_BYTES).min(self.budget / 32)
     }
 }

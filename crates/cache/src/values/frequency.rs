@@ -5,23 +5,26 @@
 use super::table::{Name, linear_index, parent_index};
 use crate::footprint::allocated;
 
-/// Counts halve each time that this many reads for each cached entry have gone by.
-const EPOCH_READS_PER_ENTRY: usize = 32;
-const SHORTEST_EPOCH_READS: usize = 2048;
+/// Counts halve each time that this many hits for each cached entry, or their equivalent, have gone by.
+const EPOCH_HITS_PER_ENTRY: usize = 128;
+/// So that one key's burst cannot wipe out all history.
+const LEAST_STEPS_PER_EPOCH: usize = 32;
+const SHORTEST_EPOCH_HITS: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Clock {
     pub epoch: u8,
-    reads: usize,
+    hits: usize,
 }
 
 impl Clock {
     /// Returns whether a new epoch began.
-    pub fn advance(&mut self, reads: u8, entries: usize) -> bool {
-        self.reads += usize::from(reads);
-        let ended = self.reads >= (entries * EPOCH_READS_PER_ENTRY).max(SHORTEST_EPOCH_READS);
+    pub fn advance(&mut self, hits: usize, entries: usize) -> bool {
+        let length = (entries * EPOCH_HITS_PER_ENTRY).max(SHORTEST_EPOCH_HITS);
+        self.hits += hits.min(length / LEAST_STEPS_PER_EPOCH);
+        let ended = self.hits >= length;
         if ended {
-            *self = Self { epoch: self.epoch.wrapping_add(1), reads: 0 };
+            *self = Self { epoch: self.epoch.wrapping_add(1), hits: 0 };
         }
         ended
     }

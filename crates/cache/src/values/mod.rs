@@ -16,7 +16,7 @@ use table::{Name, Tables};
 
 use crate::footprint::allocated;
 
-const TABLE_AND_GHOST_BYTES: usize = 20;
+const TABLE_AND_GHOST_BYTES: usize = 16;
 /// A key must be read this often before it may displace another, or be cached by a write.
 const REPEATED: u8 = 2;
 /// Reads between two steps of giving memory back.
@@ -69,15 +69,12 @@ impl Values {
             self.shrink_step();
         }
         let name = Name::new(owner, hash);
-        let found = self.find(name, key);
-        // A scan's keys miss once each, and so age nothing. Keys that miss again and again show that the
-        // cached counts are out of date, and age them faster.
-        let weight = if found.is_some() { 1 } else { self.ghosts.add(name, 1, self.clock.epoch) - 1 };
-        if self.clock.advance(weight, self.tables.len()) {
-            self.bar /= 2.0;
-            self.reserved = 0;
-        }
-        let bytes = self.arena.bytes_at(found?);
+        let Some(location) = self.find(name, key) else {
+            self.ghosts.add(name, 1, self.clock.epoch);
+            return None;
+        };
+        self.pass_time(1);
+        let bytes = self.arena.bytes_at(location);
         entry::count_read(bytes, self.clock.epoch);
         Some(entry::Entry(bytes).cached())
     }
@@ -150,6 +147,13 @@ impl Values {
         self.tables.find(name, |location| self.arena.entry(location).key() == key)
     }
 
+    fn pass_time(&mut self, hits: usize) {
+        if self.clock.advance(hits, self.tables.len()) {
+            self.bar /= 2.0;
+            self.reserved = 0;
+        }
+    }
+
     /// Replaces a cached key's value, or considers a new key that has at least `least_count` reads.
     fn store(&mut self, name: Name, key: &[u8], cached: Cached<'_>, least_count: u8) -> bool {
         let epoch = self.clock.epoch;
@@ -165,7 +169,10 @@ impl Values {
                 self.evict(location);
                 self.consider(candidate);
             }
-            None if count >= least_count => self.consider(candidate),
+            None if count >= least_count => {
+                self.age_for_miss(&candidate);
+                self.consider(candidate);
+            }
             None => {}
         }
         found.is_some()
