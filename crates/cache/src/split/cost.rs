@@ -9,6 +9,12 @@ use crate::values::entry_bytes;
 /// Shortcuts must be learnt again whenever traffic shifts, and pages need not. So only this much of what
 /// shortcuts would save in a steady state is credited to them.
 const SHORTCUT_CREDIT: f64 = 0.95;
+/// Of the values' bytes, what is left for entries after ghosts and part-filled segments.
+const USABLE_SHARE: f64 = 15.0 / 16.0;
+/// Of the entries that fill new room, the share that would soon have saved a verb.
+const USEFUL_SHARE: f64 = 1.0 / 16.0;
+/// Loading this much of the index is as much pool traffic as a read.
+const PAGE_BYTES_PER_VERB: usize = 1024;
 
 /// Totals over the reads since the last estimate.
 #[derive(Default)]
@@ -38,6 +44,8 @@ pub(super) struct CostModel {
     unseen: f64,
     entry_bytes: f64,
     index_bytes: usize,
+    /// How many reads this estimate covers.
+    pub reads: f64,
     /// The share of reads whose key is absent.
     absent: f64,
     /// The share of uncached keys read that a tail points to.
@@ -54,13 +62,23 @@ impl CostModel {
             unseen: popularity.unseen_within(reuse.now as f64),
             entry_bytes: entry_bytes(mean_bytes),
             index_bytes,
+            reads: (reads.found + reads.absent) as f64,
             absent: ratio(reads.absent, reads.absent + reads.found),
             in_tail: ratio(reads.in_tail, reads.uncached),
         }
     }
 
+    /// Verbs lost while the cache learns what it has gained room for. Pages load in bulk, and cost few.
+    pub fn relearning(&self, from: Shares, to: Shares) -> f64 {
+        let values = to.values.saturating_sub(from.values) as f64 / self.entry_bytes;
+        let shortcuts = to.shortcuts.saturating_sub(from.shortcuts) / Shortcuts::ENTRY_BYTES;
+        let pages = to.pages.saturating_sub(from.pages) / PAGE_BYTES_PER_VERB;
+        (values + shortcuts as f64) * USEFUL_SHARE + pages as f64
+    }
+
     pub fn verbs(&self, shares: Shares) -> f64 {
-        let whole_entries = (shares.values as f64 / self.entry_bytes).floor() * self.entry_bytes;
+        let whole_entries =
+            (shares.values as f64 * USABLE_SHARE / self.entry_bytes).floor() * self.entry_bytes;
         let uncached = self.by_frequency.at(whole_entries, |point| point.bytes).miss.max(self.unseen);
         if shares.pages == self.index_bytes {
             return (1.0 - self.absent) * uncached;

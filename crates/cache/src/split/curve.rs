@@ -15,8 +15,9 @@ const CLASSES: usize = OCTAVES;
 const FITTING_ROUNDS: usize = 24;
 /// Keeps every class alive, so that the fit can follow a change of traffic.
 const LEAST_SHARE: f64 = 1e-5;
+const BLUR: f64 = 0.1;
 /// An octave counts as measured once it has been watched for this many times its width.
-const LEAST_COVERAGE: f64 = 4.0;
+const LEAST_COVERAGE: f64 = 32.0;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Point {
@@ -52,10 +53,16 @@ impl Popularity {
         Self([1.0 / CLASSES as f64; CLASSES])
     }
 
-    /// Refines the last fit.
-    pub fn fit(&mut self, octaves: &[Octave; OCTAVES]) {
+    /// Refines the last fit. No key is taken to wait longer than `horizon` reads.
+    pub fn fit(&mut self, octaves: &[Octave; OCTAVES], horizon: u64) {
         let outcomes = outcomes(octaves);
-        self.0 = self.0.map(|share| share.max(LEAST_SHARE));
+        // Blurring keeps the fit from chasing noise, and lets it spread into classes that it had left.
+        let slowest = (horizon.ilog2() as usize).min(CLASSES - 1);
+        let share = |class: usize| self.0[class.min(slowest)].max(LEAST_SHARE);
+        let blurred = |class: usize| {
+            share(class) * (1.0 - 2.0 * BLUR) + (share(class.saturating_sub(1)) + share(class + 1)) * BLUR
+        };
+        self.0 = from_fn(|class| if class <= slowest { blurred(class) } else { 0.0 });
         for _ in 0..FITTING_ROUNDS {
             let mut refined = [0.0; CLASSES];
             for (observed, chances) in &outcomes {

@@ -3,7 +3,7 @@
 //! The cost of a division is not convex: a few pages are worth less than the shortcuts that they displace,
 //! yet all of them together make shortcuts needless. So no local search will do. Instead the split
 //! estimates how the miss ratio falls with size, prices every division on a grid, and moves to the cheapest
-//! once it has been clearly better for a while.
+//! once staying has cost as many verbs as moving would.
 
 mod cost;
 mod curve;
@@ -13,7 +13,7 @@ use cost::{CostModel, Reads};
 use curve::Popularity;
 use reuse::Reuse;
 
-const BUDGET_BYTES_PER_WATCH: usize = 2048;
+const BUDGET_BYTES_PER_WATCH: usize = 1024;
 const WATCHES: std::ops::RangeInclusive<usize> = 8..=2048;
 /// Reads between two estimates, for each watch.
 const READS_PER_ESTIMATE_AND_WATCH: u64 = 8;
@@ -21,12 +21,10 @@ const READS_PER_ESTIMATE_AND_WATCH: u64 = 8;
 const LEAST_VALUE_SHARE: f64 = 1.0 / 64.0;
 const PAGE_STEPS: u32 = 8;
 const VALUE_STEPS: u32 = 16;
-/// A move must save this share of the verbs, since it loads pages or discards what is cached.
-const WORTHWHILE_SHARE: f64 = 0.03;
-/// And at least this many verbs a read.
-const WORTHWHILE_VERBS: f64 = 0.001;
-/// And do so in this many estimates in a row.
-const PATIENCE: u32 = 5;
+/// A saving below this share of the verbs may be only the estimate's error.
+const WORTHWHILE_SHARE: f64 = 0.02;
+/// Even in a heavy skew, few reads are for a key that is read less often than once in this many rounds.
+const HORIZON_READS_PER_KEY: u64 = 32;
 /// A hit ratio under this share of the usual one means that the traffic has been disturbed.
 const COLLAPSE: f64 = 0.6;
 /// Below this, the usual hit ratio is too small to collapse.
@@ -105,8 +103,8 @@ pub struct Split {
     reads: Reads,
     reads_per_estimate: u64,
     division: Division,
-    /// Estimates in a row that found a clearly better division.
-    outdone: u32,
+    /// Verbs lost to a better division, for as long as there has been one.
+    regret: f64,
     usual_hit_ratio: f64,
     /// Reads since the hit ratio collapsed.
     disturbed_reads: u64,
@@ -131,7 +129,7 @@ impl Split {
             reads: Reads::default(),
             reads_per_estimate: watches as u64 * READS_PER_ESTIMATE_AND_WATCH,
             division,
-            outdone: 0,
+            regret: 0.0,
             usual_hit_ratio: 0.0,
             disturbed_reads: 0,
         }
@@ -167,9 +165,7 @@ impl Split {
         if self.reads.found + self.reads.absent >= self.reads_per_estimate
             && let Some(model) = self.estimate(demand)
         {
-            self.reconsider(page_steps, |division| {
-                model.verbs(division.shares(divisible, demand.index_bytes))
-            });
+            self.reconsider(&model, page_steps, |division| division.shares(divisible, demand.index_bytes));
         }
         self.division.shares(divisible, demand.index_bytes)
     }
@@ -196,12 +192,13 @@ impl Split {
             self.disturbed_reads = 0;
         }
         self.usual_hit_ratio += (reads.hit_ratio() - self.usual_hit_ratio) / 8.0;
-        self.reuse.settle(demand.keys.saturating_mul(16));
-        self.popularity.fit(&self.reuse.octaves);
+        let horizon = demand.keys.max(1).saturating_mul(HORIZON_READS_PER_KEY);
+        self.reuse.settle(horizon);
+        self.popularity.fit(&self.reuse.octaves, horizon);
         Some(CostModel::new(&self.popularity, &self.reuse, &reads, demand.keys, demand.index_bytes))
     }
 
-    fn reconsider(&mut self, page_steps: u32, verbs: impl Fn(Division) -> f64) {
+    fn reconsider(&mut self, model: &CostModel, page_steps: u32, shares: impl Fn(Division) -> Shares) {
         // Of equal divisions the first wins: the one with the most pages, then the most values.
         let grid = (0..=page_steps).rev().flat_map(|pages| {
             (0..=VALUE_STEPS).map(move |shortcuts| Division {
@@ -209,13 +206,12 @@ impl Split {
                 shortcuts: f64::from(shortcuts) / f64::from(VALUE_STEPS),
             })
         });
-        let priced = grid.map(|division| (verbs(division), division));
+        let priced = grid.map(|division| (model.verbs(shares(division)), division));
         let Some((least, best)) = priced.min_by(|a, b| a.0.total_cmp(&b.0)) else { return };
-        let saving = verbs(self.division) - least;
-        self.outdone =
-            if saving > (least * WORTHWHILE_SHARE).max(WORTHWHILE_VERBS) { self.outdone + 1 } else { 0 };
-        if self.outdone == PATIENCE {
-            (self.division, self.outdone, self.usual_hit_ratio) = (best, 0, 0.0);
+        let saving = model.verbs(shares(self.division)) - least * (1.0 + WORTHWHILE_SHARE);
+        self.regret = (self.regret + saving * model.reads).max(0.0);
+        if saving > 0.0 && self.regret > model.relearning(shares(self.division), shares(best)) {
+            (self.division, self.regret, self.usual_hit_ratio) = (best, 0.0, 0.0);
         }
     }
 }

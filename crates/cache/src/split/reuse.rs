@@ -15,7 +15,7 @@ use crate::footprint::allocated;
 pub(super) const OCTAVES: usize = 36;
 const MEAN_READS_BETWEEN_SAMPLES: u64 = 8;
 /// An octave remembers this many watches that passed through it, so the young ones follow a change quickly.
-const WATCHES_REMEMBERED: f64 = 2000.0;
+const WATCHES_REMEMBERED: f64 = 4000.0;
 /// The old ones remember for this many times their age.
 const AGES_REMEMBERED: f64 = 16.0;
 
@@ -90,7 +90,7 @@ impl Reuse {
         self.settled = self.now;
         for (index, octave) in self.octaves.iter_mut().enumerate() {
             let width = (1u64 << index) as f64;
-            let memory = (width * AGES_REMEMBERED).max(WATCHES_REMEMBERED * 256.0);
+            let memory = (width * AGES_REMEMBERED).max(WATCHES_REMEMBERED * 64.0);
             let kept = (memory / (memory + elapsed)).min(WATCHES_REMEMBERED * width / octave.reads_watched);
             octave.returns *= kept;
             octave.returned_bytes *= kept;

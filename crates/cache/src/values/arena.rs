@@ -38,6 +38,7 @@ impl Location {
 struct Segment {
     bytes: Box<[u8]>,
     free: u32,
+    /// Whether new entries may go in its holes.
     shared: bool,
 }
 
@@ -49,6 +50,8 @@ pub(super) struct Arena {
     spare: Option<Location>,
     /// Goes round all segments, for eviction.
     hand: Location,
+    /// A segment, shared until now, that is being emptied.
+    draining: Option<usize>,
 }
 
 impl Arena {
@@ -80,17 +83,21 @@ impl Arena {
         Some(Location { segment, offset: 0 })
     }
 
-    /// Takes a segment out of the arena, with whatever entries it has.
-    pub fn detach(&mut self, segment: usize) -> Box<[u8]> {
-        let bytes = self.segments.remove(segment).bytes;
-        self.segment_bytes -= bytes.len();
+    /// Closes a segment to new entries.
+    pub fn start_draining(&mut self, segment: usize) {
+        self.segments[segment].shared = false;
         self.spare.take_if(|spare| spare.segment == segment);
-        if self.segments.is_empty() {
-            *self = Self::default();
-        } else if self.hand.segment == segment {
-            self.hand = Location { segment: segment + 1, offset: 0 };
+        self.draining = Some(segment);
+    }
+
+    /// The first entry left in the segment that is being emptied.
+    pub fn next_to_drain(&mut self) -> Option<Location> {
+        let start = Location { segment: self.draining?, offset: 0 };
+        if !self.entry(start).is_hole() {
+            return Some(start);
         }
-        bytes
+        self.merge_holes(start);
+        Some(Location { offset: self.entry(start).span(), ..start })
     }
 
     pub fn spare_for(&self, span: usize) -> Option<Location> {
@@ -125,7 +132,7 @@ impl Arena {
         self.truncate(location, 0);
         let segment = &self.segments[location.segment];
         if segment.free as usize == segment.bytes.len() {
-            self.detach(location.segment);
+            self.remove_segment(location.segment);
         } else {
             self.merge_holes(location);
         }
@@ -176,6 +183,17 @@ impl Arena {
         self.spare = Some(Location { segment, offset: to });
         if self.hand.segment == segment {
             self.hand.offset = bytes.len();
+        }
+    }
+
+    fn remove_segment(&mut self, segment: usize) {
+        self.segment_bytes -= self.segments.remove(segment).bytes.len();
+        self.spare.take_if(|spare| spare.segment == segment);
+        self.draining.take_if(|draining| *draining == segment);
+        if self.segments.is_empty() {
+            *self = Self::default();
+        } else if self.hand.segment == segment {
+            self.hand = Location { segment: segment + 1, offset: 0 };
         }
     }
 

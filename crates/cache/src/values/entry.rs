@@ -130,11 +130,3 @@ pub(super) fn write_hole(bytes: &mut [u8]) {
         *first = word.to_le_bytes();
     }
 }
-
-/// The offset of each entry in a segment, and the entry.
-pub(super) fn entries(segment: &[u8]) -> impl Iterator<Item = (usize, Entry<'_>)> {
-    let next =
-        |&offset: &usize| Some(offset + Entry(&segment[offset..]).span()).filter(|&end| end < segment.len());
-    let all = std::iter::successors(Some(0), next).map(|offset| (offset, Entry(&segment[offset..])));
-    all.filter(|(_, entry)| !entry.is_hole())
-}

@@ -7,7 +7,7 @@
 use tenure_host::hooks;
 
 use super::arena::{LARGEST_SHARED_SEGMENT, Location};
-use super::entry::{self, Candidate};
+use super::entry::{Candidate, Entry};
 use super::frequency::LARGEST_GHOST_COUNT;
 use super::{REPEATED, Values};
 use crate::footprint::allocated;
@@ -22,6 +22,8 @@ const MOST_RELEASES: usize = 3;
 const DECLINES_PER_SEARCH: u32 = 32;
 /// How far a key's second miss advances the clock.
 const HITS_PER_REPEATED_MISS: usize = 32;
+/// Bounds the work of one step of giving memory back.
+const MOST_DRAINED: usize = 64;
 const SMALLEST_SEGMENT: usize = 256;
 const GHOST_BYTES_PER_ENTRY: usize = 4;
 /// Enough ghosts to tell the popular keys even when only a few large values fit.
@@ -41,7 +43,7 @@ impl Values {
     /// Caches the candidate if there is room or it deserves some.
     pub(super) fn consider(&mut self, candidate: Candidate<'_>) {
         let span = candidate.span();
-        if !candidate.is_encodable() || span > self.budget / 2 {
+        if !candidate.is_encodable() || !self.could_hold(span) {
             return;
         }
         let claim = match candidate.count {
@@ -69,7 +71,7 @@ impl Values {
     /// have been kept out for its size.
     pub(super) fn age_for_miss(&mut self, candidate: &Candidate<'_>) {
         let repeats = usize::from(candidate.count.saturating_sub(1));
-        if repeats > 0 && candidate.span() <= self.budget / 2 {
+        if repeats > 0 && self.could_hold(candidate.span()) {
             let usual_span = self.arena.bytes() / self.tables.len().max(1);
             let repeats = repeats.min(repeats * 2 * usual_span / candidate.span()).max(1);
             self.pass_time(repeats.pow(4) * HITS_PER_REPEATED_MISS);
@@ -85,21 +87,29 @@ impl Values {
         self.arena.free(location);
     }
 
-    /// Frees about one segment, whose entries compete for places in the others. Repeated calls free all.
+    /// One step of emptying a segment, whose entries compete for places in the others. Repeated calls free
+    /// everything.
     pub(super) fn release_memory(&mut self) {
         self.ghosts.approach(self.ghost_allowance().min(self.ghosts.bucket_bytes()));
-        let Some(victim) = self.next_victim() else { return };
-        let segment = victim.location.segment;
-        if !self.arena.is_shared(segment) {
-            return self.evict(victim.location);
+        if self.arena.next_to_drain().is_none() {
+            let Some(Victim { location, .. }) = self.next_victim() else { return };
+            if !self.arena.is_shared(location.segment) {
+                return self.evict(location);
+            }
+            hooks::probe("cache: a segment is given back");
+            self.arena.start_draining(location.segment);
         }
-        hooks::probe("cache: a segment was given back");
-        let bytes = self.arena.detach(segment);
-        for (offset, entry) in entry::entries(&bytes) {
-            let candidate = entry.candidate(self.clock.epoch);
-            let span = entry.span();
-            if self.tables.remove(candidate.name, Location { segment, offset })
-                && let Some(hole) = self.displace(span, worth(candidate.count, span), Self::spare_room)
+        let mut copy = Vec::new();
+        for _ in 0..MOST_DRAINED {
+            let Some(location) = self.arena.next_to_drain() else { return };
+            let entry = self.arena.entry(location);
+            entry.0[..entry.span()].clone_into(&mut copy);
+            let candidate = Entry(&copy).candidate(self.clock.epoch);
+            let filed = self.tables.remove(candidate.name, location);
+            self.arena.free(location);
+            if filed
+                && let Some(hole) =
+                    self.displace(copy.len(), worth(candidate.count, copy.len()), Self::spare_room)
             {
                 self.insert(hole, candidate);
             }
@@ -211,6 +221,10 @@ impl Values {
 
     fn segment_size(&self) -> usize {
         1 << (self.budget / 16).clamp(SMALLEST_SEGMENT, LARGEST_SHARED_SEGMENT).ilog2()
+    }
+
+    fn could_hold(&self, span: usize) -> bool {
+        allocated(span) <= self.budget - self.budget / 16
     }
 
     fn is_large(&self, span: usize) -> bool {

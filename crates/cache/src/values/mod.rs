@@ -22,8 +22,8 @@ const REPEATED: u8 = 2;
 /// Reads between two steps of giving memory back.
 const READS_PER_SHRINK_STEP: u32 = 64;
 /// Steps that `set_budget` takes itself.
-const IMMEDIATE_SHRINK_STEPS: usize = 2;
-const MOST_RANKED_ENTRIES: usize = 4096;
+const IMMEDIATE_SHRINK_STEPS: usize = 4;
+const MOST_RANKED_ENTRIES: usize = 1024;
 
 /// About what the cache spends on a key and value of this length.
 pub(crate) fn entry_bytes(length: f64) -> f64 {

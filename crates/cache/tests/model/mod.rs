@@ -3,7 +3,7 @@
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use rand_distr::Zipf;
+use rand_distr::weighted::WeightedAliasIndex;
 use tenure_cache::{Cached, Demand, Policy, Served, Shares, Shortcuts, Split, Values};
 
 pub const FLEET_KEYS: usize = 2_000_000;
@@ -43,17 +43,18 @@ impl Workload {
     /// Requests for every `workers`-th key by popularity. Another `hot_set` makes other keys popular.
     pub fn trace(&self, seconds: usize, hot_set: usize, seed: u64) -> Vec<Request> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let zipf = Zipf::new(FLEET_KEYS as f64, self.skew).expect("a skew of zero or more");
+        let weights = (0..self.keys())
+            .map(|rank| ((rank * self.workers + self.workers / 2 + 1) as f64).powf(-self.skew));
+        let ranks = WeightedAliasIndex::new(weights.collect()).expect("the weights are positive");
         let requests = std::iter::repeat_with(|| {
-            let rank = random.sample(zipf) as usize - 1;
-            let key = ((rank / self.workers + hot_set * self.keys() / 3) % self.keys()) as u32;
-            (rank % self.workers == self.workers / 2).then(|| match random.random::<f64>() {
+            let key = ((random.sample(&ranks) + hot_set * self.keys() / 3) % self.keys()) as u32;
+            match random.random::<f64>() {
                 draw if draw < WRITE_SHARE => Request::Write(key),
                 draw if draw < WRITE_SHARE + self.absent_share => Request::ReadAbsent,
                 _ => Request::Read(key),
-            })
+            }
         });
-        requests.flatten().take(seconds * self.requests_per_second()).collect()
+        requests.take(seconds * self.requests_per_second()).collect()
     }
 
     pub fn scan(&self) -> Vec<Request> {
