@@ -9,10 +9,14 @@ use crate::values::entry_bytes;
 /// Shortcuts must be learnt again whenever traffic shifts, and pages need not. So only this much of what
 /// shortcuts would save in a steady state is credited to them.
 const SHORTCUT_CREDIT: f64 = 0.95;
+/// For the same reason, an uncached read without its page is charged this many verbs extra.
+const UNPAGED_RISK: f64 = 0.1;
+/// Divisions are priced for the time when the traffic will have lasted this many times as long as it has.
+const OUTLOOK: f64 = 4.0;
 /// Of the values' bytes, what is left for entries after ghosts and part-filled segments.
 const USABLE_SHARE: f64 = 15.0 / 16.0;
 /// Of the entries that fill new room, the share that would soon have saved a verb.
-const USEFUL_SHARE: f64 = 1.0 / 16.0;
+const USEFUL_SHARE: f64 = 1.0 / 32.0;
 /// Loading this much of the index is as much pool traffic as a read.
 const PAGE_BYTES_PER_VERB: usize = 1024;
 
@@ -59,7 +63,7 @@ impl CostModel {
         Self {
             by_frequency: curve(read_twice),
             by_recency: curve(read_once),
-            unseen: popularity.unseen_within(reuse.now as f64),
+            unseen: popularity.unseen_within(reuse.now as f64 * OUTLOOK),
             entry_bytes: entry_bytes(mean_bytes),
             index_bytes,
             reads: (reads.found + reads.absent) as f64,
@@ -90,6 +94,7 @@ impl CostModel {
         let start = self.by_recency.at(1.0 - uncached, |point| 1.0 - point.miss).keys;
         let beyond = self.by_recency.at(start + reach, |point| point.keys).miss.max(self.unseen);
         let located = ((uncached - beyond) * SHORTCUT_CREDIT).max(uncached * self.in_tail);
-        (1.0 - self.absent) * (uncached + unpaged * (uncached - located)) + self.absent * unpaged
+        let unlocated = uncached * (1.0 + UNPAGED_RISK) - located;
+        (1.0 - self.absent) * (uncached + unpaged * unlocated) + self.absent * unpaged
     }
 }

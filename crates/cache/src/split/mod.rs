@@ -27,8 +27,7 @@ const WORTHWHILE_SHARE: f64 = 0.02;
 const HORIZON_READS_PER_KEY: u64 = 32;
 /// A hit ratio under this share of the usual one means that the traffic has been disturbed.
 const COLLAPSE: f64 = 0.6;
-/// Below this, the usual hit ratio is too small to collapse.
-const LEAST_USUAL_HIT_RATIO: f64 = 0.05;
+const HIT_RATIO_NOISE: f64 = 0.02;
 
 /// What told the store where a read's answer was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,11 +100,11 @@ pub struct Split {
     reuse: Reuse,
     popularity: Popularity,
     reads: Reads,
-    reads_per_estimate: u64,
+    watches: u16,
     division: Division,
     /// Verbs lost to a better division, for as long as there has been one.
     regret: f64,
-    usual_hit_ratio: f64,
+    usual_hit_ratio: Option<f64>,
     /// Reads since the hit ratio collapsed.
     disturbed_reads: u64,
 }
@@ -116,7 +115,7 @@ impl Split {
     }
 
     pub fn with_policy(budget: usize, policy: Policy) -> Self {
-        let watches = (budget / BUDGET_BYTES_PER_WATCH).clamp(*WATCHES.start(), *WATCHES.end());
+        let watches = (budget / BUDGET_BYTES_PER_WATCH).clamp(*WATCHES.start(), *WATCHES.end()) as u16;
         // With no history, pages are the safe choice: they help at once, whatever the skew.
         let division = match policy {
             Policy::ShortcutsOnly => Division { pages: 0.0, shortcuts: 0.5 },
@@ -124,13 +123,13 @@ impl Split {
         };
         Self {
             policy,
-            reuse: Reuse::new(watches as u16),
+            reuse: Reuse::new(watches),
             popularity: Popularity::new(),
             reads: Reads::default(),
-            reads_per_estimate: watches as u64 * READS_PER_ESTIMATE_AND_WATCH,
+            watches,
             division,
             regret: 0.0,
-            usual_hit_ratio: 0.0,
+            usual_hit_ratio: None,
             disturbed_reads: 0,
         }
     }
@@ -162,7 +161,7 @@ impl Split {
                 return Shares { values: divisible - pages - shortcuts, shortcuts, pages };
             }
         };
-        if self.reads.found + self.reads.absent >= self.reads_per_estimate
+        if self.reads.found + self.reads.absent >= u64::from(self.watches) * READS_PER_ESTIMATE_AND_WATCH
             && let Some(model) = self.estimate(demand)
         {
             self.reconsider(&model, page_steps, |division| division.shares(divisible, demand.index_bytes));
@@ -177,21 +176,24 @@ impl Split {
 
     /// `None` while the traffic is disturbed. A scan or a new hot set says nothing about the traffic that
     /// will follow, and acting on it would throw away what that traffic needs. A disturbance that outlasts
-    /// a scan of every key is the new normal.
+    /// a scan of every key is the new normal, as is a surge of hits, and measuring starts afresh.
     fn estimate(&mut self, demand: Demand) -> Option<CostModel> {
         let reads = std::mem::take(&mut self.reads);
-        let collapsed = reads.found > reads.absent / 4
-            && self.usual_hit_ratio > LEAST_USUAL_HIT_RATIO
-            && reads.hit_ratio() < self.usual_hit_ratio * COLLAPSE;
-        if collapsed && self.disturbed_reads <= demand.keys {
-            self.disturbed_reads += reads.found;
+        let hit_ratio = reads.hit_ratio();
+        let usual = *self.usual_hit_ratio.get_or_insert(hit_ratio);
+        let measured = reads.found > reads.absent / 4;
+        let collapsed = measured && hit_ratio < usual * COLLAPSE - HIT_RATIO_NOISE;
+        let surged = measured && usual < hit_ratio * COLLAPSE - HIT_RATIO_NOISE;
+        self.disturbed_reads = if collapsed { self.disturbed_reads + reads.found } else { 0 };
+        if surged || self.disturbed_reads > demand.keys + demand.keys / 8 {
+            (self.reuse, self.usual_hit_ratio) = (Reuse::new(self.watches), None);
+            return None;
+        }
+        if collapsed {
             self.reuse.discard();
             return None;
         }
-        if !collapsed {
-            self.disturbed_reads = 0;
-        }
-        self.usual_hit_ratio += (reads.hit_ratio() - self.usual_hit_ratio) / 8.0;
+        self.usual_hit_ratio = Some(usual + (hit_ratio - usual) / 8.0);
         let horizon = demand.keys.max(1).saturating_mul(HORIZON_READS_PER_KEY);
         self.reuse.settle(horizon);
         self.popularity.fit(&self.reuse.octaves, horizon);
@@ -211,7 +213,7 @@ impl Split {
         let saving = model.verbs(shares(self.division)) - least * (1.0 + WORTHWHILE_SHARE);
         self.regret = (self.regret + saving * model.reads).max(0.0);
         if saving > 0.0 && self.regret > model.relearning(shares(self.division), shares(best)) {
-            (self.division, self.regret, self.usual_hit_ratio) = (best, 0.0, 0.0);
+            (self.division, self.regret, self.usual_hit_ratio) = (best, 0.0, None);
         }
     }
 }
