@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use mio::unix::SourceFd;
@@ -13,12 +14,13 @@ use mio::{Interest, Poll, Token};
 use rustix::event::epoll;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use slab::Slab;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::{Doorbell, Event, Host, Instant, Runtime, SocketId};
 
 const DOORBELL: Token = Token(usize::MAX);
 const EVENTS_PER_TURN: usize = 512;
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
 const BACKLOG: i32 = 4096;
 
 /// Runs `main` on this thread, with the tasks that it spawns, until `main` ends.
@@ -82,6 +84,8 @@ impl Os {
     fn register(&self, socket: Socket) -> io::Result<SocketId> {
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
+        // Otherwise an idle connection to a machine that lost power would stay open for ever.
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
         let mut sockets = self.sockets.borrow_mut();
         let entry = sockets.vacant_entry();
         let id = entry.key();

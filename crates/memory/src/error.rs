@@ -17,6 +17,8 @@ pub enum Error {
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("cannot get {0} bytes of memory (a node keeps its whole --size in memory): {1}")]
     Memory(usize, io::Error),
+    #[error("the node's files need {needed} bytes, and the disk has {free} free: free some, or lower --size")]
+    DiskFull { needed: u64, free: u64 },
     #[error("the directory holds an array of {stored} bytes, but --size is {asked}: a node's size is fixed")]
     SizeChanged { stored: u64, asked: u64 },
     #[error("the directory has format version {0}, which this release cannot read")]

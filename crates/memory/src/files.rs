@@ -118,6 +118,16 @@ fn open_direct(path: &Path, create: bool) -> io::Result<File> {
 fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
     // At least four of the longest verb; at most what a restart reads in a fraction of a second.
     let journal_bytes = (size / 4).clamp(16 * MIB, 64 * MIB).next_multiple_of(8 * MIB);
+    // Asked first, so that a mistaken size neither fills the disk for others nor is fixed in the directory.
+    let needed = image_area_bytes(size) + journal_bytes;
+    let space = rustix::fs::statvfs(draft.with_file_name("."))
+        .map_err(|cause| failed("measure", draft)(cause.into()))?;
+    let free = space.f_bavail.saturating_mul(space.f_frsize);
+    if free < needed {
+        return Err(Error::DiskFull { needed, free });
+    }
+    Pages::zeroed(size as usize)?;
+
     let zeros = Pages::zeroed(MIB as usize)?;
     let create = |name, length, written| {
         let file = open_direct(&draft.join(name), true)?;

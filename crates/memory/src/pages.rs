@@ -1,15 +1,17 @@
 //! Page-aligned memory, as direct I/O needs, and the operations on zero-extended bytes.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::{slice, thread};
 
-use memmap2::{Advice, MmapMut};
+use memmap2::{Advice, MmapMut, MmapRaw};
 
 use crate::Error;
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Starts as zeros, and takes up memory only where it has been written.
-pub struct Pages(MmapMut);
+/// Starts as zeros, and takes up memory only where it has been written or populated.
+pub struct Pages(Arc<MmapRaw>);
 
 impl Pages {
     pub fn zeroed(length: usize) -> Result<Pages, Error> {
@@ -18,7 +20,21 @@ impl Pages {
             // Only advice: a kernel without huge pages refuses it, and is merely slower.
             let _ = map.advise(Advice::HugePage);
         }
-        Ok(Pages(map))
+        Ok(Pages(Arc::new(map.into())))
+    }
+
+    /// Has other threads take the page faults, front to back. In a virtual machine each can last milliseconds.
+    pub(crate) fn populate_in_background(&self, threads: usize) {
+        for first in 0..threads {
+            let (map, length) = (Arc::downgrade(&self.0), self.len());
+            thread::spawn(move || {
+                (0..length).step_by(HUGE_PAGE_BYTES).skip(first).step_by(threads).try_for_each(|offset| {
+                    map.upgrade()?
+                        .advise_range(Advice::PopulateWrite, offset, HUGE_PAGE_BYTES.min(length - offset))
+                        .ok()
+                })
+            });
+        }
     }
 }
 
@@ -26,13 +42,16 @@ impl Deref for Pages {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        // SAFETY: the mapping is private, initialised and kept alive by `self`. Its only other holders are the
+        // populating threads, which neither read nor change its bytes.
+        unsafe { slice::from_raw_parts(self.0.as_ptr(), self.0.len()) }
     }
 }
 
 impl DerefMut for Pages {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.0
+        // SAFETY: as for `deref`; and `self`, the only way to the bytes, is borrowed exclusively.
+        unsafe { slice::from_raw_parts_mut(self.0.as_mut_ptr(), self.0.len()) }
     }
 }
 

@@ -14,6 +14,7 @@ use crate::{Error, Options, serve};
 
 /// About what it costs to sleep and wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(20);
+const POPULATING_THREADS: usize = 4;
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
 const SLOWEST_BANDWIDTH_BITS: u64 = 100_000;
 const LARGEST_SIZE: u64 = 1 << 46;
@@ -71,8 +72,19 @@ pub(crate) async fn start(config: Config) -> Result<Infallible, Error> {
     }
     tracing::info!(listen = ?config.listen, dir = ?config.dir, size = config.size, "memory node starting");
     let Config { size, delay, bandwidth_bits, secrets, .. } = config;
-    serve(listener, files, Options { size, delay, spin: delay <= LONGEST_SPIN, bandwidth_bits, secrets })
-        .await
+    serve(
+        listener,
+        files,
+        Options {
+            size,
+            delay,
+            spin: delay <= LONGEST_SPIN,
+            bandwidth_bits,
+            secrets,
+            populating_threads: POPULATING_THREADS,
+        },
+    )
+    .await
 }
 
 #[cfg(test)]

@@ -36,6 +36,8 @@ pub struct Options {
     pub spin: bool,
     pub bandwidth_bits: Option<u64>,
     pub secrets: Secrets,
+    /// How many threads to start, which obtain the array's memory ahead of its use.
+    pub populating_threads: usize,
 }
 
 struct Node {
@@ -62,6 +64,7 @@ pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Res
         connections: RefCell::default(),
         quiet_until: Cell::default(),
     });
+    node.storage.image().populate_in_background(node.options.populating_threads);
     let network = pin!(futures_util::future::join(node.accept_forever(&listener), node.beat_forever()));
     match select(pin!(node.storage.run(&disk)), network).await {
         Either::Left((failure, _)) => failure,

@@ -35,6 +35,16 @@ fn a_missing_file_is_an_error_and_an_unfinished_directory_is_not() {
 }
 
 #[test]
+fn a_size_that_the_disk_cannot_hold_is_refused_and_leaves_nothing_behind() {
+    let mut node = TestNode::start(SIZE);
+    (node.config.dir, node.config.size) = (node.dir().join("other"), 1 << 46);
+    assert!(matches!(node.try_restart(), Err(Error::DiskFull { .. })));
+    assert_eq!(fs::read_dir(node.dir()).unwrap().count(), 0);
+    node.config.size = SIZE;
+    node.restart();
+}
+
+#[test]
 fn bad_settings_are_refused_before_anything_is_created() {
     let parent = tempfile::tempdir().unwrap();
     let good = Config::new("127.0.0.1:0".to_owned(), parent.path().join("node"), SIZE);

@@ -119,18 +119,16 @@ impl Replies {
                 Some(&(due, _)) => drop(select(pin!(queued), tenure_host::sleep_until(due)).await),
                 None => queued.await,
             }
-            let fresh = self.fresh_bytes();
-            if fresh > 0 {
+            // By the turn's end every connection has noted its times, so that they share one wait; and this
+            // one's reads and commits of the turn share one write.
+            while let fresh @ 1.. = self.fresh_bytes() {
                 held.push_back((tenure_host::now() + node.options.delay, fresh));
                 self.delayed_bytes.update(|bytes| bytes + fresh);
                 self.drained.notify();
-            }
-            if node.options.spin && !node.options.delay.is_zero() {
-                // By then every connection has noted its time, so that they share one wait.
                 tenure_host::end_of_turn().await;
-                while held.back().is_some_and(|&(due, _)| tenure_host::now() < due) {
-                    std::hint::spin_loop();
-                }
+            }
+            while node.options.spin && held.back().is_some_and(|&(due, _)| tenure_host::now() < due) {
+                std::hint::spin_loop();
             }
             let now = tenure_host::now();
             while let Some((_, bytes)) = held.pop_front_if(|(due, _)| *due <= now) {

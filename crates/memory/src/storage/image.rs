@@ -30,6 +30,10 @@ impl Image {
         })
     }
 
+    pub fn populate_in_background(&self, threads: usize) {
+        self.pages.populate_in_background(threads);
+    }
+
     pub fn bytes(&self, range: &Range<usize>) -> &[u8] {
         &self.pages[range.clone()]
     }
