@@ -114,7 +114,9 @@ fn lose_a_disk(empty: bool) -> Vec<Reply> {
             Reply::Error(error) => Some(error),
             value => (value != Reply::Bulk("new".into())).then(|| panic!("answered {value:?}")),
         });
-        errors.filter(|error| error.contains("memory node 1") && error.contains("accept-loss")).last()
+        Vec::from_iter(errors)
+            .into_iter()
+            .find(|error| error.contains("memory node 1") && error.contains("accept-loss"))
     });
 
     succeeds(&accept);
