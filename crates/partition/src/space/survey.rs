@@ -1,6 +1,6 @@
 //! Sampling segment headers: to find free segments, to measure fullness, and to sweep.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -25,13 +25,14 @@ const IDLE_HEADERS: u32 = 32;
 const HEADERS_PER_TICK: u32 = 128;
 /// After a takeover, this many of the home's headers are swept at the faster pace.
 const SWEEP_AFTER_TAKEOVER: u32 = 8192;
-/// Larger than any count of segments and prime, so stepping by it visits each once, in scattered order.
-const STRIDE: u64 = 679_535_556_937;
 
 /// What this worker knows of one memory node's segments.
 #[derive(Default)]
 pub(super) struct Knowledge {
     position: Cell<u32>,
+    /// Coprime with the number of segments, so a lap visits each once. Every worker has its own: one that
+    /// followed in another's steps would see only what that one had claimed.
+    stride: OnceCell<u64>,
     sampled: Cell<u32>,
     free_share: Cell<f32>,
     condemned_share: Cell<f32>,
@@ -142,10 +143,11 @@ impl Space {
         let knowledge = self.knowledge(member);
         self.segments.pool.link(member, Lane::Request).await.ok()?;
         let total = self.segments.pool.segment_count(member);
+        let stride = *knowledge.stride.get_or_init(|| random_coprime(total.into()));
         let step = |_| {
             knowledge
                 .position
-                .set(((u64::from(knowledge.position.get()) + STRIDE) % u64::from(total)) as u32);
+                .set(((u64::from(knowledge.position.get()) + stride) % u64::from(total)) as u32);
             knowledge.position.get()
         };
         let indices: Vec<u32> = (0..count.min(total)).map(step).collect();
@@ -207,6 +209,19 @@ impl Space {
             self.enlist(member, sample.reserved).await;
         }
         knowledge.patrolling.set(false);
+    }
+}
+
+fn random_coprime(modulus: u64) -> u64 {
+    loop {
+        let candidate = random_below(modulus);
+        let (mut divisor, mut rest) = (modulus, candidate);
+        while rest > 0 {
+            (divisor, rest) = (rest, divisor % rest);
+        }
+        if divisor == 1 {
+            return candidate;
+        }
     }
 }
 
