@@ -75,6 +75,7 @@ impl Cluster {
     /// Each run has only some kinds of fault, so that the others do not drown out what these would find.
     pub async fn make_trouble(self: &Rc<Self>, span: Duration) {
         let (dice, end) = (&self.world.dice, self.world.now() + span);
+        self.world.set_calm(false);
         let odds = dice.pick(&[1, 2, 4]);
         let menu: Vec<Fault> =
             FAULTS.into_iter().filter(|_| dice.one_in(odds)).chain([dice.pick(&FAULTS)]).collect();

@@ -89,6 +89,7 @@ type Shift = Rc<Cell<bool>>;
 
 impl Cluster {
     async fn direct(self: &Rc<Self>) -> Result<(), String> {
+        self.world.set_calm(true);
         self.start().await?;
         self.load().await?;
         let shift = Rc::new(Cell::new(true));
@@ -154,9 +155,11 @@ impl Cluster {
         };
         let (machine, busy_groups) = (self.new_machine(), self.setup.busy_groups as u64);
         let (world, mut client) = (self.world.clone(), Client::new(self.workload.clone(), habits));
-        let choose = move || match world.dice.one_in(3) {
-            true => world.dice.below(busy_groups as usize),
-            false => world.dice.magnitude(0..=busy_groups - 1) as usize,
+        let hot_percent = self.setup.hot_percent;
+        let choose = move || match world.dice.below(100) {
+            roll if roll < hot_percent => 0,
+            roll if roll % 3 == 0 => world.dice.below(busy_groups as usize),
+            _ => world.dice.magnitude(0..=busy_groups - 1) as usize,
         };
         Process::new(format!("client{}", machine.0), machine, Clock::default()).spawn_thread(
             &self.world,

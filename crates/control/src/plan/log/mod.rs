@@ -190,15 +190,15 @@ impl PlanLog {
     /// that follows it. Whatever the outcome, the next [`PlanLog::catch_up`] shows it.
     pub async fn extend(&self, member: MemberId, cursor: Cursor, plan: &Plan) -> Result<bool, PoolError> {
         let deltas = self.deltas_up_to(plan, cursor.version).filter(|_| !cursor.damaged);
-        let (Some(deltas), Some(stamp)) = (deltas, cursor.stamp) else {
-            return self.rewrite(member, cursor, plan).await;
+        let fits =
+            |bytes: &Bytes| cursor.offset + bytes.len() + HEAD_BYTES <= self.pool.plan_area().1 as usize;
+        let appendix = deltas.zip(cursor.stamp).map(|(deltas, stamp)| (stamp, entry::encode(stamp, &deltas)));
+        let written = match appendix.filter(|(_, bytes)| fits(bytes)) {
+            Some((stamp, bytes)) => self.swap(member, cursor.offset, bytes.len(), &stamp, bytes).await?,
+            None => self.rewrite(member, cursor, plan).await?,
         };
-        let bytes = entry::encode(stamp, &deltas);
-        if cursor.offset + bytes.len() + HEAD_BYTES > self.pool.plan_area().1 as usize {
-            return self.rewrite(member, cursor, plan).await;
-        }
-        if self.swap(member, cursor.offset, bytes.len(), &stamp, bytes).await? {
-            return Ok(true);
+        if written || cursor.damaged {
+            return Ok(written);
         }
         if self.catch_up(member).await? != cursor {
             return Ok(false);

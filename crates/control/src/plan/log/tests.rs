@@ -111,3 +111,16 @@ fn damage_anywhere_is_never_followed_and_is_repaired() {
         assert_follows(&PlanLog::new(pool.clone()), FIRST, &writer).await;
     });
 }
+
+/// Accepting a loss blanks the start of the log, and leaves the rest of the old one behind it.
+#[test]
+fn a_snapshot_replaces_a_log_whose_start_was_blanked() {
+    with_pool(async |pool, _| {
+        let writer = PlanLog::new(pool.clone());
+        advance(&writer, 2 * RECENT_DELTAS).await;
+        let link = pool.link(FIRST, Lane::Control).await.unwrap();
+        link.write(pool.plan_area().0, HEAD_BYTES as u32, fresh_stamp().to_vec().into()).await.unwrap();
+        advance(&writer, 1).await;
+        assert_follows(&PlanLog::new(pool.clone()), FIRST, &writer).await;
+    });
+}
