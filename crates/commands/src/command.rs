@@ -92,8 +92,7 @@ impl Command {
     #[inline]
     pub(crate) fn accepts(&self, argument_count: usize) -> bool {
         let needed = usize::from(self.arity.unsigned_abs());
-        let enough = if self.arity < 0 { argument_count >= needed } else { argument_count == needed };
-        enough && (self.keys != Keys::Pairs || argument_count % 2 == 1)
+        if self.arity < 0 { argument_count >= needed } else { argument_count == needed }
     }
 }
 

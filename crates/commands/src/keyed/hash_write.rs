@@ -3,9 +3,9 @@
 use tenure_resp::{Reply, Request};
 
 use super::hash_read::hash_fields;
-use super::{integer, is, reply_values, update};
+use super::{integer, is, reply_values, update, whole_pairs};
 use crate::failure::{Failure, Outcome};
-use crate::{HASH, Keyspace, Rejection};
+use crate::{HASH, Keyspace};
 
 pub(crate) fn hset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
     reply.count(set_fields(keys, pairs(request, "hset")?)?);
@@ -48,10 +48,9 @@ fn pairs<'a>(
     request: &'a Request,
     command: &'static str,
 ) -> Outcome<impl Iterator<Item = (&'a [u8], &'a [u8])>> {
-    if request.argument_count() % 2 == 1 {
-        return Err(Rejection::WrongArity(command).into());
-    }
-    Ok(request.arguments_from(2).zip(request.arguments_from(3)).step_by(2))
+    Ok(whole_pairs(request, 2, command)?
+        .step_by(2)
+        .map(|name| (request.argument(name), request.argument(name + 1))))
 }
 
 /// Returns how many of the fields are new.

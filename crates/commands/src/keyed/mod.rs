@@ -10,11 +10,13 @@ pub(crate) mod hash_write;
 pub(crate) mod set;
 pub(crate) mod string;
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use tenure_resp::{Reply, parse_integer};
+use tenure_resp::{Reply, Request, parse_integer};
 
 use crate::failure::{Failure, Outcome};
-use crate::{Entry, Keyspace};
+use crate::{Entry, Keyspace, Rejection};
 
 /// Naming one large value many times would otherwise let a small request ask for a reply of any size.
 const MAX_REPLY_BYTES: usize = 64 * 1024 * 1024;
@@ -69,6 +71,12 @@ fn reply_values<'a>(
         reply.bulk_or_null(value);
     }
     Ok(())
+}
+
+/// The arguments from `first` on, which must pair up. An odd one fails this command only, not its transaction.
+fn whole_pairs(request: &Request, first: usize, command: &'static str) -> Outcome<Range<usize>> {
+    let arguments = first..request.argument_count();
+    if arguments.len().is_multiple_of(2) { Ok(arguments) } else { Err(Rejection::WrongArity(command).into()) }
 }
 
 fn integer(text: &[u8]) -> Outcome<i64> {

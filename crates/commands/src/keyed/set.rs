@@ -7,7 +7,7 @@ use tenure_resp::{Reply, Request, parse_integer};
 
 use super::deadline::Unit;
 use super::string::string_value;
-use super::{check_size, is, put_unless_past, store};
+use super::{check_size, is, put_unless_past, store, whole_pairs};
 use crate::command::declared_pairs;
 use crate::failure::{Failure, Outcome};
 use crate::{Access, Keyspace, STRING};
@@ -125,13 +125,14 @@ pub(crate) fn getset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Rep
 
 pub(crate) fn mset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
     reply.ok();
-    store_pairs(request, keys, 1..request.argument_count(), |_| None)
+    store_pairs(request, keys, whole_pairs(request, 1, "mset")?, |_| None)
 }
 
 pub(crate) fn msetnx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    let absent = (0..request.argument_count() / 2).all(|key| keys.get(key).is_none());
+    let pairs = whole_pairs(request, 1, "msetnx")?;
+    let absent = (0..pairs.len() / 2).all(|key| keys.get(key).is_none());
     reply.count(absent.into());
-    if absent { store_pairs(request, keys, 1..request.argument_count(), |_| None) } else { Ok(()) }
+    if absent { store_pairs(request, keys, pairs, |_| None) } else { Ok(()) }
 }
 
 pub(crate) fn msetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {

@@ -1,0 +1,88 @@
+use std::fs;
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use tenure_conformance::Server;
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use crate::{Cluster, assert_ends};
+
+/// Writes 4,004 keys of every sort, and returns their names.
+fn fill(cluster: &Cluster) -> Vec<String> {
+    let mut connection = cluster.connect();
+    let mut keys: Vec<_> = (0..4000).map(|number| format!("{{{}}}{number}", number / 40)).collect();
+    for same_slot in keys.chunks(40) {
+        let pairs = same_slot.iter().flat_map(|key| [key.as_str(); 2]);
+        assert_eq!(connection.ask(&["MSET"].into_iter().chain(pairs).collect::<Vec<_>>()).marker, '+');
+    }
+    let (long_key, large_value) = ("k".repeat(4096), "v".repeat(1 << 20));
+    for command in [
+        &["SET", "", ""][..],
+        &["SET", "\r\n\0", "expiring", "EX", "100000"],
+        &["SET", &long_key, &large_value],
+        &["HSET", "trip", "rider", "ana", "fare", "12"],
+    ] {
+        assert_ne!(connection.ask(command).marker, '-');
+        keys.push(command[1].to_owned());
+    }
+    keys
+}
+
+#[test]
+fn a_backup_taken_through_a_join_a_kill_and_a_leave_restores_every_key() {
+    let mut source = Cluster::start(16);
+    let keys = fill(&source);
+    let mut backup = source.command(&["backup", "saved", "--rate", "1MiB", "--jobs", "2"]);
+    let backup = backup.stderr(Stdio::piped()).spawn().unwrap();
+    source.fleet.add_compute().unwrap();
+    sleep(Duration::from_secs(1));
+    source.fleet.kill(NodeId::Compute(1)).unwrap();
+    // The partial file shows that the backup has the slot map, and no longer needs the node that it was given.
+    while !fs::read_dir(&source.directory).unwrap().any(|entry| {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        name.starts_with(".tenure-backup") || name == "saved"
+    }) {
+        sleep(Duration::from_millis(20));
+    }
+    sleep(Duration::from_secs(1));
+    source.fleet.terminate(NodeId::Compute(0)).unwrap();
+    assert_ends(&backup.wait_with_output().unwrap(), 0, "Saved 4,004 keys");
+
+    let target = Cluster::start(4);
+    let file = source.directory.path().join("saved");
+    assert_ends(&target.run(&["restore", file.to_str().unwrap()]), 0, "Restored 4,004 keys");
+    let (mut original, mut restored) = (source.connect(), target.connect());
+    for key in &keys {
+        let dump = restored.ask(&["TENURE.DUMP", key]);
+        assert!(dump.marker == '*' && dump == original.ask(&["TENURE.DUMP", key]), "{key:?}");
+    }
+}
+
+#[test]
+fn nothing_is_overwritten_unasked_or_from_a_bad_file() {
+    let cluster = Cluster::start(8);
+    let mut connection = cluster.connect();
+    connection.say("SET trip old");
+    assert_ends(&cluster.run(&["backup", "saved"]), 0, "Saved 1 keys");
+    connection.say("SET trip new");
+
+    assert_ends(&cluster.run(&["backup", "saved"]), 1, "already exists");
+    assert_ends(&cluster.run(&["restore", "saved"]), 1, "--overwrite");
+    assert_ends(&cluster.run(&["restore", "saved", "--check"]), 0, "is whole");
+    let whole = fs::read(cluster.directory.path().join("saved")).unwrap();
+    let last = whole.len() - 1;
+    for (bytes, message) in [
+        (whole[..last].to_vec(), "cut short"),
+        ([&whole[..last], &[!whole[last]]].concat(), "damaged"),
+        (b"REDIS0011 and so on".to_vec(), "not a Tenure backup"),
+    ] {
+        fs::write(cluster.directory.path().join("bad"), bytes).unwrap();
+        assert_ends(&cluster.run(&["restore", "bad", "--overwrite"]), 1, message);
+    }
+    assert_eq!(connection.say("GET trip"), Value::Bulk("new".into()));
+
+    assert_ends(&cluster.run(&["restore", "saved", "--overwrite"]), 0, "Restored 1 keys");
+    assert_eq!(connection.say("GET trip"), Value::Bulk("old".into()));
+}

@@ -1,0 +1,54 @@
+//! Users' data on real clusters: commands end to end, backup, restore and import.
+
+mod backup;
+#[cfg(feature = "valkey")]
+mod valkey;
+
+use std::net::SocketAddr;
+use std::process::{Command, Output};
+
+use tempfile::TempDir;
+use tenure_conformance::{Connection, free_address};
+use tenure_fleet::{Config, Fleet, NodeId};
+
+const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
+
+/// Three compute nodes, of which the last also has a port that serves any key.
+struct Cluster {
+    fleet: Fleet,
+    any_key: SocketAddr,
+    directory: TempDir,
+}
+
+impl Cluster {
+    fn start(partitions: u32) -> Cluster {
+        let (directory, any_key) = (TempDir::new().unwrap(), free_address());
+        let init_flags = vec![format!("--partitions={partitions}")];
+        let mut fleet = Fleet::start(Config { init_flags, ..Config::new(TENURE, directory.path()) }).unwrap();
+        fleet.add_compute_with(&["--any-key-listen", &any_key.to_string()]).unwrap();
+        fleet.wait_until_ready().unwrap();
+        Cluster { fleet, any_key, directory }
+    }
+
+    fn connect(&self) -> Connection {
+        Connection::open(self.any_key)
+    }
+
+    /// A `tenure` subcommand aimed at this cluster, to be run in its directory.
+    fn command(&self, arguments: &[&str]) -> Command {
+        let seed = self.fleet.address(NodeId::Compute(0)).unwrap().to_string();
+        let mut command = Command::new(TENURE);
+        command.args(arguments).args(["--cluster", &seed]).current_dir(&self.directory);
+        command
+    }
+
+    fn run(&self, arguments: &[&str]) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_ends(output: &Output, code: i32, message: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(code) && said.contains(message), "{}: {said}", output.status);
+}

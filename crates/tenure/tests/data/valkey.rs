@@ -1,0 +1,91 @@
+//! The tests that need `valkey-server` on PATH.
+
+use std::fs;
+
+use tenure_conformance::{Script, Server, Valkey, compare};
+use tenure_resp::Value;
+
+use crate::{Cluster, assert_ends};
+
+#[test]
+fn random_commands_and_transactions_get_valkeys_replies() {
+    let (cluster, valkey) = (Cluster::start(16), Valkey::start(&["--databases", "1"]));
+    // Each seed has its own slot, so some are served where they arrive and the rest are forwarded.
+    for seed in 0..12 {
+        let (mut ours, mut theirs) = (cluster.connect(), valkey.connect());
+        if seed % 2 == 1 {
+            ours.say("HELLO 3");
+            theirs.say("HELLO 3");
+        }
+        compare(Script::new(seed).with_transactions(), 2000, &mut ours, &mut theirs);
+    }
+}
+
+#[test]
+fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&["--requirepass", "sesame"]));
+    let mut source = valkey.connect();
+    for command in [
+        "AUTH sesame",
+        "SET plain text",
+        "SET expiring text PXAT 90000000000123",
+        "HSET trip rider ana fare 12",
+        "PEXPIREAT trip 90000000000456",
+        "RPUSH queue\n a",
+        "HSETEX partly EX 100000 FIELDS 1 name value",
+        "SETRANGE large 10000000 x",
+        "SETRANGE huge 20000000 x",
+        "SELECT 3",
+        "SET elsewhere text",
+        "SELECT 0",
+    ] {
+        assert!(!matches!(source.say(command), Value::Error(_)), "{command}");
+    }
+    let from = valkey.address().to_string();
+    assert_ends(&cluster.run(&["import", "--from", &from]), 1, "NOAUTH");
+
+    fs::write(cluster.directory.path().join("password"), "sesame\n").unwrap();
+    let output = cluster.run(&["import", "--from", &from, "--from-password-file", "password"]);
+    assert_ends(&output, 1, "5 keys were left out");
+    let named = String::from_utf8(output.stdout).unwrap();
+    let mut named: Vec<_> = named.lines().map(|line| line.split_once('\t').unwrap().0).collect();
+    named.sort();
+    assert_eq!(named, [r#""huge""#, r#""large""#, r#""partly""#, r#""queue\n""#, "1 keys in db3"]);
+
+    let mut imported = cluster.connect();
+    for question in
+        ["GET plain", "TTL plain", "GET expiring", "PEXPIRETIME expiring", "HGETALL trip", "PEXPIRETIME trip"]
+    {
+        assert_eq!(imported.say(question), source.say(question), "{question}");
+    }
+}
+
+#[test]
+fn an_import_from_an_older_server_keeps_lifetimes() {
+    let older = ["--rename-command", "PEXPIRETIME", "", "--rename-command", "HPEXPIRETIME", ""];
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&older));
+    for command in ["HSET trip rider ana", "EXPIRE trip 100000", "SET plain text"] {
+        valkey.connect().say(command);
+    }
+    assert_ends(&cluster.run(&["import", "--from", &valkey.address().to_string()]), 0, "Imported 2 keys");
+    assert!(matches!(cluster.connect().say("TTL trip"), Value::Integer(99_000..=100_000)));
+    assert_eq!(cluster.connect().say("TTL plain"), Value::Integer(-1));
+}
+
+#[test]
+fn an_import_reads_every_node_of_a_cluster() {
+    let (cluster, nodes) = (Cluster::start(8), Valkey::start_cluster());
+    // Each node accepts the keys that are its own, and redirects the rest.
+    for mut node in nodes.iter().map(Valkey::connect) {
+        (0..3000).for_each(|number| drop(node.say(&format!("SET key{number} {number}"))));
+    }
+    assert_ends(
+        &cluster.run(&["import", "--from", &nodes[1].address().to_string()]),
+        0,
+        "Imported 3,000 keys",
+    );
+    let mut imported = cluster.connect();
+    for number in 0..3000 {
+        assert_eq!(imported.say(&format!("GET key{number}")), Value::Bulk(number.to_string().into()));
+    }
+}

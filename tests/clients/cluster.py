@@ -1,0 +1,69 @@
+"""A `tenure dev` cluster, driven through its console."""
+
+import json
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+COMPUTE_NODES = 4
+PATIENCE_SECONDS = 60
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.05)
+
+
+def output_of(*command: str) -> str:
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_SECONDS, check=False)
+    assert done.returncode == 0, f"{command} failed:\n{done.stdout}{done.stderr}"
+    return done.stdout + done.stderr
+
+
+class Cluster:
+    """Compute node N listens on port + N. Node 0 is the clients' seed, and is never harmed."""
+
+    def __init__(self, process: "subprocess.Popen[str]", port: int) -> None:
+        self.process = process
+        self.port = port
+        self.seed = f"127.0.0.1:{port}"
+        self.await_line("The cluster is ready")
+
+    def await_line(self, text: str) -> None:
+        assert self.process.stdout
+        for line in self.process.stdout:
+            assert not line.startswith("error") and " ended (" not in line or "SIGKILL" in line, line
+            if text in line:
+                return
+        raise AssertionError("tenure dev has stopped")
+
+    def order(self, command: str, answer: str) -> None:
+        print(command, file=self.process.stdin, flush=True)
+        self.await_line(answer)
+
+    def has_slots(self, node: int) -> bool:
+        ranges = json.loads(output_of("valkey-cli", "-p", str(self.port), "--json", "CLUSTER", "SLOTS"))
+        return any(owner[1] == self.port + node for _, _, owner, *_ in ranges)
+
+    def listens(self, node: int) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port + node)) == 0
+
+
+@contextmanager
+def dev_cluster(tenure: str, port: int, directory: Path) -> Iterator[Cluster]:
+    flags = ["--compute", str(COMPUTE_NODES), "--port", str(port), "--dir", str(directory), "--size", "256MiB"]
+    with subprocess.Popen([tenure, "dev", *flags], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield Cluster(process, port)
+        except BaseException:
+            for log in sorted(directory.glob("**/*.log")):
+                print(f"--- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
+            raise
+        finally:
+            process.terminate()
