@@ -117,7 +117,8 @@ impl Follower {
                 if log.view().plan.version.term < plan.version.term
                     && log.extend(member, cursor, &plan).await?
                 {
-                    tracing::info!(term = plan.version.term, cause = ?vacancy, "elected planner");
+                    let last = log.view().planner().map(|worker| worker.identity.address.clone());
+                    tracing::info!(term = plan.version.term, last, cause = ?vacancy, "elected planner");
                 } else {
                     hooks::probe("control: lost an election");
                 }

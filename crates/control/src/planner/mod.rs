@@ -34,8 +34,11 @@ use survey::Survey;
 
 const BALANCE_PERIOD: Duration = Duration::from_millis(200);
 const STEPS_A_TURN: usize = 8;
-/// A cluster's first partitions wait this long for workers that are starting together.
+/// While no partition has an owner, the planner waits for this long a gap between arrivals, or five times as
+/// long in all, because placing a partition is far cheaper than moving it.
 const GATHERING: Duration = Duration::from_millis(200);
+/// How long a new planner waits for an orphan's root before it names an heir anyway.
+const FIRST_SURVEY: Duration = Duration::from_millis(200);
 /// How long a worker must fail to reach a home that the planner reaches, to count as cut off from it.
 const CUT_OFF: Duration = Duration::from_secs(1);
 
@@ -75,6 +78,7 @@ struct Planner {
     pace: Pace,
     hot_slots: HotSlots,
     fleet: Fleet,
+    fleet_changed_at: Instant,
     balanced_at: Option<Instant>,
     ticked_at: Instant,
     had_suspects: bool,
@@ -95,6 +99,7 @@ impl Planner {
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
             fleet: Fleet::new(&view.plan.workers, BTreeSet::new()),
+            fleet_changed_at: now(),
             balanced_at: None,
             ticked_at: Instant::default(),
             had_suspects: false,
@@ -143,9 +148,10 @@ impl Planner {
         }
 
         let unplaced = view.plan.placements.iter().all(|placement| placement.owner.is_none());
-        let young = self.elected_at.elapsed() < GATHERING;
-        if !(young && unplaced) {
-            self.ledger.order_takeovers(&self.fleet, young, now());
+        let gathering =
+            self.fleet_changed_at.elapsed() < GATHERING && self.elected_at.elapsed() < 5 * GATHERING;
+        if !(gathering && unplaced) {
+            self.ledger.order_takeovers(&self.fleet, self.elected_at.elapsed() < FIRST_SURVEY, now());
         }
         let reachable = |home| self.survey.failing_since(home).is_none();
         self.ledger.order_moves(
@@ -188,8 +194,9 @@ impl Planner {
         };
         let cuts = census.complaints().filter(|&(_, home, since)| cut_off(since, home));
         let fleet = Fleet::new(&workers, cuts.map(|(cell, home, _)| (cell, home)).collect());
-        *urgent |= fleet != self.fleet;
-        self.fleet = fleet;
+        if fleet != self.fleet {
+            (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
+        }
         if workers == *published { published } else { Rc::new(workers) }
     }
 

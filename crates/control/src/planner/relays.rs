@@ -17,6 +17,7 @@ const COOL: f64 = 0.6;
 const COOLING: Duration = Duration::from_secs(2);
 /// What each relay should bear, as a fraction of the rate that makes a slot hot.
 const RELAY_SHARE: f64 = 0.4;
+const SMALL_FLEET: usize = 3;
 const MOST_RELAYS: usize = 16;
 const MOST_HOT_SLOTS: usize = 16;
 
@@ -123,8 +124,8 @@ impl HotSlots {
 }
 
 impl HotSlot {
-    /// Grows at once and shrinks late, because each change sends some clients elsewhere. The owner is the
-    /// last choice: it has the writes to do.
+    /// Grows at once and shrinks late, because each change sends some clients elsewhere. The owner has the
+    /// writes to do, so it is the last choice, and only in a small fleet.
     fn resize(
         &mut self,
         wanted: usize,
@@ -140,7 +141,9 @@ impl HotSlot {
         }
         while self.relays.len() < wanted {
             let rank = |(node, load): &(&NodeId, &mut f64)| (Some(**node) == owner, **load as u64);
-            let others = loads.iter_mut().filter(|(node, _)| !self.relays.contains(node));
+            let small = loads.len() <= SMALL_FLEET;
+            let eligible = |node: &NodeId| !self.relays.contains(node) && (small || Some(*node) != owner);
+            let others = loads.iter_mut().filter(|(node, _)| eligible(node));
             let Some((&node, load)) = others.min_by_key(rank) else { break };
             *load += self.rate / wanted as f64;
             self.relays.push(node);
@@ -199,6 +202,7 @@ mod tests {
     #[test]
     fn the_owner_relays_only_when_the_others_are_too_few() {
         assert_eq!(relays_after(&mut none(), &[0, 1, 2], 1_000_000, 0), [1, 2, 0]);
+        assert_eq!(relays_after(&mut none(), &[0, 1, 2, 3], 1_000_000, 0), [1, 2, 3]);
         assert_eq!(relays_after(&mut none(), &[0], 1_000_000, 0), []);
     }
 }

@@ -11,11 +11,12 @@ use tenure_pool::{Lane, MemberId, Pool, PoolError, ROOT_BYTES};
 
 use super::ledger::Root;
 use crate::PartitionId;
-use crate::ticker::{BEAT, RESPITE};
+use crate::ticker::RESPITE;
 
 const ROOTS_A_READ: usize = 512;
-/// Roots that nobody has doubts about are read too, this many a beat, in case a change was missed.
-const SWEEP: usize = 64;
+/// Roots that nobody has doubts about are read too, this many a period, in case a change was missed.
+const SWEEP: usize = 512;
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A longer gap between replies breaks a home's record of being reachable.
 const GAP: Duration = Duration::from_millis(300);
 
@@ -68,7 +69,7 @@ impl Survey {
     pub fn read(&mut self, partitions: impl Iterator<Item = PartitionId>, mut troubled: BTreeSet<MemberId>) {
         let count = self.pool.layout().partitions as usize;
         let mut sweep = 0..0;
-        if self.swept_at.elapsed() >= BEAT {
+        if self.swept_at.elapsed() >= SWEEP_PERIOD {
             sweep = self.swept_to..count.min(self.swept_to + SWEEP);
             (self.swept_at, self.swept_to) = (now(), sweep.end % count);
         }

@@ -32,7 +32,7 @@ const PRECEDENCE: Duration = Duration::from_secs(1);
 /// balanced by count, and a trickle of requests moves nothing.
 const IDLE_LOAD: f64 = 300.0;
 /// A worker gives or receives an eighth of a fair share of partitions at a time, or a thousandth of all of
-/// them if that is more, within these bounds.
+/// them, or an eighth of what it has yet to give, whichever is most, within these bounds.
 const WINDOW: Range<usize> = 4..256;
 /// In the whole fleet. Both ends of a move poll the pool quickly, which slows all moves if they are many.
 const MOST_MOVES: usize = 512;
@@ -268,7 +268,16 @@ impl Ledger {
             return;
         }
 
-        let window = (self.lines.len() / (8 * fleet.len()).clamp(1, 1024)).clamp(WINDOW.start, WINDOW.end);
+        let mut to_give = BTreeMap::new();
+        for run in &runs {
+            *to_give.entry(self.lines[run.start].placement.owner).or_default() += run.len();
+        }
+        let usual = self.lines.len() / (8 * fleet.len()).clamp(1, 1024);
+        let window = |cell| {
+            usual
+                .max(to_give.get(&Some(cell)).map_or(0, |count: &usize| count / 8))
+                .clamp(WINDOW.start, WINDOW.end)
+        };
         runs.rotate_left(turn % runs.len());
         let mut moves = busy.values().sum::<usize>() / 2;
         while let Some(mut run) = runs.pop_front().filter(|_| moves < MOST_MOVES) {
@@ -278,7 +287,8 @@ impl Ledger {
             let Some(index) = run.find(ready) else { continue };
             let line = &mut self.lines[index];
             let (Some(from), Some(to)) = (line.placement.owner, line.goal) else { continue };
-            let has_room = [from, to].iter().all(|cell| busy.get(cell).is_none_or(|&moves| moves < window));
+            let has_room =
+                [from, to].iter().all(|cell| busy.get(cell).is_none_or(|&moves| moves < window(*cell)));
             if has_room && fleet.bin(to).is_some() && pace.admit(line.load.into(), fleet.is_leaving(from)) {
                 line.order(Some(Transfer::Move { to }), now);
                 [from, to].into_iter().for_each(|cell| *busy.entry(cell).or_default() += 1);
