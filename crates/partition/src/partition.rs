@@ -52,6 +52,11 @@ impl Site {
         self.space.is_full()
     }
 
+    /// Whether puts may soon have to wait for the cleaner.
+    pub fn is_tight(&self) -> bool {
+        self.segments.pool.members().into_iter().any(|member| self.space.is_tight(member))
+    }
+
     /// Estimates, from the segment headers that this worker has sampled: the share of the fullest memory
     /// node that is free, and the bytes in the pool that are waiting to be zeroed (S9).
     pub fn free_share_and_stranded_bytes(&self) -> (f32, u64) {

@@ -115,11 +115,8 @@ impl Site {
 
     async fn restart_log(&self, id: PartitionId, root: &Root, replay: &mut Replay) -> Result<Cursor, Error> {
         let claimant = Claimant { partition: id, epoch: root.claim.epoch };
-        let mut claimed = self.space.claim_anywhere(claimant, 1).await;
-        if claimed.is_empty() {
-            claimed = self.space.claim_for_deletes(claimant, 1).await;
-        }
-        let cursor = claimed.pop().ok_or(Error::Full)?.keep();
+        let deadline = tenure_host::now() + std::time::Duration::from_secs(5);
+        let cursor = self.space.claim_for_deletes(claimant, 1, deadline).await?.remove(0).keep();
         replay.break_off(cursor.segment);
         Ok(cursor)
     }

@@ -95,8 +95,7 @@ impl<O: Operation> Tenancy<O> {
             if error == Error::Full {
                 // S10: deletes that shared a batch with puts get another chance, on their own.
                 let sent = &mut book.flying.jobs[..book.sent_jobs];
-                let any_put = book.flying.writes.iter().any(|write| write.value.is_some());
-                sent.iter_mut().filter(|job| job.puts || !any_put).for_each(|job| job.refuse(Refusal::Full));
+                sent.iter_mut().filter(|job| job.puts).for_each(|job| job.refuse(Refusal::Full));
             }
             book.sent_jobs = 0;
             book.flying.drain_into(&mut book.held);

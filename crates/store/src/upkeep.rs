@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{sleep, spawn, timeout};
+use tenure_host::{now, sleep, spawn, timeout};
 use tenure_partition::{Error, Urgency};
 
 use crate::tenancy::Tenancy;
@@ -14,6 +14,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 const MOST_CYCLES: usize = 4;
 /// Weighing a partition's garbage takes a pass over its segment table, so each is weighed this rarely.
 const TICKS_BETWEEN_WEIGHINGS: u32 = 4;
+const SOONEST_WEIGHING: Duration = Duration::from_millis(20);
 
 impl<O: Operation> Store<O> {
     pub(crate) async fn keep_up(self) {
@@ -44,21 +45,24 @@ impl<O: Operation> Store<O> {
     pub(crate) async fn keep_cycling(self) {
         let shared = &self.0.shared;
         let mut due: Vec<(Urgency, Rc<Tenancy<O>>)> = Vec::new();
-        let mut weighed_at = 0;
+        let (mut weighed_tick, mut weighed_at) = (0, now());
         loop {
             timeout(TICK, shared.cycle_ended.notified()).await;
             let tick = shared.tick.get();
-            if std::mem::replace(&mut weighed_at, tick) != tick {
-                let left_over: Vec<_> = due.drain(..).map(|(_, tenancy)| tenancy.id).collect();
+            let is_new_tick = std::mem::replace(&mut weighed_tick, tick) != tick;
+            if is_new_tick || due.is_empty() && weighed_at.elapsed() >= SOONEST_WEIGHING {
+                let everyone = !due.is_empty() || shared.site.is_tight();
+                due.clear();
                 for tenancy in self.tenancies() {
                     let Some(partition) = tenancy.serving() else { continue };
-                    let has_turn = (u32::from(tenancy.id) + tick).is_multiple_of(TICKS_BETWEEN_WEIGHINGS);
-                    let weigh =
-                        has_turn || left_over.contains(&tenancy.id) || partition.tail_urgency().is_due();
+                    let has_turn =
+                        is_new_tick && (u32::from(tenancy.id) + tick).is_multiple_of(TICKS_BETWEEN_WEIGHINGS);
+                    let weigh = everyone || has_turn || partition.tail_urgency().is_due();
                     let urgency = if weigh { partition.urgency() } else { Urgency(0.0) };
                     due.extend(urgency.is_due().then_some((urgency, tenancy)));
                 }
                 due.sort_by(|left, right| left.0.0.total_cmp(&right.0.0));
+                weighed_at = now();
             }
             while shared.running_cycles.get() < MOST_CYCLES {
                 let Some((_, tenancy)) = due.pop() else { break };
@@ -92,7 +96,6 @@ impl<O: Operation> Tenancy<O> {
             tenancy.progressed.notify();
             tenancy.shared.running_cycles.update(|running| running - 1);
             tenancy.shared.cycle_ended.notify();
-            tenancy.start_cycle();
         });
     }
 }

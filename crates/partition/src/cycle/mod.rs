@@ -31,7 +31,7 @@ const KEYS_PER_CHANGE: usize = 20;
 /// Puts wait when the tail is this many times as long as calls for a checkpoint.
 const HARD_LIMIT: f32 = 6.0;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// A partition that is written to slowly cleans at most this often, unless its memory node is starved.
+/// A partition that is written to slowly cleans at most this often, unless space is tight.
 const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
 
 /// What one cycle leaves for the next.
@@ -103,11 +103,15 @@ impl Partition {
             return Urgency(tail.0.max(1.0));
         }
         let home = self.segments().pool.home(self.id);
-        let starved = self.site.space.is_starved(home);
+        let space = &self.site.space;
+        let may_clean = space.is_tight(home) || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
+        if let Some(garbage_share) = may_clean.then(|| self.worthwhile_garbage(&cleaner)).flatten() {
+            return Urgency(1.0 + garbage_share);
+        }
         // Garbage shows only once a checkpoint has judged the log.
-        let unjudged = starved && self.log.borrow().records > 0 && rested >= PAUSE_AFTER_FAILURE;
-        let may_clean = starved || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
-        if unjudged || may_clean && self.has_worthwhile_victims(&cleaner) { Urgency(1.0) } else { tail }
+        let unjudged =
+            space.is_starved(home) && self.log.borrow().records > 0 && rested >= PAUSE_AFTER_FAILURE;
+        if unjudged { Urgency(1.0) } else { tail }
     }
 
     pub(crate) fn tail_is_at_limit(&self) -> bool {

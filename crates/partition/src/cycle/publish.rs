@@ -123,7 +123,18 @@ impl Partition {
         let moves =
             draft.replaced.iter().copied().chain(survivors.moved.iter().map(|&(from, to)| (from, Some(to))));
         self.install(snapshot, checkpoint, moves, &renumbered);
+        tracing::debug!(
+            partition = self.id,
+            logged = snapshot.records,
+            survivors = survivors.moved.len(),
+            freed = dead.len(),
+            free_share = self.site.space.free_share(self.segments().pool.home(self.id)),
+            "committed a checkpoint"
+        );
         // S8: only now is the checkpoint that does without them committed.
+        if dead.len() > written.len() {
+            self.site.space.note_gain(dead.len() - written.len());
+        }
         self.site.space.free(dead);
         add(&self.segments().counters.checkpoints, 1);
         Ok(())

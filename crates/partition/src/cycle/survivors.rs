@@ -12,7 +12,7 @@ use crate::format::record::{self, Record};
 use crate::segments::add;
 use crate::{Error, Partition};
 
-const RECORDS_AT_ONCE_BYTES: usize = 256 << 10;
+const RECORDS_AT_ONCE_BYTES: usize = 768 << 10;
 
 pub(super) struct Survivors {
     pub spool: Spool,
@@ -36,6 +36,9 @@ impl Partition {
         let victims =
             self.choose_victims(&draft.table, clock, [replay_segment, open.map(|open| open.segment)]);
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
+        if !victims.slots.is_empty() {
+            self.site.space.note_gain(0);
+        }
         let member = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.member);
         let open = open.filter(|open| member.is_none_or(|member| open.segment.member == member));
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);

@@ -12,7 +12,9 @@ use crate::format::manifest::Holding;
 use crate::format::place::Segment;
 
 /// With this share of a node free, only segments that are almost dead are cleaned.
-const RELAXED_FREE_SHARE: f32 = 0.1;
+const RELAXED_FREE_SHARE: f32 = 0.12;
+/// With this share free, any garbage is.
+const DESPERATE_FREE_SHARE: f32 = 0.01;
 const LEAST_LIVE_BAR: f32 = 0.04;
 const MOST_LIVE_BAR: f32 = 0.93;
 /// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
@@ -79,21 +81,22 @@ impl Partition {
         victims
     }
 
-    /// Whether cleaning alone would pay for rewriting the index.
-    pub(super) fn has_worthwhile_victims(&self, cleaner: &Cleaner) -> bool {
+    /// The share of the victims that is garbage, if cleaning alone would pay for rewriting the index.
+    pub(super) fn worthwhile_garbage(&self, cleaner: &Cleaner) -> Option<f32> {
         let (checkpoint, log) = (self.index.borrow().checkpoint.clone(), self.log.borrow());
         let spared = [Some(log.cursor.segment), cleaner.survivors.map(|cursor| cursor.segment)];
         let victims = self.choose_victims(&checkpoint.manifest.table, log.chain.open_slot(), spared);
-        victims.cut_short
-            || victims.garbage_bytes
-                >= self.segments().geometry.segment_bytes * 3 / 2 + checkpoint.page_bytes()
+        let size = self.segments().geometry.segment_bytes;
+        let pays = victims.cut_short || victims.garbage_bytes >= size * 3 / 2 + checkpoint.page_bytes();
+        pays.then(|| victims.garbage_bytes as f32 / (victims.slots.len() * size) as f32)
     }
 
     /// The least garbage per live byte that is worth cleaning on this node, and whether it is starved.
     fn bar(&self, member: MemberId) -> (MemberId, f32, bool) {
         let (space, starved) = (&self.site.space, self.site.space.is_starved(member));
         let free = if starved { 0.0 } else { space.free_share(member) };
-        let live = (1.0 - free / RELAXED_FREE_SHARE).clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
+        let live = ((RELAXED_FREE_SHARE - free) / (RELAXED_FREE_SHARE - DESPERATE_FREE_SHARE))
+            .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
         (member, (1.0 - live) / live, starved)
     }
 }

@@ -12,7 +12,7 @@ use super::{Log, Write};
 use crate::format::footer::{Footer, Listing};
 use crate::format::place::{Place, Pointer};
 use crate::format::record::MARKER_BYTES;
-use crate::segments::{Piece, RETRY_PAUSE};
+use crate::segments::Piece;
 use crate::{Error, Partition};
 
 /// How long an unsent batch may wait for space, for a checkpoint or for its lease.
@@ -81,19 +81,10 @@ impl Partition {
             if missing == 0 {
                 return Ok(());
             }
-            let mut claimed = space.claim_anywhere(self.claimant(), missing).await;
-            if claimed.is_empty() && !has_puts && !hooks::sabotaged("S10") {
-                claimed = space.claim_for_deletes(self.claimant(), missing).await;
-            }
-            if claimed.is_empty() {
-                if self.is_deposed() {
-                    return Err(Error::Deposed);
-                }
-                if now() >= deadline {
-                    return Err(space.explain_shortage());
-                }
-                sleep(RETRY_PAUSE).await;
-            }
+            let claimed = match has_puts || hooks::sabotaged("S10") {
+                true => space.claim_for_puts(self.claimant(), missing, deadline).await?,
+                false => space.claim_for_deletes(self.claimant(), missing, deadline).await?,
+            };
             self.log.borrow_mut().spares.extend(claimed);
         }
     }
@@ -177,7 +168,7 @@ impl Partition {
         log.fetching_spare = true;
         let partition = self.clone();
         spawn(async move {
-            let claimed = partition.site.space.claim_anywhere(partition.claimant(), 1).await;
+            let claimed = partition.site.space.try_claim_for_puts(partition.claimant(), 1).await;
             let mut log = partition.log.borrow_mut();
             log.spares.extend(claimed);
             log.fetching_spare = false;

@@ -13,8 +13,9 @@ use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::Segment;
 use crate::segments::{RETRY_PAUSE, add};
 
-/// A crash strands the segments that are condemned but whose write is unsent, so these are kept few.
-const MOST_CONDEMNING: usize = 4;
+/// A crash strands the segments that are condemned but whose write is unsent, so these are capped. They
+/// stay so for one commit, and a lower cap would make freeing the limit on writes when commits are slow.
+const MOST_CONDEMNING: usize = 64;
 
 impl Space {
     /// Frees segments that have been judged dead, in the background. The reserve is repaid first (S10).

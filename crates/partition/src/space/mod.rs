@@ -7,6 +7,7 @@
 mod free;
 mod reserve;
 mod survey;
+mod throttle;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -21,11 +22,12 @@ use tenure_pool::{Lane, MemberId, PartitionId, Swapped};
 
 pub(crate) use self::reserve::quota;
 use self::survey::Knowledge;
+use self::throttle::Throttle;
+use crate::Partition;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::Segment;
 use crate::format::record::Marker;
 use crate::segments::{Cursor, Segments};
-use crate::{Error, Partition};
 
 /// A claim that takes longer is left to settle by itself.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
@@ -92,6 +94,7 @@ pub(crate) struct Space {
     members: RefCell<BTreeMap<MemberId, Rc<Knowledge>>>,
     /// The partitions whose orphans this worker may sweep: those it has fenced (S8).
     fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
+    throttle: Throttle,
     full: Cell<bool>,
     condemning: Cell<usize>,
     condemned: Signal,
@@ -103,6 +106,7 @@ impl Space {
             segments,
             members: RefCell::default(),
             fenced: RefCell::default(),
+            throttle: Throttle::default(),
             full: Cell::new(false),
             condemning: Cell::new(0),
             condemned: Signal::default(),
@@ -115,8 +119,8 @@ impl Space {
         self.full.get()
     }
 
-    /// Up to `count` segments: on the home while it has room, else on the emptiest other node.
-    pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+    /// The home first while it has room, then the others, emptiest first.
+    fn preferred_members(&self, claimant: Claimant) -> Vec<MemberId> {
         let home = self.segments.pool.home(claimant.partition);
         let mut members = self.segments.pool.members();
         let preference = |&member: &MemberId| match self.free_share(member) {
@@ -130,8 +134,13 @@ impl Space {
             free => free,
         };
         members.sort_by(|left, right| preference(right).total_cmp(&preference(left)));
+        members
+    }
+
+    /// Up to `count` free segments.
+    pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
         let mut claimed = Vec::new();
-        for member in members {
+        for member in self.preferred_members(claimant) {
             if claimed.len() < count {
                 claimed.extend(self.claim_on(member, claimant, count - claimed.len()).await);
             }
@@ -164,7 +173,8 @@ impl Space {
                 knowledge.exhausted_at.set(Some(now()));
                 break;
             } else {
-                let headers = fruitless.clamp(32, 512);
+                let expected = (count - claimed.len()) as f32 / self.free_share(member).max(0.001);
+                let headers = (expected as u32).max(2 * fruitless).clamp(32, 1024);
                 if timeout(CLAIM_PATIENCE, self.survey(member, headers)).await.flatten().is_none() {
                     break;
                 }
@@ -200,16 +210,5 @@ impl Space {
             }
         });
         timeout(CLAIM_PATIENCE, receiver).await?.ok()
-    }
-
-    /// Why nothing could be claimed. If the pool is full, puts are refused at once until space is seen.
-    pub fn explain_shortage(&self) -> Error {
-        let members = self.segments.pool.members();
-        if members.iter().any(|&member| self.is_starved(member)) {
-            hooks::probe("space: the pool was full");
-            self.full.set(true);
-            return Error::Full;
-        }
-        Error::TimedOut("a free segment")
     }
 }

@@ -5,12 +5,14 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tenure_host::hooks;
+use tenure_host::{Instant, hooks, now, sleep};
 use tenure_pool::{Lane, MemberId, Pool, Swapped};
 
 use super::{Claimant, Claimed, Space};
+use crate::Error;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::reserve::{Quota, decode_list, encode_list};
+use crate::segments::RETRY_PAUSE;
 
 const ATTEMPTS: usize = 4;
 
@@ -29,16 +31,29 @@ impl Space {
     }
 
     /// Deletes leave a whole bundle behind, for the cycle that turns them into free space.
-    pub async fn claim_for_deletes(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
-        let mut members = self.segments.pool.members();
-        members.sort_by_key(|&member| member != self.segments.pool.home(claimant.partition));
-        for member in members {
-            if let Some(claimed) = self.claim_reserved(member, claimant, count, self.bundle(member)).await {
-                hooks::probe("space: deletes drew on the reserve");
-                return claimed;
+    pub async fn claim_for_deletes(
+        self: &Rc<Self>,
+        claimant: Claimant,
+        count: usize,
+        deadline: Instant,
+    ) -> Result<Vec<Claimed>, Error> {
+        loop {
+            let claimed = self.claim_anywhere(claimant, count).await;
+            if !claimed.is_empty() {
+                return Ok(claimed);
             }
+            for member in self.preferred_members(claimant) {
+                if let Some(claimed) = self.claim_reserved(member, claimant, count, self.bundle(member)).await
+                {
+                    hooks::probe("space: deletes drew on the reserve");
+                    return Ok(claimed);
+                }
+            }
+            if now() >= deadline {
+                return Err(Error::TimedOut("the cleaner to make room"));
+            }
+            sleep(RETRY_PAUSE).await;
         }
-        Vec::new()
     }
 
     /// Takes `count` segments off the list with one CAS, if `leave` remain. It is all or nothing, so that
