@@ -82,6 +82,8 @@ fn why_not_ready(worker: Option<&Worker>) -> Option<&'static str> {
     let view = worker.placement.view();
     if worker.leaving.get() {
         Some("leaving")
+    } else if worker.is_exiled() {
+        Some("cut off from the pool")
     } else if !view.node(worker.node.id()).is_some_and(|node| node.alive) {
         Some("not yet in the plan")
     } else {

@@ -16,6 +16,7 @@ mod arena;
 mod client;
 mod commands;
 mod config;
+mod exile;
 mod forward;
 mod heat;
 mod holder;

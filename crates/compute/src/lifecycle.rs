@@ -1,7 +1,7 @@
 //! A worker's start and its graceful end.
 
 use std::cell::OnceCell;
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -91,8 +91,10 @@ async fn open_pool(config: &Config, listener: &Listener, leave: &Mailbox<()>) ->
         sleep(START_PATIENCE).await;
         loop {
             let (stream, _) = client::next_connection(listener).await;
-            let notice = b"-LOADING this node is waiting for its pool; its log says for what\r\n";
-            drop(stream.try_write(&[IoSlice::new(notice)]));
+            client::turn_away(
+                stream,
+                "-LOADING this node is waiting for its pool; its log says for what\r\n",
+            );
         }
     };
     let asked_to_leave = async { leave.receive(&mut Vec::new()).await };

@@ -83,7 +83,7 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Clients", Gauge, "connected_clients", worker.clients.count() as u64, "Open client connections"),
         ("Clients", Gauge, "client_buffer_bytes", worker.clients.bytes() as u64, "Requests and replies in transit"),
         ("Clients", Counter, "total_connections_received", counters.connections.get(), "Connections accepted"),
-        ("Clients", Counter, "rejected_connections", counters.rejected_connections.get(), "Connections refused at the limit on clients"),
+        ("Clients", Counter, "rejected_connections", counters.rejected_connections.get(), "Connections refused at the limit on clients, or while cut off from the pool"),
         ("Clients", Counter, "evicted_clients", counters.shed_connections.get(), "Connections closed because client buffers were full"),
         ("Clients", Counter, "failed_logins", counters.failed_logins.get(), "Wrong passwords"),
         ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients"),

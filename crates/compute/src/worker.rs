@@ -29,9 +29,11 @@ const USUAL_REPLY_BYTES: usize = 2 << 10;
 const LETTERS_PER_TURN: usize = 1024;
 const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
 
+type Errand = Box<dyn FnOnce(&Rc<Worker>) + Send>;
+
 pub enum Letter {
     Forwarded { from: u16, message: Message },
-    Errand(Box<dyn FnOnce(&Worker) + Send>),
+    Errand(Errand),
 }
 
 pub struct Worker {
@@ -39,6 +41,7 @@ pub struct Worker {
     pub thread: u16,
     pub started: Instant,
     pub leaving: Cell<bool>,
+    pub exiled_until: Cell<Instant>,
     pub pool: Pool,
     pub store: Store<Operation>,
     pub control: Control,
@@ -75,6 +78,7 @@ impl Worker {
             thread,
             started: now(),
             leaving: Cell::new(false),
+            exiled_until: Cell::default(),
             clients: Clients::new(config.client_buffer_bytes),
             placement: Placement::new(control.view(), partitions),
             lanes: Lanes::new(partitions),
@@ -95,6 +99,11 @@ impl Worker {
         forward::start_sibling_channels(&worker);
         spawn(worker.clone().read_letters(letters));
         Ok(worker)
+    }
+
+    /// See [`crate::exile`].
+    pub fn is_exiled(&self) -> bool {
+        now() < self.exiled_until.get()
     }
 
     /// Encodes a reply, in the worker's arena.

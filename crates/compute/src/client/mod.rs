@@ -180,9 +180,9 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
     loop {
         for _ in 0..ACCEPTS_PER_TURN {
             let (stream, address) = next_connection(&listener).await;
-            if worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients {
+            if let Some(notice) = why_unwelcome(worker) {
                 worker.counters.rejected_connections.add();
-                drop(stream.try_write(&[IoSlice::new(b"-ERR max number of clients reached\r\n")]));
+                turn_away(stream, notice);
                 continue;
             }
             worker.node.clients.fetch_add(1, Ordering::Relaxed);
@@ -195,6 +195,17 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
         }
         next_turn().await;
     }
+}
+
+fn why_unwelcome(worker: &Worker) -> Option<&'static str> {
+    if worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients {
+        return Some("-ERR max number of clients reached\r\n");
+    }
+    worker.is_exiled().then_some("-CLUSTERDOWN this node is cut off from the pool; use another\r\n")
+}
+
+pub fn turn_away(stream: Stream, notice: &str) {
+    drop(stream.try_write(&[IoSlice::new(notice.as_bytes())]));
 }
 
 async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {

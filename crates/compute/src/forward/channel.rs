@@ -12,9 +12,9 @@ use tenure_pool::PartitionId;
 use super::message::{Message, Order};
 use super::questions::{Asked, Questions};
 use crate::operation::{Answer, Operation, Origin};
-use crate::routing;
 use crate::work::Work;
 use crate::worker::Worker;
+use crate::{exile, routing};
 
 /// What waits for one answer.
 enum Pending {
@@ -110,7 +110,7 @@ impl Channel {
         self.push(Message::Order(Order { id: id as u32, generation, slot, session, protocol, work }));
     }
 
-    fn push(&self, message: Message) {
+    pub fn push(&self, message: Message) {
         let mut outgoing = self.outgoing.borrow_mut();
         outgoing.push(message);
         if outgoing.len() == 1 {
@@ -134,6 +134,7 @@ impl Channel {
                 let origin = Origin::Remote(Requester { channel: Rc::downgrade(self), id, generation });
                 routing::submit(worker, Operation::new(worker, origin, work, protocol, slot, session));
             }
+            Message::Replaced { plan_version } => exile::hear(worker, plan_version),
             Message::Answer { id, answer } => {
                 self.answers_received.set(self.answers_received.get() + 1);
                 let pending = self.pending.borrow_mut().try_remove(id as usize);

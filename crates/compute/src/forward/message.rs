@@ -23,4 +23,8 @@ pub enum Message {
         id: u32,
         answer: Answer,
     },
+    /// The sender's plan counts the receiver dead.
+    Replaced {
+        plan_version: u64,
+    },
 }

@@ -24,6 +24,7 @@ use tenure_verbs::{Proof, Secrets};
 
 use super::Channel;
 use super::wire::{self, Malformed};
+use crate::exile;
 use crate::worker::Worker;
 
 const DIALLER: &str = "tenure peer: dialler";
@@ -66,7 +67,8 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
             let handshake = introduce(&stream, worker.node.config.peer_secrets());
             timeout(HANDSHAKE_PATIENCE, handshake).await.ok_or(Failure::Silent)??;
             reached = true;
-            carry(worker, channel, &stream).await
+            let announce = async { exile::announce(worker, channel, node).await };
+            select(pin!(carry(worker, channel, &stream)), pin!(announce)).await.factor_first().0
         };
         let (converse, silence) = (pin!(converse), pin!(notice_silence(worker, channel, node)));
         let Err(failure) = select(converse, silence).await.factor_first().0;

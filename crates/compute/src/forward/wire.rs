@@ -1,14 +1,15 @@
 //! Messages as bytes, between nodes. Numbers are little-endian.
 //!
 //! ```text
-//! message   length u32 | kind u8 | id u32 | rest           (length counts what follows it)
-//! order     generation u32 | slot u16 | session u64 | RESP3? u8 | work
+//! message   length u32 | kind u8 | rest                    (length counts what follows it)
+//! order     id u32 | generation u32 | slot u16 | session u64 | RESP3? u8 | work
 //! work      CALL, VERSIONS: a RESP request
 //!           QUESTION:       known? u8 | version u128 | a RESP request
 //!           TRANSACTION:    watches u32 | (version u128 | piece)* | (is a call? u8 | piece)*
 //!           SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
 //! piece     length u32 | bytes
-//! answer    REPLY, REFUSED: the encoded reply
+//! answer    id u32 | for REPLY and REFUSED, the encoded reply
+//! REPLACED  plan version u64
 //! ```
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ const VERSIONS: u8 = 2;
 const TRANSACTION: u8 = 3;
 const SCAN: u8 = 4;
 const COUNT: u8 = 5;
+const REPLACED: u8 = 64;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
 const RETURNED: u8 = 130;
@@ -58,6 +60,10 @@ pub fn encode(message: &Message, output: &mut BytesMut) {
             output.put_u64_le(order.session);
             output.put_u8(u8::from(order.protocol == Protocol::Resp3));
             encode_work(&order.work, output)
+        }
+        Message::Replaced { plan_version } => {
+            output.put_u64_le(*plan_version);
+            REPLACED
         }
         Message::Answer { id, answer } => {
             let (kind, reply) = match answer {
@@ -131,7 +137,11 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
         return Ok(None);
     }
     let mut body = take_piece(input)?;
-    let (kind, id) = (body.try_get_u8()?, body.try_get_u32_le()?);
+    let kind = body.try_get_u8()?;
+    if kind == REPLACED {
+        return Ok(Some(Message::Replaced { plan_version: body.try_get_u64_le()? }));
+    }
+    let id = body.try_get_u32_le()?;
     let answer = match kind {
         REPLY => Answer::Reply(body.freeze()),
         REFUSED => Answer::Refused(body.freeze()),
@@ -222,7 +232,14 @@ mod tests {
             Answer::Unknown,
         ];
         let answers = answers.map(|answer| Message::Answer { id: 5, answer });
-        works.map(order).map(Message::Order).iter().chain(&answers).map(encoded).collect()
+        works
+            .map(order)
+            .map(Message::Order)
+            .iter()
+            .chain(&answers)
+            .chain(&[Message::Replaced { plan_version: 6 }])
+            .map(encoded)
+            .collect()
     }
 
     fn encoded(message: &Message) -> BytesMut {

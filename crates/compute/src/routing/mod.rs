@@ -24,6 +24,7 @@ pub async fn follow_changes(worker: Rc<Worker>) {
         worker.node.servers.publish(&worker, &mut served);
         if worker.placement.follow(&worker) {
             worker.maps.forget();
+            worker.exiled_until.take();
             forward::keep_watch(&worker);
         }
         worker.lanes.retry_now();

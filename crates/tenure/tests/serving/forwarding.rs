@@ -148,3 +148,20 @@ fn a_write_given_up_on_in_a_frozen_node_does_not_come_back_when_it_wakes() {
     cluster.wait_until_all_have_slots();
     assert_eq!(Wire::connect(port).call("GET key"), bulk("new"));
 }
+
+#[test]
+fn a_node_cut_off_from_the_pool_turns_its_clients_away_until_it_is_back() {
+    let mut cluster = Cluster::start_with(|config| (config.threads, config.cuttable_links) = (2, true));
+    let mut wire = cluster.connect(1);
+    assert_eq!(wire.call("PING"), status("PONG"));
+    cluster.fleet.cut(NodeId::Compute(1)).unwrap();
+    assert!(wire.is_closed());
+    eventually("new clients are told why", || {
+        cluster.connect(1).receive().is_ok_and(|notice| error_code(&notice) == Some("CLUSTERDOWN"))
+    });
+    cluster.fleet.heal(NodeId::Compute(1)).unwrap();
+    cluster.wait_until_all_have_slots();
+    eventually("clients are welcome", || {
+        cluster.connect(1).pipeline(&["PING"]).is_ok_and(|replies| replies == [status("PONG")])
+    });
+}

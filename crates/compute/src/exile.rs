@@ -1,0 +1,52 @@
+//! A node that clients can reach but that cannot reach the pool never reads the plan that replaces it. It would
+//! hold their requests and give them its old slot map for as long as the cut lasts.
+//!
+//! So the nodes that have channels to it tell it, and it turns its clients away, who then go elsewhere as after
+//! a crash. This is only for their sake: its leases have already lapsed. While the pool itself is down nobody
+//! is replaced, and clients stay.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_control::NodeId;
+use tenure_host::{hooks, now, sleep, spawn, timeout};
+
+use crate::forward::{Channel, Message};
+use crate::worker::{Letter, Worker};
+
+/// A node that was only slow reads a new plan within this time.
+const CATCH_UP: Duration = Duration::from_millis(200);
+const REPEAT: Duration = Duration::from_secs(1);
+/// An exile ends with a new plan, or when the news is not repeated.
+const TERM: Duration = Duration::from_secs(3);
+
+/// Tells `node` whenever the plan counts it dead.
+pub async fn announce(worker: &Worker, channel: &Channel, node: NodeId) -> ! {
+    let control = &worker.control;
+    loop {
+        control.changed().until(|| !control.view().node(node).is_some_and(|node| node.alive)).await;
+        channel.push(Message::Replaced { plan_version: control.view().version() });
+        sleep(REPEAT).await;
+    }
+}
+
+pub fn hear(worker: &Worker, plan_version: u64) {
+    for postbox in &worker.node.postboxes {
+        postbox.send([Letter::Errand(Box::new(move |worker| spawn(consider(worker.clone(), plan_version))))]);
+    }
+}
+
+async fn consider(worker: Rc<Worker>, plan_version: u64) {
+    let is_news = !worker.leaving.get() && worker.control.view().version() < plan_version;
+    if !is_news || timeout(CATCH_UP, worker.control.changed().notified()).await.is_some() {
+        return;
+    }
+    if !worker.is_exiled() {
+        hooks::probe("compute: a node that was cut off turned its clients away");
+        tracing::warn!(thread = worker.thread, "cut off from the pool and replaced: turning clients away");
+    }
+    worker.exiled_until.set(now() + TERM);
+    for connection in worker.clients.all() {
+        worker.clients.close(&connection);
+    }
+}
