@@ -49,7 +49,8 @@ pub async fn follow(shared: Rc<Shared>) {
     let follower = Rc::new(Follower { shared: shared.clone(), hearing, last_in_office, standing });
     let mut rota = Rota::new(members);
     let (mut version, mut changed_at) = (0, now());
-    while !shared.heartbeat.is_retired() {
+    // A worker that has left goes on redirecting clients for a while, and needs the plan for that.
+    loop {
         rota.visit_next(|member| follower.clone().visit(member));
         let view = shared.log.view();
         if std::mem::replace(&mut version, view.version()) != version {

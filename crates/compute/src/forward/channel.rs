@@ -35,6 +35,7 @@ pub struct Channel {
     shut_out: RefCell<FxHashMap<PartitionId, u32>>,
     answers_received: Cell<u64>,
     closed: Cell<bool>,
+    to_sibling: bool,
 }
 
 /// The other end of a channel, waiting for the answer to one order.
@@ -42,6 +43,7 @@ pub struct Requester {
     channel: Weak<Channel>,
     id: u32,
     generation: u32,
+    pub is_sibling: bool,
 }
 
 impl Requester {
@@ -66,6 +68,10 @@ impl Requester {
 }
 
 impl Channel {
+    pub(super) fn to_sibling() -> Channel {
+        Channel { to_sibling: true, ..Channel::default() }
+    }
+
     pub fn is_open(&self) -> bool {
         !self.closed.get()
     }
@@ -131,7 +137,8 @@ impl Channel {
     pub fn receive(self: &Rc<Channel>, worker: &Rc<Worker>, message: Message) {
         match message {
             Message::Order(Order { id, generation, slot, session, protocol, work }) => {
-                let origin = Origin::Remote(Requester { channel: Rc::downgrade(self), id, generation });
+                let (channel, is_sibling) = (Rc::downgrade(self), self.to_sibling);
+                let origin = Origin::Remote(Requester { channel, id, generation, is_sibling });
                 routing::submit(worker, Operation::new(worker, origin, work, protocol, slot, session));
             }
             Message::Replaced { plan_version } => exile::hear(worker, plan_version),

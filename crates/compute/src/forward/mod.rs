@@ -35,7 +35,7 @@ pub struct Channels {
 impl Channels {
     pub fn new(threads: u16) -> Channels {
         Channels {
-            siblings: (0..threads).map(|_| Rc::default()).collect(),
+            siblings: (0..threads).map(|_| Rc::new(Channel::to_sibling())).collect(),
             peers: RefCell::default(),
             shared_session: tenure_host::random() as u64,
         }

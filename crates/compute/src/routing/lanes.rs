@@ -186,11 +186,14 @@ fn way_for(worker: &Rc<Worker>, partition: PartitionId) -> Option<Way> {
     }
 }
 
-/// Only the worker that has the client looks beyond its own node, so forwarding cannot loop.
+/// Only the worker that has the client looks beyond its own node, and a sibling's work is not passed on. So
+/// forwarding cannot loop, and two lanes cannot each wait for work that the other holds.
 #[inline]
 fn must_go_back(worker: &Worker, operation: &Operation) -> bool {
     let Origin::Remote(requester) = &operation.origin else { return false };
-    worker.node.servers.thread_of(operation.partition).is_none() || requester.is_shut_out(operation.partition)
+    let server = worker.node.servers.thread_of(operation.partition);
+    server.is_none_or(|thread| thread != worker.thread && requester.is_sibling)
+        || requester.is_shut_out(operation.partition)
 }
 
 pub async fn tend_stalled_lanes(worker: Rc<Worker>) {

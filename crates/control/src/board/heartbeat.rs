@@ -123,7 +123,8 @@ impl Heartbeat {
             }
             Ok(None) => {
                 tracing::warn!(cells = self.pool.layout().cells, "waiting for a cell: the board is full");
-                sleep(Duration::from_secs(1)).await;
+                // After a failure, the next claim says what is wrong.
+                _ = board::reclaim_silent(&self.pool, Duration::from_secs(1)).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "waiting for a memory node that keeps the board");

@@ -9,10 +9,11 @@ pub mod report;
 pub mod silence;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tenure_host::{hooks, random_below, timeout};
+use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_pool::{CELL_BYTES, Lane, MemberId, Pool, PoolError};
 
 use crate::ticker::RESPITE;
@@ -121,6 +122,24 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Seat>, PoolErr
         choices = (choices * 8).min(JOINING_WINDOW as usize);
     }
     Ok(None)
+}
+
+/// Frees the cells that do not beat for `span`. That is the planner's job, but a board that crashes have
+/// filled with the dead has no room for a planner.
+pub async fn reclaim_silent(pool: &Pool, span: Duration) -> Result<(), PoolError> {
+    let (mut members, cells) = (pool.board_members(), 0..pool.layout().cells);
+    let before = Copies::read(pool, &mut members, cells.clone()).await?;
+    sleep(span).await;
+    let after = Copies::read(pool, &mut members, cells.clone()).await?;
+    let mut reclaims = Vec::new();
+    for (cell, (then, now)) in cells.zip(before.latest().zip(after.latest())) {
+        if then.mark() == now.mark() && !now.is_free() {
+            hooks::probe("control: a joiner freed a cell of a full board");
+            let seat = Seat { cell, generation: now.mark().generation };
+            reclaims.extend(members.iter().map(|&member| reclaim(pool, member, seat)));
+        }
+    }
+    join_all(reclaims).await.into_iter().collect()
 }
 
 #[cfg(test)]

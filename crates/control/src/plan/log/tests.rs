@@ -120,6 +120,7 @@ fn a_snapshot_replaces_a_log_whose_start_was_blanked() {
         advance(&writer, 2 * RECENT_DELTAS).await;
         let link = pool.link(FIRST, Lane::Control).await.unwrap();
         link.write(pool.plan_area().0, HEAD_BYTES as u32, fresh_stamp().to_vec().into()).await.unwrap();
+        writer.cursors.take();
         advance(&writer, 1).await;
         assert_follows(&PlanLog::new(pool.clone()), FIRST, &writer).await;
     });
