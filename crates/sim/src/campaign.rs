@@ -3,13 +3,11 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Mutex;
 
-use crate::Report;
-
 /// Pauses nest on the stack.
 const STACK_BYTES: usize = 64 << 20;
 
 /// Gives each seed's report to `collect`, until the seeds run out or it breaks.
-pub fn run_seeds(
+pub fn run_seeds<Report>(
     seeds: Range<u64>,
     threads: usize,
     run: impl Fn(u64) -> Report + Sync,

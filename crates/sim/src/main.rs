@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tenure_sim::{Report, Run, hook_names, run_seeds};
+use tenure_sim::{Recipe, Run, hook_names, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,10 +16,19 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(about = "Simulates Tenure clusters under faults")]
 enum Command {
     /// Runs a range of seeds, and lists the failures and the rare branches that none reached
-    Run(Seeds),
+    Run {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// [default: each seed chooses]
+        #[arg(long)]
+        recipe: Option<Recipe>,
+    },
     /// Prints one seed's story: faults, logs and requests, each with its time and thread
     Replay {
         seed: u64,
+        /// [default: the one for the sabotage, or else the seed chooses]
+        #[arg(long)]
+        recipe: Option<Recipe>,
         /// Breaks this safety rule
         #[arg(long)]
         sabotage: Option<String>,
@@ -47,9 +56,8 @@ struct Seeds {
 }
 
 impl Seeds {
-    fn run(&self, sabotage: Option<&str>, mut collect: impl FnMut(Report) -> ControlFlow<()> + Send) {
+    fn run<T>(&self, run: impl Fn(u64) -> T + Sync, mut collect: impl FnMut(T) -> ControlFlow<()> + Send) {
         let (began, seeds) = (Instant::now(), self.from..self.from.saturating_add(self.count));
-        let run = |seed| Run { sabotage, ..Run::new(seed) }.simulate();
         run_seeds(seeds, self.threads, run, |report| {
             collect(report)?;
             if began.elapsed().as_secs() < self.seconds {
@@ -67,10 +75,11 @@ fn main() -> io::Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     let passed = match Command::parse() {
-        Command::Run(seeds) => campaign(&seeds)?,
+        Command::Run { seeds, recipe } => campaign(&seeds, recipe)?,
         Command::Sabotage { seeds, rules } => sabotage(&seeds, rules)?,
-        Command::Replay { seed, sabotage } => {
-            let report = Run { seed, sabotage: sabotage.as_deref(), trace: true }.simulate();
+        Command::Replay { seed, recipe, sabotage } => {
+            let recipe = recipe.or(sabotage.as_deref().map(Recipe::exposing));
+            let report = Run { seed, recipe, sabotage: sabotage.as_deref(), trace: true }.simulate();
             println!("{}", report.verdict.as_ref().err().map_or("passed", String::as_str));
             report.verdict.is_ok()
         }
@@ -82,11 +91,12 @@ fn first_line(text: &str) -> &str {
     text.lines().next().unwrap_or_default()
 }
 
-fn campaign(seeds: &Seeds) -> io::Result<bool> {
+fn campaign(seeds: &Seeds, recipe: Option<Recipe>) -> io::Result<bool> {
     let mut reached: BTreeMap<String, u64> =
         hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
     let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
-    seeds.run(None, |report| {
+    let run = |seed| Run { recipe, ..Run::new(seed) }.simulate();
+    seeds.run(run, |report| {
         (runs, operations, simulated) =
             (runs + 1, operations + report.operations, simulated + report.simulated);
         report.probes.keys().for_each(|name| *reached.entry((*name).to_owned()).or_default() += 1);
@@ -115,13 +125,10 @@ fn sabotage(seeds: &Seeds, mut rules: Vec<String>) -> io::Result<bool> {
     let mut all_caught = true;
     for rule in &rules {
         let (mut caught, mut runs) = (None, 0);
-        seeds.run(Some(rule), |report| {
+        let run = |seed| Run::expose(seed, rule).map(|failure| (seed, failure));
+        seeds.run(run, |exposed| {
             runs += 1;
-            // A seed that fails anyway shows nothing about the rule.
-            if caught.is_none() && report.verdict.is_err() && Run::new(report.seed).simulate().verdict.is_ok()
-            {
-                caught = report.verdict.err().map(|failure| (report.seed, failure));
-            }
+            caught = caught.take().or(exposed);
             if caught.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         match &caught {

@@ -200,7 +200,7 @@ impl Cluster {
         let is_due = |time| world.is_calm() || time <= world.now();
         for node in self.memory_nodes() {
             if let Some(dead) = node.process.borrow_mut().take_if(|process| !process.is_alive()) {
-                node.restart_at.set(world.now() + dice.millis(1..=2500));
+                node.restart_at.set(world.now() + dice.millis(1..=self.setup.longest_outage_ms));
                 if dead.death() == Some(Death::PowerLoss) {
                     node.drive.lose_power();
                 }

@@ -9,7 +9,7 @@ use super::cluster::Cluster;
 use crate::world::{Death, Effect, MachineId, Step, Trap};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub enum Fault {
     Join,
     Leave,
     KillCompute,
@@ -23,6 +23,10 @@ enum Fault {
     PauseAtStep,
     DieAtStep,
     DelayVerb,
+    DelayRootSwap,
+    DelayRead,
+    /// The verb arrives at once, and its connection breaks.
+    LoseReply,
     KillMemory,
     KillMemoryAtStep,
     FreezeMemory,
@@ -33,7 +37,7 @@ enum Fault {
 }
 
 /// With repeats for weight.
-const FAULTS: [Fault; 28] = {
+pub const FAULTS: [Fault; 30] = {
     use Fault::*;
     [
         Join,
@@ -56,7 +60,9 @@ const FAULTS: [Fault; 28] = {
         DelayVerb,
         DelayVerb,
         DelayVerb,
-        DelayVerb,
+        DelayRootSwap,
+        DelayRead,
+        LoseReply,
         KillMemory,
         KillMemoryAtStep,
         FreezeMemory,
@@ -72,15 +78,11 @@ const VERB_STEPS: [Step; 5] =
 const OTHER_STEPS: [Step; 5] = [Step::Clock, Step::Random, Step::Receive, Step::RareBranch, Step::RareBranch];
 
 impl Cluster {
-    /// Each run has only some kinds of fault, so that the others do not drown out what these would find.
     pub async fn make_trouble(self: &Rc<Self>, span: Duration) {
         let (dice, end) = (&self.world.dice, self.world.now() + span);
         self.world.set_calm(false);
-        let odds = dice.pick(&[1, 2, 4]);
-        let menu: Vec<Fault> =
-            FAULTS.into_iter().filter(|_| dice.one_in(odds)).chain([dice.pick(&FAULTS)]).collect();
         while self.world.now() < end {
-            self.inflict(dice.pick(&menu));
+            self.inflict(dice.pick(&self.setup.faults));
             let gap = if dice.one_in(3) { dice.millis(1..=400) } else { self.setup.mean_gap };
             sleep(gap.mul_f64(dice.between(0..=200) as f64 / 100.0)).await;
         }
@@ -97,6 +99,7 @@ impl Cluster {
         let span = if dice.one_in(3) { dice.millis(1..=500) } else { dice.millis(500..=4000) };
         let death = dice.pick(&[Death::Kill, Death::Kill, Death::PowerLoss]);
         let fleet_machines = || fleet.iter().map(|node| node.process.machine).collect::<Vec<_>>();
+        let delay = || dice.pick(&[Effect::Delay(span), Effect::Strand(span)]);
         let any_step = || dice.pick(&[VERB_STEPS, OTHER_STEPS].concat());
         world.note(format_args!(
             "FAULT {fault:?} ({}, memory{}, {span:?}, {death:?})",
@@ -130,9 +133,11 @@ impl Cluster {
                 self.arm(fleet_machines(), any_step(), effect);
             }
             Fault::DieAtStep => self.arm(fleet_machines(), any_step(), Effect::Die(death)),
-            Fault::DelayVerb => {
-                let effect = dice.pick(&[Effect::Delay(span), Effect::Strand(span)]);
-                self.arm(fleet_machines(), dice.pick(&VERB_STEPS), effect);
+            Fault::DelayVerb => self.arm(fleet_machines(), dice.pick(&VERB_STEPS), delay()),
+            Fault::DelayRootSwap => self.arm(fleet_machines(), Step::SendRootSwap, delay()),
+            Fault::DelayRead => self.arm(fleet_machines(), Step::SendSegmentRead, Effect::Delay(span / 4)),
+            Fault::LoseReply => {
+                self.arm(fleet_machines(), dice.pick(&VERB_STEPS), Effect::Strand(Duration::ZERO))
             }
             Fault::KillMemory => memory.kill(world, death),
             Fault::KillMemoryAtStep => {

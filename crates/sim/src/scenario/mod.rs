@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod promises;
 mod raw_verbs;
+mod recipe;
 mod setup;
 
 use std::cell::Cell;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use tenure_host::{sleep, spawn};
 use tenure_pool::MemberId;
 use tenure_verbs::Secrets;
@@ -20,6 +22,7 @@ use crate::dice::Dice;
 use crate::workload::{Client, Habits, Workload};
 use crate::world::{Clock, Hooks, MachineId, Process, World};
 use cluster::Cluster;
+pub use recipe::Recipe;
 use setup::{Setup, Theme};
 
 const OPERATOR_MACHINE: MachineId = MachineId(254);
@@ -31,6 +34,8 @@ const LONGEST_RUN: Duration = Duration::from_secs(180);
 #[derive(Clone, Copy)]
 pub struct Run<'a> {
     pub seed: u64,
+    /// `None` leaves it to the seed.
+    pub recipe: Option<Recipe>,
     /// The safety rule to break.
     pub sabotage: Option<&'a str>,
     /// Whether to print the run's story.
@@ -51,15 +56,28 @@ pub struct Report {
 
 impl Run<'_> {
     pub fn new(seed: u64) -> Self {
-        Run { seed, sabotage: None, trace: false }
+        Run { seed, recipe: None, sabotage: None, trace: false }
+    }
+
+    /// The failure that the sabotage causes, if any. A seed that fails anyway shows nothing about the rule.
+    pub fn expose(seed: u64, rule: &str) -> Option<String> {
+        let run = Run { recipe: Some(Recipe::exposing(rule)), ..Run::new(seed) };
+        Run { sabotage: Some(rule), ..run }
+            .simulate()
+            .verdict
+            .err()
+            .filter(|_| run.simulate().verdict.is_ok())
     }
 
     pub fn simulate(self) -> Report {
         let dice = Dice::new(self.seed);
-        let setup = Setup::draw(&dice);
+        let mut setup = Setup::draw(&dice);
+        let drawn = if dice.one_in(4) { Recipe::Mixed } else { dice.pick(Recipe::value_variants()) };
+        let recipe = self.recipe.unwrap_or(drawn);
+        recipe.apply(&mut setup);
         let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);
-        let world = World::new(dice, Hooks::new(self.sabotage), setup.weather, self.trace);
-        world.note(format_args!("{setup:?}"));
+        let world = World::new(dice, Hooks::new(self.sabotage, &setup.provoked), setup.weather, self.trace);
+        world.note(format_args!("{recipe:?} {setup:?}"));
         let workload = Rc::new(Workload::new(world.clone(), groups));
         let cluster = Cluster::new(workload.clone(), setup);
         Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
@@ -150,8 +168,8 @@ impl Cluster {
             longest_pipeline: dice.pick(&[1, 4, 16]),
             pause: dice.millis(4..=40),
             reads_percent: dice.pick(&[20, 50, 50, 95]),
-            stubborn: dice.one_in(3),
-            any_key: dice.one_in(6),
+            stubborn: dice.one_in(self.setup.stubborn_odds),
+            any_key: dice.one_in(self.setup.any_key_odds),
         };
         let (machine, busy_groups) = (self.new_machine(), self.setup.busy_groups as u64);
         let (world, mut client) = (self.world.clone(), Client::new(self.workload.clone(), habits));

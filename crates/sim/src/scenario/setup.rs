@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::faults::{FAULTS, Fault};
 use crate::dice::Dice;
 use crate::workload::{Family, Group};
 use crate::world::Weather;
@@ -27,6 +28,14 @@ pub enum Theme {
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub theme: Theme,
+    /// Only some kinds, so that the others do not drown out what these would find.
+    pub faults: Vec<Fault>,
+    /// Provocations that are surely on.
+    pub provoked: Vec<&'static str>,
+    /// Of a memory node that has died.
+    pub longest_outage_ms: u64,
+    pub stubborn_odds: usize,
+    pub any_key_odds: usize,
     pub weather: Weather,
     pub pool: tenure_pool::Options,
     pub members: usize,
@@ -50,27 +59,22 @@ pub struct Setup {
 
 impl Setup {
     pub fn draw(dice: &Dice) -> Setup {
-        use Theme::*;
-        let theme = dice.pick(&[
-            Plain,
-            Plain,
-            Plain,
-            Plain,
-            Plain,
-            Plain,
-            FullPool,
-            FullPool,
-            FlippedBits,
-            OldDisk,
-            EmptyDisk,
-        ]);
-        // A lone member has no other to witness its history.
-        let members = dice.between(if matches!(theme, OldDisk | EmptyDisk) { 2..=4 } else { 1..=4 });
+        let members = dice.between(1..=4);
+        let fault_odds = dice.pick(&[1, 2, 4]);
         let (partitions, segment_bytes) =
             (dice.pick(&[1, 2, 4, 4, 8]), dice.pick(&[4 << 10, 4 << 10, 8 << 10, 16 << 10]));
         let segments = 64 + u64::from(partitions) * dice.between(16..=48) / members;
         Setup {
-            theme,
+            theme: Theme::Plain,
+            faults: FAULTS
+                .into_iter()
+                .filter(|_| dice.one_in(fault_odds))
+                .chain([dice.pick(&FAULTS)])
+                .collect(),
+            provoked: Vec::new(),
+            longest_outage_ms: 2500,
+            stubborn_odds: 3,
+            any_key_odds: 6,
             weather: Weather {
                 latency_ns: dice.magnitude(20_000..=2_000_000),
                 wake_ns: dice.magnitude(2000..=300_000),

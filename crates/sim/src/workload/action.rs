@@ -62,7 +62,7 @@ pub struct Action {
 #[derive(Default)]
 pub struct Effects {
     pub steps: Vec<(usize, Step)>,
-    pub revealed: Vec<Token>,
+    pub revealed: Vec<(Token, u64)>,
 }
 
 impl Group {
@@ -324,7 +324,7 @@ impl Effects {
                 let part_bytes = if family == Family::Lists { TOKEN_BYTES } else { bytes.len() };
                 let tokens: Vec<Token> =
                     bytes.chunks(part_bytes).map(value::decode).collect::<Option<_>>()?;
-                self.revealed.extend(&tokens);
+                self.revealed.extend(tokens.iter().copied().zip(1..));
                 Some(tokens.into_iter().fold(Content::default(), Content::appended))
             }
         };

@@ -50,8 +50,8 @@ pub struct Operation {
     /// The commands and their replies, for reports.
     pub text: String,
     pub steps: Vec<(usize, Step)>,
-    /// The tokens in its replies.
-    pub revealed: Vec<Token>,
+    /// The tokens in its replies, each with its place in its value, from 1.
+    pub revealed: Vec<(Token, u64)>,
     pub connection: u64,
     pub called: Duration,
     /// `None` if no reply came: it may take effect at any later time, or never.

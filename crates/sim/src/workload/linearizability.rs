@@ -61,6 +61,9 @@ struct Search<'a> {
     /// A hash of the set of operations done.
     done: u64,
     readers_left: FxHashMap<(usize, Content), usize>,
+    /// Where reads found each token, and how far they saw each list. They spare the search wrong orders.
+    places: FxHashMap<Token, u64>,
+    known_lengths: [u64; CELLS],
     visited: FxHashMap<(u64, Cells), Vec<Vec<u16>>>,
 }
 
@@ -104,7 +107,7 @@ impl<'a> Search<'a> {
         let mut revealed_by: FxHashMap<Token, Option<Duration>> =
             history.iter().flat_map(tokens).map(|token| (token, None)).collect();
         for operation in history {
-            for token in &operation.revealed {
+            for (token, _) in &operation.revealed {
                 let earliest = revealed_by
                     .get_mut(token)
                     .ok_or_else(|| format!("a refused or foreign write was read: {token} in {operation}"))?;
@@ -118,6 +121,8 @@ impl<'a> Search<'a> {
             ghosts_used: Vec::new(),
             done: 0,
             readers_left: FxHashMap::default(),
+            places: history.iter().flat_map(|operation| operation.revealed.iter().copied()).collect(),
+            known_lengths: [0; CELLS],
             visited: FxHashMap::default(),
         };
         let mut previous = FxHashMap::default();
@@ -157,6 +162,7 @@ impl<'a> Search<'a> {
     fn count_readers(&mut self, index: usize, change: isize) {
         for (cell, step) in &self.answered[index].operation.steps {
             if let Step::Saw(Some(content)) = step {
+                self.known_lengths[*cell] = self.known_lengths[*cell].max(content.1);
                 let readers = self.readers_left.entry((*cell, *content)).or_default();
                 *readers = readers.strict_add_signed(change);
             }
@@ -260,7 +266,14 @@ impl<'a> Search<'a> {
                 Step::PutIfAbsent(token) => changed(Content(token, 1)),
                 Step::Delete => None,
                 Step::Increment => changed(Content(content.unwrap_or_default().0 + 1, 0)),
-                Step::Append(token) => changed(content.unwrap_or_default().appended(token)),
+                Step::Append(token) => {
+                    let longer = content.unwrap_or_default().appended(token);
+                    let unseen = longer.1 > self.known_lengths[cell];
+                    Some(
+                        changed(longer)
+                            .filter(|_| self.places.get(&token).map_or(unseen, |&at| at == longer.1))?,
+                    )
+                }
             };
             // No content recurs, so losing one that others have yet to read is a dead end.
             if let Some(lost) = content.filter(|_| cells[cell] != held) {
@@ -293,9 +306,9 @@ mod tests {
             steps: steps.iter().copied().enumerate().collect(),
             revealed: steps
                 .iter()
-                .filter_map(
-                    |step| if let Step::Saw(Some(Content(token, 1))) = step { Some(*token) } else { None },
-                )
+                .filter_map(|step| {
+                    if let Step::Saw(Some(Content(token, 1))) = step { Some((*token, 1)) } else { None }
+                })
                 .collect(),
             connection,
             called: Duration::from_millis(called),

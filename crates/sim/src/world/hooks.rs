@@ -8,6 +8,8 @@ use tenure_host::hooks::Observer;
 
 use super::{Step, World};
 
+const PROVOKED_ODDS: usize = 10;
+
 #[derive(Default)]
 pub struct Hooks {
     sabotage: Option<String>,
@@ -17,8 +19,9 @@ pub struct Hooks {
 }
 
 impl Hooks {
-    pub fn new(sabotage: Option<&str>) -> Hooks {
-        Hooks { sabotage: sabotage.map(str::to_owned), ..Hooks::default() }
+    pub fn new(sabotage: Option<&str>, provoked: &[&'static str]) -> Hooks {
+        let provocations = RefCell::new(provoked.iter().map(|&name| (name, Some(PROVOKED_ODDS))).collect());
+        Hooks { sabotage: sabotage.map(str::to_owned), provocations, ..Hooks::default() }
     }
 
     pub fn probes(&self) -> BTreeMap<&'static str, u64> {

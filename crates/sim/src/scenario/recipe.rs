@@ -1,0 +1,106 @@
+//! Setups that press on one part of the design. A run that mixes every fault reaches each hazard seldom.
+
+use std::time::Duration;
+
+use super::faults::Fault::*;
+use super::setup::{Setup, Theme};
+
+const RIVALS: &str = "control: a rival takes a partition";
+const RELAYS: &str = "control: the busiest slot counts as hot";
+const SHARED_READS: &str = "compute: share a read of a cool key";
+const EARLY_CYCLES: &str = "cycle: early";
+const ANY_VICTIM: &str = "cycle: any victim";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Recipe {
+    /// Any faults
+    Mixed,
+    /// The whole fleet dies again and again
+    CrashLoop,
+    /// Joins and leaves, between clocks that disagree
+    Moves,
+    /// Owners with long leases lose the pool and keep their clients
+    Isolation,
+    /// Workers take partitions from live owners, while verbs are late
+    Rivals,
+    /// Verbs arrive late, or lose their replies
+    LateVerbs,
+    /// One group takes most requests, through relays
+    HotKey,
+    /// Reads go to the pool and race the cleaner
+    ColdReads,
+    /// Memory nodes lose power in the middle of writes
+    PowerLoss,
+    FullPool,
+    FlippedBits,
+    OldDisk,
+    EmptyDisk,
+}
+
+impl Recipe {
+    pub(super) fn apply(self, setup: &mut Setup) {
+        let mut press = |faults: &[_], gap_ms, provoked: &[_]| {
+            (setup.faults, setup.provoked) = (faults.to_vec(), provoked.to_vec());
+            setup.mean_gap = Duration::from_millis(gap_ms);
+        };
+        match self {
+            Recipe::Mixed => {}
+            Recipe::CrashLoop => {
+                press(&[KillFleet, KillFleet, DieAtStep], 120, &[]);
+                (setup.compute_nodes, setup.most_threads) = (4, 3);
+            }
+            Recipe::Moves => {
+                press(&[Join, Leave, Leave, DelayRootSwap, JumpWallClock, PauseAtStep], 300, &[]);
+                (setup.wall_skew_ms, setup.stubborn_odds) = (2000, 2);
+            }
+            Recipe::Isolation => {
+                press(&[CutFromPool], 1200, &[]);
+                (setup.pool.lease, setup.stubborn_odds) = (Duration::from_secs(1), 2);
+                (setup.busy_groups, setup.clients) = (setup.busy_groups.min(8), 7);
+            }
+            Recipe::Rivals => {
+                press(&[DelayRootSwap, DelayVerb, PauseAtStep, ResetConnections, Join], 200, &[RIVALS]);
+                setup.stubborn_odds = 2;
+            }
+            Recipe::LateVerbs => {
+                press(&[DelayVerb, DelayVerb, LoseReply, LoseReply, Join], 100, &[EARLY_CYCLES])
+            }
+            Recipe::HotKey => {
+                press(&[Join, Leave, ResetConnections, CutOneWay, LoseReply], 400, &[RELAYS, SHARED_READS]);
+                (setup.hot_percent, setup.any_key_odds, setup.clients) = (80, 2, 7);
+                setup.weather.latency_ns = 2_000_000;
+            }
+            Recipe::ColdReads => {
+                press(&[DelayRead, DelayRead, DelayRead, PauseAtStep], 100, &[EARLY_CYCLES, ANY_VICTIM]);
+                (setup.cache_bytes, setup.busy_groups) = (setup.cache_bytes.min(16 << 10), 300);
+            }
+            Recipe::PowerLoss => {
+                press(&[KillMemoryAtStep, KillMemoryAtStep, PowerCut, FailSync], 300, &[]);
+                (setup.disk_latency, setup.longest_outage_ms) = (Duration::from_millis(3), 100);
+            }
+            Recipe::FullPool => setup.theme = Theme::FullPool,
+            Recipe::FlippedBits => setup.theme = Theme::FlippedBits,
+            Recipe::OldDisk | Recipe::EmptyDisk => {
+                setup.theme = if self == Recipe::OldDisk { Theme::OldDisk } else { Theme::EmptyDisk };
+                // A lone member has no other to witness its history.
+                setup.members = setup.members.max(2);
+            }
+        }
+    }
+
+    /// The recipe that soonest shows what breaking this rule does.
+    pub fn exposing(rule: &str) -> Recipe {
+        match rule {
+            "S1" | "S1.mismatch" => Recipe::PowerLoss,
+            "S10" => Recipe::FullPool,
+            "S15" => Recipe::OldDisk,
+            "S5.absent" => Recipe::FlippedBits,
+            "S11" | "S14.giver" | "S6.checkpoint" => Recipe::Moves,
+            "S12.final" | "S13" | "S13.from_reply" | "S14.revoke" | "S14.wait" => Recipe::Isolation,
+            "S3.append" | "S7.order" | "S9.boot" => Recipe::LateVerbs,
+            _ if rule.starts_with("S16") => Recipe::HotKey,
+            _ if ["S5.", "S6.", "S7."].iter().any(|family| rule.starts_with(family)) => Recipe::ColdReads,
+            _ => Recipe::Rivals,
+        }
+    }
+}
