@@ -365,6 +365,13 @@ impl Fleet {
     }
 }
 
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        // Compute nodes go first, or their logs would end in complaints about the pool.
+        while self.nodes.pop_last().is_some() {}
+    }
+}
+
 fn wait_for_exit(process: &mut Process, patience: Duration) -> Option<ExitStatus> {
     let deadline = Instant::now() + patience;
     while process.state().exit_status().is_none() && Instant::now() < deadline {

@@ -17,7 +17,7 @@ impl fmt::Display for Wait {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let milliseconds = self.0 as f64 / MILLISECOND as f64;
         formatter.pad(&match self.0 {
-            INFINITE.. => "failed".to_owned(),
+            INFINITE.. => "never".to_owned(),
             SECOND.. => format!("{:.2} s", seconds(self.0)),
             _ if milliseconds >= 100.0 => format!("{milliseconds:.0} ms"),
             _ => format!("{milliseconds:.2} ms"),
@@ -106,7 +106,7 @@ fn write_events(timeline: &Timeline<'_>, text: &mut String) -> fmt::Result {
             &event.event,
             &event.slots_touched.to_string(),
             &or_dash(event.keys_back_after_ms),
-            &or_dash(event.balanced_after_s.map(|after| format!("{after:.2} s"))),
+            &or_dash(event.balanced_after_ms),
             &event.get_p99_before_ms.to_string(),
             &if_any(&event.unmoved_get, event.unmoved_get.p99_ms),
             &if_any(&event.moved, event.moved.p99_ms),
@@ -181,7 +181,11 @@ fn write_verdict(timeline: &Timeline<'_>, text: &mut String) -> fmt::Result {
         writeln!(text, "doubled    {}", judged(&verdict.doubled_limits))?;
     }
     let longest = totals.get.longest_ms.max(totals.set.longest_ms);
-    writeln!(text, "errors     {} requests failed; longest wait: {longest}", grouped(totals.failed as f64))?;
+    writeln!(
+        text,
+        "errors     {} requests failed; longest wait for an answer: {longest}",
+        grouped(totals.failed as f64)
+    )?;
     for (error, &count) in &timeline.incidents.errors {
         writeln!(text, "           {} x {error}", grouped(count as f64))?;
     }

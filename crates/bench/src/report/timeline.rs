@@ -10,7 +10,7 @@ use super::latencies::{INFINITE, Latencies};
 use super::timing::{ByKind, NodeLoad, Second, TICK, TICKS_PER_SECOND};
 use crate::check::Findings;
 use crate::client::Incidents;
-use crate::history::{MILLISECOND, Micros, seconds};
+use crate::history::{MILLISECOND, Micros};
 use crate::plan::Plan;
 use crate::scenario::{Action, Sample};
 
@@ -112,8 +112,8 @@ pub struct EventFigures {
     pub slots_touched: usize,
     /// For faults.
     pub keys_back_after_ms: Option<Wait>,
-    /// For changes of the fleet or the hot set. `None` if that did not happen before the next one.
-    pub balanced_after_s: Option<f64>,
+    /// For changes of the fleet or the hot set. Infinite if it did not happen before the next one.
+    pub balanced_after_ms: Option<Wait>,
     pub get_p99_before_ms: Wait,
     pub unmoved_get: Percentiles,
     pub unmoved_set: Percentiles,
@@ -263,7 +263,8 @@ fn event_figures(measurement: &Measurement, impact: &Impact) -> EventFigures {
         event: event.to_string(),
         slots_touched: impact.slots_moved,
         keys_back_after_ms: event.action.is_fault().then(|| Wait(impact.outage())),
-        balanced_after_s: balanced_after(measurement, impact).map(seconds),
+        balanced_after_ms: (!event.action.is_fault() || event.action == Action::Kill)
+            .then(|| Wait(balanced_after(measurement, impact).unwrap_or(INFINITE))),
         get_p99_before_ms: Wait(sum(&timing.seconds[before], |second| &second.all).reads.quantile(0.99)),
         unmoved_get: Percentiles::of(&impact.unmoved_reads),
         unmoved_set: Percentiles::of(&impact.unmoved_writes),
@@ -277,9 +278,6 @@ fn event_figures(measurement: &Measurement, impact: &Impact) -> EventFigures {
 fn balanced_after(Measurement { plan, timing, .. }: &Measurement, impact: &Impact) -> Option<Micros> {
     const TICKS: usize = TICKS_PER_SECOND / 2;
     let event = impact.event;
-    if event.action.is_fault() && event.action != Action::Kill {
-        return None;
-    }
     let events = timing.impacts.iter().map(|impact| impact.event);
     let next_change = events.clone().find(|next| next.at >= impact.watched_until && !next.action.is_fault());
     let starts = (0..)
