@@ -1,7 +1,10 @@
 //! The record of a run. Both the check and the latency figures are computed from it afterwards, so that
 //! the threads that generate load only ever append to it.
 
+use std::mem::MaybeUninit;
 use std::time::{Duration, Instant};
+
+use rayon::prelude::*;
 
 /// Microseconds on a run's [`Clock`].
 pub type Micros = u64;
@@ -140,17 +143,30 @@ pub fn record_time(time: Micros) -> u32 {
 #[derive(Default)]
 pub struct History {
     chunks: Vec<Vec<Record>>,
+    spare_chunks: Vec<Vec<Record>>,
 }
 
 impl History {
-    /// Large enough that the allocator gives a freed chunk back to the system.
-    const CHUNK_RECORDS: usize = 1 << 20;
+    const CHUNK_RECORDS: usize = 1 << 17;
+
+    /// Touches the memory now. In a virtual machine the first touch of a huge page can take milliseconds,
+    /// which would count against the servers.
+    pub fn with_room_for(records: usize) -> Self {
+        let touched = |_| {
+            let mut chunk = Vec::<Record>::with_capacity(Self::CHUNK_RECORDS);
+            std::hint::black_box(chunk.spare_capacity_mut()).fill(MaybeUninit::zeroed());
+            chunk
+        };
+        let spare_chunks = (0..records.div_ceil(Self::CHUNK_RECORDS)).into_par_iter().map(touched).collect();
+        Self { chunks: Vec::new(), spare_chunks }
+    }
 
     pub fn push(&mut self, record: Record) {
         match self.chunks.last_mut() {
             Some(chunk) if chunk.len() < Self::CHUNK_RECORDS => chunk.push(record),
             _ => {
-                let mut chunk = Vec::with_capacity(Self::CHUNK_RECORDS);
+                let mut chunk =
+                    self.spare_chunks.pop().unwrap_or_else(|| Vec::with_capacity(Self::CHUNK_RECORDS));
                 chunk.push(record);
                 self.chunks.push(chunk);
             }
@@ -162,11 +178,10 @@ impl History {
     }
 
     pub fn concatenate(histories: Vec<Self>) -> Vec<Record> {
-        use rayon::prelude::*;
         let chunks: Vec<_> = histories.into_iter().flat_map(|history| history.chunks).collect();
         let mut records = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
         for chunk in chunks {
-            records.par_extend(chunk.into_par_iter().with_min_len(1 << 15));
+            records.par_extend(chunk.into_par_iter().with_min_len(1 << 13));
         }
         records
     }

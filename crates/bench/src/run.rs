@@ -84,8 +84,13 @@ impl Run<'_> {
         if plan.workload == Workload::Load {
             return Ok(None);
         }
+        let traffic = (0..plan.threads).map(|thread| {
+            let seed = scramble(plan.seed) ^ (u64::from(plan.keys.part.index) << 32 | thread as u64);
+            Traffic::new(plan.keys, &plan.mix, &plan.pace, plan.threads, plan.end, seed)
+        });
+        let traffic = traffic.collect();
         let clock = self.start_clock()?;
-        let (mut histories, mut measurement) = self.traffic(clock)?;
+        let (mut histories, mut measurement) = self.measure(traffic, clock)?;
         let (read_back, keys_unread) = self.read_back(clock, &histories)?;
         histories.extend(read_back);
         measurement.keys_unread = keys_unread;
@@ -138,20 +143,20 @@ impl Run<'_> {
         Ok(clock)
     }
 
-    fn traffic(&self, clock: Clock) -> Result<(Vec<History>, Measurement)> {
+    fn measure(&self, traffic: Vec<Traffic<'_>>, clock: Clock) -> Result<(Vec<History>, Measurement)> {
         let Self { plan, cluster, .. } = *self;
         let ended = AtomicU64::new(0);
         let context = self.context(plan.tuning, clock, &ended);
-        let sources = (0..plan.threads).map(|thread| {
-            let seed = scramble(plan.seed) ^ (u64::from(plan.keys.part.index) << 32 | thread as u64);
-            Traffic::new(plan.keys, &plan.mix, &plan.pace, plan.threads, plan.end, seed)
-        });
         let position = |_| format!("{:5.1} s  of {}", plan.measured_seconds(clock.now()), plan.seconds());
         let (driven, occurrences, samples) = thread::scope(|scope| {
             let director = scope.spawn(|| scenario::direct(plan, cluster, context));
             let samples = (plan.keys.part.index == 0)
                 .then(|| scope.spawn(|| scenario::sample_each_second(plan, cluster, context)));
-            (drive(context, sources, position), joined(director), samples.map(joined).unwrap_or_default())
+            (
+                drive(context, traffic.into_iter(), position),
+                joined(director),
+                samples.map(joined).unwrap_or_default(),
+            )
         });
         let ((sources, incidents), occurrences) = (driven?, occurrences?);
         let histories: Vec<_> = sources.into_iter().map(|traffic| traffic.history).collect();

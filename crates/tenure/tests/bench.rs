@@ -52,7 +52,7 @@ fn steady_traffic_of_every_kind_is_answered_rightly() {
 
 #[test]
 fn an_evening_is_answered_rightly() {
-    let timeline = correct_run("evening --duration 15s --rate 4k --keys 20k --compute 2 --partitions 64");
+    let timeline = correct_run("evening --duration 15s --rate 4k --keys 20k --compute 2 --partitions 32");
     assert_eq!(timeline["totals"]["failed"], 0);
     assert_eq!(timeline["events"].as_array().unwrap().len(), 5);
 }

@@ -87,9 +87,19 @@ impl<'a> Traffic<'a> {
             stray_owed: false,
             history: History::default(),
         };
+        traffic.history = History::with_room_for(traffic.expected_records());
         traffic.schedule_hot();
         traffic.schedule_ordinary();
         traffic
+    }
+
+    /// A little more than an open loop will make. A closed loop's count cannot be known.
+    fn expected_records(&self) -> usize {
+        let Pace::Open { peak, profile } = self.pace else { return 0 };
+        let per_request = f64::from(self.keys.group) * (1.0 + self.mix.stray_reads);
+        let rate_at = |time| peak * profile.share_at(time) * per_request + self.mix.hot_rate;
+        let requests: f64 = (0..self.end).step_by(SECOND as usize).map(rate_at).sum();
+        (1.05 * requests * self.rate_share * SECOND as f64) as usize
     }
 
     fn gap(&mut self, rate: f64) -> f64 {

@@ -62,7 +62,7 @@ fn panels(timeline: &Timeline<'_>) -> Vec<Panel> {
     if timeline.totals.pool_bytes_per_request.is_some() {
         panels.push(plain("Pool bytes a request", None, &|second| {
             second.servers.and_then(|sample| pool_bytes(&sample.counters)).unwrap_or(0.0)
-                / second.answered.max(1) as f64
+                / (second.get.count + second.set.count).max(1) as f64
         }));
     }
     panels
@@ -123,11 +123,18 @@ fn draw_panel(
         .y_labels(if panel.logarithmic { (top - bottom) as usize + 1 } else { 5 })
         .y_label_formatter(&label)
         .draw()?;
-    for (index, event) in timeline.events.iter().enumerate() {
+    // The pixel from which each row of names is free. A name that fits in no row is left out.
+    let mut rows_free_from = [0; 3];
+    for event in &timeline.events {
         chart.draw_series(LineSeries::new([(event.at_s, bottom), (event.at_s, top)], GREY.mix(0.5)))?;
-        if name_events {
-            let name = event.event.split(' ').take(2).collect::<Vec<_>>().join(" ");
-            let name = Text::new(name, (3, 12 * (index % 3) as i32), (FONT, 13).into_font().color(&GREY));
+        let name =
+            event.event.split(' ').take_while(|&word| word != "for").take(2).collect::<Vec<_>>().join(" ");
+        let left = chart.backend_coord(&(event.at_s, top)).0;
+        let right = left + 7 * name.len() as i32;
+        let row = rows_free_from.iter().position(|&free_from| free_from <= left);
+        if let Some(row) = row.filter(|_| name_events && right <= WIDTH as i32) {
+            rows_free_from[row] = right;
+            let name = Text::new(name, (3, 12 * row as i32), (FONT, 13).into_font().color(&GREY));
             chart.draw_series([EmptyElement::at((event.at_s, top)) + name])?;
         }
     }

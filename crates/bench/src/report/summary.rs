@@ -67,6 +67,7 @@ fn write_latencies(Timeline { totals, seconds, .. }: &Timeline<'_>, text: &mut S
         ("SET", &totals.set, worst(|second| second.excused_set_p99_ms)),
         ("GET, not hot", &totals.ordinary_get, None),
         ("SET, not hot", &totals.ordinary_set, None),
+        ("before sent", &totals.send_delay, None),
     ];
     writeln!(
         text,

@@ -82,6 +82,7 @@ pub struct Totals {
     /// Without the hot keys, if there are any.
     pub ordinary_get: Percentiles,
     pub ordinary_set: Percentiles,
+    pub send_delay: Percentiles,
     pub server_counters: BTreeMap<String, f64>,
     pub pool_verbs_per_read: Option<f64>,
     pub pool_verbs_per_request: Option<f64>,
@@ -213,6 +214,7 @@ fn totals(Measurement { plan, timing, samples, merged, .. }: &Measurement) -> To
         set: Percentiles::of(&all.writes),
         ordinary_get: Percentiles::of(&ordinary.reads),
         ordinary_set: Percentiles::of(&ordinary.writes),
+        send_delay: Percentiles::of(&timing.send_delays),
         pool_verbs_per_read: ratio(
             counter("pool_read_verbs"),
             all.reads.count() as f64 * f64::from(plan.keys.group),

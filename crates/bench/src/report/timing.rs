@@ -28,6 +28,8 @@ pub struct Timing {
     /// Each node's load in every tick.
     pub loads: BTreeMap<SocketAddr, Vec<NodeLoad>>,
     pub impacts: Vec<Impact>,
+    /// From when each request was due until its last attempt was sent.
+    pub send_delays: Latencies,
     pub nodes_at_start: usize,
 }
 
@@ -100,6 +102,7 @@ impl Timing {
         let mut loads =
             vec![vec![NodeLoad::default(); seconds.len() * TICKS_PER_SECOND]; context.topology.node_count()];
         let mut impacts: Vec<_> = watches.iter().map(Watch::empty_impact).collect();
+        let mut send_delays = Latencies::default();
         let step_of = |time: u32, step| {
             (plan.warmup..plan.end)
                 .contains(&time.into())
@@ -123,6 +126,7 @@ impl Timing {
                 watch.observe(record, latency, impact);
                 judged = watch.excuse(record, judged);
             }
+            send_delays.record((record.sent - record.due).into(), 1);
             second.all.record(record, latency);
             second.judged.record(record, judged);
             if plan.keys.hot > 0 && !plan.keys.hot_keys().contains(&record.key) {
@@ -134,7 +138,7 @@ impl Timing {
             Some(fleet) => fleet.compute_nodes,
             None => context.topology.map_at(context.clock, 0).nodes().len(),
         };
-        Self { seconds, loads: loads.collect(), impacts, nodes_at_start }
+        Self { seconds, loads: loads.collect(), impacts, send_delays, nodes_at_start }
     }
 
     pub fn merge(mut self, other: Self) -> Self {
@@ -144,6 +148,7 @@ impl Timing {
             second.judged.add(&other.judged);
             second.ordinary.add(&other.ordinary);
         }
+        self.send_delays.add(&other.send_delays);
         for (address, other) in other.loads {
             let ticks = self.loads.entry(address).or_insert_with(|| vec![NodeLoad::default(); other.len()]);
             ticks.iter_mut().zip(&other).for_each(|(load, other)| load.add(other));
