@@ -118,6 +118,11 @@ impl Disk {
         }
     }
 
+    pub async fn replace_superblock(&self, layout: Layout, member: MemberId) -> Result<(), AdminError> {
+        let superblock = Superblock { layout, member, disk: self.identity(), ready: false };
+        self.cas(0, &self.record, superblock.encode()).await.map(drop)
+    }
+
     /// S2: stamps every word of the pool's own that is still zero.
     pub async fn stamp_blank_words(&self, layout: &Layout) -> Result<(), AdminError> {
         // The directory is part filled, so each of its words is tried alone.

@@ -12,7 +12,7 @@ use crate::lease::outlasting;
 use crate::line::REFUSAL_LIFE;
 use crate::options::check_member_size;
 use crate::records::{ENTRY_BYTES, Entry};
-use crate::{AdminError, Lane, MemberId, Pool, PoolError};
+use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
 /// Member 0 must be up, because its directory decides between rivals for an id.
@@ -93,6 +93,9 @@ pub async fn accept_loss<Failure: Display>(
         )));
     }
 
+    if disk.superblock() == Err(Refusal::Damaged) && disk.identity() == entry.disk {
+        disk.replace_superblock(layout, id).await?;
+    }
     disk.claim_exactly(layout, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     disk.restamp_leases_and_board(&layout).await?;

@@ -22,17 +22,20 @@ const WRITER_INTERVAL: Duration = Duration::from_millis(100);
 /// Well over the writer's interval, so that a live writer is left alone.
 const BYSTANDER_INTERVAL_MS: std::ops::Range<u64> = 250..750;
 /// A keeper that is slower than this counts as a lost witness, so that it cannot stop the others serving.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(500);
+const KEEPER_PATIENCE: Duration = Duration::from_secs(1);
 
 type Points = BTreeMap<MemberId, Point>;
 
 impl Pool {
     /// Notes all that this worker has seen on every keeper in reach. For a worker that is about to exit.
-    pub async fn note_now(&self) {
+    /// True if every keeper now has it.
+    pub async fn note_now(&self) -> bool {
         let seen = self.witnessed();
         let note =
             async |keeper| timeout(KEEPER_PATIENCE, self.update_notes(keeper, &seen, &Points::new())).await;
-        join_all(self.keepers().iter().map(note)).await;
+        let keepers = self.keepers();
+        join_all(keepers.iter().map(note)).await;
+        !keepers.iter().any(|keeper| self.has_news_for(keeper.id, &seen))
     }
 
     /// Reads the keeper's notes on every member, if it answers in time.

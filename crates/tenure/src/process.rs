@@ -1,5 +1,6 @@
 //! This process's limits and signals.
 
+use std::ffi::c_int;
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -13,10 +14,19 @@ pub fn prepare() -> Result<()> {
         .context("cannot raise the limit on open files")
 }
 
-/// Calls `stop`, on a thread of its own, at each SIGTERM or SIGINT. A SIGHUP is harmless: the files that it
-/// would reload are reread every second anyway.
+/// Calls `stop`, on a thread of its own, at each SIGTERM or SIGINT.
 pub fn on_stop_signal(mut stop: impl FnMut() + Send + 'static) -> Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    thread::spawn(move || signals.forever().filter(|&signal| signal != SIGHUP).for_each(|_| stop()));
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    thread::spawn(move || signals.forever().for_each(|_| stop()));
     Ok(())
+}
+
+pub fn ignore_signal(signal: c_int) {
+    // SAFETY: ignoring a signal installs no handler.
+    unsafe { libc::signal(signal, libc::SIG_IGN) };
+}
+
+/// Operators send SIGHUP to reload a server's secrets, which a node rereads every second anyway.
+pub fn survive_reload_signal() {
+    ignore_signal(SIGHUP);
 }

@@ -1,7 +1,8 @@
 //! S15.
 
+use bytes::Bytes;
 use tempfile::TempDir;
-use tenure_pool::{AdminError, Leases, MemberId, Pool, Refusal, accept_loss};
+use tenure_pool::{AdminError, Lane, Leases, MemberId, Pool, Refusal, accept_loss};
 
 use crate::support::{
     copy_disk, eventually, format, initialised, open, replace_disk, run, verdict, word, write,
@@ -61,7 +62,7 @@ fn an_old_copy_admitted_while_its_witness_was_down_is_refused_later() {
         let old = copy_disk(&mut nodes[1]);
         let witness = open(&nodes).await;
         write(&witness, VICTIM).await;
-        witness.note_now().await;
+        while !witness.note_now().await {}
         drop(witness);
         nodes[0].stop();
         replace_disk(&mut nodes[1], &old);
@@ -102,7 +103,7 @@ fn accepting_a_loss_begins_a_new_history() {
             let lease = eventually(async || leases.hold(VICTIM).await.ok()).await;
             let old = copy_disk(&mut nodes[1]);
             write(&running, VICTIM).await;
-            running.note_now().await;
+            while !running.note_now().await {}
             assert!(matches!(accept(&open(&nodes).await).await, Err(AdminError::Invalid(_))));
             let latest = copy_disk(&mut nodes[1]);
 
@@ -118,6 +119,24 @@ fn accepting_a_loss_begins_a_new_history() {
             replace_disk(&mut nodes[1], &latest);
             assert!(verdict(&running, VICTIM).await.is_some());
             assert!(verdict(&open(&nodes).await, VICTIM).await.is_some());
+        });
+    }
+}
+
+#[test]
+fn a_damaged_superblock_or_entry_costs_no_data() {
+    for address in [40, 2 * 256 + 40] {
+        run(async move {
+            let nodes = initialised(2).await;
+            let pool = open(&nodes).await;
+            let written = write(&pool, VICTIM).await;
+            let link = pool.link(VICTIM, Lane::Request).await.unwrap();
+            link.write(address, 8, Bytes::from_static(b"scribble")).await.unwrap();
+
+            let pool = open(&nodes).await;
+            assert_eq!(verdict(&pool, VICTIM).await, Some(Refusal::Damaged));
+            accept_loss(&pool, VICTIM, None, format, format).await.unwrap();
+            assert_eq!(word(&open(&nodes).await, VICTIM).await.unwrap(), written);
         });
     }
 }

@@ -42,8 +42,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    // Part-used huge pages would add about 10 MiB to what the cache's budget allows.
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "huge pages stay on");
+    }
     let node = Node::new(configure(args)?);
     let handle = node.handle();
+    process::survive_reload_signal();
     let mut leaving = false;
     process::on_stop_signal(move || {
         if std::mem::replace(&mut leaving, true) {

@@ -34,6 +34,7 @@ pub fn run(args: Args) -> Result<()> {
     config.delay = args.delay;
     config.bandwidth_bits = args.bandwidth;
     config.secrets = args.secret.load()?;
+    process::survive_reload_signal();
     // Everything that was answered is synced, so there is nothing to finish.
     process::on_stop_signal(|| std::process::exit(0))?;
     Ok(tenure_memory::run(config)?)

@@ -95,8 +95,8 @@ pub fn run(args: Args) -> Result<()> {
 
 /// The end of the input ends only this thread, so that the cluster also runs without a terminal.
 fn forward_lines(sender: &Sender<Event>) {
-    // SAFETY: ignoring a signal installs no handler. A background job's read then fails instead of stopping it.
-    unsafe { libc::signal(libc::SIGTTIN, libc::SIG_IGN) };
+    // A background job's read then fails, instead of stopping the process.
+    process::ignore_signal(libc::SIGTTIN);
     let lines = io::stdin().lines().map_while(Result::ok).filter(|line| !line.trim().is_empty());
     lines.map(Event::Line).try_for_each(|line| sender.send(line)).ok();
 }
