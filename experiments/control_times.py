@@ -248,9 +248,8 @@ def measure(cluster: Cluster, nodes: int, rounds: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tenure")
-    for name, default in dict(
-        nodes=16, threads=1, memory=4, partitions=256, rounds=3, port=12000
-    ).items():
+    defaults = {"nodes": 16, "threads": 1, "memory": 4, "partitions": 256, "rounds": 3}
+    for name, default in (defaults | {"port": 12000}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument(
         "--keep-logs", type=Path, help="a directory to move the nodes' logs to"

@@ -67,6 +67,13 @@ impl Shared {
         self.heartbeat.seat().is_some_and(|seat| self.log.view().plan.planner == Some(seat))
     }
 
+    pub fn suspect(&self, node: NodeId) {
+        if self.suspicions.borrow_mut().insert(node, now()).is_none() {
+            self.refresh_report();
+            self.heartbeat.beat_now();
+        }
+    }
+
     pub fn suspects(&self, node: NodeId) -> bool {
         self.suspicions.borrow().get(&node).is_some_and(|since| since.elapsed() < SUSPICION)
     }
@@ -158,10 +165,7 @@ impl Control {
     /// A connection to the node broke or was refused. If it also misses a beat, it is dead. Not for
     /// time-outs, which load alone can cause.
     pub fn suspect(&self, node: NodeId) {
-        if self.0.suspicions.borrow_mut().insert(node, now()).is_none() {
-            self.0.refresh_report();
-            self.0.heartbeat.beat_now();
-        }
+        self.0.suspect(node);
     }
 
     /// A request for the partition found no owner that answers. If none beats for two seconds and no plan

@@ -1,10 +1,11 @@
 //! Every worker polls the plan, listens for the planner's beat, and stands for election when it stops.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use tenure_host::{Instant, hooks, now, random_below, timeout};
 use tenure_pool::{MemberId, PoolError};
 
@@ -13,7 +14,7 @@ use crate::board::silence::{Hearing, fatal_silence};
 use crate::control::Shared;
 use crate::plan::{Plan, Version};
 use crate::ticker::{BEAT, RESPITE, Rota, TICK};
-use crate::{Seat, State, Worker, board};
+use crate::{CellId, Seat, State, View, Worker, board};
 
 /// How long a planner that has resigned leaves the post to others.
 const ABSTENTION: Duration = Duration::from_secs(1);
@@ -21,6 +22,10 @@ const ABSTENTION: Duration = Duration::from_secs(1);
 /// One plan is usually followed by another, so for this long a worker polls every tick, not every other. So
 /// do the workers that would be first to notice the planner's death.
 const ALERT: Duration = Duration::from_millis(500);
+
+/// Once the planner has been silent this long, the other workers of its node are listened to as well. Any
+/// that is then as long silent falls with it, since a process usually freezes whole.
+const SIBLING_SILENCE: Duration = Duration::from_millis(200);
 
 /// Why the post is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +42,8 @@ struct Follower {
     shared: Rc<Shared>,
     /// The planner's latest beat, and the ballot that elected it.
     hearing: Cell<Option<(Seat, u32, Hearing)>>,
+    /// The other workers of the planner's node, while the planner is late.
+    siblings: RefCell<BTreeMap<CellId, Hearing>>,
     last_in_office: Cell<Option<Instant>>,
     standing: Cell<bool>,
 }
@@ -45,8 +52,9 @@ pub async fn follow(shared: Rc<Shared>) {
     let members = shared.pool.board_members();
     // One member's copy may be old, and nobody should stand for election on the strength of it.
     join_all(members.iter().map(|&member| timeout(RESPITE, shared.log.catch_up(member)))).await;
-    let (hearing, last_in_office, standing) = Default::default();
-    let follower = Rc::new(Follower { shared: shared.clone(), hearing, last_in_office, standing });
+    suspect_predecessors(&shared);
+    let (hearing, siblings, last_in_office, standing) = Default::default();
+    let follower = Rc::new(Follower { shared: shared.clone(), hearing, siblings, last_in_office, standing });
     let mut rota = Rota::new(members);
     let (mut version, mut changed_at) = (0, now());
     // A worker that has left goes on redirecting clients for a while, and needs the plan for that.
@@ -64,6 +72,16 @@ pub async fn follow(shared: Rc<Shared>) {
     }
 }
 
+/// A node that had this one's address has ended, though connections to it succeed again.
+fn suspect_predecessors(shared: &Shared) {
+    let address = shared.heartbeat.report.borrow().identity.address.clone();
+    for node in
+        shared.log.view().nodes().iter().filter(|node| node.address == address && node.id != shared.node)
+    {
+        shared.suspect(node.id);
+    }
+}
+
 impl Follower {
     async fn visit(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
         let judged = self.shared.log.view().plan.version;
@@ -74,7 +92,11 @@ impl Follower {
             && view.plan.version == judged
             && !self.standing.replace(true)
         {
-            self.stand(candidacy(&view.plan, seat, vacancy), vacancy).await;
+            self.stand(
+                candidacy(&view.plan, seat, |worker| self.has_fallen(worker, &view, vacancy)),
+                vacancy,
+            )
+            .await;
             self.standing.set(false);
         }
         Ok(())
@@ -105,8 +127,39 @@ impl Follower {
         let mut hearing = latest();
         hearing.observe(mark, heartbeat.time());
         self.hearing.set(Some((planner, ballot, hearing)));
+        if hearing.silence_until(witnessed) < SIBLING_SILENCE {
+            self.siblings.borrow_mut().clear();
+        } else if let Some(node) = view.planner().and_then(|worker| view.node(worker.identity.node)) {
+            let cells =
+                node.workers.iter().map(|worker| worker.seat.cell).filter(|&cell| cell != planner.cell);
+            try_join_all(cells.map(|cell| self.listen_to_sibling(member, cell))).await?;
+        }
         let cause = if suspected { Vacancy::Killed } else { Vacancy::Silent };
         Ok((hearing.silence_until(witnessed) >= limit).then_some(cause))
+    }
+
+    async fn listen_to_sibling(&self, member: MemberId, cell: CellId) -> Result<(), PoolError> {
+        let mark = board::read_one(&self.shared.pool, member, cell).await?.mark();
+        let time = self.shared.heartbeat.time();
+        self.siblings.borrow_mut().entry(cell).or_insert(Hearing::new(mark, time)).observe(mark, time);
+        Ok(())
+    }
+
+    fn has_fallen(&self, worker: &Worker, view: &View, vacancy: Vacancy) -> bool {
+        let Some(planner) = view.planner().filter(|planner| planner.identity.node == worker.identity.node)
+        else {
+            return false;
+        };
+        let silent =
+            |hearing: &Hearing| hearing.silence_until(self.shared.heartbeat.time()) >= SIBLING_SILENCE;
+        match vacancy {
+            Vacancy::Killed => true,
+            Vacancy::Silent => {
+                worker.seat == planner.seat
+                    || self.siblings.borrow().get(&worker.seat.cell).is_some_and(silent)
+            }
+            Vacancy::NoPlanner | Vacancy::Departed => false,
+        }
     }
 
     /// Candidates meet on the first member that answers. The winner learns it from the log, like everyone.
@@ -134,17 +187,10 @@ impl Follower {
 
 /// The first plan of a new term. It carries the verdict on the old planner, so that its partitions need not
 /// wait for the new one to count the same silence again.
-fn candidacy(old: &Plan, seat: Seat, vacancy: Vacancy) -> Plan {
+fn candidacy(old: &Plan, seat: Seat, has_fallen: impl Fn(&Worker) -> bool) -> Plan {
     let mut plan = old.clone();
-    if let Some(planner) = old.planner.and_then(|planner| old.workers.get(&planner.cell)) {
-        let fell = |worker: &Worker| match vacancy {
-            Vacancy::Killed => worker.identity.node == planner.identity.node,
-            Vacancy::Silent => worker.seat == planner.seat,
-            Vacancy::NoPlanner | Vacancy::Departed => false,
-        };
-        for worker in Rc::make_mut(&mut plan.workers).values_mut().filter(|worker| fell(worker)) {
-            Rc::make_mut(worker).state = State::Dead;
-        }
+    for worker in Rc::make_mut(&mut plan.workers).values_mut().filter(|worker| has_fallen(worker)) {
+        Rc::make_mut(worker).state = State::Dead;
     }
     plan.planner = Some(seat);
     plan.version = Version {
