@@ -163,6 +163,7 @@ impl Cluster {
         let mut config = tenure_compute::Config::new(address(Client::PORT), self.founders());
         config.threads = self.world.dice.between(1..=self.setup.most_threads) as usize;
         config.cache_bytes = self.setup.cache_bytes;
+        config.store.cache_policy = self.setup.cache_policy;
         config.any_key_listen = Some(address(Client::ANY_KEY_PORT));
         let running = Rc::new(Cell::new(config.threads));
         let node = tenure_compute::Node::new(config);

@@ -99,7 +99,7 @@ impl Cluster {
         let span = if dice.one_in(3) { dice.millis(1..=500) } else { dice.millis(500..=4000) };
         let death = dice.pick(&[Death::Kill, Death::Kill, Death::PowerLoss]);
         let fleet_machines = || fleet.iter().map(|node| node.process.machine).collect::<Vec<_>>();
-        let delay = || dice.pick(&[Effect::Delay(span), Effect::Strand(span)]);
+        let delay = || dice.pick(&[Effect::Delay(span), Effect::DelayReply(span), Effect::Strand(span)]);
         let any_step = || dice.pick(&[VERB_STEPS, OTHER_STEPS].concat());
         world.note(format_args!(
             "FAULT {fault:?} ({}, memory{}, {span:?}, {death:?})",
@@ -135,7 +135,11 @@ impl Cluster {
             Fault::DieAtStep => self.arm(fleet_machines(), any_step(), Effect::Die(death)),
             Fault::DelayVerb => self.arm(fleet_machines(), dice.pick(&VERB_STEPS), delay()),
             Fault::DelayRootSwap => self.arm(fleet_machines(), Step::SendRootSwap, delay()),
-            Fault::DelayRead => self.arm(fleet_machines(), Step::SendSegmentRead, Effect::Delay(span / 4)),
+            Fault::DelayRead => self.arm(
+                fleet_machines(),
+                Step::SendSegmentRead,
+                dice.pick(&[Effect::Delay, Effect::DelayReply])(span / 4),
+            ),
             Fault::LoseReply => {
                 self.arm(fleet_machines(), dice.pick(&VERB_STEPS), Effect::Strand(Duration::ZERO))
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::faults::Fault::*;
-use super::setup::{Setup, Theme};
+use super::setup::{MIXED_CACHE, Setup, Theme};
 
 const RIVALS: &str = "control: a rival takes a partition";
 const RELAYS: &str = "control: the busiest slot counts as hot";
@@ -68,11 +68,12 @@ impl Recipe {
             Recipe::HotKey => {
                 press(&[Join, Leave, ResetConnections, CutOneWay, LoseReply], 400, &[RELAYS, SHARED_READS]);
                 (setup.hot_percent, setup.any_key_odds, setup.clients) = (80, 2, 7);
-                setup.weather.latency_ns = 2_000_000;
+                setup.weather.spike_odds = 4;
             }
             Recipe::ColdReads => {
                 press(&[DelayRead, DelayRead, DelayRead, PauseAtStep], 100, &[EARLY_CYCLES, ANY_VICTIM]);
-                (setup.cache_bytes, setup.busy_groups) = (setup.cache_bytes.min(16 << 10), 300);
+                (setup.cache_bytes, setup.busy_groups) = (setup.cache_bytes.clamp(16 << 10, 64 << 10), 300);
+                setup.cache_policy = MIXED_CACHE;
             }
             Recipe::PowerLoss => {
                 press(&[KillMemoryAtStep, KillMemoryAtStep, PowerCut, FailSync], 300, &[]);
@@ -96,7 +97,7 @@ impl Recipe {
             "S15" => Recipe::OldDisk,
             "S5.absent" => Recipe::FlippedBits,
             "S11" | "S14.giver" | "S6.checkpoint" => Recipe::Moves,
-            "S12.final" | "S13" | "S13.from_reply" | "S14.revoke" | "S14.wait" => Recipe::Isolation,
+            "S12.final" | "S13" | "S14.revoke" | "S14.wait" => Recipe::Isolation,
             "S3.append" | "S7.order" | "S9.boot" => Recipe::LateVerbs,
             _ if rule.starts_with("S16") => Recipe::HotKey,
             _ if ["S5.", "S6.", "S7."].iter().any(|family| rule.starts_with(family)) => Recipe::ColdReads,

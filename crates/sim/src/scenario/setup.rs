@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tenure_store::Policy::{self, Adaptive, ShortcutsOnly, ValuesOnly};
+
 use super::faults::{FAULTS, Fault};
 use crate::dice::Dice;
 use crate::workload::{Family, Group};
@@ -9,6 +11,7 @@ use crate::world::Weather;
 
 /// Begins the tag of keys that are written once, so that any later sight of them is a copy.
 pub const STILL_PREFIX: &str = "still:";
+pub const MIXED_CACHE: Policy = Policy::Fixed { pages: 0.01, shortcuts: 0.9 };
 const STILL_GROUPS: usize = 16;
 /// Room for everything on a member but its segments.
 const FIXED_BYTES: u64 = (64 << 10) + SPARE_BYTES;
@@ -46,6 +49,7 @@ pub struct Setup {
     pub compute_nodes: usize,
     pub most_threads: u64,
     pub cache_bytes: usize,
+    pub cache_policy: Policy,
     pub clients: u64,
     /// The share of requests that go to one group.
     pub hot_percent: usize,
@@ -79,6 +83,7 @@ impl Setup {
                 latency_ns: dice.magnitude(20_000..=2_000_000),
                 wake_ns: dice.magnitude(2000..=300_000),
                 window_bytes: dice.pick(&[8 << 10, 64 << 10, 1 << 20, 1 << 20]),
+                spike_odds: dice.pick(&[10, 100, 10_000]),
                 split_odds: dice.pick(&[3, 20, 1000]),
             },
             pool: tenure_pool::Options {
@@ -98,6 +103,7 @@ impl Setup {
             compute_nodes: dice.between(2..=4) as usize,
             most_threads: dice.pick(&[1, 1, 2, 3]),
             cache_bytes: dice.magnitude(2 << 10..=512 << 10) as usize,
+            cache_policy: dice.pick(&[Adaptive, Adaptive, ValuesOnly, ShortcutsOnly, MIXED_CACHE]),
             clients: dice.between(3..=7),
             hot_percent: dice.pick(&[0, 0, 0, 70]),
             wall_skew_ms: dice.pick(&[0, 50, 2000]),

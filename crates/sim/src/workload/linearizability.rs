@@ -41,6 +41,15 @@ struct Ghosts {
     called: Vec<Duration>,
 }
 
+/// When the search tries ghosts. Any order that it finds is a proof; only the last and slowest misses none.
+#[derive(Clone, Copy)]
+enum Haunting {
+    Never,
+    /// Only if that lets an answered operation go next.
+    WhenNeeded,
+    Freely,
+}
+
 #[derive(Clone, Copy)]
 enum Move {
     Answered(usize),
@@ -55,6 +64,7 @@ struct Frame {
 
 struct Search<'a> {
     skew_ms: u64,
+    haunting: Haunting,
     answered: Vec<Answered<'a>>,
     ghosts: Vec<Ghosts>,
     ghosts_used: Vec<u16>,
@@ -69,7 +79,14 @@ struct Search<'a> {
 
 /// `history` is in call order. No wall clock was ever further than `skew_ms` from the truth.
 pub fn check(history: &[Operation], skew_ms: u64) -> Result<(), String> {
-    let mut search = Search::new(history, skew_ms)?;
+    use Haunting::*;
+    search(history, skew_ms, Never)
+        .or_else(|_| search(history, skew_ms, WhenNeeded))
+        .or_else(|_| search(history, skew_ms, Freely))
+}
+
+fn search(history: &[Operation], skew_ms: u64, haunting: Haunting) -> Result<(), String> {
+    let mut search = Search::new(history, skew_ms, haunting)?;
     let mut stack = vec![search.frame(None, 0, Cells::default())];
     let (mut furthest, mut visits) = (0, 0);
     while let Some(frame) = stack.last_mut() {
@@ -102,7 +119,7 @@ fn report(problem: &str, history: &[Operation], stuck: &Answered<'_>) -> String 
 }
 
 impl<'a> Search<'a> {
-    fn new(history: &'a [Operation], skew_ms: u64) -> Result<Search<'a>, String> {
+    fn new(history: &'a [Operation], skew_ms: u64, haunting: Haunting) -> Result<Search<'a>, String> {
         let tokens = |operation: &'a Operation| operation.steps.iter().filter_map(|(_, step)| step.token());
         let mut revealed_by: FxHashMap<Token, Option<Duration>> =
             history.iter().flat_map(tokens).map(|token| (token, None)).collect();
@@ -116,6 +133,7 @@ impl<'a> Search<'a> {
         }
         let mut search = Search {
             skew_ms,
+            haunting,
             answered: Vec::new(),
             ghosts: Vec::new(),
             ghosts_used: Vec::new(),
@@ -194,7 +212,7 @@ impl<'a> Search<'a> {
 
     /// The legal next moves, the most promising last.
     fn moves(&self, first_undone: usize, cells: Cells) -> Vec<(Move, Cells)> {
-        let (mut horizon, mut moves) = (Duration::MAX, Vec::new());
+        let (mut horizon, mut moves, mut stuck) = (Duration::MAX, Vec::new(), Vec::new());
         for (index, answered) in self.answered.iter().enumerate().skip(first_undone) {
             let Answered { operation, returned, after, done } = answered;
             if operation.called > horizon {
@@ -206,6 +224,7 @@ impl<'a> Search<'a> {
             if after.iter().any(|&earlier| !self.answered[earlier].done) {
                 continue;
             }
+            let before = moves.len();
             for next in self.outcomes(cells, &operation.steps, (operation.called, *returned)) {
                 // A read that fits now loses nothing by going now.
                 if next == cells && operation.steps.iter().all(|(_, step)| step.is_read()) {
@@ -213,13 +232,20 @@ impl<'a> Search<'a> {
                 }
                 moves.push((*returned, Move::Answered(index), next));
             }
+            stuck.extend((moves.len() == before).then_some(answered));
         }
+        let is_worth_trying = |next: &Cells| match self.haunting {
+            Haunting::Never => false,
+            Haunting::WhenNeeded => stuck.iter().any(|Answered { operation, returned, .. }| {
+                self.outcomes(*next, &operation.steps, (operation.called, *returned)).next().is_some()
+            }),
+            Haunting::Freely => *next != cells,
+        };
         for (class, ghosts) in self.ghosts.iter().enumerate() {
             if let Some(&called) = ghosts.called.get(usize::from(self.ghosts_used[class]))
                 && called <= horizon
             {
-                let outcomes =
-                    self.outcomes(cells, &ghosts.steps, (called, horizon)).filter(|next| *next != cells);
+                let outcomes = self.outcomes(cells, &ghosts.steps, (called, horizon)).filter(is_worth_trying);
                 moves.extend(outcomes.map(|next| (Duration::MAX, Move::Ghost(class), next)));
             }
         }

@@ -20,6 +20,8 @@ use super::{Death, Due, Effect, MachineId, Step, World};
 /// One direction of a connection. The other is `id ^ 1`, and the even one leaves the side that connected.
 pub type PipeId = usize;
 
+const LONGEST_SPIKE_NS: u64 = 40_000_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
     pub latency_ns: u64,
@@ -28,6 +30,8 @@ pub struct Weather {
     pub window_bytes: usize,
     /// One write in this many is split in two, or only partly accepted.
     pub split_odds: usize,
+    /// One packet in this many is up to [`LONGEST_SPIKE_NS`] late, so that connections overtake each other.
+    pub spike_odds: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -200,6 +204,7 @@ impl Network {
         }
         match effect {
             Some(Effect::Delay(late)) => state.pipes[id].hold(world, late),
+            Some(Effect::DelayReply(late)) => state.pipes[id ^ 1].hold(world, late),
             Some(Effect::Strand(late)) => state.strand(world, id, late),
             _ => {}
         }
@@ -263,7 +268,9 @@ impl Network {
 
 impl State {
     fn send(&mut self, world: &World, id: PipeId, packet: Packet) {
-        let latency = world.network.weather.latency_ns;
+        let Weather { latency_ns, spike_odds, .. } = world.network.weather;
+        let spikes = !world.is_calm() && world.dice.one_in(spike_odds);
+        let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
         let time = world.now.get() + world.dice.between(latency / 2..=latency);
         if self.pipes[id].in_flight.is_empty() {
             world.schedule(time, Due::Delivery(id));

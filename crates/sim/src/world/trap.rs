@@ -32,6 +32,7 @@ pub enum Effect {
     Die(Death),
     /// What is being sent, and all that follows it on that connection, arrives this late.
     Delay(Duration),
+    DelayReply(Duration),
     /// What is being sent arrives this late, though the sender sees its connection reset at once.
     Strand(Duration),
 }
@@ -63,7 +64,7 @@ impl World {
         let effect = self.spring(thread.process.machine, step)?;
         self.note(format_args!("FAULT at {step:?}: {effect:?}"));
         match effect {
-            Effect::Delay(_) | Effect::Strand(_) => return Some(effect),
+            Effect::Delay(_) | Effect::DelayReply(_) | Effect::Strand(_) => return Some(effect),
             Effect::Die(death) => thread.process.kill(self, death),
             _ if self.running.borrow().len() > MOST_NESTED_PAUSES => {}
             Effect::PauseThread(span) | Effect::PauseProcess(span) => {
