@@ -46,6 +46,10 @@ impl Channels {
         &self.siblings[usize::from(thread)]
     }
 
+    pub fn has_failed(&self, node: NodeId) -> bool {
+        self.peers.borrow().get(&node).is_some_and(|channel| !channel.is_open())
+    }
+
     /// The channel to a node, dialled if need be. `None` just after one has failed.
     pub fn peer(&self, worker: &Rc<Worker>, node: NodeId) -> Option<Rc<Channel>> {
         if let Some(channel) = self.peers.borrow().get(&node) {

@@ -83,8 +83,10 @@ impl Placement {
         nodes.find(|&node| node != worker.node.id())
     }
 
+    /// A broken channel tells of a death before the plan does.
     pub(super) fn has_live_owner(&self, worker: &Worker, partition: PartitionId) -> bool {
-        live_route(worker, &self.view(), partition).is_some()
+        live_route(worker, &self.view(), partition)
+            .is_some_and(|route| !worker.channels.has_failed(route.owner.identity.node))
     }
 }
 
