@@ -135,12 +135,6 @@ impl Link {
         self.0.connection.loss().is_some()
     }
 
-    /// Resolves once the link is lost. Waiting does not keep it open.
-    pub fn lost(&self) -> impl Future<Output = LinkLost> + use<> {
-        let connection = self.0.connection.clone();
-        async move { connection.lost().await }
-    }
-
     /// The newest count of synced mutations that the node has reported on this link.
     pub fn synced_count(&self) -> u64 {
         self.0.connection.synced_count.get()

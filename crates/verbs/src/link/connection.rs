@@ -82,9 +82,8 @@ impl Connection {
         self.loss.get()
     }
 
-    pub async fn lost(&self) -> LinkLost {
+    async fn lost(&self) {
         self.ended.until(|| self.loss().is_some()).await;
-        self.loss().expect("a loss is final")
     }
 
     pub fn lose(&self, loss: LinkLost) {
