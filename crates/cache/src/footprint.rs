@@ -13,7 +13,7 @@ pub fn allocated(bytes: usize) -> usize {
 }
 
 /// The largest request that takes no more than `bytes`.
-pub(crate) fn affordable(bytes: usize) -> usize {
+pub fn affordable(bytes: usize) -> usize {
     bytes - bytes % step(bytes)
 }
 

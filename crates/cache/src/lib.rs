@@ -15,7 +15,7 @@ mod shortcuts;
 mod split;
 mod values;
 
-pub use footprint::allocated;
+pub use footprint::{affordable, allocated};
 pub use shortcuts::Shortcuts;
 pub use split::{Demand, Policy, Served, Shares, Split};
 pub use values::{Cached, Values};

@@ -105,7 +105,9 @@ impl Shortcuts {
     }
 
     fn set_of(&mut self, tag: u64) -> Option<&mut Set> {
-        let index = (tag * self.sets.len() as u64) >> TAG_BITS;
+        // The keys without a page are a range of hashes, which must be spread over all the sets.
+        let spread = tag.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let index = (spread * self.sets.len() as u64) >> 32;
         self.sets.get_mut(index as usize)
     }
 }

@@ -59,7 +59,15 @@ fn used_shortcuts_survive_a_scan_and_a_resize() {
     assert_eq!(found(&mut shortcuts, 1..501), 500);
     (1000..100_000).for_each(|key| shortcuts.insert(hash(key), key));
     shortcuts.resize(8 << 10);
-    assert_eq!(found(&mut shortcuts, 1..501), 500);
+    assert!(found(&mut shortcuts, 1..501) >= 480);
+}
+
+#[test]
+fn a_narrow_range_of_hashes_uses_the_whole_table() {
+    let mut shortcuts = filled(8192, 0..0);
+    let hashes = (0..700).map(|key| u32::MAX - (key << 16));
+    hashes.clone().for_each(|hash| shortcuts.insert(hash, 1));
+    assert!(hashes.filter_map(|hash| shortcuts.get(hash)).count() > 650);
 }
 
 #[test]

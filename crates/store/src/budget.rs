@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
-use tenure_cache::{Demand, Split, Values};
+use tenure_cache::{Demand, Shares, Split, Values, affordable, allocated};
 use tenure_host::{next_turn, sleep};
 use tenure_partition::{Footprint, Partition};
 
@@ -11,6 +11,8 @@ use crate::upkeep::TICK;
 use crate::{Operation, Options, Store};
 
 const LOADS_AT_ONCE: usize = 4;
+/// The room kept for fixed bytes falls by one part in this many each round.
+const FIXED_ROOM_DECAY: usize = 128;
 
 pub(crate) struct Cache {
     pub budget: usize,
@@ -18,6 +20,9 @@ pub(crate) struct Cache {
     pub split: Split,
     /// The share of each partition's pages that is kept in memory.
     page_share: f64,
+    /// The recent peak of the fixed bytes. Tails grow and vanish with each checkpoint, and shares that
+    /// followed them would keep dropping what they had just loaded.
+    fixed_room: usize,
 }
 
 impl Cache {
@@ -28,12 +33,50 @@ impl Cache {
             values: Values::new(0),
             split: Split::with_policy(budget, options.cache_policy),
             page_share: 1.0,
+            fixed_room: 0,
         }
     }
 
     /// How much of an arriving partition's pages to load before it serves.
     pub fn room_for_pages(&self, page_bytes: usize) -> usize {
         ((page_bytes as f64 * self.page_share) as usize).min(self.budget / 2)
+    }
+
+    fn shares(&mut self, footprints: &[(Rc<Partition>, Footprint)]) -> Shares {
+        let mut demand = Demand { budget: self.budget, ..Demand::default() };
+        for (_, footprint) in footprints {
+            demand.fixed_bytes += footprint.fixed_bytes;
+            demand.index_bytes += allocated(footprint.page_bytes);
+            demand.keys += footprint.keys;
+        }
+        self.fixed_room = demand.fixed_bytes.max(self.fixed_room - self.fixed_room / FIXED_ROOM_DECAY);
+        let shares = self.split.advise(Demand { fixed_bytes: self.fixed_room, ..demand });
+        self.page_share = if shares.pages >= demand.index_bytes {
+            1.0
+        } else {
+            shares.pages as f64 / demand.index_bytes as f64
+        };
+        shares
+    }
+}
+
+/// Deals bytes out to partitions, in sizes that the allocator does not round up. What one leaves goes to
+/// the next.
+struct Dealer {
+    bytes: usize,
+    /// Of the partitions still to come.
+    weight: usize,
+}
+
+impl Dealer {
+    /// A partition keeps what it `has` if that is near its due, since every change costs pool reads.
+    fn deal(&mut self, weight: usize, has: usize, can_use: usize) -> usize {
+        let due = ((self.bytes as u128 * weight as u128 / self.weight.max(1) as u128) as usize).min(can_use);
+        let is_near = (due - due / 4..=due + due / 4).contains(&has) && has <= self.bytes.min(can_use);
+        let dealt = if is_near && due < can_use { has } else { affordable(due) };
+        self.bytes -= dealt;
+        self.weight -= weight;
+        dealt
     }
 }
 
@@ -61,31 +104,46 @@ impl<O: Operation> Store<O> {
     /// Shrinks what is over its share, and returns the pages to load.
     fn divide_budget(&self) -> Vec<(Rc<Partition>, usize)> {
         let (footprints, cache) = (self.footprints(), &mut *self.0.shared.cache.borrow_mut());
-        let total = |part: fn(&Footprint) -> usize| {
-            footprints.iter().map(|(_, footprint)| part(footprint)).sum::<usize>()
-        };
-        let (index_bytes, keys) =
-            (total(|footprint| footprint.page_bytes), total(|footprint| footprint.keys as usize) as u64);
-        let fixed_bytes = total(|footprint| footprint.fixed_bytes);
-        let shares = cache.split.advise(Demand { budget: cache.budget, fixed_bytes, index_bytes, keys });
-        cache.values.set_budget(shares.values);
-        cache.page_share =
-            if shares.pages >= index_bytes { 1.0 } else { shares.pages as f64 / index_bytes as f64 };
-
+        let shares = cache.shares(&footprints);
+        let weight = footprints.iter().map(|(_, footprint)| allocated(footprint.page_bytes)).sum();
+        let mut pages = Dealer { bytes: shares.pages, weight };
+        let mut shortcuts = Dealer { bytes: shares.shortcuts, weight };
         let mut loads = Vec::new();
         for (partition, footprint) in footprints {
-            let pages = (footprint.page_bytes as f64 * cache.page_share) as usize;
-            let slack = if cache.page_share < 1.0 { footprint.page_bytes / 16 } else { 0 };
-            let shortcuts = shares.shortcuts * footprint.page_bytes / index_bytes.max(1);
-            if shortcuts < footprint.shortcut_bytes || shortcuts > footprint.shortcut_bytes * 9 / 8 {
-                partition.resize_shortcuts(shortcuts);
+            let (all, resident) = (allocated(footprint.page_bytes), allocated(footprint.resident_page_bytes));
+            let room = pages.deal(all, resident, all);
+            if room < resident {
+                partition.drop_pages_beyond(room);
             }
-            if pages < footprint.resident_page_bytes {
-                partition.drop_pages_beyond(pages);
-            } else if pages > footprint.resident_page_bytes + slack {
-                loads.push((partition, pages));
+            partition.resize_shortcuts(shortcuts.deal(all, footprint.shortcut_bytes, usize::MAX));
+            if room > resident || (room == all && footprint.resident_page_bytes < footprint.page_bytes) {
+                loads.push((partition, room));
             }
         }
+        cache.values.set_budget(shares.values + pages.bytes + shortcuts.bytes);
         loads
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn deal(bytes: usize, held: [usize; 4]) -> [usize; 4] {
+        let mut dealer = Dealer { bytes, weight: 4 * 40_960 };
+        held.map(|has| dealer.deal(40_960, has, 40_960))
+    }
+
+    #[test]
+    fn enough_bytes_give_every_partition_all_that_it_can_use() {
+        assert_eq!(deal(4 * 40_960, [0, 32_768, 40_960, 49_152]), [40_960; 4]);
+    }
+
+    #[test]
+    fn rounding_is_passed_on_and_a_small_change_moves_little() {
+        let dealt = deal(78_000, [0; 4]);
+        assert_eq!(dealt, [16_384, 20_480, 20_480, 20_480]);
+        assert_eq!(deal(80_000, dealt), dealt);
+        assert_eq!(deal(76_000, dealt), [16_384, 20_480, 20_480, 16_384]);
     }
 }

@@ -7,6 +7,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use tenure_compute::{Config, Node};
+use tenure_store::Policy;
 
 use crate::flags::{self, PoolArgs};
 use crate::{exposure, process};
@@ -21,6 +22,9 @@ pub struct Args {
     /// The memory for values and pointers, over all threads
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = flags::size)]
     cache: u64,
+    /// What the cache may hold. Anything but the default is for comparisons
+    #[arg(long, value_name = "POLICY", value_enum, default_value_t = CachePolicy::Adaptive, hide_short_help = true)]
+    cache_policy: CachePolicy,
     /// Threads that serve. Give each a core
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=255))]
     threads: u16,
@@ -39,6 +43,15 @@ pub struct Args {
     /// Serve Prometheus metrics and health checks here, over HTTP
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_listen: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum CachePolicy {
+    /// Values, per-key shortcuts and index pages, as the traffic rewards them
+    Adaptive,
+    /// Values and per-key shortcuts
+    NoPages,
+    ValuesOnly,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -80,6 +93,12 @@ fn configure(args: Args) -> Result<Config> {
         client_ports().try_for_each(|listen| exposure::require_password(listen, &passwords))?;
     }
     let advertise = args.advertise.map_or_else(|| reachable_address(&args.listen, &args.pool.pool[0]), Ok)?;
+    let mut defaults = Config::new(args.listen, args.pool.pool);
+    defaults.store.cache_policy = match args.cache_policy {
+        CachePolicy::Adaptive => Policy::Adaptive,
+        CachePolicy::NoPages => Policy::ShortcutsOnly,
+        CachePolicy::ValuesOnly => Policy::ValuesOnly,
+    };
     Ok(Config {
         advertise,
         secrets,
@@ -88,7 +107,7 @@ fn configure(args: Args) -> Result<Config> {
         threads: args.threads.into(),
         any_key_listen: args.any_key_listen,
         metrics_listen: args.metrics_listen,
-        ..Config::new(args.listen, args.pool.pool)
+        ..defaults
     })
 }
 
