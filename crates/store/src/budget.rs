@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
-use tenure_cache::{Demand, Shares, Split, Values, affordable, allocated};
+use tenure_cache::{Demand, Shares, Split, Values, affordable};
 use tenure_host::{next_turn, sleep};
 use tenure_partition::{Footprint, Partition};
 
@@ -46,7 +46,7 @@ impl Cache {
         let mut demand = Demand { budget: self.budget, ..Demand::default() };
         for (_, footprint) in footprints {
             demand.fixed_bytes += footprint.fixed_bytes;
-            demand.index_bytes += allocated(footprint.page_bytes);
+            demand.index_bytes += footprint.page_bytes;
             demand.keys += footprint.keys;
         }
         self.fixed_room = demand.fixed_bytes.max(self.fixed_room - self.fixed_room / FIXED_ROOM_DECAY);
@@ -73,7 +73,13 @@ impl Dealer {
     fn deal(&mut self, weight: usize, has: usize, can_use: usize) -> usize {
         let due = ((self.bytes as u128 * weight as u128 / self.weight.max(1) as u128) as usize).min(can_use);
         let is_near = (due - due / 4..=due + due / 4).contains(&has) && has <= self.bytes.min(can_use);
-        let dealt = if is_near && due < can_use { has } else { affordable(due) };
+        let dealt = if due == can_use {
+            due
+        } else if is_near {
+            has
+        } else {
+            affordable(due)
+        };
         self.bytes -= dealt;
         self.weight -= weight;
         dealt
@@ -105,18 +111,18 @@ impl<O: Operation> Store<O> {
     fn divide_budget(&self) -> Vec<(Rc<Partition>, usize)> {
         let (footprints, cache) = (self.footprints(), &mut *self.0.shared.cache.borrow_mut());
         let shares = cache.shares(&footprints);
-        let weight = footprints.iter().map(|(_, footprint)| allocated(footprint.page_bytes)).sum();
+        let weight = footprints.iter().map(|(_, footprint)| footprint.page_bytes).sum();
         let mut pages = Dealer { bytes: shares.pages, weight };
         let mut shortcuts = Dealer { bytes: shares.shortcuts, weight };
         let mut loads = Vec::new();
         for (partition, footprint) in footprints {
-            let (all, resident) = (allocated(footprint.page_bytes), allocated(footprint.resident_page_bytes));
+            let (all, resident) = (footprint.page_bytes, footprint.resident_page_bytes);
             let room = pages.deal(all, resident, all);
             if room < resident {
                 partition.drop_pages_beyond(room);
             }
             partition.resize_shortcuts(shortcuts.deal(all, footprint.shortcut_bytes, usize::MAX));
-            if room > resident || (room == all && footprint.resident_page_bytes < footprint.page_bytes) {
+            if room > resident {
                 loads.push((partition, room));
             }
         }

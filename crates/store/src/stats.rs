@@ -75,7 +75,7 @@ impl<O: Operation> Store<O> {
             keys: total(|footprint| footprint.keys as usize),
             cache_budget_bytes: cache.budget as u64,
             cache_value_bytes: cache.values.bytes() as u64,
-            cache_page_bytes: total(|footprint| tenure_cache::allocated(footprint.resident_page_bytes)),
+            cache_page_bytes: total(|footprint| footprint.resident_page_bytes),
             cache_pointer_bytes: total(|footprint| footprint.fixed_bytes + footprint.shortcut_bytes)
                 + cache.split.bytes() as u64,
             pool_full: shared.site.is_full(),

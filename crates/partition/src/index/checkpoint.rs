@@ -8,6 +8,7 @@ use tenure_host::next_turn;
 use tenure_pool::{Lane, PartitionId};
 use zerocopy::FromBytes;
 
+use super::resident::Resident;
 use crate::Error;
 use crate::format::manifest::{Manifest, PageRef};
 use crate::format::page::{Entry, Page};
@@ -30,7 +31,7 @@ pub(crate) struct Checkpoint {
     /// Where each page would start if all were laid end to end, and where the last would end.
     starts: Vec<u32>,
     /// The first pages, so laid. Keys are spread evenly over pages, so any are as good as any others.
-    resident: RefCell<Vec<u8>>,
+    resident: RefCell<Resident>,
 }
 
 impl Checkpoint {
@@ -44,7 +45,8 @@ impl Checkpoint {
             *end += u32::from(page.length);
             Some(*end)
         });
-        let starts = [0].into_iter().chain(ends).collect();
+        let starts: Vec<_> = [0].into_iter().chain(ends).collect();
+        let resident = Resident::new(&resident, &starts);
         Checkpoint { partition, manifest, manifest_segments, starts, resident: resident.into() }
     }
 
@@ -94,6 +96,10 @@ impl Checkpoint {
         size_of_val(&*self.manifest.table) + size_of_val(&*self.manifest.pages) + size_of_val(&*self.starts)
     }
 
+    pub fn overhead_bytes(&self) -> usize {
+        self.directory_bytes() + self.resident.borrow().rounding_bytes()
+    }
+
     pub fn page_bytes(&self) -> usize {
         self.starts[self.manifest.pages.len()] as usize
     }
@@ -110,7 +116,7 @@ impl Checkpoint {
     /// `None` if the page is not in memory.
     pub fn find_resident(&self, page: usize, hash: u32) -> Option<Pointers> {
         let resident = self.resident.borrow();
-        let bytes = resident.get(self.span(page..page + 1))?;
+        let bytes = resident.page(self.span(page..page + 1))?;
         Some(Page::new(bytes, self.manifest.pages[page].first_hash)?.find(hash).collect())
     }
 
@@ -138,9 +144,10 @@ impl Checkpoint {
     }
 
     pub fn drop_pages_beyond(&self, bytes: usize) {
-        let mut resident = self.resident.borrow_mut();
-        resident.truncate(self.starts[self.pages_within(bytes)] as usize);
-        resident.shrink_to_fit();
+        let kept = self.starts[self.pages_within(bytes)] as usize;
+        if kept < self.resident_bytes() {
+            self.replace_resident(kept, &[]);
+        }
     }
 
     pub async fn load_pages_up_to(&self, segments: &Segments, bytes: usize) -> Result<(), Error> {
@@ -149,21 +156,24 @@ impl Checkpoint {
         for first in (self.pages_within(had)..wanted).step_by(PAGES_AT_ONCE) {
             loaded.extend(self.page_run(segments, first..wanted.min(first + PAGES_AT_ONCE)).await?);
         }
-        let mut resident = self.resident.borrow_mut();
-        if resident.len() == had {
-            resident.reserve_exact(loaded.len());
-            resident.extend(loaded);
+        if self.resident_bytes() == had && !loaded.is_empty() {
+            self.replace_resident(had, &loaded);
         }
         Ok(())
+    }
+
+    fn replace_resident(&self, kept: usize, added: &[u8]) {
+        let mut bytes = Vec::with_capacity(kept + added.len());
+        self.resident.borrow().copy_into(0..kept, &mut bytes);
+        bytes.extend_from_slice(added);
+        self.resident.replace(Resident::new(&bytes, &self.starts));
     }
 
     /// The pages laid end to end, from memory as far as they are there.
     async fn page_run(&self, segments: &Segments, pages: Range<usize>) -> Result<Vec<u8>, Error> {
         let first_missing = self.pages_within(self.resident_bytes()).clamp(pages.start, pages.end);
         let mut bytes = Vec::with_capacity(self.span(pages.clone()).len());
-        bytes.extend_from_slice(
-            self.resident.borrow().get(self.span(pages.start..first_missing)).unwrap_or_default(),
-        );
+        self.resident.borrow().copy_into(self.span(pages.start..first_missing), &mut bytes);
         let missing = &self.manifest.pages[first_missing..pages.end];
         let locations: Vec<_> = missing.iter().map(|&page| self.page_location(page)).collect();
         for (&page, record) in missing.iter().zip(segments.read_many(&locations, Lane::Bulk).await?.0) {

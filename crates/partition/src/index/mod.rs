@@ -8,6 +8,7 @@ mod checkpoint;
 mod inherited;
 mod listing;
 mod lookup;
+mod resident;
 mod tail;
 
 use std::rc::Rc;
@@ -49,7 +50,7 @@ impl Partition {
             fixed_bytes: size_of::<Partition>()
                 + tail.bytes()
                 + inherited.bytes()
-                + checkpoint.directory_bytes(),
+                + checkpoint.overhead_bytes(),
             page_bytes: checkpoint.page_bytes(),
             resident_page_bytes: checkpoint.resident_bytes(),
             shortcut_bytes: shortcuts.bytes(),

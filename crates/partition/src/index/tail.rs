@@ -2,16 +2,19 @@
 
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
+use tenure_cache::allocated;
 
 use crate::format::place::Pointer;
 
+const DELETED: u32 = 1 << 31;
+const HAD_VALUE: u32 = 1 << 30;
+
+/// Sixteen bytes, because tails count against the cache's budget.
 #[derive(Clone, Copy)]
 struct Slot {
     hash: u32,
-    key_at: u32,
-    key_length: u16,
-    deleted: bool,
-    had_value: bool,
+    /// Where its key ends, below the two flags. The key starts where the previous slot's ends.
+    key_end_and_flags: u32,
     /// Of the first record.
     pointer: Pointer,
 }
@@ -29,9 +32,11 @@ pub(crate) struct Newest<'a> {
 
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
-    slots: HashTable<Slot>,
+    slots: Vec<Slot>,
+    /// Indices into `slots`.
+    by_hash: HashTable<u32>,
     keys: Vec<u8>,
-    /// All the pointers of values that take several records, by `key_at`.
+    /// All the pointers of values that take several records, by slot.
     fragmented: FxHashMap<u32, Box<[Pointer]>>,
 }
 
@@ -41,8 +46,16 @@ fn spread(hash: u32) -> u64 {
 }
 
 impl Slot {
-    fn key(self, keys: &[u8]) -> &[u8] {
-        &keys[self.key_at as usize..][..self.key_length.into()]
+    fn key_end(self) -> usize {
+        (self.key_end_and_flags & !(DELETED | HAD_VALUE)) as usize
+    }
+}
+
+/// Grows by one of the allocator's sizes at a time, where doubling would leave a third unused.
+fn reserve_snugly<T>(items: &mut Vec<T>, more: usize) {
+    let wanted = items.len() + more;
+    if wanted > items.capacity() {
+        items.reserve_exact(allocated(wanted * size_of::<T>()) / size_of::<T>() - items.len());
     }
 }
 
@@ -53,7 +66,8 @@ impl Tail {
 
     pub fn bytes(&self) -> usize {
         let fragmented = self.fragmented.values().map(|pointers| 32 + size_of_val(&**pointers));
-        self.slots.allocation_size() + self.keys.capacity() + fragmented.sum::<usize>()
+        let slots = self.slots.capacity() * size_of::<Slot>() + self.by_hash.allocation_size();
+        slots + self.keys.capacity() + fragmented.sum::<usize>()
     }
 
     pub fn key_bytes(&self) -> usize {
@@ -61,30 +75,23 @@ impl Tail {
     }
 
     pub fn find(&self, hash: u32, key: &[u8]) -> Option<Newest<'_>> {
-        let slot = self.slots.find(spread(hash), |slot| slot.hash == hash && slot.key(&self.keys) == key)?;
-        Some(self.view(slot))
+        self.index_of(hash, key).map(|index| self.view(index))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Newest<'_>> {
-        self.slots.iter().map(|slot| self.view(slot))
+        (0..self.slots.len() as u32).map(|index| self.view(index))
     }
 
     /// `had_value` is about the moment before this write, so it counts only for a key's first.
     pub fn insert(&mut self, hash: u32, key: &[u8], deleted: bool, pointers: &[Pointer], had_value: bool) {
-        let is_key = |slot: &Slot| slot.hash == hash && slot.key(&self.keys) == key;
-        let slot = self.slots.entry(spread(hash), is_key, |slot| spread(slot.hash)).or_insert_with(|| {
-            let key_at = self.keys.len() as u32;
-            self.keys.extend_from_slice(key);
-            // The empty key needs an offset of its own too.
-            self.keys.extend(key.is_empty().then_some(0));
-            Slot { hash, key_at, key_length: key.len() as u16, deleted, had_value, pointer: pointers[0] }
-        });
-        let slot = slot.into_mut();
-        (slot.deleted, slot.pointer) = (deleted, pointers[0]);
+        let index = self.index_of(hash, key).unwrap_or_else(|| self.add(hash, key, pointers[0], had_value));
+        let slot = &mut self.slots[index as usize];
+        slot.pointer = pointers[0];
+        slot.key_end_and_flags = slot.key_end_and_flags & !DELETED | if deleted { DELETED } else { 0 };
         if pointers.len() > 1 {
-            self.fragmented.insert(slot.key_at, pointers.into());
+            self.fragmented.insert(index, pointers.into());
         } else if !self.fragmented.is_empty() {
-            self.fragmented.remove(&slot.key_at);
+            self.fragmented.remove(&index);
         }
     }
 
@@ -101,15 +108,36 @@ impl Tail {
         rest
     }
 
-    fn view<'a>(&'a self, slot: &'a Slot) -> Newest<'a> {
-        let pointers =
-            self.fragmented.get(&slot.key_at).map_or(std::slice::from_ref(&slot.pointer), |all| all);
+    fn add(&mut self, hash: u32, key: &[u8], pointer: Pointer, had_value: bool) -> u32 {
+        reserve_snugly(&mut self.keys, key.len());
+        reserve_snugly(&mut self.slots, 1);
+        self.keys.extend_from_slice(key);
+        assert!(self.keys.len() < HAD_VALUE as usize, "puts wait long before a tail's keys take 1 GiB");
+        let index = self.slots.len() as u32;
+        let key_end_and_flags = self.keys.len() as u32 | if had_value { HAD_VALUE } else { 0 };
+        self.slots.push(Slot { hash, key_end_and_flags, pointer });
+        self.by_hash.insert_unique(spread(hash), index, |&index| spread(self.slots[index as usize].hash));
+        index
+    }
+
+    fn index_of(&self, hash: u32, key: &[u8]) -> Option<u32> {
+        let is_key = |&index: &u32| self.slots[index as usize].hash == hash && self.key(index) == key;
+        self.by_hash.find(spread(hash), is_key).copied()
+    }
+
+    fn key(&self, index: u32) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |previous| self.slots[previous as usize].key_end());
+        &self.keys[start..self.slots[index as usize].key_end()]
+    }
+
+    fn view(&self, index: u32) -> Newest<'_> {
+        let slot = &self.slots[index as usize];
         Newest {
             hash: slot.hash,
-            key: slot.key(&self.keys),
-            deleted: slot.deleted,
-            had_value: slot.had_value,
-            pointers,
+            key: self.key(index),
+            deleted: slot.key_end_and_flags & DELETED != 0,
+            had_value: slot.key_end_and_flags & HAD_VALUE != 0,
+            pointers: self.fragmented.get(&index).map_or(std::slice::from_ref(&slot.pointer), |all| all),
         }
     }
 }
