@@ -12,7 +12,7 @@ use crate::{Operation, Options, Store};
 
 const LOADS_AT_ONCE: usize = 4;
 /// The room kept for fixed bytes falls by one part in this many each round.
-const FIXED_ROOM_DECAY: usize = 128;
+const FIXED_ROOM_DECAY: usize = 32;
 
 pub(crate) struct Cache {
     pub budget: usize,

@@ -13,8 +13,9 @@ use cost::{CostModel, Reads};
 use curve::Popularity;
 use reuse::Reuse;
 
-const BUDGET_BYTES_PER_WATCH: usize = 1024;
-const WATCHES: std::ops::RangeInclusive<usize> = 8..=2048;
+/// From each budget up, this many reads are watched at once. The counts just fill a table.
+const WATCHES: [(usize, u16); 6] =
+    [(8 << 20, 1791), (3 << 20, 895), (256 << 10, 447), (96 << 10, 223), (32 << 10, 55), (0, 6)];
 /// Reads between two estimates, for each watch.
 const READS_PER_ESTIMATE_AND_WATCH: u64 = 8;
 /// Values always get this share, because the hottest keys cost more than their verbs.
@@ -115,7 +116,7 @@ impl Split {
     }
 
     pub fn with_policy(budget: usize, policy: Policy) -> Self {
-        let watches = (budget / BUDGET_BYTES_PER_WATCH).clamp(*WATCHES.start(), *WATCHES.end()) as u16;
+        let watches = WATCHES.iter().find(|&&(least, _)| budget >= least).map_or(0, |&(_, count)| count);
         // With no history, pages are the safe choice: they help at once, whatever the skew.
         let division = match policy {
             Policy::ShortcutsOnly => Division { pages: 0.0, shortcuts: 0.5 },

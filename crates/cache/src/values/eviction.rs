@@ -10,7 +10,7 @@ use super::arena::{LARGEST_SHARED_SEGMENT, Location};
 use super::entry::{Candidate, Entry};
 use super::frequency::LARGEST_GHOST_COUNT;
 use super::{REPEATED, Values};
-use crate::footprint::allocated;
+use crate::footprint::{affordable, allocated};
 
 /// Entries compared to choose one victim.
 const SAMPLE: usize = 8;
@@ -135,7 +135,7 @@ impl Values {
         self.spare_room(span).or_else(|| {
             // The margin lets tables grow without the new segment having to be given straight back.
             let unspent = unspent.saturating_sub(self.reserved + self.tables.bytes() / 16);
-            let size = self.segment_size().min(1 << unspent.checked_ilog2()?);
+            let size = self.segment_size().min(affordable(unspent));
             (size >= span.max(self.segment_size() / 4)).then(|| self.arena.grow(size, true))?
         })
     }
@@ -220,7 +220,7 @@ impl Values {
     }
 
     fn segment_size(&self) -> usize {
-        1 << (self.budget / 16).clamp(SMALLEST_SEGMENT, LARGEST_SHARED_SEGMENT).ilog2()
+        affordable(self.budget / 8).clamp(SMALLEST_SEGMENT, LARGEST_SHARED_SEGMENT)
     }
 
     fn could_hold(&self, span: usize) -> bool {
