@@ -1,9 +1,9 @@
 //! `tenure import`.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
-use std::iter;
 use std::path::PathBuf;
+use std::thread;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crate::cluster::{Cluster, SlotMap};
 use crate::connection::{Connection, Endpoint};
 use crate::destination::{Loader, open_destination};
+use crate::listing::{Job, list_ahead};
 use crate::options::{Options, read_password};
 use crate::pace::{Batcher, Pace};
 use crate::source::Source;
@@ -55,9 +56,8 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let worker = Worker { cluster, sources: BTreeMap::new(), batcher: Batcher::default() };
-    let copy =
-        |worker: &mut Worker, (node, keys): (usize, Vec<Bytes>)| worker.copy(&nodes[node], &keys, &loader);
-    run_jobs(args.options.jobs, &worker, pages(sources), copy)?;
+    let copy = |worker: &mut Worker, Job { node, keys }| worker.copy(&nodes[node], &keys, &loader);
+    thread::scope(|scope| run_jobs(args.options.jobs, &worker, list_ahead(scope, sources), copy))?;
     // SCAN misses keys that move to a node whose scan has passed them.
     ensure!(slot_map(&seed)? == slots, "the source's slots moved meanwhile; import again, with --overwrite");
     loader.finish("Imported")
@@ -69,19 +69,6 @@ fn slot_map(seed: &Endpoint) -> Result<Option<SlotMap>> {
     let info = connection.call(&["INFO", "cluster"])?;
     let clustered = info.as_text().is_some_and(|text| text.contains("cluster_enabled:1"));
     clustered.then(|| SlotMap::fetch(&mut connection, &seed.address)).transpose()
-}
-
-/// Pages of keys from each source in turn, with the source's number.
-fn pages(sources: Vec<Source>) -> impl Iterator<Item = Result<(usize, Vec<Bytes>)>> {
-    let mut unfinished: VecDeque<_> =
-        sources.into_iter().enumerate().zip(iter::repeat("0".to_owned())).collect();
-    iter::from_fn(move || {
-        let ((node, mut source), cursor) = unfinished.pop_front()?;
-        Some(source.scan(&cursor).map(|(keys, next)| {
-            unfinished.extend(next.map(|next| ((node, source), next)));
-            (node, keys)
-        }))
-    })
 }
 
 struct Worker {

@@ -9,6 +9,7 @@ mod cluster;
 mod connection;
 mod destination;
 pub mod import;
+mod listing;
 mod options;
 mod pace;
 mod record;

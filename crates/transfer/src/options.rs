@@ -19,7 +19,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_rate)]
     pub rate: u64,
     /// How many batches to have in flight
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub jobs: u16,
 }
 

@@ -10,7 +10,7 @@ use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 
 use crate::record::Record;
 
-const BATCH_BYTES: usize = 128 * 1024;
+const BATCH_BYTES: usize = 64 * 1024;
 /// A key costs a node about this much work however small it is.
 const LEAST_KEY_COST: usize = 1024;
 /// Keeps a batch of reads within the sockets' buffers; see `Connection::flush`.

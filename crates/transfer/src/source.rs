@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use tenure_commands::{HASH, STRING, encode_hash};
-use tenure_resp::{Limits, Value};
+use tenure_resp::{Limits, Value, key_slot};
 
 use crate::connection::{Connection, Endpoint, printable};
 use crate::record::{Omission, Record};
@@ -66,11 +66,18 @@ impl Source {
     pub fn read(&mut self, keys: &[Bytes]) -> Result<Batch> {
         let mut batch = Batch::default();
         let mut others = Vec::new();
-        for (key, deadline_ms, reply) in self.with_deadlines("GET", keys)? {
-            match reply {
-                Value::Bulk(value) => batch.records.push(Record { key, kind: STRING, deadline_ms, value }),
-                Value::Null => {}
-                _ => others.push(key),
+        let groups: Vec<_> = keys.chunk_by(|one, other| key_slot(one) == key_slot(other)).collect();
+        for (keys, (deadlines, reply)) in groups.iter().zip(self.with_deadlines("MGET", &groups)?) {
+            let values = reply.as_array().filter(|values| values.len() == keys.len());
+            let values = values.context("the reply to MGET is malformed")?;
+            for ((key, deadline), value) in keys.iter().cloned().zip(deadlines).zip(values) {
+                match (deadline, value.as_bytes().cloned()) {
+                    (Some(deadline_ms), Some(value)) => {
+                        batch.records.push(Record { key, kind: STRING, deadline_ms, value })
+                    }
+                    (Some(_), None) => others.push(key),
+                    (None, _) => {}
+                }
             }
         }
         let hashes = self.keep_hashes(others, &mut batch)?;
@@ -99,16 +106,15 @@ impl Source {
 
     fn read_hashes(&mut self, keys: &[Bytes], batch: &mut Batch) -> Result<()> {
         let mut hashes = Vec::new();
-        for (key, deadline_ms, reply) in self.with_deadlines("HGETALL", keys)? {
+        let groups: Vec<_> = keys.chunks(1).collect();
+        for (key, (deadlines, reply)) in keys.iter().cloned().zip(self.with_deadlines("HGETALL", &groups)?) {
+            let Some(deadline_ms) = deadlines[0] else { continue };
             let Some(items) = reply.as_array() else {
                 batch.omit(key, "its type changed while it was read");
                 continue;
             };
             let items: Vec<&[u8]> = items.iter().filter_map(Value::as_bytes).map(|item| &item[..]).collect();
             let pairs = items.as_chunks().0.iter().map(|&[name, value]| (name, value));
-            if pairs.len() == 0 {
-                continue;
-            }
             if self.has_field_deadlines {
                 let count = pairs.len().to_string();
                 let head = [b"HPEXPIRETIME", &key[..], b"FIELDS", count.as_bytes()];
@@ -132,28 +138,41 @@ impl Source {
         Ok(deadlines.as_array().unwrap_or_default().iter().any(|deadline| deadline.as_integer() >= Some(0)))
     }
 
-    /// Runs `command` on each key, in one transaction with a read of its deadline.
-    fn with_deadlines(&mut self, command: &str, keys: &[Bytes]) -> Result<Vec<(Bytes, u64, Value)>> {
+    /// Runs `command` on each group of keys, in one transaction with reads of their deadlines. A deadline is
+    /// `None` if the key is gone, and 0 if it has none.
+    fn with_deadlines(
+        &mut self,
+        command: &str,
+        groups: &[&[Bytes]],
+    ) -> Result<Vec<(Vec<Option<u64>>, Value)>> {
         let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
             true => ("PEXPIRETIME", 0),
             false => ("PTTL", UNIX_EPOCH.elapsed()?.as_millis() as u64),
         };
-        for key in keys {
+        for keys in groups {
             self.connection.queue(&["MULTI"]);
-            self.connection.queue(&[deadline_command.as_bytes(), key]);
-            self.connection.queue(&[command.as_bytes(), key]);
+            keys.iter().for_each(|key| self.connection.queue(&[deadline_command.as_bytes(), key]));
+            let read = [command.as_bytes()].into_iter().chain(keys.iter().map(|key| &key[..]));
+            self.connection.queue(&read.collect::<Vec<_>>());
             self.connection.queue(&["EXEC"]);
         }
-        let mut results = Vec::with_capacity(keys.len());
-        for key in keys {
-            (0..3).try_for_each(|_| self.receive().map(drop))?;
-            let Value::Array(replies) = self.receive()? else {
+        let deadline = |reply: &Value| match reply.as_integer() {
+            Some(-2) => Ok(None),
+            Some(-1) => Ok(Some(0)),
+            Some(ms @ 0..) => Ok(Some(origin_ms + ms as u64)),
+            _ => bail!("the reply to {deadline_command} is malformed"),
+        };
+        let mut results = Vec::with_capacity(groups.len());
+        for keys in groups {
+            (0..keys.len() + 2).try_for_each(|_| self.receive().map(drop))?;
+            let Value::Array(mut replies) = self.receive()? else {
                 bail!("the source did not run a transaction")
             };
-            let Ok([Value::Integer(deadline), reply]) = <[Value; 2]>::try_from(replies) else {
-                bail!("the reply to EXEC is malformed");
-            };
-            results.push((key.clone(), u64::try_from(deadline).map_or(0, |ms| origin_ms + ms), reply));
+            let reply = replies
+                .pop()
+                .filter(|_| replies.len() == keys.len())
+                .context("the reply to EXEC is malformed")?;
+            results.push((replies.iter().map(deadline).collect::<Result<_>>()?, reply));
         }
         Ok(results)
     }

@@ -1,0 +1,70 @@
+//! An import's keys, in an order that is cheap to write.
+//!
+//! Tenure commits a batch with one append for each partition in it. In `SCAN` order that is one append a key,
+//! so many names are listed ahead and sorted by slot.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{IntoIter, sync_channel};
+use std::thread::Scope;
+
+use anyhow::Result;
+use bytes::Bytes;
+use tenure_resp::key_slot;
+
+use crate::source::Source;
+
+/// The memory for the names that are sorted together.
+const WINDOW_BYTES: usize = 32 * 1024 * 1024;
+/// What a listed key takes besides its name.
+const KEY_OVERHEAD_BYTES: usize = 96;
+const JOB_KEYS: usize = 256;
+
+/// Keys of neighbouring slots, all on one source.
+pub(crate) struct Job {
+    pub node: usize,
+    pub keys: Vec<Bytes>,
+}
+
+/// Each source that has more keys, with its number and cursor.
+type Unfinished = VecDeque<(usize, Source, String)>;
+
+/// Lists the sources' keys on a thread of its own, a window ahead of whoever takes the jobs.
+pub(crate) fn list_ahead<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    sources: Vec<Source>,
+) -> IntoIter<Result<Job>> {
+    let (sender, jobs) = sync_channel(WINDOW_BYTES / KEY_OVERHEAD_BYTES / JOB_KEYS);
+    let mut unfinished: Unfinished =
+        sources.into_iter().enumerate().map(|(node, source)| (node, source, "0".to_owned())).collect();
+    scope.spawn(move || {
+        while !unfinished.is_empty() {
+            match list_window(&mut unfinished) {
+                Ok(mut jobs) => jobs.try_for_each(|job| sender.send(Ok(job)))?,
+                Err(error) => return sender.send(Err(error)),
+            }
+        }
+        Ok(())
+    });
+    jobs.into_iter()
+}
+
+fn list_window(unfinished: &mut Unfinished) -> Result<impl Iterator<Item = Job> + use<>> {
+    let (mut window, mut bytes) = (Vec::new(), 0);
+    while bytes < WINDOW_BYTES
+        && let Some((node, mut source, cursor)) = unfinished.pop_front()
+    {
+        let (keys, next) = source.scan(&cursor)?;
+        bytes += keys.iter().map(|key| key.len() + KEY_OVERHEAD_BYTES).sum::<usize>();
+        window.extend(keys.into_iter().map(|key| (node, key_slot(&key), key)));
+        unfinished.extend(next.map(|next| (node, source, next)));
+    }
+    window.sort_unstable_by_key(|&(node, slot, _)| (node, slot));
+
+    let runs = window.chunk_by(|one, other| one.0 == other.0).flat_map(|run| run.chunks(JOB_KEYS));
+    let jobs =
+        runs.map(|run| Job { node: run[0].0, keys: run.iter().map(|entry| entry.2.clone()).collect() });
+    // Bit-reversed order spreads the jobs in flight over the nodes of both sides.
+    let mut jobs: Vec<_> = jobs.enumerate().collect();
+    jobs.sort_unstable_by_key(|(index, _)| index.reverse_bits());
+    Ok(jobs.into_iter().map(|(_, job)| job))
+}
