@@ -127,7 +127,7 @@ impl Follower {
         let mut hearing = latest();
         hearing.observe(mark, heartbeat.time());
         self.hearing.set(Some((planner, ballot, hearing)));
-        if hearing.silence_until(witnessed) < SIBLING_SILENCE {
+        if hearing.silence_until(heartbeat.time()) < SIBLING_SILENCE {
             self.siblings.borrow_mut().clear();
         } else if let Some(node) = view.planner().and_then(|worker| view.node(worker.identity.node)) {
             let cells =

@@ -20,12 +20,13 @@ const SMOOTHING: f32 = 0.3;
 struct Gauge {
     count: u64,
     samples: u32,
+    latest_per_second: f32,
     per_second: f32,
 }
 
 impl Gauge {
     fn new(count: u64) -> Gauge {
-        Gauge { count, samples: 0, per_second: 0.0 }
+        Gauge { count, samples: 0, latest_per_second: 0.0, per_second: 0.0 }
     }
 
     fn sample(self, count: u64, seconds: f32) -> Gauge {
@@ -33,7 +34,12 @@ impl Gauge {
         let samples = self.samples.saturating_add(1);
         // A plain mean at first, so that a partition that has just arrived does not seem quiet.
         let weight = SMOOTHING.max(1.0 / samples as f32);
-        Gauge { count, samples, per_second: self.per_second + weight * (rate - self.per_second) }
+        Gauge {
+            count,
+            samples,
+            latest_per_second: rate,
+            per_second: self.per_second + weight * (rate - self.per_second),
+        }
     }
 }
 
@@ -57,6 +63,9 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
 
         let report = &mut *shared.heartbeat.report.borrow_mut();
         summarise(gauges.iter().map(|(partition, gauge)| (*partition, gauge.per_second)).collect(), report);
+        // Not smoothed, because slots' rates are not: else a load that is rising would make slots seem hot.
+        report.requests_per_second =
+            gauges.iter().map(|(_, gauge)| gauge.latest_per_second).sum::<f32>() as u32;
         report.pool_bytes_per_second = traffic.per_second as u64;
         let rates = slots.into_iter().map(|(slot, requests)| (slot, (requests as f32 / seconds) as u32));
         report.busy_slots = rates.take(LIST_LIMIT).collect();
@@ -67,7 +76,7 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
     let sum = |rates: &[(PartitionId, f32)]| rates.iter().map(|(_, rate)| rate).sum::<f32>();
     let busier = |a: &(PartitionId, f32), b: &(PartitionId, f32)| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0));
     report.partitions = rates.len() as u32;
-    report.requests_per_second = sum(&rates) as u32;
+
     let listed = report.room_for_busiest().min(rates.iter().filter(|(_, rate)| *rate >= 1.0).count());
     if listed < rates.len() {
         rates.select_nth_unstable_by(listed, busier);
@@ -119,7 +128,7 @@ mod tests {
             (0..700).map(|partition| (partition, if partition == 400 { 4096.0 } else { 8.0 })).collect(),
             &mut report,
         );
-        assert_eq!((report.partitions, report.requests_per_second), (700, 4096 + 699 * 8));
+        assert_eq!(report.partitions, 700);
         assert_eq!((report.busiest[0], report.other_rate), ((400, Rate::new(4096.0)), Rate::new(8.0)));
         assert_eq!(report.busiest.len(), report.room_for_busiest());
     }

@@ -12,8 +12,11 @@ use crate::{CellId, NodeId, Report, State};
 const LEAST_HOT_RATE: f64 = 30_000.0;
 /// A slot is hot when it alone would unbalance the fleet: this many times a node's mean load.
 const HOT: f64 = 1.25;
+/// It must stay so for [`WARMING`], unless it is this many times hotter still.
+const PLAINLY_HOT: f64 = 1.5;
+const WARMING: Duration = Duration::from_millis(350);
 /// It has cooled when it has stayed under this fraction of that for [`COOLING`].
-const COOL: f64 = 0.6;
+const COOL: f64 = 0.8;
 const COOLING: Duration = Duration::from_secs(2);
 /// What each relay should bear, as a fraction of the rate that makes a slot hot.
 const RELAY_SHARE: f64 = 0.4;
@@ -25,7 +28,7 @@ struct HotSlot {
     /// In order of addition.
     relays: Vec<NodeId>,
     rate: f64,
-    /// When it last needed most of its relays.
+    /// When it last needed most of its relays. Before it has any, when it turned hot.
     hot_at: Instant,
 }
 
@@ -40,7 +43,11 @@ impl HotSlots {
     }
 
     pub fn relays(&self) -> Relays {
-        self.0.iter().map(|(&slot, hot)| (slot, hot.relays.clone())).collect()
+        self.0
+            .iter()
+            .filter(|(_, hot)| !hot.relays.is_empty())
+            .map(|(&slot, hot)| (slot, hot.relays.clone()))
+            .collect()
     }
 
     /// Requests a second from all clients.
@@ -79,7 +86,7 @@ impl HotSlots {
         if let Some(rate) = rates.values_mut().max_by(|a, b| a.total_cmp(b)).filter(|rate| **rate > 0.0)
             && hooks::provoke("control: the busiest slot counts as hot")
         {
-            *rate = rate.max(LEAST_HOT_RATE);
+            *rate = rate.max(PLAINLY_HOT * LEAST_HOT_RATE);
         }
         rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.0.contains_key(slot));
         if rates.is_empty() {
@@ -102,9 +109,15 @@ impl HotSlots {
                 self.0.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
             }
             let Some(hot) = self.0.get_mut(&slot) else { continue };
+            if hot.relays.is_empty()
+                && (hot_rate..PLAINLY_HOT * hot_rate).contains(&rate)
+                && now - hot.hot_at < WARMING
+            {
+                continue;
+            }
             let before = hot.relays.clone();
-            let wanted =
-                if rate < COOL * hot_rate { 0 } else { (rate / (RELAY_SHARE * hot_rate)).ceil() as usize };
+            let least = if before.is_empty() { hot_rate } else { COOL * hot_rate };
+            let wanted = if rate < least { 0 } else { (rate / (RELAY_SHARE * hot_rate)).ceil() as usize };
             let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
             hot.rate = rate;
             hot.resize(wanted.min(MOST_RELAYS), owner, &mut loads, now);
@@ -195,8 +208,17 @@ mod tests {
     #[test]
     fn a_lost_relay_is_replaced_and_the_rest_keep_their_order() {
         let mut hot = none();
-        assert_eq!(relays_after(&mut hot, &Vec::from_iter(0..9), 45_000, 0), [1, 2, 3]);
-        assert_eq!(relays_after(&mut hot, &[0, 1, 3, 4, 5, 6, 7, 8, 9], 45_000, 200), [1, 3, 4]);
+        assert_eq!(relays_after(&mut hot, &Vec::from_iter(0..9), 62_000, 0), [1, 2, 3, 4]);
+        assert_eq!(relays_after(&mut hot, &[0, 1, 3, 4, 5, 6, 7, 8, 9], 62_000, 200), [1, 3, 4, 5]);
+    }
+
+    #[test]
+    fn a_slot_that_is_barely_hot_must_stay_so() {
+        let (mut hot, nodes) = (none(), Vec::from_iter(0..9));
+        for (rate, ms) in [(45_000, 0), (45_000, 200), (33_000, 400), (45_000, 600), (45_000, 800)] {
+            assert_eq!(relays_after(&mut hot, &nodes, rate, ms), []);
+        }
+        assert_eq!(relays_after(&mut hot, &nodes, 45_000, 1000), [1, 2, 3]);
     }
 
     #[test]
