@@ -27,7 +27,7 @@ pub struct MemoryNode {
 pub struct ComputeNode {
     pub process: Rc<Process>,
     handle: tenure_compute::Handle,
-    pub leaving: Cell<bool>,
+    leaving: Cell<bool>,
 }
 
 pub struct Cluster {
@@ -38,6 +38,8 @@ pub struct Cluster {
     compute: RefCell<Vec<Rc<ComputeNode>>>,
     /// Dead compute nodes that will be replaced: when, and on which machine if the same.
     replacements: RefCell<Vec<(Duration, Option<MachineId>)>>,
+    /// A node that clients do not ask for the slot map.
+    pub unlisted: Cell<Option<MachineId>>,
     machines: Cell<u8>,
     /// For each still key, the memory node that it must stay on.
     still_homes: Rc<RefCell<BTreeMap<Vec<u8>, MachineId>>>,
@@ -69,6 +71,7 @@ impl Cluster {
             memory: RefCell::default(),
             compute: RefCell::default(),
             replacements: RefCell::default(),
+            unlisted: Cell::new(None),
             machines: Cell::new(0),
             still_homes: Rc::default(),
         })
@@ -80,6 +83,10 @@ impl Cluster {
 
     pub fn compute_nodes(&self) -> Vec<Rc<ComputeNode>> {
         self.compute.borrow().iter().filter(|node| node.process.is_alive()).cloned().collect()
+    }
+
+    pub fn staying_nodes(&self) -> Vec<Rc<ComputeNode>> {
+        self.compute_nodes().into_iter().filter(|node| !node.leaving.get()).collect()
     }
 
     pub fn founders(&self) -> Vec<String> {
@@ -155,7 +162,7 @@ impl Cluster {
     }
 
     pub fn start_compute_node(&self, machine: Option<MachineId>) {
-        if self.compute_nodes().len() >= MOST_COMPUTE_NODES {
+        if self.staying_nodes().len() >= MOST_COMPUTE_NODES {
             return;
         }
         let process = self.new_process("compute", machine.unwrap_or_else(|| self.new_machine()));
@@ -220,14 +227,13 @@ impl Cluster {
         }
         let due: Vec<_> = self.replacements.borrow_mut().extract_if(.., |(time, _)| is_due(*time)).collect();
         for (_, machine) in due {
-            if self.compute_nodes().iter().filter(|node| !node.leaving.get()).count()
-                < self.setup.compute_nodes
-            {
+            if self.staying_nodes().len() < self.setup.compute_nodes {
                 self.start_compute_node(machine);
             }
         }
         let address = |node: &Rc<ComputeNode>| format!("{}{}", node.process.machine.ip(), Client::PORT);
-        let live: Vec<String> = self.compute_nodes().iter().map(address).collect();
+        let is_listed = |node: &&Rc<ComputeNode>| self.unlisted.get() != Some(node.process.machine);
+        let live: Vec<String> = self.compute_nodes().iter().filter(is_listed).map(address).collect();
         if !live.is_empty() {
             self.workload.addresses.replace(live);
         }

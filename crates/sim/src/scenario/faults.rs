@@ -185,16 +185,39 @@ impl Cluster {
         }
     }
 
+    /// Disables one compute node until the next calm, if another can take its place.
+    pub fn inflict_lasting_fault(&self) {
+        let (world, dice, fleet) = (&self.world, &self.world.dice, self.staying_nodes());
+        if fleet.len() < 2 {
+            return;
+        }
+        let (process, span) = (dice.pick(&fleet).process.clone(), Duration::from_secs(1000));
+        let cut_from = match dice.below(3) {
+            0 => Vec::new(),
+            1 => self.memory_nodes(),
+            _ => vec![dice.pick(&self.memory_nodes())],
+        };
+        let members: Vec<MachineId> = cut_from.iter().map(|node| node.machine).collect();
+        world.note(format_args!("LASTING FAULT: {} is frozen, or cut from {members:?}", process.name));
+        if members.is_empty() {
+            process.freeze(world, span);
+        }
+        members.into_iter().for_each(|member| self.cut_either_way(process.machine, member, span));
+        self.unlisted.set(Some(process.machine));
+        self.supervise();
+    }
+
     /// Ends every fault, and restarts what is down.
     pub fn calm(&self) {
         self.world.note(format_args!("CALM"));
         self.world.set_calm(true);
+        self.unlisted.take();
         for node in self.memory_nodes() {
             node.drive.stalled_until.take();
             node.drive.fails_next_write.take();
         }
         self.supervise();
-        if self.compute_nodes().iter().all(|node| node.leaving.get()) {
+        if self.staying_nodes().is_empty() {
             self.start_compute_node(None);
         }
     }

@@ -118,6 +118,11 @@ impl Cluster {
         self.make_trouble(self.setup.trouble).await;
         self.calm();
         self.serves_again().await?;
+        if self.setup.theme == Theme::Plain && self.world.dice.one_in(2) {
+            self.inflict_lasting_fault();
+            self.serves_again().await?;
+            self.calm();
+        }
         if !matches!(self.setup.theme, Theme::Plain | Theme::FullPool) {
             self.damage_a_disk().await;
             sleep(Duration::from_secs(2)).await;
@@ -127,7 +132,7 @@ impl Cluster {
             sleep(Duration::from_millis(10)).await;
         }
         if self.workload.damaged.get() {
-            self.read_what_is_left().await;
+            self.reads_what_is_left().await?;
             return if self.setup.theme == Theme::FlippedBits {
                 Ok(())
             } else {

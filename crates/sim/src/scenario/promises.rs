@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{try_join, try_join_all};
 use tenure_host::sleep;
 use tenure_partition::SpaceReport;
 use tenure_resp::{SLOT_COUNT, key_slot};
 
 use super::cluster::Cluster;
+use super::setup::Theme;
 use crate::workload::{Action, Client, Family, Habits};
 use crate::world::Death;
 
@@ -21,10 +22,6 @@ const SWEEP_DEADLINE: Duration = Duration::from_secs(60);
 const ERRAND_CLIENTS: usize = 8;
 
 impl Cluster {
-    fn client(&self) -> Client {
-        Client::new(self.workload.clone(), Habits::default())
-    }
-
     /// Makes one action succeed on each group.
     async fn on_each(
         &self,
@@ -34,7 +31,7 @@ impl Cluster {
     ) -> Result<(), String> {
         let deadline = self.world.now() + within;
         let errand = async |first: usize| {
-            let mut client = self.client();
+            let mut client = Client::new(self.workload.clone(), Habits::default());
             for &group in groups.iter().skip(first).step_by(ERRAND_CLIENTS) {
                 client.insist(deadline, || action(group)).await?;
             }
@@ -57,8 +54,14 @@ impl Cluster {
 
     pub async fn serves_again(&self) -> Result<(), String> {
         let groups = self.one_in_each_partition(0..self.setup.still_groups().end);
-        let served = self.on_each(&groups, SERVICE_DEADLINE, |group| self.workload.read_all(group)).await;
-        served.map_err(|failure| format!("no service within 5 s of the last fault: {failure}"))
+        let mut writable = self.one_in_each_partition(0..self.setup.busy_groups);
+        writable.retain(|_| self.setup.theme != Theme::FullPool);
+        let reads = self.on_each(&groups, SERVICE_DEADLINE, |group| self.workload.read_all(group));
+        let writes = self.on_each(&writable, SERVICE_DEADLINE, |group| self.workload.write(group, 0));
+        try_join(reads, writes)
+            .await
+            .map(drop)
+            .map_err(|failure| format!("no service within 5 s of the last fault: {failure}"))
     }
 
     /// S10: deletes work in a full pool, and puts follow by themselves.
@@ -83,17 +86,24 @@ impl Cluster {
         read.map_err(|failure| format!("a key could not be read back: {failure}"))
     }
 
-    pub async fn read_what_is_left(&self) {
-        let errand = async |first: usize| {
-            let (mut client, deadline) = (self.client(), self.world.now() + SERVICE_DEADLINE);
-            let groups = (first..self.workload.groups.len()).step_by(ERRAND_CLIENTS);
-            for group in groups.take_while(|_| self.world.now() < deadline) {
-                // The first attempt may only learn the owner.
-                let _ = client.attempt(self.workload.read_all(group)).await
-                    || client.attempt(self.workload.read_all(group)).await;
+    /// Each read ends in a value, or in an error that says what is wrong.
+    pub async fn reads_what_is_left(&self) -> Result<(), String> {
+        let deadline = self.world.now() + GENEROUS_DEADLINE;
+        let read = async |group| {
+            let mut client = Client::new(
+                self.workload.clone(),
+                Habits { patience: SERVICE_DEADLINE, ..Habits::default() },
+            );
+            while !client.attempt(self.workload.read_all(group)).await {
+                if ["is damaged", "memory node"].iter().any(|cause| client.last_failure.contains(cause)) {
+                    break;
+                } else if self.world.now() > deadline {
+                    return Err(format!("no error named the damage; the last was: {}", client.last_failure));
+                }
             }
+            Ok(())
         };
-        join_all((0..ERRAND_CLIENTS).map(errand)).await;
+        try_join_all((0..self.workload.groups.len()).map(read)).await.map(drop)
     }
 
     pub async fn stores_afresh(&self) -> Result<(), String> {

@@ -31,6 +31,8 @@ pub enum Recipe {
     ColdReads,
     /// Memory nodes lose power in the middle of writes
     PowerLoss,
+    /// The pool stays about two thirds full
+    Crowded,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -79,6 +81,7 @@ impl Recipe {
                 press(&[KillMemoryAtStep, KillMemoryAtStep, PowerCut, FailSync], 300, &[]);
                 (setup.disk_latency, setup.longest_outage_ms) = (Duration::from_millis(3), 100);
             }
+            Recipe::Crowded => (setup.fill_percent, setup.busy_groups) = (65, 400),
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => setup.theme = Theme::FlippedBits,
             Recipe::OldDisk | Recipe::EmptyDisk => {

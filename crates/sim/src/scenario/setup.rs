@@ -58,7 +58,7 @@ pub struct Setup {
     pub mean_gap: Duration,
     /// Groups are numbered: busy ones, then still ones, then the ballast that fills the pool.
     pub busy_groups: usize,
-    fill_percent: u64,
+    pub fill_percent: u64,
 }
 
 impl Setup {

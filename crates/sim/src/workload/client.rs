@@ -16,6 +16,8 @@ use super::{Action, Workload};
 
 /// Errors that promise that nothing was applied, and that a healthy store may give.
 const REFUSALS: [&str; 6] = ["LOADING", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "EXECABORT"];
+/// Sent only to see that they do no harm.
+const UNCHECKED: [&str; 5] = ["DBSIZE", "SCAN 0 COUNT 50", "INFO", "CLUSTER SHARDS", "CLUSTER NODES"];
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
@@ -89,6 +91,10 @@ impl Client {
                 .map(|group| workload.random_action(group, self.habits.reads_percent))
                 .collect();
             self.perform(&address, &actions).await;
+        }
+        if dice.one_in(100) {
+            let words = dice.pick(&UNCHECKED).split(' ').map(Into::into).collect();
+            self.exchange(&address, vec![words]).await;
         }
         if dice.one_in(100) && !self.habits.stubborn {
             self.fetch_map().await;

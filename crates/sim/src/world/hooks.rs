@@ -46,7 +46,7 @@ impl Observer for Watcher {
         let dice = &self.0.dice;
         let mut provocations = self.0.hooks.provocations.borrow_mut();
         let odds =
-            provocations.entry(name).or_insert_with(|| dice.one_in(3).then(|| dice.pick(&[4, 20, 100])));
+            provocations.entry(name).or_insert_with(|| dice.one_in(5).then(|| dice.pick(&[10, 30, 100])));
         !self.0.calm.get() && odds.is_some_and(|odds| dice.one_in(odds))
     }
 

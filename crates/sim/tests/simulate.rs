@@ -1,0 +1,90 @@
+//! The quick set: every recipe passes, a seed replays, and every broken rule is noticed.
+
+use std::ops::ControlFlow;
+
+use clap::ValueEnum;
+use tenure_sim::{Recipe, Run, hook_names, run_seeds};
+
+const SEEDS_PER_RECIPE: u64 = 4;
+/// A search stops at the first seed that notices, which is nearly always among the first few.
+const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
+
+/// One for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
+const SABOTAGES: [&str; 16] = [
+    "S1.mismatch",
+    "S2",
+    "S3.append",
+    "S4.refused",
+    "S5.resolve",
+    "S6.load",
+    "S7.pointer",
+    "S8.generation",
+    "S9.boot",
+    "S10",
+    "S11",
+    "S12.final",
+    "S13",
+    "S14.wait",
+    "S15",
+    "S16.resend",
+];
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(4)
+}
+
+#[test]
+fn every_recipe_keeps_the_promises() {
+    let recipes = Recipe::value_variants();
+    let recipe = |seed: u64| recipes[seed as usize % recipes.len()];
+    let mut failures = Vec::new();
+    run_seeds(
+        0..SEEDS_PER_RECIPE * recipes.len() as u64,
+        cores(),
+        |seed| Run { recipe: Some(recipe(seed)), ..Run::new(seed) }.simulate(),
+        |report| {
+            let (seed, recipe) = (report.seed, recipe(report.seed));
+            failures
+                .extend(report.verdict.err().map(|failure| format!("seed {seed}, {recipe:?}: {failure}")));
+            ControlFlow::Continue(())
+        },
+    );
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread() {
+    let mut reports = Vec::new();
+    run_seeds(
+        0..8,
+        cores(),
+        |turn| Run::new(turn % 4).simulate(),
+        |report| {
+            reports.push(report);
+            ControlFlow::Continue(())
+        },
+    );
+    reports.sort_by_key(|report| report.seed);
+    assert!(reports.chunks(2).all(|pair| pair[0] == pair[1] && pair[0].operations > 0), "{reports:#?}");
+    assert_ne!(reports[0].fingerprint, reports[2].fingerprint);
+}
+
+#[test]
+fn breaking_any_rule_is_noticed() {
+    let hooked = hook_names::sabotages().unwrap();
+    let missed = SABOTAGES.into_iter().filter(|rule| {
+        assert!(hooked.contains(*rule), "nothing can break {rule}");
+        let mut noticed = false;
+        run_seeds(
+            0..MOST_SEEDS_PER_SABOTAGE,
+            cores().div_ceil(2),
+            |seed| Run::expose(seed, rule),
+            |failure| {
+                noticed |= failure.is_some();
+                if noticed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            },
+        );
+        !noticed
+    });
+    assert_eq!(missed.collect::<Vec<_>>(), [""; 0]);
+}
