@@ -16,7 +16,7 @@ use crate::plan::{Plan, Version};
 use crate::ticker::{BEAT, RESPITE, Rota, TICK};
 use crate::{CellId, Seat, State, View, Worker, board};
 
-/// How long a planner that has resigned leaves the post to others.
+/// How long the workers of a node whose planner has resigned leave the post to others.
 const ABSTENTION: Duration = Duration::from_secs(1);
 
 /// One plan is usually followed by another, so for this long a worker polls every tick, not every other. So
@@ -108,8 +108,10 @@ impl Follower {
             let abstaining = self.last_in_office.get().is_some_and(|then| then.elapsed() < ABSTENTION);
             return Ok((!abstaining).then_some(Vacancy::NoPlanner));
         };
-        if heartbeat.seat() == Some(planner) {
+        if view.planner().is_some_and(|worker| worker.identity.node == self.shared.node) {
             self.last_in_office.set(Some(now()));
+        }
+        if heartbeat.seat() == Some(planner) {
             return Ok(None);
         }
         let ballot = view.plan.version.ballot;

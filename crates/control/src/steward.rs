@@ -202,7 +202,9 @@ impl<H: Holder> Steward<H> {
                     )
                     .await?;
                 }
-                _ => drop(shared.disputed.borrow_mut().insert(partition)),
+                Some(_) => drop(shared.disputed.borrow_mut().insert(partition)),
+                // If the root is damaged, somebody must hold the partition to tell its clients so.
+                None => self.holder.take_over(partition, 0).await?,
             },
             Duty::Receive => {
                 let bytes =

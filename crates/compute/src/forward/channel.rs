@@ -36,6 +36,8 @@ pub struct Channel {
     answers_received: Cell<u64>,
     closed: Cell<bool>,
     to_sibling: bool,
+    /// Asks whoever dialled it to close it.
+    pub given_up: Cell<bool>,
 }
 
 /// The other end of a channel, waiting for the answer to one order.

@@ -208,7 +208,7 @@ async fn notice_silence(worker: &Worker, channel: &Channel, node: NodeId) -> Res
         // Counted in checks, so that this worker's own pause is not held against the other node.
         silence = if channel.answers_received() == before { silence + SILENCE_CHECK } else { Duration::ZERO };
         let is_alive = worker.placement.view().node(node).is_some_and(|node| node.alive);
-        if silence >= if is_alive { SILENCE_PATIENCE } else { SILENCE_CHECK } {
+        if channel.given_up.get() || silence >= if is_alive { SILENCE_PATIENCE } else { SILENCE_CHECK } {
             return Err(Failure::Silent);
         }
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_host::{Instant, Signal, hooks, now, timeout};
-use tenure_pool::PartitionId;
+use tenure_pool::{PartitionId, PoolError};
 
 use crate::forward::Channel;
 use crate::operation::{Answer, Operation, Origin};
@@ -28,6 +28,8 @@ const HOLD_ALONE: Duration = Duration::from_secs(3);
 const HOLD_DURING_MOVE: Duration = Duration::from_secs(1);
 /// ...but not for the length of a takeover.
 const HOLD_DURING_TAKEOVER: Duration = Duration::from_millis(1);
+/// How long a lane that has a new destination waits for the answers that the old one owes.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(1);
 const SHORTEST_PAUSE: Duration = Duration::from_micros(200);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
@@ -60,8 +62,8 @@ struct Lane {
     try_receiver: bool,
 }
 
-#[derive(Default)]
 struct Stall {
+    began: Instant,
     held: Vec<Operation>,
     not_before: Instant,
 }
@@ -112,7 +114,11 @@ impl Lanes {
     #[cold]
     fn stall(&self, partition: PartitionId, operation: Option<Operation>) {
         let mut stalls = self.stalls.borrow_mut();
-        let stall = stalls.entry(partition).or_default();
+        let stall = stalls.entry(partition).or_insert_with(|| Stall {
+            began: now(),
+            held: Vec::new(),
+            not_before: Instant::default(),
+        });
         if let Some(mut operation) = operation {
             let now = now();
             if let Some(since) = operation.held_since {
@@ -224,9 +230,12 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
         }
     }
 
+    if now - stall.began >= DRAIN_PATIENCE {
+        stop_waiting_for_a_former_owner(worker, partition);
+    }
     let is_ready = lanes.with(partition, |lane| lane.in_flight == 0) && now >= stall.not_before;
     if !is_ready || !held.is_empty() && way_for(worker, partition).is_none() {
-        lanes.stalls.borrow_mut().insert(partition, Stall { held, not_before: stall.not_before });
+        lanes.stalls.borrow_mut().insert(partition, Stall { held, ..stall });
         return if now < stall.not_before { TICK.min(stall.not_before - now) } else { TICK };
     }
     lanes.with(partition, |lane| {
@@ -241,6 +250,16 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
         }
     }
     SHORTEST_PAUSE
+}
+
+/// One that is cut off from a memory node may take seconds to answer, and its heir's clients would wait too.
+fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId) {
+    let awaited = worker.lanes.with(partition, |lane| (lane.in_flight > 0).then(|| lane.way.clone()));
+    if let Some(awaited @ Way::Through(channel)) = &awaited
+        && way_for(worker, partition).is_some_and(|way| !way.is(awaited))
+    {
+        channel.given_up.set(true);
+    }
 }
 
 /// Why a held operation should wait no longer, if it should not.
@@ -262,9 +281,20 @@ fn verdict(worker: &Worker, operation: &Operation, now: Instant, is_expected_soo
     };
     if operation.held_since.is_some_and(|since| now - since >= patience) {
         hooks::probe("compute: a request was held for too long");
-        return Some(Answer::Refused(TRY_AGAIN));
+        return Some(Answer::Refused(explain_wait(worker, operation.partition)));
     }
     inherited_refusal(operation)
+}
+
+/// S15: a partition that has no owner because of a memory node says so. Its log may be on any of them.
+fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
+    let pool = &worker.pool;
+    let refused =
+        || pool.members().into_iter().find_map(|member| pool.failure(member).filter(PoolError::is_permanent));
+    match pool.failure(pool.home(partition)).or_else(refused) {
+        Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
+        None => TRY_AGAIN,
+    }
 }
 
 fn inherited_refusal(operation: &Operation) -> Option<Answer> {

@@ -25,7 +25,8 @@ use tenure_pool::MemberId;
 use crate::State;
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
-use crate::ticker::{BEAT, TICK};
+use crate::ticker::TICK;
+use crate::{CellId, Report};
 use ledger::{Fleet, Ledger};
 use pace::Pace;
 use relays::HotSlots;
@@ -193,7 +194,13 @@ impl Planner {
                 .is_some_and(|reachable| reachable.max(since).elapsed() > CUT_OFF)
         };
         let cuts = census.complaints().filter(|&(_, home, since)| cut_off(since, home));
-        let fleet = Fleet::new(&workers, cuts.map(|(cell, home, _)| (cell, home)).collect());
+        // A node's workers share its network, so none of them should be the heir.
+        let node = |cell: CellId| workers.get(&cell).map(|worker| worker.identity.node);
+        let cuts: BTreeSet<_> = cuts.map(|(cell, home, _)| (node(cell), home)).collect();
+        let cuts = cuts.iter().flat_map(|&(cut, home)| {
+            workers.keys().filter(move |&&cell| node(cell) == cut).map(move |&cell| (cell, home))
+        });
+        let fleet = Fleet::new(&workers, cuts.collect());
         if fleet != self.fleet {
             (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
         }
@@ -222,25 +229,30 @@ impl Planner {
         self.ledger.set_goals(&self.fleet, &balancer.into_spots());
     }
 
-    /// A planner that cannot read roots which others can is blind, and should resign.
+    /// A planner that cannot read roots which others can is blind, and should resign. So should one whose own
+    /// node has all of those partitions, because then nobody else has looked.
     fn is_cut_off(&self) -> bool {
         let census = self.roll_call.census();
+        let is_elsewhere =
+            |report: &Report| report.state == State::Active && report.identity.node != self.shared.node;
         let others_reach = |home: MemberId| {
             let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
-            owners
-                .filter_map(|cell| census.report(cell))
-                .any(|report| report.state == State::Active && report.unreachable.is_empty())
+            let (others, own): (Vec<_>, Vec<_>) =
+                owners.filter_map(|cell| census.report(cell)).partition(|report| is_elsewhere(report));
+            match others.is_empty() {
+                false => others.iter().any(|report| report.unreachable.is_empty()),
+                true => !own.is_empty() && census.reports().any(|(_, report)| is_elsewhere(report)),
+            }
         };
-        let failing = |home: &MemberId| {
-            self.survey.failing_since(*home).is_some_and(|since| since.elapsed() > CUT_OFF + 5 * BEAT)
-        };
+        let failing =
+            |home: &MemberId| self.survey.failing_since(*home).is_some_and(|since| since.elapsed() > CUT_OFF);
         let Some(home) =
             self.shared.pool.members().into_iter().filter(failing).find(|&home| others_reach(home))
         else {
             return false;
         };
         hooks::probe("control: a planner resigned");
-        tracing::warn!(member = %home, "resigning as planner: others reach a memory node that this worker cannot");
+        tracing::warn!(member = %home, "resigning as planner: others may reach a memory node that this worker cannot");
         true
     }
 }
