@@ -15,7 +15,7 @@ use reuse::Reuse;
 
 /// From each budget up, this many reads are watched at once. The counts just fill a table.
 const WATCHES: [(usize, u16); 6] =
-    [(8 << 20, 1791), (3 << 20, 895), (256 << 10, 447), (96 << 10, 223), (32 << 10, 55), (0, 6)];
+    [(4 << 20, 1791), (512 << 10, 895), (256 << 10, 447), (96 << 10, 223), (32 << 10, 55), (0, 6)];
 /// Reads between two estimates, for each watch.
 const READS_PER_ESTIMATE_AND_WATCH: u64 = 8;
 /// Values always get this share, because the hottest keys cost more than their verbs.
