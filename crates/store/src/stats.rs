@@ -9,6 +9,7 @@ use crate::{Operation, Store};
 #[derive(Default)]
 pub(crate) struct Counters {
     pub reads: Cell<u64>,
+    reported_value_hits: Cell<u64>,
     pub pointer_hits: Cell<u64>,
     pub misses: Cell<u64>,
     pub read_verbs: Cell<u64>,
@@ -51,6 +52,15 @@ pub struct Stats {
     pub stranded_bytes: u64,
 }
 
+impl Counters {
+    /// Reads still in flight pass for hits here, so the difference can fall, and a counter must not.
+    fn value_hits(&self) -> u64 {
+        let hits = self.reads.get().saturating_sub(self.pointer_hits.get() + self.misses.get());
+        self.reported_value_hits.update(|reported| reported.max(hits));
+        self.reported_value_hits.get()
+    }
+}
+
 impl<O: Operation> Store<O> {
     pub fn stats(&self) -> Stats {
         let (shared, footprints) = (&self.0.shared, self.footprints());
@@ -60,10 +70,7 @@ impl<O: Operation> Store<O> {
         };
         let (pool_free_share, stranded_bytes) = shared.site.free_share_and_stranded_bytes();
         Stats {
-            cache_value_hits: counters
-                .reads
-                .get()
-                .saturating_sub(counters.pointer_hits.get() + counters.misses.get()),
+            cache_value_hits: counters.value_hits(),
             cache_pointer_hits: counters.pointer_hits.get(),
             cache_misses: counters.misses.get(),
             read_verbs: counters.read_verbs.get(),
