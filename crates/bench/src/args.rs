@@ -62,6 +62,8 @@ pub struct Args {
     pub(crate) fleet: FleetArgs,
     #[command(flatten)]
     pub(crate) given: GivenArgs,
+    #[command(flatten)]
+    pub(crate) trust: tenure_tls::TrustArgs,
 }
 
 #[derive(clap::Args)]

@@ -65,7 +65,13 @@ fn views(plan: &Plan, args: &Args) -> Result<Vec<ClientOptions>> {
     let read = |path| fs::read_to_string(path).context("cannot read the password file");
     let password = args.given.password_file.as_ref().map(read).transpose()?;
     let password = password.map(|text| text.lines().next().unwrap_or_default().trim().to_owned());
-    let view = |source| ClientOptions { password: password.clone(), source, ..ClientOptions::default() };
+    let trust = args.trust.load()?;
+    let view = |source| ClientOptions {
+        password: password.clone(),
+        trust: trust.clone(),
+        source,
+        ..ClientOptions::default()
+    };
     let views: Vec<_> = plan.sources.iter().take(plan.threads).map(|&source| view(Some(source))).collect();
     Ok(if views.is_empty() { vec![view(None)] } else { views })
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use socket2::{Domain, Socket, Type};
+use tenure_tls::{Trust, Wire};
 
 /// The number of Redis Cluster slots.
 pub const SLOTS: usize = 16_384;
@@ -35,16 +36,18 @@ pub struct ClientOptions {
     pub timeout: Duration,
     pub password: Option<String>,
     pub source: Option<IpAddr>,
+    /// Set to use TLS.
+    pub trust: Option<Trust>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), password: None, source: None }
+        Self { timeout: Duration::from_secs(10), password: None, source: None, trust: None }
     }
 }
 
 pub struct Client {
-    stream: BufReader<TcpStream>,
+    stream: BufReader<Wire<TcpStream>>,
 }
 
 impl Client {
@@ -63,7 +66,8 @@ impl Client {
         socket.set_tcp_nodelay(true)?;
         socket.set_read_timeout(Some(options.timeout))?;
         socket.set_write_timeout(Some(options.timeout))?;
-        let mut client = Self { stream: BufReader::new(socket.into()) };
+        let wire = Wire::new(socket.into(), &address.to_string(), options.trust.as_ref())?;
+        let mut client = Self { stream: BufReader::new(wire) };
         if let Some(password) = &options.password {
             let reply = client.call(&["AUTH", password])?;
             ensure!(matches!(reply, Reply::Status(_)), "{address} refused the password");
@@ -80,6 +84,7 @@ impl Client {
             request.extend_from_slice(b"\r\n");
         }
         self.stream.get_mut().write_all(&request)?;
+        self.stream.get_mut().flush()?;
         read_reply(&mut self.stream, 0)
     }
 
@@ -93,7 +98,7 @@ impl Client {
     }
 
     pub fn slots(&mut self) -> Result<Vec<SlotRange>> {
-        let asked = self.stream.get_ref().peer_addr()?.ip();
+        let asked = self.stream.get_ref().socket.peer_addr()?.ip();
         let reply = self.call(&["CLUSTER", "SLOTS"])?;
         let Reply::Array(entries) = &reply else { bail!("CLUSTER SLOTS answered {reply:?}") };
         let parse = |entry| slot_range(entry, asked).with_context(|| format!("bad slot range {entry:?}"));

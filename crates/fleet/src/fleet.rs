@@ -40,8 +40,8 @@ pub struct Config {
     pub memory_flags: Vec<String>,
     pub init_flags: Vec<String>,
     pub compute_flags: Vec<String>,
-    /// The client password, if `compute_flags` set one.
-    pub password: Option<String>,
+    /// The password and the TLS that `compute_flags` make clients need.
+    pub client: ClientOptions,
     /// Sends pool traffic through proxies in this process, so that [`Fleet::cut`] works. Costs latency.
     pub cuttable_links: bool,
     /// How long any wait may last.
@@ -65,7 +65,7 @@ impl Config {
             memory_flags: Vec::new(),
             init_flags: Vec::new(),
             compute_flags: Vec::new(),
-            password: None,
+            client: ClientOptions::default(),
             cuttable_links: false,
             patience: Duration::from_secs(60),
         }
@@ -341,8 +341,7 @@ impl Fleet {
         if !id.is_compute() {
             TcpStream::connect(node.port.address)?;
         } else if !node.cut.load(Ordering::SeqCst) {
-            let password = self.config.password.clone();
-            let options = ClientOptions { timeout: Duration::from_secs(2), password, source: None };
+            let options = ClientOptions { timeout: Duration::from_secs(2), ..self.config.client.clone() };
             let mut client = Client::connect_with(node.port.address, &options)?;
             let state = client.fields(&["CLUSTER", "INFO"])?.remove("cluster_state").unwrap_or_default();
             ensure!(state == "ok", "cluster_state is {state:?}");

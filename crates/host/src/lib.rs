@@ -10,6 +10,7 @@ mod mailbox;
 mod names;
 mod net;
 pub mod os;
+mod reloaded;
 mod runtime;
 mod signal;
 
@@ -22,8 +23,12 @@ use bytes::BytesMut;
 pub use clock::{Instant, now, sleep, sleep_until, timeout, wall_ms};
 pub use mailbox::{Mailbox, Postbox};
 pub use net::{Listener, Stream};
+pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
 pub use signal::Signal;
+
+/// What a TLS port answers, in the clear, to a client that does not use TLS. To Redis clients it is an error reply.
+pub const TLS_REQUIRED: &str = "-ERR TLS is required on this port\r\n";
 
 /// Names a socket of one host. Ids are small and are reused after `close`.
 pub type SocketId = usize;

@@ -25,17 +25,36 @@ const BACKLOG: i32 = 4096;
 
 /// Runs `main` on this thread, with the tasks that it spawns, until `main` ends.
 pub fn block_on<T: 'static>(main: impl Future<Output = T> + 'static) -> io::Result<T> {
+    block_on_layer(|os| os, main)
+}
+
+/// A host that is built on the real one, and uses its socket ids.
+pub trait Layer: Host {
+    /// Called with each event before the runtime has it.
+    fn notice(&self, event: Event);
+}
+
+impl Layer for Os {
+    fn notice(&self, _: Event) {}
+}
+
+/// As [`block_on`], on the host that `wrap` makes of the real one.
+pub fn block_on_layer<L: Layer + 'static, T: 'static>(
+    wrap: impl FnOnce(Rc<Os>) -> Rc<L>,
+    main: impl Future<Output = T> + 'static,
+) -> io::Result<T> {
     let poll = Poll::new()?;
     let doorbell = Arc::new(mio::Waker::new(poll.registry(), DOORBELL)?);
     let host = Rc::new(Os { poll, doorbell, sockets: RefCell::default() });
-    let runtime = Runtime::new(host.clone());
+    let layer = wrap(host.clone());
+    let runtime = Runtime::new(layer.clone());
     let output = Rc::new(RefCell::new(None));
     let slot = output.clone();
     runtime.enter(|| crate::spawn(async move { *slot.borrow_mut() = Some(main.await) }));
 
     let mut ready: Vec<epoll::Event> = Vec::with_capacity(EVENTS_PER_TURN);
     loop {
-        let due = runtime.turn(ready.drain(..).flat_map(translate));
+        let due = runtime.turn(ready.drain(..).flat_map(translate).inspect(|&event| layer.notice(event)));
         if let Some(output) = output.take() {
             return Ok(output);
         }
@@ -68,7 +87,7 @@ fn translate(event: epoll::Event) -> impl Iterator<Item = Event> {
     events.into_iter().flatten()
 }
 
-struct Os {
+pub struct Os {
     poll: Poll,
     doorbell: Arc<mio::Waker>,
     sockets: RefCell<Slab<Socket>>,

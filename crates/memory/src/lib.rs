@@ -26,6 +26,6 @@ pub mod testing;
 pub use disk::{Area, BLOCK_BYTES, Disk, Extent, pieces};
 pub use error::Error;
 pub use pages::Pages;
-pub use process::{Config, run};
+pub use process::{Config, run, start};
 pub use serving::{Options, serve};
 pub use storage::image_area_bytes;

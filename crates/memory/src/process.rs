@@ -60,7 +60,8 @@ pub fn run(config: Config) -> Result<(), Error> {
     Err(error)
 }
 
-pub(crate) async fn start(config: Config) -> Result<Infallible, Error> {
+/// As [`run`], on the caller's runtime.
+pub async fn start(config: Config) -> Result<Infallible, Error> {
     config.check()?;
     let listener =
         Listener::bind(&config.listen).map_err(|cause| Error::Listen(config.listen.clone(), cause))?;

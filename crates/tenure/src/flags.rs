@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Command};
 use tenure_pool::Pool;
+use tenure_tls::{Tls, TrustArgs};
 use tenure_verbs::Secrets;
 
 /// Lets every `--some-flag` be set by `TENURE_SOME_FLAG`.
@@ -48,21 +49,28 @@ pub struct PoolArgs {
     pub pool: Vec<String>,
     #[command(flatten)]
     pub secret: SecretArgs,
+    #[command(flatten)]
+    pub trust: TrustArgs,
 }
 
 impl PoolArgs {
     pub fn with_pool<T: 'static>(self, work: impl AsyncFnOnce(Pool) -> Result<T> + 'static) -> Result<T> {
-        with_pool(self.pool, self.secret.load()?, work)
+        with_pool(self.tls()?, self.pool, self.secret.load()?, work)
+    }
+
+    pub fn tls(&self) -> Result<Tls> {
+        Ok(Tls { trust: self.trust.load()?, ..Tls::default() })
     }
 }
 
 /// Runs `work` on the pool, which must be ready now.
 pub fn with_pool<T: 'static>(
+    tls: Tls,
     addresses: Vec<String>,
     secrets: Secrets,
     work: impl AsyncFnOnce(Pool) -> Result<T> + 'static,
 ) -> Result<T> {
-    tenure_host::os::block_on(async move { work(Pool::open_now(&addresses, &secrets).await?).await })?
+    tls.block_on(async move { work(Pool::open_now(&addresses, &secrets).await?).await })?
 }
 
 pub fn address(text: &str) -> Result<String> {

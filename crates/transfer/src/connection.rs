@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::BytesMut;
+use tenure_host::TLS_REQUIRED;
 use tenure_resp::{ReplyParser, Value, write_request};
+use tenure_tls::{Trust, Wire};
 
 /// Longer than a node may hold a request for a key that is moving.
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -17,6 +19,7 @@ pub(crate) struct Endpoint {
     pub address: String,
     pub user: Option<String>,
     pub password: Option<String>,
+    pub trust: Option<Trust>,
 }
 
 impl Endpoint {
@@ -29,7 +32,7 @@ impl Endpoint {
 /// After an error, a connection is out of step and must be dropped.
 pub(crate) struct Connection {
     address: String,
-    stream: TcpStream,
+    stream: Wire<TcpStream>,
     output: BytesMut,
     input: BytesMut,
     chunk: Box<[u8]>,
@@ -39,7 +42,9 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn open(endpoint: &Endpoint) -> Result<Connection> {
         let address = endpoint.address.clone();
-        let stream = connect(&address).with_context(|| format!("cannot connect to {address}"))?;
+        let stream = connect(&address)
+            .and_then(|socket| Wire::new(socket, &address, endpoint.trust.as_ref()))
+            .with_context(|| format!("cannot connect to {address}"))?;
         let (output, input, parser) = Default::default();
         let mut connection =
             Connection { address, stream, output, input, chunk: vec![0; READ_BYTES].into(), parser };
@@ -64,6 +69,7 @@ impl Connection {
         // Not kept as an `io::Error`: the binary takes a broken pipe to mean that its output was closed.
         self.stream
             .write_all(&self.output)
+            .and_then(|()| self.stream.flush())
             .map_err(|error| anyhow!("cannot send to {}: {error}", self.address))?;
         self.output.clear();
         Ok(())
@@ -74,6 +80,9 @@ impl Connection {
         self.flush()?;
         loop {
             let context = || format!("no answer from {}", self.address);
+            if self.input.starts_with(TLS_REQUIRED.as_bytes()) {
+                bail!("{} requires TLS; give --tls-ca", self.address);
+            }
             if let Some(value) = self.parser.parse(&mut self.input).with_context(context)? {
                 return Ok(value);
             }

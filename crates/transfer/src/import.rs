@@ -7,6 +7,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use tenure_tls::Trust;
 
 use crate::cluster::{Cluster, SlotMap};
 use crate::connection::{Connection, Endpoint};
@@ -28,6 +29,12 @@ pub struct Args {
     /// A file whose first line is the source's password
     #[arg(long, value_name = "FILE")]
     from_password_file: Option<PathBuf>,
+    /// Connect to the source with TLS, and trust the certificate authorities in this file (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS")]
+    from_tls_ca: Option<PathBuf>,
+    /// The name that the source's certificates must have [default: the host in each address]
+    #[arg(long, value_name = "NAME", requires = "from_tls_ca", help_heading = "TLS")]
+    from_tls_name: Option<String>,
     /// Write into a cluster that already holds keys, replacing those of the same name
     #[arg(long)]
     overwrite: bool,
@@ -37,7 +44,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let password = args.from_password_file.as_deref().map(read_password).transpose()?;
-    let seed = Endpoint { address: args.from, user: args.from_user, password };
+    let trust =
+        args.from_tls_ca.map(|path| Trust::from_file(&path, args.from_tls_name.as_deref())).transpose()?;
+    let seed = Endpoint { address: args.from, user: args.from_user, password, trust };
     let slots = slot_map(&seed)?;
     let nodes: Vec<_> = match &slots {
         Some(slots) => slots.nodes().into_iter().map(|node| seed.at(node)).collect(),

@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use tenure_tls::TrustArgs;
 
 use crate::connection::Endpoint;
 
@@ -21,12 +22,14 @@ pub(crate) struct Options {
     /// How many batches to have in flight
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub jobs: u16,
+    #[command(flatten)]
+    trust: TrustArgs,
 }
 
 impl Options {
     pub fn endpoint(&self) -> Result<Endpoint> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
-        Ok(Endpoint { address: self.cluster.clone(), user: None, password })
+        Ok(Endpoint { address: self.cluster.clone(), user: None, password, trust: self.trust.load()? })
     }
 }
 

@@ -11,7 +11,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tenure_host::Stream;
+use tenure_host::{Stream, TLS_REQUIRED};
 use zerocopy::little_endian::{U32, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -60,11 +60,17 @@ pub enum ConnectError {
     Version(u32),
     #[error("the two ends do not hold the same cluster secret (see --secret-file)")]
     Secret,
+    /// Unlike a failure of the network, it will not pass.
+    #[error("{0}")]
+    Tls(String),
 }
 
 impl From<io::Error> for ConnectError {
     fn from(error: io::Error) -> ConnectError {
-        ConnectError::Network(error.to_string())
+        match error.kind() {
+            io::ErrorKind::InvalidData => ConnectError::Tls(error.to_string()),
+            _ => ConnectError::Network(error.to_string()),
+        }
     }
 }
 
@@ -75,6 +81,9 @@ impl Hello {
 
     fn compatible_challenge(&self) -> Result<u128, ConnectError> {
         match self.version.get() {
+            _ if TLS_REQUIRED.as_bytes().starts_with(&self.magic) => {
+                Err(ConnectError::Tls("it requires TLS; give --tls-ca".to_owned()))
+            }
             _ if self.magic != MAGIC => Err(ConnectError::Foreign),
             VERSION => Ok(self.challenge.get()),
             other => Err(ConnectError::Version(other)),

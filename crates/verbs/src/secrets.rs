@@ -1,25 +1,19 @@
 //! The cluster secret, and proofs of holding it that reveal nothing of it.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock, Weak};
-use std::time::Duration;
-use std::{fmt, fs, io, thread};
+use std::{fmt, fs, io};
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
+use tenure_host::Reloaded;
 
 pub type Proof = [u8; 32];
-
-type Accepted = RwLock<Vec<Vec<u8>>>;
-
-const REREAD_INTERVAL: Duration = Duration::from_secs(1);
-const UNPOISONED: &str = "no thread panics while it holds the secrets";
 
 /// The secrets that a node accepts. It proves itself with the first. Clones share later replacements.
 ///
 /// The default holds none, and agrees only with peers that hold none.
 #[derive(Clone, Default)]
-pub struct Secrets(Arc<Accepted>);
+pub struct Secrets(Reloaded<Vec<Vec<u8>>>);
 
 #[derive(Debug, thiserror::Error)]
 pub enum SecretsError {
@@ -35,25 +29,23 @@ impl Secrets {
     }
 
     pub fn new(secrets: impl IntoIterator<Item = impl Into<Vec<u8>>>) -> Secrets {
-        Secrets(Arc::new(RwLock::new(secrets.into_iter().map(Into::into).collect())))
+        Secrets(Reloaded::fixed(secrets.into_iter().map(Into::into).collect()))
     }
 
     /// Reads one secret a line, and rereads the file every second, so that rotation needs no restart.
     pub fn from_file(path: &Path) -> Result<Secrets, SecretsError> {
-        let secrets = Secrets::new(read_lines(path)?);
-        let (path, accepted) = (path.to_owned(), Arc::downgrade(&secrets.0));
-        thread::spawn(move || follow_file(&path, &accepted));
-        Ok(secrets)
+        let path = path.to_owned();
+        Reloaded::every_second(format!("the secrets in {path:?}"), move || read_lines(&path)).map(Secrets)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.read().expect(UNPOISONED).is_empty()
+        self.0.get().is_empty()
     }
 
     /// `purpose` names the protocol and the prover's role, so that a proof cannot be reflected or used
     /// elsewhere. `challenges` holds a fresh random number from each side.
     pub fn prove(&self, purpose: &str, challenges: [u128; 2]) -> Proof {
-        let accepted = self.0.read().expect(UNPOISONED);
+        let accepted = self.0.get();
         digest(accepted.first().map_or(&[], Vec::as_slice), purpose, challenges)
             .finalize()
             .into_bytes()
@@ -62,7 +54,7 @@ impl Secrets {
 
     pub fn accepts(&self, purpose: &str, challenges: [u128; 2], proof: &[u8]) -> bool {
         let matches = |secret: &[u8]| digest(secret, purpose, challenges).verify_slice(proof).is_ok();
-        let accepted = self.0.read().expect(UNPOISONED);
+        let accepted = self.0.get();
         if accepted.is_empty() { matches(&[]) } else { accepted.iter().any(|secret| matches(secret)) }
     }
 }
@@ -89,26 +81,11 @@ fn read_lines(path: &Path) -> Result<Vec<Vec<u8>>, SecretsError> {
     if secrets.is_empty() { Err(SecretsError::Empty(path.to_owned())) } else { Ok(secrets) }
 }
 
-fn follow_file(path: &Path, accepted: &Weak<Accepted>) {
-    let mut failing = false;
-    loop {
-        thread::sleep(REREAD_INTERVAL);
-        let Some(accepted) = accepted.upgrade() else { return };
-        let lines = read_lines(path);
-        let was_failing = std::mem::replace(&mut failing, lines.is_err());
-        match lines {
-            Ok(secrets) if *accepted.read().expect(UNPOISONED) != secrets => {
-                tracing::info!(?path, count = secrets.len(), "the secrets changed");
-                *accepted.write().expect(UNPOISONED) = secrets;
-            }
-            Err(error) if !was_failing => tracing::warn!(%error, "keeping the secrets last read"),
-            _ => {}
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::thread;
+    use std::time::Duration;
+
     use super::*;
 
     fn trusts(verifier: &Secrets, prover: &Secrets) -> bool {

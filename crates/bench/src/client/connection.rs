@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
+use tenure_fleet::ClientOptions;
+use tenure_tls::Wire;
 
 use super::reply::{self, Reply, Unparsed};
 use super::{Attempt, Request};
@@ -20,7 +22,7 @@ const AMPLE_INPUT_BYTES: usize = 128 << 10;
 const AMPLE_OUTPUT_BYTES: usize = 256 << 10;
 
 pub struct Connection {
-    stream: TcpStream,
+    stream: Wire<TcpStream>,
     pub established: bool,
     output: Vec<u8>,
     output_sent: usize,
@@ -35,14 +37,14 @@ pub struct Connection {
 impl Connection {
     pub fn open(
         address: SocketAddr,
-        source: Option<IpAddr>,
+        options: &ClientOptions,
         registry: &Registry,
         token: Token,
         now: Micros,
     ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
-        if let Some(source) = source {
+        if let Some(source) = options.source {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         match socket.connect(&address.into()) {
@@ -52,7 +54,7 @@ impl Connection {
         let mut stream = TcpStream::from_std(socket.into());
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self {
-            stream,
+            stream: Wire::new(stream, &address.to_string(), options.trust.as_ref())?,
             established: false,
             output: Vec::new(),
             output_sent: 0,
@@ -116,7 +118,9 @@ impl Connection {
         }
         self.output.clear();
         self.output_sent = 0;
-        Ok(())
+        self.stream
+            .flush()
+            .or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) })
     }
 
     /// Passes each reply that has arrived to `answer`, with a time that is after its arrival.
@@ -150,10 +154,10 @@ impl Connection {
             self.input.copy_within(self.input_filled - left..self.input_filled, 0);
             self.input_filled = left;
             // A short read has drained the socket, and the next byte will raise a new event.
-            if !filled_up {
+            if !filled_up && !self.stream.is_encrypted() {
                 return Ok(());
             }
-            if self.input.len() < AMPLE_INPUT_BYTES.max(2 * left) {
+            if filled_up && self.input.len() < AMPLE_INPUT_BYTES.max(2 * left) {
                 self.input.resize(2 * self.input.len(), 0);
             }
         }

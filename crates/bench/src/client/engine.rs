@@ -226,7 +226,7 @@ impl<S: Source> Engine<'_, S> {
         }
         let options = topology.options(self.thread);
         let (address, token) = (topology.address(node_of(index)), Token(index << 16 | place));
-        match Connection::open(address, options.source, self.poll.registry(), token, now) {
+        match Connection::open(address, options, self.poll.registry(), token, now) {
             Ok(connection) => lane.connections[place] = Some(connection),
             Err(error) if is_the_nodes_fault(&error) => self.close(index, place),
             Err(error) => return Err(error),

@@ -9,7 +9,7 @@ use std::{env, fs};
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tenure_fleet::{Config, Fleet, State};
+use tenure_fleet::{ClientOptions, Config, Fleet, State};
 
 use super::Action;
 use crate::args::Args;
@@ -56,6 +56,7 @@ impl Cluster {
             memory_flags: fleet.memory_flags.clone(),
             init_flags: fleet.init_flags.clone(),
             compute_flags: fleet.compute_flags.clone(),
+            client: ClientOptions { trust: args.trust.load()?, ..ClientOptions::default() },
             cuttable_links: plan.events.iter().any(|event| event.action == Action::Cut),
             ..Config::new(binary, directory.path())
         };

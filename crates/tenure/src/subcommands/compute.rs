@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tenure_compute::{Config, Node};
 use tenure_store::Policy;
+use tenure_tls::{IdentityArgs, Tls};
 
 use crate::flags::{self, PoolArgs};
 use crate::{exposure, process};
@@ -43,6 +44,8 @@ pub struct Args {
     /// Serve Prometheus metrics and health checks here, over HTTP
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_listen: Option<String>,
+    #[command(flatten)]
+    identity: IdentityArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -59,6 +62,15 @@ pub fn run(args: Args) -> Result<()> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "huge pages stay on");
     }
+    let tls = Tls {
+        identity: args.identity.load()?,
+        plain_listen: args.metrics_listen.clone(),
+        ..args.pool.tls()?
+    };
+    ensure!(
+        tls.identity.is_some() == tls.trust.is_some(),
+        "compute nodes connect to each other, so TLS needs all of --tls-cert, --tls-key and --tls-ca"
+    );
     let node = Node::new(configure(args)?);
     let handle = node.handle();
     process::survive_reload_signal();
@@ -73,8 +85,8 @@ pub fn run(args: Args) -> Result<()> {
 
     let (ended, endings) = mpsc::channel();
     for (index, seed) in node.into_seeds().into_iter().enumerate() {
-        let ended = ended.clone();
-        let work = move || ended.send(tenure_host::os::block_on(seed.run()));
+        let (ended, tls) = (ended.clone(), tls.clone());
+        let work = move || ended.send(tls.block_on(seed.run()));
         thread::Builder::new().name(format!("worker-{index}")).spawn(work)?;
     }
     drop(ended);

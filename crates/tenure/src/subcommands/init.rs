@@ -44,8 +44,8 @@ pub fn run(args: Args) -> Result<()> {
         hash_bits: args.hash_bits,
         ..Options::default()
     };
-    let (addresses, secrets) = (args.pool.pool, args.pool.secret.load()?);
-    let layout = tenure_host::os::block_on(async move {
+    let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
+    let layout = tls.block_on(async move {
         let (deadline, mut told) = (now() + args.wait, false);
         loop {
             match tenure_pool::init(&addresses, &secrets, &options, tenure_partition::format_member).await {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tenure_memory::Config;
+use tenure_tls::{IdentityArgs, Tls};
 
 use crate::flags::{self, SecretArgs};
 use crate::process;
@@ -27,6 +28,8 @@ pub struct Args {
     bandwidth: Option<u64>,
     #[command(flatten)]
     secret: SecretArgs,
+    #[command(flatten)]
+    identity: IdentityArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -34,8 +37,10 @@ pub fn run(args: Args) -> Result<()> {
     config.delay = args.delay;
     config.bandwidth_bits = args.bandwidth;
     config.secrets = args.secret.load()?;
+    let tls = Tls { identity: args.identity.load()?, ..Tls::default() };
     process::survive_reload_signal();
     // Everything that was answered is synced, so there is nothing to finish.
     process::on_stop_signal(|| std::process::exit(0))?;
-    Ok(tenure_memory::run(config)?)
+    let Err(error) = tls.block_on(tenure_memory::start(config))?;
+    Err(error.into())
 }

@@ -19,8 +19,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let trust = args.pool.trust.load()?;
     args.pool.with_pool(async move |pool| {
-        let survey = Surveyor::new(pool, &args.survey)?.survey().await;
+        let survey = Surveyor::new(pool, &args.survey, trust)?.survey().await;
         let text = if args.json { serde_json::to_string_pretty(&survey)? } else { survey.to_string() };
         Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
     })

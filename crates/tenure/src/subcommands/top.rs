@@ -27,8 +27,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let trust = args.pool.trust.load()?;
     args.pool.with_pool(async move |pool| {
-        let (mut surveyor, mut due) = (Surveyor::new(pool, &args.survey)?, now());
+        let (mut surveyor, mut due) = (Surveyor::new(pool, &args.survey, trust)?, now());
         for _ in 0..args.frames.unwrap_or(u64::MAX) {
             sleep_until(due).await;
             due = now() + args.interval;

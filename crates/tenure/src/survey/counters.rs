@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use tenure_fleet::{Client, ClientOptions, Reply};
+use tenure_tls::Trust;
 
 use super::ComputeNode;
 
@@ -48,10 +49,10 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(password_file: Option<&Path>) -> Result<Reader> {
+    pub fn new(password_file: Option<&Path>, trust: Option<Trust>) -> Result<Reader> {
         let password = password_file.map(tenure_transfer::read_password).transpose()?;
         Ok(Reader {
-            options: ClientOptions { timeout: PATIENCE, password, source: None },
+            options: ClientOptions { timeout: PATIENCE, password, trust, source: None },
             last_reads: BTreeMap::new(),
         })
     }
@@ -109,7 +110,10 @@ impl Reader {
             .to_socket_addrs()
             .ok()?
             .min_by_key(|address| address.is_ipv6())?;
-        let mut client = Client::connect_with(address, &self.options).ok()?;
+        let trust =
+            self.options.trust.as_ref().map(|trust| trust.for_address(&node.address)).transpose().ok()?;
+        let mut client =
+            Client::connect_with(address, &ClientOptions { trust, ..self.options.clone() }).ok()?;
         let (info, hot) = (client.fields(&["INFO"]).ok()?, client.call(&["TENURE.HOT"]).ok()?);
         let hot_keys = match field(&hot, "keys") {
             Some(Reply::Array(keys)) => keys.iter().filter_map(hot_key).collect(),

@@ -13,6 +13,7 @@ use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
 use tenure_pool::{FORMAT_VERSION, Lane, MemberId, Pool};
+use tenure_tls::Trust;
 
 use self::counters::{Counters, HotKey};
 
@@ -94,8 +95,8 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    pub fn new(pool: Pool, args: &Args) -> Result<Surveyor> {
-        Ok(Surveyor { pool, counters: counters::Reader::new(args.password_file.as_deref())? })
+    pub fn new(pool: Pool, args: &Args, trust: Option<Trust>) -> Result<Surveyor> {
+        Ok(Surveyor { pool, counters: counters::Reader::new(args.password_file.as_deref(), trust)? })
     }
 
     /// Hit rates cover the time since the last survey, or at first each node's whole life.

@@ -79,7 +79,7 @@ fn a_password_guards_commands_and_the_peer_protocol() {
     let cluster = Cluster::start_with(|config| {
         config.compute_nodes = 1;
         config.compute_flags = vec!["--password-file".into(), file.path().to_str().unwrap().into()];
-        config.password = Some("current".into());
+        config.client.password = Some("current".into());
     });
     let mut wire = cluster.connect(0);
     for command in ["GET k", "INFO", "CLUSTER SLOTS", "HELLO 3", "MULTI"] {

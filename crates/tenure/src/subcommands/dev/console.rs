@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use tenure_fleet::{Fleet, NodeId, State};
+use tenure_tls::Tls;
 use tenure_verbs::Secrets;
 
 use crate::flags::with_pool;
@@ -119,7 +120,7 @@ impl Console {
         self.fleet.wait_until_ready()?;
         let address = self.fleet.address(id)?.to_string();
         self.save_pool_addresses()?;
-        with_pool(members, Secrets::none(), async move |pool| {
+        with_pool(Tls::default(), members, Secrets::none(), async move |pool| {
             tenure_pool::add_member(&pool, &address, tenure_partition::format_member).await?;
             Ok(format!("{id} added on {address}"))
         })

@@ -1,0 +1,55 @@
+//! Settings that follow their files, so that rotating a secret or a certificate needs no restart.
+
+use std::fmt::Display;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::thread;
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const UNPOISONED: &str = "no thread panics while it holds a setting";
+
+/// Clones share later changes.
+#[derive(Default)]
+pub struct Reloaded<T>(Arc<RwLock<T>>);
+
+impl<T> Clone for Reloaded<T> {
+    fn clone(&self) -> Self {
+        Reloaded(self.0.clone())
+    }
+}
+
+impl<T: PartialEq + Send + Sync + 'static> Reloaded<T> {
+    pub fn fixed(value: T) -> Self {
+        Reloaded(Arc::new(RwLock::new(value)))
+    }
+
+    /// Only the first `load` must succeed. After a later failure the last good value stays.
+    pub fn every_second<Error: Display>(
+        what: impl Display + Send + 'static,
+        load: impl Fn() -> Result<T, Error> + Send + 'static,
+    ) -> Result<Self, Error> {
+        let setting = Reloaded::fixed(load()?);
+        let (weak, mut failing) = (Arc::downgrade(&setting.0), false);
+        thread::spawn(move || {
+            loop {
+                thread::sleep(INTERVAL);
+                let Some(setting) = weak.upgrade().map(Reloaded) else { return };
+                let loaded = load();
+                let was_failing = std::mem::replace(&mut failing, loaded.is_err());
+                match loaded {
+                    Ok(value) if *setting.get() != value => {
+                        *setting.0.write().expect(UNPOISONED) = value;
+                        tracing::info!("reloaded {what}");
+                    }
+                    Err(error) if !was_failing => tracing::warn!("keeping {what} as last read: {error:#}"),
+                    _ => {}
+                }
+            }
+        });
+        Ok(setting)
+    }
+
+    pub fn get(&self) -> RwLockReadGuard<'_, T> {
+        self.0.read().expect(UNPOISONED)
+    }
+}

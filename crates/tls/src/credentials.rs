@@ -1,0 +1,168 @@
+//! Certificates and keys: the flags that name their files, and what rustls makes of them.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use tenure_host::Reloaded;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct IdentityArgs {
+    /// Accept only TLS, with this certificate chain (PEM). Changes apply within a second
+    #[arg(long, value_name = "FILE", requires = "tls_key", help_heading = "TLS")]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's private key (PEM, not encrypted)
+    #[arg(long, value_name = "FILE", requires = "tls_cert", help_heading = "TLS")]
+    tls_key: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct TrustArgs {
+    /// Connect to nodes with TLS, and trust the certificate authorities in this file (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS")]
+    tls_ca: Option<PathBuf>,
+    /// The name that every node's certificate must have [default: the host in its address]
+    #[arg(long, value_name = "NAME", requires = "tls_ca", help_heading = "TLS")]
+    tls_name: Option<String>,
+}
+
+impl IdentityArgs {
+    pub fn load(&self) -> Result<Option<Identity>> {
+        let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        files.map(|(chain, key)| Identity::from_files(chain, key)).transpose()
+    }
+}
+
+impl TrustArgs {
+    pub fn load(&self) -> Result<Option<Trust>> {
+        self.tls_ca.as_deref().map(|path| Trust::from_file(path, self.tls_name.as_deref())).transpose()
+    }
+}
+
+/// Compares by its certificates, so that a reload can tell whether anything changed.
+struct Settings<Config> {
+    certificates: Vec<CertificateDer<'static>>,
+    config: Arc<Config>,
+}
+
+impl<Config> PartialEq for Settings<Config> {
+    fn eq(&self, other: &Self) -> bool {
+        self.certificates == other.certificates
+    }
+}
+
+/// What a listener shows.
+#[derive(Clone)]
+pub struct Identity(Reloaded<Settings<ServerConfig>>);
+
+impl Identity {
+    /// New connections follow changes to the files. While those do not match, the last good pair is kept.
+    pub fn from_files(chain_path: &Path, key_path: &Path) -> Result<Identity> {
+        let (chain_path, key_path) = (chain_path.to_owned(), key_path.to_owned());
+        let load = move || {
+            let certificates = read_certificates(&chain_path)?;
+            let key = PrivateKeyDer::from_pem_slice(&read_pem(&key_path)?)
+                .map_err(|_| anyhow!("{key_path:?} holds no unencrypted private key in PEM form"))?;
+            let mut config = ServerConfig::builder_with_provider(provider())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_single_cert(certificates.clone(), key)
+                .with_context(|| {
+                    format!("{key_path:?} is not a usable key for the first certificate in {chain_path:?}")
+                })?;
+            config.ignore_client_order = true;
+            config.send_tls13_tickets = 0;
+            anyhow::Ok(Settings { certificates, config: Arc::new(config) })
+        };
+        Reloaded::every_second("the TLS certificate", load).map(Identity)
+    }
+
+    pub(crate) fn accept(&self) -> io::Result<ServerConnection> {
+        ServerConnection::new(self.0.get().config.clone()).map_err(io::Error::other)
+    }
+}
+
+/// Whom a dialler believes.
+#[derive(Clone)]
+pub struct Trust {
+    settings: Reloaded<Settings<ClientConfig>>,
+    name: Option<ServerName<'static>>,
+}
+
+impl Trust {
+    /// New connections follow changes to the file. `name` stands in for the host of every address.
+    pub fn from_file(path: &Path, name: Option<&str>) -> Result<Trust> {
+        let path = path.to_owned();
+        let load = move || {
+            let (certificates, mut roots) = (read_certificates(&path)?, RootCertStore::empty());
+            for certificate in &certificates {
+                roots
+                    .add(certificate.clone())
+                    .with_context(|| format!("a certificate in {path:?} is damaged"))?;
+            }
+            let mut config = ClientConfig::builder_with_provider(provider())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_no_client_auth();
+            // A resumed session would not be checked against the authorities that are trusted now.
+            config.resumption = Resumption::disabled();
+            anyhow::Ok(Settings { certificates, config: Arc::new(config) })
+        };
+        let name = name.map(server_name).transpose()?;
+        Ok(Trust { settings: Reloaded::every_second("the TLS authorities", load)?, name })
+    }
+
+    /// For a caller that resolves `address` itself: certificates are checked against it all the same.
+    pub fn for_address(&self, address: &str) -> io::Result<Trust> {
+        Ok(Trust { name: Some(self.name_at(address)?), settings: self.settings.clone() })
+    }
+
+    pub(crate) fn dial(&self, address: &str) -> io::Result<ClientConnection> {
+        ClientConnection::new(self.settings.get().config.clone(), self.name_at(address)?)
+            .map_err(io::Error::other)
+    }
+
+    fn name_at(&self, address: &str) -> io::Result<ServerName<'static>> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        self.name.clone().map_or_else(|| server_name(host.trim_matches(['[', ']'])), Ok)
+    }
+}
+
+fn server_name(name: &str) -> io::Result<ServerName<'static>> {
+    let invalid = |_| io::Error::other(format!("no certificate can have the name {name:?}; see --tls-name"));
+    ServerName::try_from(name.to_owned()).map_err(invalid)
+}
+
+#[expect(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but the alternative adds a minute to every build"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    let mut provider = ring::default_provider();
+    // The cheapest goes first. The key exchange is no stronger than it.
+    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+fn read_pem(path: &Path) -> Result<Vec<u8>> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?} as PEM text"))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    // The parser's own errors may quote the file, which may also hold a key.
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_pem(path)?)
+        .collect::<Result<_, _>>()
+        .map_err(|_| anyhow!("{path:?} is not valid PEM"))?;
+    ensure!(!certificates.is_empty(), "{path:?} holds no certificate in PEM form");
+    Ok(certificates)
+}

@@ -1,0 +1,42 @@
+//! TLS beneath the protocols.
+//!
+//! A node runs on [`Tls::block_on`], which puts a layer between its runtime and the real host, so protocol code
+//! and the simulator know nothing of TLS, and a node without it runs none of this code. Tools that use ordinary
+//! sockets wrap them in a [`Wire`].
+//!
+//! Certificates authenticate listeners only. Diallers prove themselves with the cluster secret or a password.
+
+mod credentials;
+mod explain;
+mod layer;
+mod session;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod wire;
+
+use std::io;
+use std::rc::Rc;
+
+pub use credentials::{Identity, IdentityArgs, Trust, TrustArgs};
+pub use wire::Wire;
+
+/// Which of a process's connections use TLS. By default, none.
+#[derive(Clone, Default)]
+pub struct Tls {
+    /// For those that it accepts...
+    pub identity: Option<Identity>,
+    /// ...except on this address.
+    pub plain_listen: Option<String>,
+    /// For those that it makes.
+    pub trust: Option<Trust>,
+}
+
+impl Tls {
+    /// As [`tenure_host::os::block_on`]. A dialled connection's handshake advances only while it is being read.
+    pub fn block_on<T: 'static>(self, main: impl Future<Output = T> + 'static) -> io::Result<T> {
+        if self.identity.is_none() && self.trust.is_none() {
+            return tenure_host::os::block_on(main);
+        }
+        tenure_host::os::block_on_layer(|os| Rc::new(layer::Layer::new(os, self)), main)
+    }
+}

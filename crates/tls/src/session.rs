@@ -1,0 +1,135 @@
+//! One connection's TLS, over a socket of the host beneath.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+
+use bytes::BytesMut;
+use rustls::{Connection, ContentType};
+use tenure_host::{Host, SocketId, TLS_REQUIRED};
+
+use crate::explain::explain;
+
+pub struct Session {
+    connection: Connection,
+    /// Received, and not yet decrypted because the reader's buffer was full.
+    backlog: Vec<u8>,
+    /// Accepted, and nothing has been received yet.
+    awaits_hello: bool,
+    /// A socket reports an error once, and it may be to a flush that nobody waits for.
+    send_error: Option<io::Error>,
+}
+
+/// A socket of the host beneath.
+#[derive(Clone, Copy)]
+pub struct Raw<'a>(pub &'a dyn Host, pub SocketId);
+
+impl Write for Raw<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.0.write(self.1, pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Session {
+    pub fn new(connection: impl Into<Connection>) -> Session {
+        let connection = connection.into();
+        let awaits_hello = matches!(connection, Connection::Server(_));
+        Session { connection, backlog: Vec::new(), awaits_hello, send_error: None }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.connection.is_handshaking()
+    }
+
+    /// Whether all that was written has gone to the socket, or never will.
+    pub fn is_flushed(&self) -> bool {
+        !self.connection.wants_write() || self.send_error.is_some()
+    }
+
+    /// As [`Host::read`], so it leaves room in `plain` only if the socket is drained.
+    pub fn read(&mut self, raw: Raw<'_>, scratch: &mut BytesMut, plain: &mut BytesMut) -> io::Result<usize> {
+        let (before, backlog) = (plain.len(), std::mem::take(&mut self.backlog));
+        self.decrypt(raw, &backlog, plain)?;
+        while plain.len() < plain.capacity() {
+            scratch.clear();
+            match raw.0.read(raw.1, scratch) {
+                Ok(0) | Err(_) if plain.len() > before => break,
+                // An end without `close_notify` is an end too: every protocol above frames its messages.
+                Ok(0) => return self.send_error.take().map_or(Ok(0), Err),
+                received => received?,
+            };
+            self.refuse_plain_client(raw, scratch)?;
+            self.decrypt(raw, scratch, plain)?;
+            if scratch.len() < scratch.capacity() && plain.len() > before {
+                break;
+            }
+        }
+        Ok(plain.len() - before)
+    }
+
+    /// As [`Host::write`]. What it takes and the socket does not is sent by a later [`Session::flush`].
+    pub fn write(&mut self, raw: Raw<'_>, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.flush(raw);
+        if let Some(error) = &self.send_error {
+            return Err(io::Error::new(error.kind(), error.to_string()));
+        }
+        let count = if self.is_flushed() { self.connection.writer().write_vectored(pieces)? } else { 0 };
+        if count == 0 && pieces.iter().any(|piece| !piece.is_empty()) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.flush(raw);
+        Ok(count)
+    }
+
+    pub fn flush(&mut self, mut raw: Raw<'_>) {
+        while !self.is_flushed() {
+            match self.connection.write_tls(&mut raw) {
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => self.send_error = Some(error),
+            }
+        }
+    }
+
+    pub fn say_goodbye(&mut self, raw: Raw<'_>) {
+        self.connection.send_close_notify();
+        self.flush(raw);
+    }
+
+    /// Fills `plain` as far as it can, and keeps what it does not reach as the backlog.
+    fn decrypt(&mut self, raw: Raw<'_>, mut received: &[u8], plain: &mut BytesMut) -> io::Result<()> {
+        loop {
+            let mut reader = self.connection.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                let count = chunk.len().min(plain.capacity() - plain.len());
+                if count == 0 {
+                    self.backlog = received.to_vec();
+                    return Ok(());
+                }
+                plain.extend_from_slice(&chunk[..count]);
+                reader.consume(count);
+            }
+            if received.is_empty() || self.connection.read_tls(&mut received)? == 0 {
+                return Ok(());
+            }
+            let processed = self.connection.process_new_packets();
+            // The handshake's next step, or the alert that says why there is none.
+            self.flush(raw);
+            processed.map_err(|error| explain(&error))?;
+        }
+    }
+
+    fn refuse_plain_client(&mut self, mut raw: Raw<'_>, received: &[u8]) -> io::Result<()> {
+        if std::mem::take(&mut self.awaits_hello) && received[0] != u8::from(ContentType::Handshake) {
+            raw.write_all(TLS_REQUIRED.as_bytes())?;
+            return Err(io::Error::new(ErrorKind::InvalidData, "the client does not use TLS"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! The layer keeps the host's promises about sockets.
+
+use std::fs;
+use std::io::{IoSlice, Read, Write};
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures_util::future::{join, join_all};
+use tempfile::TempDir;
+use tenure_fleet::Port;
+use tenure_host::{Listener, Stream, sleep, spawn, timeout};
+use tenure_tls::testing::Authority;
+use tenure_tls::{Identity, Tls, Trust, Wire};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+fn run<T: 'static>(test: impl AsyncFnOnce(Listener, String, Trust) -> T + 'static) -> T {
+    let (directory, authority, port) =
+        (TempDir::new().unwrap(), Authority::new("test"), Port::reserve(0).unwrap());
+    let (node, roots) = (directory.path().join("node.pem"), directory.path().join("ca.pem"));
+    authority.issue("127.0.0.1", 2999, &node);
+    fs::write(&roots, authority.pem()).unwrap();
+    let (identity, trust) =
+        (Identity::from_files(&node, &node).unwrap(), Trust::from_file(&roots, None).unwrap());
+    let tls = Tls { identity: Some(identity), trust: Some(trust.clone()), plain_listen: None };
+    let address = port.address.to_string();
+    let main =
+        async move { timeout(PATIENCE, test(Listener::bind(&address).unwrap(), address, trust)).await };
+    tls.block_on(main).unwrap().expect("the test stalled")
+}
+
+fn pattern(length: usize) -> Vec<u8> {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+async fn read_to_end(stream: &Stream, room: usize) -> Vec<u8> {
+    let mut received = Vec::new();
+    loop {
+        let mut buffer = BytesMut::with_capacity(room);
+        if stream.read(&mut buffer).await.is_err() {
+            return received;
+        }
+        received.extend_from_slice(&buffer);
+    }
+}
+
+#[test]
+fn all_that_is_written_before_a_close_arrives_whatever_the_size_of_reads() {
+    for (length, room) in [(40_000, 1), (1 << 20, 1000), (32 << 20, 16 << 10), (32 << 20, 1 << 20)] {
+        let received = run(async move |listener, address, _| {
+            let serve = async {
+                let (stream, _) = listener.accept().await.unwrap();
+                stream.read(&mut BytesMut::with_capacity(1)).await.unwrap();
+                stream.write_all(&pattern(length)).await.unwrap();
+            };
+            let stream = Stream::connect(&address).unwrap();
+            stream.write_all(b"?").await.unwrap();
+            join(serve, read_to_end(&stream, room)).await.1
+        });
+        assert!(received == pattern(length), "{} of {length} bytes in reads of {room}", received.len());
+    }
+}
+
+#[test]
+fn a_client_that_is_turned_away_before_its_handshake_hears_why() {
+    let notices = run(async |listener, address, _| {
+        spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                stream.try_write(&[IoSlice::new(b"busy")]).unwrap();
+            }
+        });
+        join_all((0..20).map(async |_| read_to_end(&Stream::connect(&address).unwrap(), 100).await)).await
+    });
+    assert_eq!(notices, [b"busy"; 20]);
+}
+
+#[test]
+fn a_tool_can_exchange_large_messages_with_a_node() {
+    const LENGTH: usize = 8 << 20;
+    let echo = run(async |listener, address, trust| {
+        let tool = thread::spawn(move || {
+            let mut wire = Wire::new(TcpStream::connect(&address).unwrap(), &address, Some(&trust)).unwrap();
+            let mut echo = Vec::new();
+            wire.write_all(&pattern(LENGTH)).and_then(|()| wire.flush()).unwrap();
+            wire.read_to_end(&mut echo).unwrap();
+            echo
+        });
+        let (stream, _) = listener.accept().await.unwrap();
+        let mut message = BytesMut::with_capacity(LENGTH);
+        while message.len() < LENGTH {
+            stream.read(&mut message).await.unwrap();
+        }
+        stream.write_all(&message).await.unwrap();
+        drop(stream);
+        while !tool.is_finished() {
+            sleep(Duration::from_millis(5)).await;
+        }
+        tool.join().unwrap()
+    });
+    assert!(echo == pattern(LENGTH));
+}
