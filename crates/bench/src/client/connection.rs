@@ -140,15 +140,15 @@ impl Connection {
             let filled_up = self.input_filled == self.input.len();
             let mut unparsed = &self.input[..self.input_filled];
             loop {
-                let reply;
-                (reply, unparsed) = match reply::parse(unparsed) {
-                    Ok(parsed) => parsed,
-                    Err(Unparsed::Incomplete) => break,
-                    Err(Unparsed::Malformed) => return Err(ErrorKind::InvalidData.into()),
-                };
-                if let Some(attempt) = self.awaited.pop_front().ok_or(ErrorKind::InvalidData)? {
+                let parsed = reply::parse(unparsed);
+                if parsed == Err(Unparsed::Incomplete) {
+                    break;
+                }
+                let (reply, rest) = parsed.map_err(|_| unexpected(unparsed))?;
+                if let Some(attempt) = self.awaited.pop_front().ok_or_else(|| unexpected(unparsed))? {
                     answer(attempt, reply, self.heard);
                 }
+                unparsed = rest;
             }
             let left = unparsed.len();
             self.input.copy_within(self.input_filled - left..self.input_filled, 0);
@@ -162,6 +162,11 @@ impl Connection {
             }
         }
     }
+}
+
+fn unexpected(bytes: &[u8]) -> io::Error {
+    let start = bytes[..bytes.len().min(60)].escape_ascii();
+    io::Error::new(ErrorKind::InvalidData, format!("not a reply to any request: {start}"))
 }
 
 /// A command being written into a connection's output.

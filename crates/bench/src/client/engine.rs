@@ -267,8 +267,10 @@ impl<S: Source> Engine<'_, S> {
                 self.exchange.answered(attempt, reply, node_of(index), now);
             });
         }
-        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData) {
-            self.exchange.incidents.add_error("bytes that are not a reply to any request", 1);
+        if let Err(error) = &result
+            && error.kind() == ErrorKind::InvalidData
+        {
+            self.exchange.incidents.add_error(&error.to_string(), 1);
         }
         if result.and_then(|()| connection.flush()).is_err() || event.is_read_closed() || event.is_error() {
             self.close(index, place);
