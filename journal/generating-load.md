@@ -45,7 +45,8 @@ call for each. Holding requests for up to 200 µs, counted as latency, trades on
 
 A client that waits for a reply time-out measures the time-out, not the takeover. A short time-out breaks connections to
 a peer that is only syncing. So silence starts a refetch of the slot map after 100 ms, and the connection is abandoned
-only when the map names another owner, or after 2 s.
+only when the node has left the map, or after 2 s. At first it was enough for the oldest request's slot to have moved.
+Saturated runs with no fault then lost dozens of connections, which fits a busy node giving a slot away.
 
 That has a cost for correctness: a client that leaves never hears what a deposed owner says when it wakes. The chaos
 workload adds stray reads, which go to random nodes and wait.

@@ -73,10 +73,6 @@ impl Connection {
         if self.established && self.awaited.is_empty() { 0 } else { now.saturating_sub(self.heard) }
     }
 
-    pub fn oldest(&self) -> Option<&Request> {
-        self.awaited.iter().flatten().next().map(|attempt| &attempt.request)
-    }
-
     pub fn into_attempts(self) -> impl Iterator<Item = Attempt> {
         self.awaited.into_iter().flatten()
     }
@@ -145,8 +141,12 @@ impl Connection {
                     break;
                 }
                 let (reply, rest) = parsed.map_err(|_| unexpected(unparsed))?;
-                if let Some(attempt) = self.awaited.pop_front().ok_or_else(|| unexpected(unparsed))? {
-                    answer(attempt, reply, self.heard);
+                match (self.awaited.pop_front(), reply) {
+                    (Some(Some(attempt)), _) => answer(attempt, reply, self.heard),
+                    (Some(None), _) => {}
+                    // This is how a server turns a new connection away.
+                    (None, Reply::Error(_)) => return Err(ErrorKind::ConnectionRefused.into()),
+                    (None, _) => return Err(unexpected(unparsed)),
                 }
                 unparsed = rest;
             }

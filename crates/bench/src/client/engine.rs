@@ -22,7 +22,7 @@ use crate::history::{Kind, MILLISECOND, Micros, SECOND};
 const TIMER: Token = Token(usize::MAX);
 const CHORE_INTERVAL: Micros = 5 * MILLISECOND;
 const RECONNECT_PAUSE: Micros = 20 * MILLISECOND;
-/// After this much silence the map is fetched again, and followed if it names another owner.
+/// After this much silence the map is fetched again, and a node that has left it is abandoned.
 const SUSPICIOUS_SILENCE: Micros = 100 * MILLISECOND;
 /// A shorter wait is spent polling, because waking from sleep takes about as long.
 const SHORTEST_SLEEP: Micros = 20;
@@ -337,9 +337,8 @@ impl<S: Source> Engine<'_, S> {
             } else if silence > SUSPICIOUS_SILENCE {
                 topology.suspect(node_of(index));
                 self.exchange.map_in_doubt = true;
-                let has_moved =
-                    |oldest: &Request| self.map.owners[usize::from(oldest.slot)] != node_of(index);
-                silence > tuning.reply_timeout || connection.oldest().is_some_and(has_moved)
+                // A node that has only given some slots away is busy, not gone.
+                silence > tuning.reply_timeout || !self.map.owners.contains(&node_of(index))
             } else {
                 false
             };
