@@ -1,18 +1,19 @@
 //! Measures what a worker reports: its load, and the homes that it cannot reach.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use tenure_host::{now, timeout};
-use tenure_pool::MemberId;
+use tenure_host::{now, spawn, timeout};
+use tenure_pool::{Lane, MemberId};
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
 use crate::{Holder, PartitionId, Rate, Report};
 
 const PERIOD: Duration = Duration::from_millis(200);
+const NO_REPLY: Duration = Duration::from_secs(1);
 /// The weight of the newest sample in a running mean.
 const SMOOTHING: f32 = 0.3;
 
@@ -87,24 +88,39 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
     report.other_rate = Rate::new(sum(others) / others.len().max(1) as f32);
 }
 
-/// Asking for a lease is free while the lease is valid, and otherwise shows whether its home can be reached.
+/// Each home that the plan gives this worker partitions on has a task, so that a silent one delays no other.
 pub async fn measure_reach(shared: Rc<Shared>) {
-    let mut unreachable = BTreeSet::new();
+    let watched: Rc<RefCell<BTreeSet<MemberId>>> = Rc::default();
     while !shared.heartbeat.is_retired() {
         shared.ticker.next(PERIOD).await;
-        if shared.heartbeat.seat().is_none() {
-            continue;
+        for &home in shared.needed_homes.borrow().iter().filter(|&&home| watched.borrow_mut().insert(home)) {
+            let (shared, watched) = (shared.clone(), watched.clone());
+            spawn(async move {
+                watch_home(&shared, home).await;
+                watched.borrow_mut().remove(&home);
+            });
         }
-        let homes: Vec<MemberId> = shared.needed_homes.borrow().union(&unreachable).copied().collect();
-        let leases = join_all(homes.iter().map(|&home| timeout(PERIOD, shared.leases.hold(home)))).await;
-        let outcomes: BTreeMap<_, _> = homes.into_iter().zip(leases).collect();
-        unreachable = outcomes
-            .iter()
-            .filter(|(_, lease)| !matches!(lease, Some(Ok(_))))
-            .map(|(home, _)| *home)
-            .collect();
-        shared.heartbeat.report.borrow_mut().unreachable =
-            unreachable.iter().take(LIST_LIMIT).map(|home| home.0).collect();
+    }
+}
+
+/// Ends once the home answers and is no longer needed.
+async fn watch_home(shared: &Shared, home: MemberId) {
+    loop {
+        // Asking for a valid lease is free. Load can make one lapse, so only a home that gives no reply at
+        // all counts as out of reach.
+        let reached = matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(_)))
+            || matches!(timeout(NO_REPLY, shared.pool.read(home, Lane::Lease, 0, 1)).await, Some(Ok(_)));
+        {
+            let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;
+            unreachable.retain(|&member| member != home.0);
+            if !reached && unreachable.len() < LIST_LIMIT {
+                unreachable.push(home.0);
+            }
+        }
+        shared.ticker.next(PERIOD).await;
+        if reached && !shared.needed_homes.borrow().contains(&home) {
+            return;
+        }
     }
 }
 

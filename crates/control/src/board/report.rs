@@ -36,7 +36,7 @@ pub struct Report {
     pub busy_slots: Vec<(u16, u32)>,
     /// A worker of each node to which a connection has just broken.
     pub suspects: Vec<CellId>,
-    /// Homes on which this worker needs a lease and cannot keep one.
+    /// Homes that this worker needs, and that do not answer it.
     pub unreachable: Vec<u16>,
     /// Partitions that the plan has in the wrong place, by what this worker knows.
     pub disputed: Vec<PartitionId>,

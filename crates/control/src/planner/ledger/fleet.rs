@@ -62,6 +62,11 @@ impl Fleet {
         if let Role::Receiver(bin) = self.role(cell) { Some(bin) } else { None }
     }
 
+    /// Another receiver than this one, unless it is alone.
+    pub fn receiver_after(&self, receiver: CellId) -> CellId {
+        self.receivers[self.receivers.partition_point(|&cell| cell <= receiver) % self.receivers.len()]
+    }
+
     pub fn is_leaving(&self, cell: CellId) -> bool {
         self.role(cell) == Role::Leaver
     }

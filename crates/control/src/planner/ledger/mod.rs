@@ -26,7 +26,7 @@ const REST: Duration = Duration::from_millis(350);
 const UNMEASURED: Duration = Duration::from_millis(800);
 /// A move is withdrawn after this long. The root of any withdrawn transfer is watched for as long again.
 const STUCK: Duration = Duration::from_secs(3);
-/// A transfer holds up other moves for at most this long.
+/// A takeover holds up moves for at most this long.
 const PRECEDENCE: Duration = Duration::from_secs(1);
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
 /// balanced by count, and a trickle of requests moves nothing.
@@ -34,8 +34,10 @@ const IDLE_LOAD: f64 = 300.0;
 /// A worker gives or receives an eighth of a fair share of partitions at a time, or a thousandth of all of
 /// them, or an eighth of what it has yet to give, whichever is most, within these bounds.
 const WINDOW: Range<usize> = 4..256;
-/// In the whole fleet. Both ends of a move poll the pool quickly, which slows all moves if they are many.
-const MOST_MOVES: usize = 512;
+/// Moves under way in the whole fleet. Both ends of a move poll the pool quickly, so too many slow one another
+/// until none finishes in time. The limit falls with each move that is [`SLOW`], and rises with each other.
+const FLEET_WINDOW: Range<usize> = 32..512;
+const SLOW: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Root {
@@ -81,6 +83,7 @@ impl Line {
 
 pub struct Ledger {
     lines: Vec<Line>,
+    fleet_window: usize,
     /// No partition had a transfer or needed one, when moves were last ordered.
     settled: bool,
 }
@@ -96,7 +99,7 @@ impl Ledger {
             arrived_at: None,
             ordered_at: placement.transfer.map(|_| now),
         });
-        Ledger { lines: lines.collect(), settled: false }
+        Ledger { lines: lines.collect(), fleet_window: FLEET_WINDOW.end / 4, settled: false }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -139,6 +142,11 @@ impl Ledger {
             return false;
         }
         let surprise = root.owner.is_none() || root.owner != line.placement.transfer.map(Transfer::target);
+        if let Some(Transfer::Move { .. }) = line.placement.transfer {
+            let window = self.fleet_window;
+            let window = if line.ordered_within(SLOW, now) { window + 1 } else { window - 1 };
+            self.fleet_window = window.clamp(FLEET_WINDOW.start, FLEET_WINDOW.end);
+        }
         line.placement = Placement { owner: root.owner, transfer: None };
         (line.arrived_at, line.ordered_at) = (Some(now), None);
         if surprise {
@@ -214,8 +222,11 @@ impl Ledger {
         for line in self.lines.iter_mut().filter(|line| line.epoch.is_some() || !await_roots) {
             let transfer = line.placement.transfer;
             if line.is_orphan(fleet) {
-                let heir =
-                    transfer.map(Transfer::target).filter(can_receive).or(line.goal.filter(can_receive));
+                let heir = match transfer {
+                    // A receiver is busy waiting for the giver, and stops only when the root changes.
+                    Some(Transfer::Move { to }) if can_receive(&to) => Some(fleet.receiver_after(to)),
+                    _ => transfer.map(Transfer::target).filter(can_receive).or(line.goal.filter(can_receive)),
+                };
                 line.order(heir.map(|heir| Transfer::Takeover { heir, epoch: line.epoch.unwrap_or(0) }), now);
             } else if let Some(transfer) = transfer {
                 if matches!(transfer, Transfer::Move { to } if can_receive(&to))
@@ -246,8 +257,8 @@ impl Ledger {
             let ends = |line: &Line| (line.placement.owner, line.goal);
             transfers |= line.placement.transfer.is_some() || line.is_orphan(fleet);
             match (line.placement.transfer, runs.back_mut()) {
-                (Some(_), _) if !line.ordered_within(PRECEDENCE, now) => {}
-                (Some(Transfer::Takeover { .. }), _) => takeovers = true,
+                (Some(_), _) if !reachable(line.home) => {}
+                (Some(Transfer::Takeover { .. }), _) => takeovers |= line.ordered_within(PRECEDENCE, now),
                 (Some(Transfer::Move { to }), _) => {
                     line.placement
                         .owner
@@ -280,7 +291,7 @@ impl Ledger {
         };
         runs.rotate_left(turn % runs.len());
         let mut moves = busy.values().sum::<usize>() / 2;
-        while let Some(mut run) = runs.pop_front().filter(|_| moves < MOST_MOVES) {
+        while let Some(mut run) = runs.pop_front().filter(|_| moves < self.fleet_window) {
             let ready = |&index: &usize| {
                 reachable(self.lines[index].home) && !self.lines[index].arrived_within(REST, now)
             };

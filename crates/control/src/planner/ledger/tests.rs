@@ -100,6 +100,30 @@ fn a_takeover_is_withdrawn_if_the_owner_beats_again_and_its_root_is_still_watche
 }
 
 #[test]
+fn the_receiver_of_a_move_from_a_dead_worker_is_not_its_heir() {
+    let mut bench = Bench::new(2);
+    let moves = bench.plan(&[Active, Leaving, Active]);
+    let takeovers = bench.plan(&[Active, Dead, Active]);
+    let heir = |partition| takeovers.iter().find(|order| order.0 == partition).unwrap().2;
+    let from_the_dead: Vec<_> = moves.iter().filter(|order| order.1 == 1).collect();
+    assert!(!from_the_dead.is_empty());
+    for &(partition, _, transfer) in from_the_dead {
+        assert!(is_takeover(&heir(partition)) && heir(partition).target() != transfer.target());
+    }
+}
+
+#[test]
+fn slow_moves_are_not_joined_by_more() {
+    let mut bench = Bench::new(1);
+    for _ in 0..25 {
+        assert!(bench.plan(&[Active, Active]).len() <= WINDOW.start);
+    }
+    let (before, (partition, ..)) = (bench.ledger.fleet_window, bench.plan(&[Active, Active])[0]);
+    bench.ledger.note_root(partition, Some(Root { epoch: 6, owner: Some(1) }), bench.now);
+    assert!(bench.ledger.fleet_window < before);
+}
+
+#[test]
 fn a_dead_heir_is_replaced() {
     let mut bench = Bench::new(3);
     bench.plan(&[Active, Active, Dead]);
