@@ -21,7 +21,7 @@ valkey-benchmark -p $source_port -n 1000000 -r 2000000000 -P 64 -q \
 transfer() { "$tenure" "$@" --cluster "127.0.0.1:$port"; }
 bench() { "$tenure" bench "$@" --address "127.0.0.1:$port" --keys 100k --out "$work/bench"; }
 beside_load() {
-    echo "== beside 50,000 requests a second"
+    echo '== beside 50,000 requests a second'
     bench steady --skip-load --rate 50k --warmup 1s --duration 3s >"$work/bench.out" 2>&1 &
     "$@"
     # The verdict is printed either way.

@@ -75,6 +75,7 @@ def check_tools(cluster: Cluster) -> None:
     # Its load can make the planner move slots, which it follows and reports.
     complaints = report.replace("WARNING: Cluster slots configuration changed", "").lower()
     assert "error" not in complaints and "warn" not in complaints, report
+    output_of(sys.executable, "tests/clients/redis_py_features.py", cluster.seed)
     print(output_of(sys.executable, "examples/assign_driver.py", cluster.seed), end="")
 
 

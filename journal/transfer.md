@@ -1,0 +1,34 @@
+# Backup, restore and import as clients
+
+## Where a backup reads
+
+It could read the pool directly, sparing the compute nodes. But it would be a second reader of partitions, with no
+lease, racing each owner's cleaner. Through the owners it inherits every guarantee that a `GET` has, and needs only a
+client's password. So it is a client; the direct way was not built.
+
+`SCAN` node by node would miss keys that move to a node whose scan has passed them, and partitions move all evening.
+The backup walks partitions by hash instead (`TENURE.SCAN`), an order that no move changes.
+
+## Speed
+
+A million keys of 1 KB, with `scripts/measure-transfer.sh`, in MB/s with no rate limit. Each row is one run, on a
+32-core machine whose load average was 27 to 60 from other work, so small differences mean nothing.
+
+| Version | Import | Backup | Restore |
+|---|---|---|---|
+| 8 jobs of 128 KiB; import in `SCAN` order | 61 | 377 | 132 |
+| 16 jobs of 64 KiB; import sorted by slot | 133 | 394 | 237 |
+| one transaction and one `MGET` for each slot's keys | 184 | 356 | 275 |
+| names listed ahead on their own thread | 171 | 365 | 230 |
+
+The first import was half as fast as a restore of the same keys. A backup's blocks each hold one partition's keys,
+and become one append; a batch in `SCAN` order touches every partition. Sorting a window of names by slot also let one
+transaction read many keys, where there had been four commands a key.
+
+Listing ahead was meant to remove the pause between windows, and showed no gain. Valkey's one thread spent 3.6 to
+4.0 s of CPU on each gigabyte, listing included, which caps an import from one server near 270 MB/s; the goal of
+200 MB/s was not reached on this busy machine.
+
+Whether applications' latency stays within its limits is also open. In the first two runs a backup at over 200 MB/s
+held them, and in no run did a restore or an import. But in the last three the workload missed them with no transfer
+at all.
