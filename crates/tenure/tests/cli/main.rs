@@ -2,7 +2,10 @@
 
 mod dev;
 mod flags;
+mod load;
 mod operations;
 mod safety;
+mod security;
 mod startup;
 mod support;
+mod upgrades;

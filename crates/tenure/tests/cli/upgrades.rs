@@ -1,0 +1,58 @@
+//! Replacing a cluster's processes, and meeting other releases.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use tempfile::TempDir;
+use tenure_fleet::NodeId::{Compute, Memory};
+use tenure_fleet::{Client, ClientOptions, Reply};
+
+use crate::load::Load;
+use crate::support::{eventually, fails, fleet, port, succeeds};
+
+#[test]
+fn a_rolling_restart_of_every_node_under_load_loses_nothing() {
+    let directory = TempDir::new().unwrap();
+    let mut fleet = fleet(directory.path());
+    fleet.add_compute().unwrap();
+    fleet.wait_until_ready().unwrap();
+    let load = Load::start(fleet.compute_addresses(), ClientOptions::default());
+    for node in fleet.ids() {
+        load.see_progress();
+        fleet.terminate(node).unwrap();
+        assert!(fleet.wait_for_exit(node).unwrap().success(), "{node} did not stop cleanly");
+        fleet.restart(node).unwrap();
+        fleet.wait_until_ready().unwrap();
+    }
+    load.finish();
+    assert!(succeeds(&format!("check --pool {}", fleet.pool())).contains("sound"));
+}
+
+#[test]
+fn nodes_of_another_version_are_refused_by_name() {
+    let hello_from_the_future = [&b"TNRverbs"[..], &99u32.to_le_bytes(), &[0; 16]].concat();
+    let directory = TempDir::new().unwrap();
+    let fleet = fleet(directory.path());
+
+    let mut future_client = TcpStream::connect(fleet.address(Memory(0)).unwrap()).unwrap();
+    future_client.write_all(&hello_from_the_future).unwrap();
+    let log = || std::fs::read_to_string(fleet.log_path(Memory(0))).unwrap();
+    eventually("the memory node's complaint", || log().contains("speaks version 99").then_some(()));
+
+    let mut future_peer = Client::connect(fleet.address(Compute(0)).unwrap()).unwrap();
+    let refusal = future_peer.call(&["TENURE.PEER", "99", "0123456789abcdef"]).unwrap();
+    assert!(matches!(&refusal, Reply::Error(text) if text.contains("another version")), "{refusal:?}");
+
+    let future_memory_node = TcpListener::bind("127.0.0.1:0").unwrap();
+    let pool = future_memory_node.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut stream in future_memory_node.incoming().flatten() {
+            stream.write_all(&hello_from_the_future).and_then(|()| stream.read_to_end(&mut Vec::new())).ok();
+        }
+    });
+    let compute = format!("compute --listen {}", port().address);
+    for command in [&compute, "init", "status"] {
+        fails(&format!("{command} --pool {pool}"), "speaks version 99");
+    }
+}
