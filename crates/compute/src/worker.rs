@@ -23,7 +23,7 @@ use crate::node::Shared;
 use crate::operation::Operation;
 use crate::routing::{self, Lanes, Placement};
 
-const REPLY_ARENA_BYTES: usize = 8 << 20;
+const REPLY_ARENA_BYTES: usize = 2 << 20;
 /// Most replies fit in this, and so never have to be moved while they are encoded.
 const USUAL_REPLY_BYTES: usize = 2 << 10;
 const LETTERS_PER_TURN: usize = 1024;

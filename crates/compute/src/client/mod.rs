@@ -31,7 +31,7 @@ use crate::arena::Arena;
 use crate::commands;
 use crate::worker::Worker;
 
-const READ_ARENA_BYTES: usize = 4 << 20;
+const READ_ARENA_BYTES: usize = 1 << 20;
 const REQUESTS_PER_VISIT: usize = 128;
 /// About a millisecond's work, after which pool replies and lease renewals get their chance.
 const REQUESTS_PER_TURN: usize = 512;
