@@ -17,6 +17,7 @@ use bytes::Bytes;
 use tenure_host::{Instant, Signal, hooks, now, timeout};
 use tenure_pool::{PartitionId, PoolError};
 
+use super::placement::Outlook;
 use crate::forward::Channel;
 use crate::operation::{Answer, Operation, Origin};
 use crate::worker::Worker;
@@ -27,7 +28,7 @@ const HOLD_ALONE: Duration = Duration::from_secs(3);
 /// error for the moment that a planned move takes...
 const HOLD_DURING_MOVE: Duration = Duration::from_secs(1);
 /// ...but not for the length of a takeover.
-const HOLD_DURING_TAKEOVER: Duration = Duration::from_millis(1);
+const HOLD_DURING_TAKEOVER: Duration = Duration::ZERO;
 /// How long a lane that has a new destination waits for the answers that the old one owes.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(1);
@@ -217,14 +218,13 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     let (lanes, now) = (&worker.lanes, now());
     let Some(mut stall) = lanes.stalls.borrow_mut().remove(&partition) else { return TICK };
     stall.held.sort_by_key(|operation| operation.serial);
-    let has_live_owner = worker.placement.has_live_owner(worker, partition);
-    if !has_live_owner {
+    let outlook = worker.placement.outlook(worker, partition);
+    if !outlook.has_live_owner {
         worker.control.wanted(partition);
     }
-    let is_expected_soon = has_live_owner || worker.node.servers.thread_of(partition).is_some();
     let mut held = Vec::with_capacity(stall.held.len());
     for operation in stall.held {
-        match verdict(worker, &operation, now, is_expected_soon) {
+        match verdict(worker, &operation, now, outlook) {
             Some(answer) => operation.conclude(worker, answer),
             None => held.push(operation),
         }
@@ -263,19 +263,17 @@ fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId) 
 }
 
 /// Why a held operation should wait no longer, if it should not.
-fn verdict(worker: &Worker, operation: &Operation, now: Instant, is_expected_soon: bool) -> Option<Answer> {
+fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outlook) -> Option<Answer> {
     if must_go_back(worker, operation) {
         return Some(Answer::Returned);
     }
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
-        Origin::Client(connection, _) if connection.has_hung_up() => Duration::ZERO,
+        Origin::Client(connection, _) if connection.has_hung_up() && !outlook.is_expected_here => {
+            Duration::ZERO
+        }
         Origin::Client(connection, ticket) if connection.has_requests_after(*ticket) => {
-            if is_expected_soon {
-                HOLD_DURING_MOVE
-            } else {
-                HOLD_DURING_TAKEOVER
-            }
+            if outlook.is_expected_soon { HOLD_DURING_MOVE } else { HOLD_DURING_TAKEOVER }
         }
         _ => HOLD_ALONE,
     };

@@ -15,14 +15,33 @@ use crate::worker::Worker;
 /// redirected. By then every node has the same plan, so a client that refetches the map agrees with us.
 const SETTLING: Duration = Duration::from_millis(100);
 
+/// The plan names an heir as soon as the root does. It serves once the old lease has run out and the log is read.
+const RECOVERY: Duration = Duration::from_secs(1);
+
+/// When the plan's latest changes to a partition will have taken effect.
+#[derive(Clone, Copy, Default)]
+struct Changes {
+    settled_at: Instant,
+    recovered_at: Instant,
+}
+
+/// What is ahead of a partition whose work is being held.
+#[derive(Clone, Copy)]
+pub(super) struct Outlook {
+    pub has_live_owner: bool,
+    /// The wait is that of a planned move, not of a takeover.
+    pub is_expected_soon: bool,
+    pub is_expected_here: bool,
+}
+
 pub struct Placement {
     view: RefCell<Rc<View>>,
-    settled_at: RefCell<Vec<Instant>>,
+    changes: RefCell<Vec<Changes>>,
 }
 
 impl Placement {
     pub fn new(view: Rc<View>, partitions: usize) -> Placement {
-        Placement { view: RefCell::new(view), settled_at: RefCell::new(vec![Instant::default(); partitions]) }
+        Placement { view: RefCell::new(view), changes: RefCell::new(vec![Changes::default(); partitions]) }
     }
 
     #[inline]
@@ -37,15 +56,23 @@ impl Placement {
         if Rc::ptr_eq(&old, &new) {
             return false;
         }
-        let mut settled_at = self.settled_at.borrow_mut();
-        let owner = |view: &View, partition| view.route(partition).map(|route| route.owner.identity.node);
-        let moved =
-            (0..settled_at.len() as PartitionId).filter(|&each| owner(&old, each) != owner(&new, each));
-        let hot_slots = old.hot_slots().chain(new.hot_slots());
-        let relayed = hot_slots.filter(|&slot| old.relays(slot) != new.relays(slot));
-        let settled = now() + SETTLING;
-        for partition in moved.chain(relayed.map(|slot| worker.pool.partition_of(slot))) {
-            settled_at[usize::from(partition)] = settled;
+        let (mut changes, now) = (self.changes.borrow_mut(), now());
+        for (partition, changes) in (0..).zip(changes.iter_mut()) {
+            let (before, after) = (old.route(partition), new.route(partition));
+            let [from, to] = [before, after].map(|route| route.map(|route| route.owner));
+            if from.map(|owner| owner.identity.node) != to.map(|owner| owner.identity.node) {
+                changes.settled_at = now + SETTLING;
+            }
+            let has_died =
+                from.and_then(|owner| new.worker(owner.seat.cell)).is_some_and(|owner| !owner.is_alive());
+            if has_died || before.is_some_and(|route| route.failed) {
+                changes.recovered_at = now + RECOVERY;
+            }
+        }
+        for slot in
+            old.hot_slots().chain(new.hot_slots()).filter(|&slot| old.relays(slot) != new.relays(slot))
+        {
+            changes[usize::from(worker.pool.partition_of(slot))].settled_at = now + SETTLING;
         }
         true
     }
@@ -62,7 +89,7 @@ impl Placement {
             return None;
         }
         let address = Ref::filter_map(view, |view| elsewhere(worker, view, slot, is_here, client)).ok()?;
-        (now() >= self.settled_at.borrow()[usize::from(partition)]).then_some(address)
+        (now() >= self.changes.borrow()[usize::from(partition)].settled_at).then_some(address)
     }
 
     /// The other node to forward to. After the owner has returned work, `try_receiver` prefers the receiver
@@ -83,10 +110,17 @@ impl Placement {
         nodes.find(|&node| node != worker.node.id())
     }
 
-    /// A broken channel tells of a death before the plan does.
-    pub(super) fn has_live_owner(&self, worker: &Worker, partition: PartitionId) -> bool {
-        live_route(worker, &self.view(), partition)
-            .is_some_and(|route| !worker.channels.has_failed(route.owner.identity.node))
+    pub(super) fn outlook(&self, worker: &Worker, partition: PartitionId) -> Outlook {
+        let owner = live_route(worker, &self.view(), partition).map(|route| route.owner.identity.node);
+        let is_served_here = worker.node.servers.thread_of(partition).is_some();
+        // A broken channel tells of a death before the plan does.
+        let has_live_owner = owner.is_some_and(|owner| !worker.channels.has_failed(owner));
+        let is_recovering = now() < self.changes.borrow()[usize::from(partition)].recovered_at;
+        Outlook {
+            has_live_owner,
+            is_expected_soon: is_served_here || has_live_owner && !is_recovering,
+            is_expected_here: is_served_here || owner == Some(worker.node.id()),
+        }
     }
 }
 
