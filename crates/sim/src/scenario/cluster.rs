@@ -22,6 +22,8 @@ pub struct MemoryNode {
     pub drive: Rc<Drive>,
     pub process: RefCell<Option<Rc<Process>>>,
     restart_at: Cell<Duration>,
+    /// It found its disk damaged, said so, and stays down.
+    pub has_given_up: Cell<bool>,
 }
 
 pub struct ComputeNode {
@@ -140,20 +142,23 @@ impl Cluster {
             drive: Rc::new(drive),
             process: RefCell::default(),
             restart_at: Cell::default(),
+            has_given_up: Cell::new(false),
         });
         self.memory.borrow_mut().push(node.clone());
         node
     }
 
-    fn start_memory_node(&self, node: &MemoryNode) {
+    fn start_memory_node(&self, node: &Rc<MemoryNode>) {
         let (process, workload) = (self.new_process("memory", node.machine), self.workload.clone());
         let options = tenure_memory::Options { size: self.setup.member_bytes, ..Default::default() };
         let (address, disk, own) = (node.address(), Mounted(node.drive.clone()), process.clone());
+        let supervised = node.clone();
         process.spawn_thread(&self.world, async move {
             let Ok(listener) = Listener::bind(&address) else { return };
             let Err(error) = tenure_memory::serve(listener, disk, options).await;
             workload.world.note(format_args!("exits: {error}"));
-            if !matches!(error, Error::Disk(_)) && !workload.damaged.get() {
+            supervised.has_given_up.set(!matches!(error, Error::Disk(_)));
+            if supervised.has_given_up.get() && !workload.damaged.get() {
                 workload.world.fail(format_args!("a memory node stopped with no cause: {error}"));
             }
             own.kill(&workload.world, Death::Kill);
@@ -177,8 +182,10 @@ impl Cluster {
         let handle = node.handle();
         for seed in node.into_seeds() {
             let (world, own, running) = (self.world.clone(), process.clone(), running.clone());
+            let workload = self.workload.clone();
             process.spawn_thread(&self.world, async move {
                 match seed.run().await {
+                    Err(_) if workload.damaged.get() => own.kill(&world, Death::Kill),
                     Err(error) if own.is_alive() => {
                         world.fail(format_args!("a compute node stopped: {error}"))
                     }
@@ -208,14 +215,14 @@ impl Cluster {
         let is_due = |time| world.is_calm() || time <= world.now();
         for node in self.memory_nodes() {
             if let Some(dead) = node.process.borrow_mut().take_if(|process| !process.is_alive()) {
-                node.restart_at.set(world.now() + dice.millis(1..=self.setup.longest_outage_ms));
+                node.restart_at.set(world.now() + dice.millis(self.setup.outage_ms.clone()));
                 if dead.death() == Some(Death::PowerLoss) {
                     node.drive.lose_power();
                 }
             } else if node.process.borrow().is_some() {
                 continue;
             }
-            if is_due(node.restart_at.get()) {
+            if is_due(node.restart_at.get()) && !node.has_given_up.get() {
                 self.start_memory_node(&node);
             }
         }

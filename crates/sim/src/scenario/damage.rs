@@ -14,34 +14,47 @@ use crate::world::Death;
 /// A rollback shows only once another memory node has a note of a later point, which takes this long.
 const WITNESS_DELAY: Duration = Duration::from_millis(2500);
 
+/// How long the clients go on after the damage.
+const AFTERMATH: Duration = Duration::from_secs(2);
+
 impl Cluster {
     /// Call in a calm.
     pub async fn damage_a_disk(self: &Rc<Self>) {
         let (world, dice) = (&self.world, &self.world.dice);
         let node = self.memory_nodes().swap_remove(self.setup.damaged_member.into());
         let old_copy = node.drive.platters.borrow().clone();
-        sleep(WITNESS_DELAY).await;
+        let is_recent = self.setup.theme == Theme::OldDisk && dice.one_in(2);
+        sleep(if is_recent { dice.millis(2..=500) } else { WITNESS_DELAY }).await;
         world.note(format_args!("FAULT {:?} (memory{})", self.setup.theme, node.machine.0));
         node.kill(world, Death::Kill);
         node.drive.lose_power();
         self.workload.damaged.set(true);
-        let mut platters = node.drive.platters.borrow_mut();
+        let in_journal = self.setup.theme == Theme::FlippedBits && dice.one_in(5);
         match self.setup.theme {
-            Theme::OldDisk => *platters = old_copy,
-            Theme::EmptyDisk => *platters = self.blank_platters(),
-            _ => {
-                for _ in 0..dice.magnitude(1..=64) {
-                    let area = &mut platters[usize::from(!dice.one_in(20))];
-                    // Most of a disk is zeros that nobody reads.
-                    let tries = (0..4).map(|_| dice.below(area.len())).collect::<Vec<_>>();
-                    let offset = tries.iter().copied().find(|&offset| area[offset] != 0).unwrap_or(tries[0]);
-                    world.note(format_args!("flips a bit at {offset} of {}", area.len()));
-                    area[offset] ^= 1 << dice.below(8);
-                }
-            }
+            Theme::OldDisk => drop(node.drive.platters.replace(old_copy)),
+            Theme::EmptyDisk => drop(node.drive.platters.replace(self.blank_platters())),
+            _ => self.flip_bits(&mut node.drive.platters.borrow_mut()[usize::from(!in_journal)]),
         }
-        if dice.one_in(2) {
+        // Only running workers can have witnessed a short rollback. A damaged last batch is one: it looks torn.
+        if !in_journal && !is_recent && dice.one_in(2) {
             self.compute_nodes().iter().for_each(|node| node.process.kill(world, Death::Kill));
+        }
+        if self.setup.theme == Theme::FlippedBits && !in_journal {
+            self.make_trouble(AFTERMATH).await;
+            self.calm();
+        } else {
+            sleep(AFTERMATH).await;
+        }
+    }
+
+    fn flip_bits(&self, area: &mut [u8]) {
+        let dice = &self.world.dice;
+        for _ in 0..dice.magnitude(1..=250) {
+            // Most of a disk is zeros that nobody reads.
+            let tries = [(); 4].map(|()| dice.below(area.len()));
+            let offset = tries.into_iter().find(|&offset| area[offset] != 0).unwrap_or(tries[0]);
+            self.world.note(format_args!("flips a bit at {offset} of {}", area.len()));
+            area[offset] ^= 1 << dice.below(8);
         }
     }
 

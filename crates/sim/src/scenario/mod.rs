@@ -125,7 +125,6 @@ impl Cluster {
         }
         if !matches!(self.setup.theme, Theme::Plain | Theme::FullPool) {
             self.damage_a_disk().await;
-            sleep(Duration::from_secs(2)).await;
         }
         shift.set(false);
         while Rc::strong_count(&shift) > 1 {

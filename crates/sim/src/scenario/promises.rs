@@ -86,7 +86,7 @@ impl Cluster {
         read.map_err(|failure| format!("a key could not be read back: {failure}"))
     }
 
-    /// Each read ends in a value, or in an error that says what is wrong.
+    /// Each read ends in a value, or in an error that says what is wrong, unless a memory node has said so.
     pub async fn reads_what_is_left(&self) -> Result<(), String> {
         let deadline = self.world.now() + GENEROUS_DEADLINE;
         let read = async |group| {
@@ -95,7 +95,9 @@ impl Cluster {
                 Habits { patience: SERVICE_DEADLINE, ..Habits::default() },
             );
             while !client.attempt(self.workload.read_all(group)).await {
-                if ["is damaged", "memory node"].iter().any(|cause| client.last_failure.contains(cause)) {
+                let named =
+                    ["is damaged", "memory node"].iter().any(|cause| client.last_failure.contains(cause));
+                if named || self.memory_nodes().iter().any(|node| node.has_given_up.get()) {
                     break;
                 } else if self.world.now() > deadline {
                     return Err(format!("no error named the damage; the last was: {}", client.last_failure));

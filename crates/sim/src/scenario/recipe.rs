@@ -31,6 +31,8 @@ pub enum Recipe {
     ColdReads,
     /// Memory nodes lose power in the middle of writes
     PowerLoss,
+    /// Memory nodes stay down for longer than anyone waits
+    LongOutage,
     /// The pool stays about two thirds full
     Crowded,
     FullPool,
@@ -79,11 +81,18 @@ impl Recipe {
             }
             Recipe::PowerLoss => {
                 press(&[KillMemoryAtStep, KillMemoryAtStep, PowerCut, FailSync], 300, &[]);
-                (setup.disk_latency, setup.longest_outage_ms) = (Duration::from_millis(3), 100);
+                (setup.disk_latency, setup.outage_ms) = (Duration::from_millis(3), 1..=100);
+            }
+            Recipe::LongOutage => {
+                press(&[KillMemory, Leave, Join, KillCompute], 1500, &[]);
+                (setup.trouble, setup.outage_ms) = (Duration::from_secs(16), 10_000..=14_000);
             }
             Recipe::Crowded => (setup.fill_percent, setup.busy_groups) = (65, 400),
             Recipe::FullPool => setup.theme = Theme::FullPool,
-            Recipe::FlippedBits => setup.theme = Theme::FlippedBits,
+            Recipe::FlippedBits => {
+                press(&[Join, Leave, KillCompute, KillFleet], 700, &[EARLY_CYCLES, ANY_VICTIM]);
+                (setup.theme, setup.trouble) = (Theme::FlippedBits, Duration::from_secs(1));
+            }
             Recipe::OldDisk | Recipe::EmptyDisk => {
                 setup.theme = if self == Recipe::OldDisk { Theme::OldDisk } else { Theme::EmptyDisk };
                 // A lone member has no other to witness its history.

@@ -1,5 +1,6 @@
 //! What a seed decides before the run: the cluster's shape, the keys, and the kind of trouble.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tenure_store::Policy::{self, Adaptive, ShortcutsOnly, ValuesOnly};
@@ -36,7 +37,7 @@ pub struct Setup {
     /// Provocations that are surely on.
     pub provoked: Vec<&'static str>,
     /// Of a memory node that has died.
-    pub longest_outage_ms: u64,
+    pub outage_ms: RangeInclusive<u64>,
     pub stubborn_odds: usize,
     pub any_key_odds: usize,
     pub weather: Weather,
@@ -76,7 +77,7 @@ impl Setup {
                 .chain([dice.pick(&FAULTS)])
                 .collect(),
             provoked: Vec::new(),
-            longest_outage_ms: 2500,
+            outage_ms: 1..=2500,
             stubborn_odds: 3,
             any_key_odds: 6,
             weather: Weather {
@@ -114,7 +115,7 @@ impl Setup {
         }
     }
 
-    pub fn still_groups(&self) -> std::ops::Range<usize> {
+    pub fn still_groups(&self) -> Range<usize> {
         self.busy_groups..self.busy_groups + STILL_GROUPS
     }
 
