@@ -136,7 +136,9 @@ impl Ledger {
     /// `root` is `None` if it is damaged. True if the partition has gone somewhere that was not ordered.
     pub fn note_root(&mut self, partition: PartitionId, root: Option<Root>, now: Instant) -> bool {
         let line = &mut self.lines[usize::from(partition)];
-        let root = root.unwrap_or(Root { epoch: line.epoch.unwrap_or(0), owner: line.placement.owner });
+        // A damaged root never changes, but its clients need a live worker to tell them what is wrong.
+        let stand_in = line.placement.transfer.map(Transfer::target).or(line.placement.owner);
+        let root = root.unwrap_or(Root { epoch: line.epoch.unwrap_or(0), owner: stand_in });
         line.epoch = Some(root.epoch);
         if root.owner == line.placement.owner {
             return false;
