@@ -86,8 +86,11 @@ impl Pool {
 
         // Links to an earlier run close first, so that nothing more can be witnessed through them.
         member.doubt();
-        let witnessed = member.witnessed().map(|history| history.end());
-        let covers_all = notes.into_iter().chain([witnessed]).flatten().all(|point| history.covers(point));
+        let objection = self
+            .exchange_objections(member, link, &history)
+            .await
+            .map_err(|lost| member.unreachable(lost))?;
+        let covers_all = notes.into_iter().chain([objection]).flatten().all(|point| history.covers(point));
         let is_latest = covers_all && history.incarnation == entry.incarnation;
         if !is_latest && !hooks::sabotaged("S15") {
             hooks::probe("pool: refused an old disk");
@@ -95,6 +98,9 @@ impl Pool {
         }
         if notes.iter().flatten().all(|note| note.boot != history.greeting.boot) {
             self.0.unnoted_start.notify();
+        }
+        if member.witnessed().is_some_and(|before| before.greeting.boot != history.greeting.boot) {
+            self.listen_for_objections(member, link);
         }
         member.vouch(history);
         Ok(())

@@ -15,6 +15,7 @@ mod line;
 mod member;
 mod membership;
 mod notes;
+mod objection;
 mod open;
 mod options;
 mod pool;

@@ -106,7 +106,7 @@ fn lacks(note: Point, seen: Point) -> bool {
 
 /// A note of a run that this worker never met means that the member has restarted since, or that it is an
 /// old copy that was admitted while this keeper was away. A fresh admission tells which.
-fn doubt_if_contradicted(member: &Member, note: Point) {
+pub(crate) fn doubt_if_contradicted(member: &Member, note: Point) {
     let contradicted =
         member.witnessed().is_some_and(|history| note.boot != history.greeting.boot && !history.covers(note));
     if contradicted && member.vouched.get() {
