@@ -59,6 +59,7 @@ impl Arena {
             free = Some(self.chunks.len());
             self.chunks.push(BytesMut::with_capacity(CHUNK_BYTES));
         }
+        let free = free.filter(|_| !hooks::provoke("compute: find no free chunk"));
         self.exhausted = free.is_none();
         self.current = match free {
             Some(index) => self.chunks[index].split_off(0),
