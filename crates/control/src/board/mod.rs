@@ -166,6 +166,15 @@ mod tests {
     }
 
     #[test]
+    fn a_board_full_of_the_dead_is_emptied_by_a_joiner() {
+        with_pool(async |pool, _| {
+            while claim(&pool, &report()).await.unwrap().is_some() {}
+            reclaim_silent(&pool, Duration::ZERO).await.unwrap();
+            assert!(claim(&pool, &report()).await.unwrap().is_some());
+        });
+    }
+
+    #[test]
     fn a_reclaimed_cell_is_reused_with_any_one_member_alive() {
         with_pool(async |pool, nodes| {
             let first = claim(&pool, &report()).await.unwrap().unwrap();

@@ -36,6 +36,20 @@ fn a_witness_refuses_an_old_copy_until_the_latest_disk_is_back() {
     });
 }
 
+/// A lone member has no notes, so only the objection can tell the others.
+#[test]
+fn a_witness_stops_workers_that_saw_nothing_amiss() {
+    run(async {
+        let mut nodes = initialised(1).await;
+        let (witness, member) = (open(&nodes).await, MemberId(0));
+        let old = copy_disk(&mut nodes[0]);
+        write(&witness, member).await;
+        replace_disk(&mut nodes[0], &old);
+        assert_eq!(verdict(&witness, member).await, Some(Refusal::OldCopy));
+        assert_eq!(verdict(&open(&nodes).await, member).await, Some(Refusal::OldCopy));
+    });
+}
+
 #[test]
 fn notes_outlive_their_witness() {
     run(async {

@@ -288,7 +288,9 @@ impl<'a> Search<'a> {
                 }
                 Step::Saw(_) | Step::SawLength(_) => return None,
                 Step::Put(token, deadline) => Some(Held { content: Content(token, 1), deadline }),
-                Step::PutIfAbsent(_) if held.is_some() && !(may_expire && expiring) => held,
+                Step::PutIfAbsent(token) if held.is_some() && !(may_expire && expiring) => {
+                    Some(held.filter(|_| !self.places.contains_key(&token))?)
+                }
                 Step::PutIfAbsent(token) => changed(Content(token, 1)),
                 Step::Delete => None,
                 Step::Increment => changed(Content(content.unwrap_or_default().0 + 1, 0)),
