@@ -106,9 +106,11 @@ pub async fn measure_reach(shared: Rc<Shared>) {
 /// Ends once the home answers and is no longer needed.
 async fn watch_home(shared: &Shared, home: MemberId) {
     loop {
+        // Without a seat, the lease word is somebody else's, and claiming it would revoke their lease.
+        let is_seated = shared.heartbeat.seat().is_some();
         // Asking for a valid lease is free. Load can make one lapse, so only a home that gives no reply at
         // all counts as out of reach.
-        let reached = matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(_)))
+        let reached = is_seated && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(_)))
             || matches!(timeout(NO_REPLY, shared.pool.read(home, Lane::Lease, 0, 1)).await, Some(Ok(_)));
         {
             let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;

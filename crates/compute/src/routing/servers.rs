@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tenure_pool::{PartitionId, SLOTS};
 use tenure_store::Standing;
 
-use crate::worker::Worker;
+use crate::worker::{Letter, Worker};
 
 const NOBODY: u16 = u16::MAX;
 
@@ -31,8 +31,16 @@ impl Servers {
         serving.retain(|&partition| {
             matches!(worker.store.standing(partition), Standing::Serving | Standing::Leaving)
         });
+        let mut vacated = false;
         for &gone in served.iter().filter(|partition| serving.binary_search(partition).is_err()) {
-            let _ = self.0[usize::from(gone)].compare_exchange(worker.thread, NOBODY, Relaxed, Relaxed);
+            vacated |=
+                self.0[usize::from(gone)].compare_exchange(worker.thread, NOBODY, Relaxed, Relaxed).is_ok();
+        }
+        if vacated {
+            // This worker may have been deposed before it began to serve, and displaced the true owner here.
+            for postbox in &worker.node.postboxes {
+                postbox.send([Letter::Errand(Box::new(|worker| worker.store.changed().notify()))]);
+            }
         }
         for &partition in &serving {
             // A sibling that has not yet noticed its loss must not displace the new owner.
