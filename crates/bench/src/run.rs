@@ -62,9 +62,7 @@ pub fn measure(plan: Plan, args: &Args) -> Result<Option<Measurement>> {
 }
 
 fn views(plan: &Plan, args: &Args) -> Result<Vec<ClientOptions>> {
-    let read = |path| fs::read_to_string(path).context("cannot read the password file");
-    let password = args.given.password_file.as_ref().map(read).transpose()?;
-    let password = password.map(|text| text.lines().next().unwrap_or_default().trim().to_owned());
+    let password = args.given.password_file.as_deref().map(tenure_verbs::read_password).transpose()?;
     let trust = args.trust.load()?;
     let view = |source| ClientOptions {
         password: password.clone(),

@@ -8,12 +8,13 @@ use std::thread;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tenure_tls::Trust;
+use tenure_verbs::read_password;
 
 use crate::cluster::{Cluster, SlotMap};
 use crate::connection::{Connection, Endpoint};
 use crate::destination::{Loader, open_destination};
 use crate::listing::{Job, list_ahead};
-use crate::options::{Options, read_password};
+use crate::options::Options;
 use crate::pace::{Batcher, Pace};
 use crate::source::Source;
 use crate::workers::run_jobs;

@@ -16,5 +16,3 @@ mod record;
 pub mod restore;
 mod source;
 mod workers;
-
-pub use options::read_password;

@@ -1,9 +1,9 @@
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use tenure_tls::TrustArgs;
+use tenure_verbs::read_password;
 
 use crate::connection::Endpoint;
 
@@ -31,12 +31,6 @@ impl Options {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
         Ok(Endpoint { address: self.cluster.clone(), user: None, password, trust: self.trust.load()? })
     }
-}
-
-pub fn read_password(path: &Path) -> Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let password = text.trim_start_matches('\u{feff}').lines().map(str::trim).find(|line| !line.is_empty());
-    password.map(str::to_owned).with_context(|| format!("{} holds no password", path.display()))
 }
 
 fn parse_rate(text: &str) -> Result<u64> {

@@ -12,5 +12,5 @@ pub mod wire;
 pub use greeting::{Greeting, Point};
 pub use handshake::ConnectError;
 pub use link::{Link, LinkLost, Traffic};
-pub use secrets::{Proof, Secrets, SecretsError};
+pub use secrets::{Proof, Secrets, SecretsError, read_password};
 pub use wire::MAX_VERB_BYTES;

@@ -35,7 +35,9 @@ impl Secrets {
     /// Reads one secret a line, and rereads the file every second, so that rotation needs no restart.
     pub fn from_file(path: &Path) -> Result<Secrets, SecretsError> {
         let path = path.to_owned();
-        Reloaded::every_second(format!("the secrets in {path:?}"), move || read_lines(&path)).map(Secrets)
+        let what = format!("the secrets in {path:?}");
+        let load = move || Ok(read_lines(&path)?.into_iter().map(String::into_bytes).collect());
+        Reloaded::every_second(what, load).map(Secrets)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,11 +75,16 @@ fn digest(secret: &[u8], purpose: &str, challenges: [u128; 2]) -> Hmac<Sha256> {
         .chain_update(purpose)
 }
 
-fn read_lines(path: &Path) -> Result<Vec<Vec<u8>>, SecretsError> {
-    let text = fs::read(path).map_err(|error| SecretsError::Unreadable(path.to_owned(), error))?;
-    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
-    let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
-    let secrets: Vec<Vec<u8>> = lines.map(Vec::from).collect();
+/// The one that a client presents.
+pub fn read_password(path: &Path) -> Result<String, SecretsError> {
+    Ok(read_lines(path)?.swap_remove(0))
+}
+
+/// Only text will do: random bytes would fall apart into short secrets wherever one is a line's end.
+fn read_lines(path: &Path) -> Result<Vec<String>, SecretsError> {
+    let text = fs::read_to_string(path).map_err(|error| SecretsError::Unreadable(path.to_owned(), error))?;
+    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim_ascii);
+    let secrets: Vec<String> = lines.filter(|line| !line.is_empty()).map(str::to_owned).collect();
     if secrets.is_empty() { Err(SecretsError::Empty(path.to_owned())) } else { Ok(secrets) }
 }
 
@@ -105,6 +112,15 @@ mod tests {
         let secrets = Secrets::new(["secret"]);
         let proof = secrets.prove("client", [1, 2]);
         assert!(!secrets.accepts("server", [1, 2], &proof) && !secrets.accepts("client", [1, 3], &proof));
+    }
+
+    #[test]
+    fn a_file_is_read_with_any_line_ending_but_must_be_text() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "\u{feff}one \rtwo\r\n\nthree").unwrap();
+        assert_eq!(read_lines(file.path()).unwrap(), ["one", "two", "three"]);
+        fs::write(&file, b"\xff\xfea\0").unwrap();
+        assert!(read_lines(file.path()).unwrap_err().to_string().contains("UTF-8"));
     }
 
     #[test]

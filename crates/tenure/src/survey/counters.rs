@@ -50,7 +50,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(password_file: Option<&Path>, trust: Option<Trust>) -> Result<Reader> {
-        let password = password_file.map(tenure_transfer::read_password).transpose()?;
+        let password = password_file.map(tenure_verbs::read_password).transpose()?;
         Ok(Reader {
             options: ClientOptions { timeout: PATIENCE, password, trust, source: None },
             last_reads: BTreeMap::new(),
