@@ -1,0 +1,13 @@
+# From the repository's root: docker build --file deploy/Dockerfile --tag tenure:0.1.0 .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo build --release --locked --package tenure && strip --strip-debug target/release/tenure
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/tenure /usr/local/bin/tenure
+RUN install --directory --owner 10001 --group 10001 /data
+USER 10001:10001
+WORKDIR /data
+ENTRYPOINT ["tenure"]

@@ -1,0 +1,59 @@
+# Cluster clients start here, and then connect to the pods.
+apiVersion: v1
+kind: Service
+metadata: {name: tenure}
+spec:
+  selector: {app: tenure-compute}
+  ports:
+    - {name: cluster, port: 7000}
+    - {name: any-key, port: 6379}
+---
+# The autoscaler sets the replicas.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: tenure-compute}
+spec:
+  strategy: {rollingUpdate: {maxSurge: 25%, maxUnavailable: 0}}
+  selector: {matchLabels: {app: tenure-compute}}
+  template:
+    metadata:
+      labels: {app: tenure-compute}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7200"}
+    spec:
+      terminationGracePeriodSeconds: 35
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      volumes:
+        - {name: secrets, secret: {secretName: tenure}}
+      containers:
+        - name: compute
+          image: tenure
+          envFrom: [{configMapRef: {name: tenure}}]
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          env: [{name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}]
+          args:
+            - compute
+            - --listen=0.0.0.0:7000
+            - --advertise=$(POD_IP):7000
+            - --any-key-listen=0.0.0.0:6379
+            - --metrics-listen=0.0.0.0:7200
+            - --cache=256MiB
+          ports:
+            - {name: cluster, containerPort: 7000}
+            - {name: any-key, containerPort: 6379}
+            - {name: metrics, containerPort: 7200}
+          # No CPU limit: throttling is a freeze, and a node that is frozen for a lease is taken over.
+          resources:
+            requests: {cpu: "1", memory: 640Mi}
+            limits: {memory: 640Mi}
+          readinessProbe: {httpGet: {path: /ready, port: metrics}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /health, port: metrics}, periodSeconds: 10}
+          volumeMounts: [{name: secrets, mountPath: /etc/tenure, readOnly: true}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: tenure-compute}
+spec:
+  maxUnavailable: 25%
+  selector: {matchLabels: {app: tenure-compute}}

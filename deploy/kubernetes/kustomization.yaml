@@ -1,0 +1,22 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [memory.yaml, init.yaml, compute.yaml, autoscaler.yaml]
+
+# Set newName to where you pushed the image.
+images:
+  - {name: tenure, newName: tenure, newTag: 0.1.0}
+
+# Editing the settings must not restart the memory nodes, nor run init again.
+generatorOptions: {disableNameSuffixHash: true}
+configMapGenerator:
+  - name: tenure
+    literals:
+      - TENURE_POOL=tenure-memory-0.tenure-memory:7100,tenure-memory-1.tenure-memory:7100
+      - TENURE_SECRET_FILE=/etc/tenure/secret
+      - TENURE_PASSWORD_FILE=/etc/tenure/password
+      - TENURE_LOG_FORMAT=json
+      # For TLS, add these files to the Secret before the first start.
+      # - TENURE_TLS_CERT=/etc/tenure/node.pem
+      # - TENURE_TLS_KEY=/etc/tenure/node.key
+      # - TENURE_TLS_CA=/etc/tenure/ca.pem
+      # - TENURE_TLS_NAME=tenure

@@ -1,0 +1,52 @@
+apiVersion: v1
+kind: Service
+metadata: {name: tenure-memory}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: tenure-memory}
+  ports: [{name: pool, port: 7100}]
+---
+# Never lower the replicas: each memory node has the only copy of its data.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: tenure-memory}
+spec:
+  replicas: 2
+  serviceName: tenure-memory
+  podManagementPolicy: Parallel
+  selector: {matchLabels: {app: tenure-memory}}
+  template:
+    metadata: {labels: {app: tenure-memory}}
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      volumes:
+        - {name: secrets, secret: {secretName: tenure}}
+      containers:
+        - name: memory
+          image: tenure
+          envFrom: [{configMapRef: {name: tenure}}]
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          args: [memory, "--listen=0.0.0.0:7100", --dir=/data/node, --size=4GiB]
+          ports: [{name: pool, containerPort: 7100}]
+          resources:
+            requests: {cpu: "1", memory: 5Gi}
+            limits: {memory: 5Gi}
+          readinessProbe: {tcpSocket: {port: pool}, periodSeconds: 2}
+          volumeMounts:
+            - {name: secrets, mountPath: /etc/tenure, readOnly: true}
+            - {name: data, mountPath: /data}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 6Gi}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: tenure-memory}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: tenure-memory}}
