@@ -111,11 +111,15 @@ impl Output {
     pub fn write_to(&mut self, stream: &Stream) -> io::Result<()> {
         self.socket_is_full = false;
         while let Some(Place::Ready(_)) = self.places.front() {
-            let ready = self.places.iter().take(PIECES_PER_WRITE).map_while(|place| match place {
-                Place::Ready(reply) => Some(IoSlice::new(reply)),
-                Place::Waiting { .. } => None,
-            });
-            let written = stream.try_write(&ready.collect::<SmallVec<[_; PIECES_PER_WRITE]>>())?;
+            // Filled in place: collecting would move all its 4 KiB, even for one reply.
+            let written = {
+                let mut ready = SmallVec::<[_; PIECES_PER_WRITE]>::new();
+                for place in self.places.iter().take(PIECES_PER_WRITE) {
+                    let Place::Ready(reply) = place else { break };
+                    ready.push(IoSlice::new(reply));
+                }
+                stream.try_write(&ready)?
+            };
             match written {
                 Some(count) => self.discard(count),
                 None => {
