@@ -168,7 +168,10 @@ impl Heartbeat {
         }
         if old.mark().generation > seat.generation {
             hooks::probe("control: evicted from the board");
-            tracing::warn!(cell = seat.cell, "this worker was thought dead and lost its cell; joining again");
+            tracing::warn!(
+                cell = seat.cell,
+                "this worker lost its cell, as if dead or to a rival; joining again"
+            );
             self.seat.set(None);
             return Ok(true);
         }

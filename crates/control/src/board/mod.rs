@@ -73,7 +73,8 @@ impl Copies {
         cells: Range<CellId>,
     ) -> Result<Copies, PoolError> {
         let mut failure = None;
-        for patience in [RESPITE, 20 * RESPITE] {
+        // Joiners that disagree on the first member claim the same cells, so a slow one is not soon dropped.
+        for patience in [5 * RESPITE, 20 * RESPITE] {
             let reads = members.iter().map(|&member| timeout(patience, read(pool, member, cells.clone())));
             let mut copies = Vec::new();
             for (&member, reply) in members.iter().zip(join_all(reads).await) {

@@ -1,0 +1,69 @@
+# The control plane
+
+## The problem
+
+A killed node's keys must be back in 0.5 s. The lease wait takes 262 ms of that, which leaves about 200 ms to notice,
+choose heirs and tell them. The only shared thing is a pool of byte arrays, and a worker's cost must not grow between
+24 and 1,000 nodes.
+
+## Decisions made on paper
+
+These were chosen by arithmetic, and the losing sides were not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Evidence of death | A broken connection *and* one missed beat; else five | The connection alone revokes a beating node. Beats every 25 ms would be four times the synced writes. |
+| Three copies of the board | Beat on all; the greatest generation and beat wins | One active copy with failover: workers that disagree on which is active evict one another. |
+| Publishing | A log of deltas, polled at its tail | Rereading a plan of 1,000 workers on each change is tens of kilobytes a worker a change. A move's delta is at most 16 bytes and an 88-byte header. |
+| Election | An append to that log | A separate planner word would not stop a deposed planner's appends, and needs its own poll. |
+| The planner's own death | Everyone judges it, and the winner's first plan carries the verdict | Electing first and then counting silence is 500 + 500 + 262 ms. |
+| Who paces moves | The planner | A receiver that paces itself leaves the giver polling for an offer for seconds. |
+
+The balancer is tested apart from all that. On two million keys of Zipf 0.99, scattered afresh twenty times, from 4
+workers on 128 partitions to 1,000 on 16,384, no worker with more than one partition passes 1.25 times the mean after
+two passes. After each of ten evenings a worker averages at most six runs.
+
+## What measuring changed
+
+Most figures are from `experiments/control_times.py`, on a machine whose 32 cores were shared and whose load average
+was 30 to 120. They show causes, not best cases. The present times are in `docs/control-plane.md`.
+
+**Frames cost more than bytes.** With 384 workers as threads and four memory nodes, the memory nodes were 70% busy at
+idle and saturated in a join, with 40% of their profile in one kernel spin-lock routine. I had expected the
+planner's scans of 16,384 partitions to limit it; its thread was 22% busy. Half the fleet joined in 8.6 s with moves
+dealt round all pairs, and in 6.9 s once each pair's window was filled together, so that their polls share frames (96
+workers: 2.9 s, then 1.6 s, the first also without a fleet-wide cap). Polling the plan every other tick while nothing
+moves took an idle worker from 142 frames a second to 118.
+
+**A window of a fair share is wrong for a crowded worker.** One cold start of 48 nodes was not balanced after 30 s.
+It did not recur, so the cause is inferred: an early starter had most partitions, and gave away 42 at a time. A
+giver's window now grows with what it has to give, and a first plan waits for arrivals to pause. Later cold starts
+took 0.4 to 1.0 s.
+
+**A frozen planner took its sibling threads' keys with it for 1.3 s**, because the new planner counted their silence
+from zero. Followers now listen to them once the planner is late: 0.77 and 0.82 s. A third round, at 1.27 s, led to
+starting that sooner, which has not been timed again.
+
+**Moves collapsed under overload.** With 256 nodes on starved cores, moves older than a second stopped counting against
+the windows, so more were added. Slow lease claims were also reported as unreachable homes, so load alone caused
+takeovers. Now every move counts, the fleet's window shrinks while moves are slow, and only a home that gives no reply
+for a second is unreachable. One run each:
+
+| 256 nodes, load average 60 to 120 | Before | After |
+|---|---|---|
+| Offers that timed out | 450 | 6 |
+| Handovers that ended as takeovers | 361 | 0 |
+| Takeovers from a live owner | 14 | 0 |
+
+It was still slow there: 10.8 s to join, 12.8 s to leave, 0.9 s for a kill and 1.8 s for a freeze. That machine cannot
+say how much of this is the design's. 1,000 processes have not been run.
+
+**A rising load looked like a hot slot.** Slots' rates were instantaneous and the mean was smoothed, so the head of an
+ordinary Zipf load got relays as traffic began. Both are now instantaneous, and a marginal slot must stay hot for
+0.4 s.
+
+## What will break first
+
+Each of the three board members answers about 17 frames a second for every worker (10 beats, and 7 polls), so 17,000
+at 1,000 workers, on top of its share of the data. Memory nodes on this machine were 70% busy at about 14,000. Beating
+on two members, or keeping the board on memory nodes that hold no data, would relieve that.
