@@ -29,7 +29,11 @@ build threads that share partitions under locks. Under `strace -c`, 20,000 unpip
 - **An heir's wait looked like a planned move.** A pipelined request is held through a move, but refused during a takeover
   so as not to delay other keys. We told the two apart by the plan, which names the heir before it may serve. The load
   generator showed late replies for keys that had not moved. A pipeline of 32 `GET`s to the survivor of two nodes took 239
-  to 242 ms at worst in three runs, and 0.5 to 5.2 ms after the fix.
+  to 242 ms at worst in three runs, and 0.5 to 5.2 ms after the fix. Unpipelined clients
+  still filled all their connections to the heir with held requests, so slot maps now name it only after its wait.
+  In one run each of `tenure bench --pipeline 1 --keys 50k --pool-ratio 3 --rate 10k --duration 8s --events "2s freeze 1
+  for 2s; 6s kill 1"`, that took unmoved keys' GET p99 after the kill from 195 ms to 0.49 ms, and the dead node's keys
+  came back after 434 ms instead of 331.
 - **Estimating reply sizes was not enough.** A pipeline that went from 1 KB values to 1 MiB ones had hundreds of reads
   under way before the first large reply, and the connection was closed for its memory. Unanswered reads are now capped too.
 - **Two lanes deadlocked.** The simulator found two threads each holding work that the other's lane waited for. A

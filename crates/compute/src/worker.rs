@@ -72,6 +72,7 @@ impl Worker {
         let heat = Rc::new(Heat::default());
         let holder = StoreHolder { store: store.clone(), heat: heat.clone() };
         let identity = Identity { node: node.id(), address: config.advertise.clone(), thread, threads };
+        let takeover_wait = leases.takeover_wait();
         let control = Control::start(pool.clone(), leases, holder, identity)?;
         let partitions = pool.layout().partitions as usize;
         let worker = Rc::new(Worker {
@@ -80,7 +81,7 @@ impl Worker {
             leaving: Cell::new(false),
             exiled_until: Cell::default(),
             clients: Clients::new(config.client_buffer_bytes),
-            placement: Placement::new(control.view(), partitions),
+            placement: Placement::new(control.view(), partitions, takeover_wait),
             lanes: Lanes::new(partitions),
             channels: Channels::new(threads),
             maps: Maps::default(),

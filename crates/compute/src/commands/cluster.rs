@@ -10,11 +10,12 @@ use std::net::IpAddr;
 
 use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
+use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, Reply, Request, key_slot};
 
 use super::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
-use crate::routing::relay_for;
+use crate::routing::{Unannounced, relay_for};
 use crate::worker::Worker;
 
 const MOST_CACHED_BYTES: usize = 2 << 20;
@@ -32,6 +33,7 @@ struct MapKey {
     is_resp3: bool,
     /// The client's relay for each hot slot.
     relays: Vec<(u16, NodeId)>,
+    unannounced_takeovers: usize,
 }
 
 /// The current view's maps, encoded, because after a move every client asks at once.
@@ -47,12 +49,18 @@ impl Maps {
         let view = worker.placement.view();
         let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
         let relays = view.hot_slots().filter_map(relay).collect();
-        let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
+        let unannounced = worker.placement.unannounced();
+        let key = MapKey {
+            unannounced_takeovers: unannounced.len(),
+            form,
+            is_resp3: protocol == Protocol::Resp3,
+            relays,
+        };
         let mut maps = self.0.borrow_mut();
         if let Some(map) = maps.get(&key) {
             return map.clone();
         }
-        let ranges = ranges(worker, &view, &key.relays);
+        let ranges = ranges(worker, &view, &unannounced, &key.relays);
         let mut map = BytesMut::new();
         let reply = &mut Reply::new(&mut map, protocol);
         match form {
@@ -101,23 +109,33 @@ struct Range<'a> {
     node: &'a Node,
 }
 
-fn ranges<'a>(worker: &Worker, view: &'a View, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
+fn ranges<'a>(
+    worker: &Worker,
+    view: &'a View,
+    unannounced: &'a BTreeMap<PartitionId, Unannounced>,
+    relays: &[(u16, NodeId)],
+) -> Vec<Range<'a>> {
     let mut ranges: Vec<Range<'a>> = Vec::new();
-    let mut add = |slots: std::ops::Range<u16>, id: NodeId| match ranges.last_mut() {
-        _ if slots.is_empty() => {}
-        Some(range) if range.node.id == id && range.last + 1 == slots.start => range.last = slots.end - 1,
-        _ => ranges.extend(view.node(id).map(|node| Range { first: slots.start, last: slots.end - 1, node })),
+    let mut add = |slots: std::ops::Range<u16>, node: Option<&'a Node>| {
+        let Some(node) = node.filter(|_| !slots.is_empty()) else { return };
+        match ranges.last_mut() {
+            Some(range) if range.node.id == node.id && range.last + 1 == slots.start => {
+                range.last = slots.end - 1
+            }
+            _ => ranges.push(Range { first: slots.start, last: slots.end - 1, node }),
+        }
     };
     let mut relays = relays.iter().peekable();
     for partition in 0..view.partitions() as u16 {
         let mut slots = worker.pool.layout().slots_of(partition);
-        let owner = view.route(partition).map(|route| route.owner.identity.node);
+        let shown = unannounced.get(&partition).map_or(view, |takeover| &takeover.view);
+        let owner = shown.route(partition).and_then(|route| shown.node(route.owner.identity.node));
         while let Some(&(slot, relay)) = relays.next_if(|(slot, _)| *slot < slots.end) {
-            owner.into_iter().for_each(|owner| add(slots.start..slot, owner));
-            add(slot..slot + 1, relay);
+            add(slots.start..slot, owner);
+            add(slot..slot + 1, view.node(relay));
             slots.start = slot + 1;
         }
-        owner.into_iter().for_each(|owner| add(slots.clone(), owner));
+        add(slots, owner);
     }
     ranges
 }
@@ -200,7 +218,8 @@ fn nodes_text(worker: &Worker, view: &View, ranges: &[Range<'_>]) -> String {
 
 fn info_text(worker: &Worker) -> String {
     let view = worker.placement.view();
-    let ranges = ranges(worker, &view, &[]);
+    let unannounced = worker.placement.unannounced();
+    let ranges = ranges(worker, &view, &unannounced, &[]);
     let slots = |counted: fn(&Node) -> bool| -> u16 {
         ranges.iter().filter(|range| counted(range.node)).map(|range| range.last - range.first + 1).sum()
     };

@@ -1,6 +1,7 @@
 //! What the plan means for a request: whether its client is redirected, and where admitted work is sent.
 
 use std::cell::{Ref, RefCell};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -34,19 +35,41 @@ pub(super) struct Outlook {
     pub is_expected_here: bool,
 }
 
+/// A takeover that slot maps do not show yet. Clients sent to a waiting heir would fill their connections to it
+/// with requests that it must hold, and so delay its other keys.
+pub struct Unannounced {
+    /// The last in which the failed owner had the partition.
+    pub view: Rc<View>,
+    until: Instant,
+}
+
 pub struct Placement {
     view: RefCell<Rc<View>>,
     changes: RefCell<Vec<Changes>>,
+    unannounced: RefCell<BTreeMap<PartitionId, Unannounced>>,
+    takeover_wait: Duration,
 }
 
 impl Placement {
-    pub fn new(view: Rc<View>, partitions: usize) -> Placement {
-        Placement { view: RefCell::new(view), changes: RefCell::new(vec![Changes::default(); partitions]) }
+    pub fn new(view: Rc<View>, partitions: usize, takeover_wait: Duration) -> Placement {
+        Placement {
+            takeover_wait,
+            unannounced: RefCell::default(),
+            view: RefCell::new(view),
+            changes: RefCell::new(vec![Changes::default(); partitions]),
+        }
     }
 
     #[inline]
     pub fn view(&self) -> Ref<'_, Rc<View>> {
         self.view.borrow()
+    }
+
+    /// Until the next view, these only become fewer.
+    pub fn unannounced(&self) -> Ref<'_, BTreeMap<PartitionId, Unannounced>> {
+        let now = now();
+        self.unannounced.borrow_mut().retain(|_, takeover| now < takeover.until);
+        self.unannounced.borrow()
     }
 
     /// Adopts the control plane's view. Returns whether it was new.
@@ -60,19 +83,26 @@ impl Placement {
         for (partition, changes) in (0..).zip(changes.iter_mut()) {
             let (before, after) = (old.route(partition), new.route(partition));
             let [from, to] = [before, after].map(|route| route.map(|route| route.owner));
-            if from.map(|owner| owner.identity.node) != to.map(|owner| owner.identity.node) {
+            let has_moved = from.map(|owner| owner.identity.node) != to.map(|owner| owner.identity.node);
+            if has_moved {
                 changes.settled_at = now + SETTLING;
             }
             let has_died =
                 from.and_then(|owner| new.worker(owner.seat.cell)).is_some_and(|owner| !owner.is_alive());
             if has_died || before.is_some_and(|route| route.failed) {
                 changes.recovered_at = now + RECOVERY;
+                if has_moved {
+                    let until = now + self.takeover_wait;
+                    changes.settled_at = changes.settled_at.max(until);
+                    self.unannounced.borrow_mut().insert(partition, Unannounced { view: old.clone(), until });
+                }
             }
         }
         for slot in
             old.hot_slots().chain(new.hot_slots()).filter(|&slot| old.relays(slot) != new.relays(slot))
         {
-            changes[usize::from(worker.pool.partition_of(slot))].settled_at = now + SETTLING;
+            let changes = &mut changes[usize::from(worker.pool.partition_of(slot))];
+            changes.settled_at = changes.settled_at.max(now + SETTLING);
         }
         true
     }
