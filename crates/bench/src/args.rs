@@ -153,6 +153,9 @@ pub struct TrafficArgs {
     /// After loading, write random keys this many times their number [default: until the pool has turned over]
     #[arg(long, value_name = "TIMES")]
     pub overwrite: Option<f64>,
+    /// After the traffic, read back only the keys that it wrote, instead of every key
+    #[arg(long)]
+    pub read_back_written: bool,
 }
 
 #[derive(clap::Args)]

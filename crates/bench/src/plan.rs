@@ -29,6 +29,8 @@ pub struct Plan {
     pub value_size: usize,
     /// `None` if the keys are there already.
     pub overwrite: Option<f64>,
+    /// Keys that the traffic did not write are left out of the read-back.
+    pub read_back_written: bool,
     pub mix: Mix,
     pub pace: Pace,
     pub warmup: Micros,
@@ -112,6 +114,7 @@ impl Plan {
             keys,
             value_size: value_size as usize,
             overwrite: (!args.given.skip_load).then_some(overwrite),
+            read_back_written: args.traffic.read_back_written,
             mix,
             pace,
             warmup,
@@ -183,6 +186,10 @@ fn keys(args: &Args, preset: &Preset, mix: &Mix) -> Result<Keys> {
     );
     ensure!((1..=Keys::MAX_GROUP).contains(&keys.group), "--mget must be from 1 to {}", Keys::MAX_GROUP);
     ensure!(part.count == 1 || keys.group == 1, "--mget cannot be used with --part");
+    ensure!(
+        !args.traffic.read_back_written || keys.group == 1,
+        "--mget cannot be used with --read-back-written"
+    );
     let timed_together = args.given.start_at.is_some() || args.workload == Workload::Load;
     ensure!(part.count == 1 || timed_together, "--part needs a --start-at that is the same for all parts");
     Ok(keys)

@@ -174,9 +174,10 @@ impl Run<'_> {
         let writes = histories.iter().flat_map(History::iter).filter(|record| !record.kind.is_read());
         let shared = keys.shared().into_iter().flatten();
         let written = KeySet::new(&keys, writes.map(|record| record.key).chain(shared));
-        let count = u64::from(keys.used_count());
+        let only_written = self.plan.read_back_written;
+        let count = if only_written { written.count() } else { keys.used_count().into() };
         let (passes, incidents) = self.sweep("reading back", count, clock, |thread, threads, window| {
-            ReadBack::new(keys, &written, loaded, thread, threads, window)
+            ReadBack::new(keys, &written, only_written, loaded, thread, threads, window)
         })?;
         incidents.errors.keys().for_each(|error| progress::say(&format!("reading back failed: {error}")));
         let unread = count - passes.iter().map(|pass| pass.read).sum::<u64>();
@@ -206,7 +207,7 @@ impl Run<'_> {
         let ended = AtomicU64::new(0);
         let sources = (0..threads).map(|thread| source(thread, threads, window));
         drive(self.context(tuning, clock, &ended), sources, |count| {
-            format!("{name}: {}%", count * 100 / length)
+            format!("{name}: {}%", count * 100 / length.max(1))
         })
     }
 

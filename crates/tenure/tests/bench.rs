@@ -86,7 +86,9 @@ fn generators_that_share_a_cluster_merge_into_one_verdict() {
     };
     both_parts("load");
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
-    both_parts(&format!("steady --skip-load --start-at {start} --duration 2s --rate 2k --hot-rate 2k"));
+    both_parts(&format!(
+        "steady --skip-load --start-at {start} --duration 2s --rate 2k --hot-rate 2k --read-back-written"
+    ));
 
     assert!(printed(&bench(directory, "merge bench-results/part-1.json.gz")).contains("had 2 parts"));
     let merged = bench(directory, "merge bench-results/part-0.json.gz bench-results/part-1.json.gz");

@@ -86,6 +86,10 @@ impl KeySet {
         Self(words)
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
     fn contains(&self, key: u32) -> bool {
         self.0[key as usize / 64] >> (key % 64) & 1 == 1
     }
@@ -96,6 +100,7 @@ pub struct ReadBack<'a> {
     keys: Keys,
     pass: Pass,
     written: &'a KeySet,
+    only_written: bool,
     loaded: bool,
     pub history: History,
     pub read: u64,
@@ -106,13 +111,23 @@ impl<'a> ReadBack<'a> {
     pub fn new(
         keys: Keys,
         written: &'a KeySet,
+        only_written: bool,
         loaded: bool,
         thread: usize,
         threads: usize,
         window: usize,
     ) -> Self {
         let pass = Pass::new(keys.used_count().into(), thread, threads, window);
-        Self { keys, pass, written, loaded, history: History::default(), read: 0, failed: false }
+        Self {
+            keys,
+            pass,
+            written,
+            only_written,
+            loaded,
+            history: History::default(),
+            read: 0,
+            failed: false,
+        }
     }
 }
 
@@ -125,6 +140,7 @@ impl Source for ReadBack<'_> {
             match self.pass.next(now, outstanding, Kind::Read, |position| self.keys.used(position as u32)) {
                 // The read of a group's first key fetches the others.
                 Next::Request { key, .. } if self.keys.read_with(key).start != key => {}
+                Next::Request { key, .. } if self.only_written && !self.written.contains(key) => {}
                 next => return next,
             }
         }
