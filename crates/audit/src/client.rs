@@ -1,0 +1,227 @@
+//! One client: where it sends its requests, and what it writes down. It never sends a write twice.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+
+use crate::command::{Answer, Command, Request, Side};
+use crate::record::{Operation, Outcome};
+use crate::recording::Shared;
+use crate::traffic::{Traffic, read_everything};
+use crate::wire::{Connection, Reply, SlotMap};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const MAP_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Follows the slot map, and insists on a group until it is answered. Its waits are recorded.
+    Follower,
+    /// Like a follower, but sends long pipelines for one key, and from its own address if on loopback.
+    Hot,
+    /// Asks one node for the keys that the node last claimed. So a deposed owner still gets requests.
+    Loyal(SocketAddr),
+    /// Asks one any-key port for everything.
+    AnyKey(SocketAddr),
+}
+
+pub struct Client<'a> {
+    shared: &'a Shared,
+    number: usize,
+    role: Role,
+    traffic: Traffic,
+    map: SlotMap,
+    connections: BTreeMap<SocketAddr, Connection>,
+    pub operations: Vec<Operation>,
+    pub waits: Vec<Range<u64>>,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(shared: &'a Shared, number: usize, role: Role) -> Self {
+        Self {
+            shared,
+            number,
+            role,
+            traffic: Traffic::new(shared.options.seed ^ number as u64, shared.options.largest_value),
+            map: SlotMap::default(),
+            connections: BTreeMap::new(),
+            operations: Vec::new(),
+            waits: Vec::new(),
+        }
+    }
+
+    pub fn run(&mut self) {
+        self.refresh_map();
+        while !self.shared.is_stopping.load(Relaxed) {
+            let (began, recorded) = (self.shared.now(), self.operations.len());
+            let failed = match self.role {
+                Role::Hot => {
+                    let requests = self.traffic.hot_pipeline();
+                    self.send(requests)
+                }
+                _ if self.traffic.random.random_ratio(1, 12) => self.send_watched(),
+                _ => self.send_mixed(),
+            };
+            if let Role::Follower | Role::Hot = self.role {
+                // One unanswered group stands for the rest, which went to the same node.
+                let answered = failed.is_none_or(|group| {
+                    self.insist(group, &Request::Single(Command::GetCounter), || {
+                        !self.shared.is_stopping.load(Relaxed)
+                    })
+                });
+                self.waits.push(began..self.shared.now());
+                self.shared.progress[self.number].fetch_add(answered.into(), Relaxed);
+            } else if failed.is_some() || self.operations.len() == recorded {
+                thread::sleep(RETRY_PAUSE);
+                self.refresh_map();
+            }
+            thread::sleep(self.shared.options.pause);
+        }
+    }
+
+    pub fn read_back(&mut self, group: u32, deadline: Instant) -> bool {
+        self.send(vec![(group, read_everything())]).is_none()
+            || self.insist(group, &read_everything(), || Instant::now() < deadline)
+    }
+
+    fn insist(&mut self, group: u32, read: &Request, has_time: impl Fn() -> bool) -> bool {
+        while has_time() {
+            self.refresh_map();
+            if self.send(vec![(group, read.clone())]).is_none() {
+                return true;
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+        false
+    }
+
+    fn refresh_map(&mut self) {
+        let nodes = &self.shared.options.nodes;
+        let node = match self.role {
+            Role::Follower | Role::Hot => nodes[self.traffic.random.random_range(0..nodes.len())],
+            Role::Loyal(node) => node,
+            Role::AnyKey(_) => return,
+        };
+        if let Some(map) = self.open(node, MAP_TIMEOUT).ok().as_mut().and_then(SlotMap::fetch) {
+            self.map = map;
+        }
+    }
+
+    fn open(&self, node: SocketAddr, timeout: Duration) -> io::Result<Connection> {
+        let source = IpAddr::from(Ipv4Addr::new(127, 0, 2, self.number as u8));
+        let has_own_address = self.role == Role::Hot && node.ip() == Ipv4Addr::LOCALHOST;
+        let mut connection = Connection::open(node, has_own_address.then_some(source), timeout)?;
+        if let Some(password) = &self.shared.options.password
+            && let Reply::Error(error) = connection.call(&["AUTH", password])?
+        {
+            return Err(io::Error::other(error));
+        }
+        Ok(connection)
+    }
+
+    fn node_for(&self, group: u32) -> Option<SocketAddr> {
+        let named = self.map.node_for(&self.shared.tag(group));
+        match self.role {
+            Role::Follower | Role::Hot => named,
+            Role::Loyal(node) => named.filter(|&named| named == node),
+            Role::AnyKey(port) => Some(port),
+        }
+    }
+
+    /// Like the other `send` functions, returns a group that was not answered, if there is one.
+    fn send_mixed(&mut self) -> Option<u32> {
+        let mut requests = Vec::<(u32, Request)>::new();
+        for _ in 0..self.traffic.random.random_range(1..=16) {
+            let (group, burst) = self.traffic.burst(self.shared.elapsed(), self.shared.now() / 1000);
+            let fits = match requests.first() {
+                Some(first) => self.node_for(group) == self.node_for(first.0),
+                None => self.role == Role::Follower || self.node_for(group).is_some(),
+            };
+            if fits {
+                requests.extend(burst.into_iter().map(|request| (group, request)));
+            }
+        }
+        self.send(requests)
+    }
+
+    fn send_watched(&mut self) -> Option<u32> {
+        let group = self.traffic.live_group(self.shared.elapsed());
+        let read = Command::Get(Side::Left);
+        let watch = [b"WATCH".to_vec(), read.words(&self.shared.tag(group)).remove(1)];
+        // A watch belongs to a connection, so this goes on only over one that is open and stays open.
+        let node = self.node_for(group).filter(|node| self.connections.contains_key(node))?;
+        let is_watching = matches!(self.connections.get_mut(&node)?.call(&watch), Ok(Reply::Status(_)));
+        if is_watching
+            && self.send(vec![(group, Request::Single(read))]).is_none()
+            && let Outcome::Answered(seen) = self.operations.last()?.outcome.clone()
+        {
+            let writes = self.traffic.watched_writes();
+            return self.send(vec![(group, Request::Watched(seen, writes))]);
+        }
+        self.connections.remove(&node);
+        Some(group)
+    }
+
+    /// Sends one pipeline, to the node of its first group.
+    fn send(&mut self, requests: Vec<(u32, Request)>) -> Option<u32> {
+        let first = requests.first()?.0;
+        let Some(node) = self.node_for(first) else { return Some(first) };
+        let connection = self.connections.remove(&node);
+        let Ok(mut connection) = connection.map_or_else(|| self.open(node, self.shared.options.timeout), Ok)
+        else {
+            return Some(first);
+        };
+        let mut reply_counts = Vec::new();
+        for (group, request) in &requests {
+            let lines = request.lines(&self.shared.tag(*group));
+            lines.iter().for_each(|line| connection.queue(line));
+            reply_counts.push(lines.len());
+        }
+        let sent = self.shared.now();
+        let mut broken = connection.flush().err();
+        let mut failed = None;
+        for ((group, request), reply_count) in requests.into_iter().zip(reply_counts) {
+            let outcome = match &broken {
+                Some(error) => Outcome::Unknown(error.to_string()),
+                None => receive(&mut connection, reply_count).unwrap_or_else(|error| {
+                    match broken.insert(error) {
+                        error if error.kind() == io::ErrorKind::InvalidData => {
+                            Outcome::Answered(Answer::Garbled(error.to_string()))
+                        }
+                        error => Outcome::Unknown(error.to_string()),
+                    }
+                }),
+            };
+            match &outcome {
+                Outcome::Answered(answer) => self.traffic.observe(group, &request, answer),
+                _ => failed = failed.or(Some(group)),
+            }
+            let (client, ended) = (self.number, self.shared.now());
+            self.operations.push(Operation { client, node, group, sent, ended, request, outcome });
+        }
+        if broken.is_none() {
+            self.connections.insert(node, connection);
+        }
+        failed
+    }
+}
+
+/// The outcome is the last reply. If that is an error, the first error says why.
+fn receive(connection: &mut Connection, reply_count: usize) -> io::Result<Outcome> {
+    let mut cause = None;
+    for _ in 1..reply_count {
+        if let Reply::Error(error) = connection.receive()? {
+            cause.get_or_insert(error);
+        }
+    }
+    Ok(match connection.receive()? {
+        Reply::Error(error) => Outcome::Refused(cause.unwrap_or(error)),
+        reply => Outcome::Answered(reply.into()),
+    })
+}

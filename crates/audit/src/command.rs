@@ -1,0 +1,156 @@
+//! The commands that clients send to a group of keys, and their form on the wire.
+
+use serde::{Deserialize, Serialize};
+
+use crate::text::{self, Piece, Text};
+use crate::wire::Reply;
+
+/// The two plain strings of a group. It also has a counter, a hash, and a lock that expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    Left,
+    Right,
+}
+
+pub const FIELDS: [&str; 3] = ["x", "y", "z"];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Get(Side),
+    Set(Side, Piece),
+    SetIfAbsent(Side, Piece),
+    SetIfEqual(Side, Piece, Text),
+    Append(Side, Piece),
+    Delete(Side),
+    GetBoth,
+    SetBoth(Piece, Piece),
+    GetCounter,
+    Increment(i64),
+    GetFields,
+    SetField(usize, Piece),
+    DeleteField(usize),
+    GetLock,
+    Lock { holder: Piece, until_unix_ms: u64, if_absent: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Single(Command),
+    /// `MULTI` … `EXEC`.
+    Transaction(Vec<Command>),
+    /// The same, after `WATCH` and a `GET` of the left string that gave this answer.
+    Watched(Answer, Vec<Command>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Ok,
+    Nil,
+    Number(i64),
+    Text(Text),
+    List(Vec<Answer>),
+    /// No command is ever rightly answered so.
+    Garbled(String),
+}
+
+impl Command {
+    pub fn words(&self, tag: &str) -> Vec<Vec<u8>> {
+        let word = |word: &str| word.as_bytes().to_vec();
+        let key = |name: &str| format!("{{{tag}}}:{name}").into_bytes();
+        let string = |side: &Side| key(["left", "right"][*side as usize]);
+        match self {
+            Self::Get(side) => vec![word("GET"), string(side)],
+            Self::Set(side, piece) => vec![word("SET"), string(side), piece.bytes()],
+            Self::SetIfAbsent(side, piece) => vec![word("SET"), string(side), piece.bytes(), word("NX")],
+            Self::SetIfEqual(side, piece, old) => {
+                vec![word("SET"), string(side), piece.bytes(), word("IFEQ"), text::encode(old)]
+            }
+            Self::Append(side, piece) => vec![word("APPEND"), string(side), piece.bytes()],
+            Self::Delete(side) => vec![word("DEL"), string(side)],
+            Self::GetBoth => vec![word("MGET"), string(&Side::Left), string(&Side::Right)],
+            Self::SetBoth(left, right) => {
+                vec![word("MSET"), string(&Side::Left), left.bytes(), string(&Side::Right), right.bytes()]
+            }
+            Self::GetCounter => vec![word("GET"), key("counter")],
+            Self::Increment(1) => vec![word("INCR"), key("counter")],
+            Self::Increment(step) => vec![word("INCRBY"), key("counter"), word(&step.to_string())],
+            Self::GetFields => [word("HMGET"), key("hash")].into_iter().chain(FIELDS.map(word)).collect(),
+            Self::SetField(field, piece) => {
+                vec![word("HSET"), key("hash"), word(FIELDS[*field]), piece.bytes()]
+            }
+            Self::DeleteField(field) => vec![word("HDEL"), key("hash"), word(FIELDS[*field])],
+            Self::GetLock => vec![word("GET"), key("lock")],
+            Self::Lock { holder, until_unix_ms, if_absent } => {
+                [word("SET"), key("lock"), holder.bytes(), word("PXAT"), word(&until_unix_ms.to_string())]
+                    .into_iter()
+                    .chain(if_absent.then(|| word("NX")))
+                    .collect()
+            }
+        }
+    }
+
+    /// One bit for each key that it names.
+    fn keys(&self) -> u8 {
+        match self {
+            Self::Get(side)
+            | Self::Set(side, _)
+            | Self::SetIfAbsent(side, _)
+            | Self::SetIfEqual(side, ..)
+            | Self::Append(side, _)
+            | Self::Delete(side) => 1 << *side as u8,
+            Self::GetBoth | Self::SetBoth(..) => 0b11,
+            Self::GetCounter | Self::Increment(_) => 1 << 2,
+            Self::GetFields | Self::SetField(..) | Self::DeleteField(_) => 1 << 3,
+            Self::GetLock | Self::Lock { .. } => 1 << 4,
+        }
+    }
+
+    fn is_read(&self) -> bool {
+        matches!(self, Self::Get(_) | Self::GetBoth | Self::GetCounter | Self::GetFields | Self::GetLock)
+    }
+}
+
+impl Request {
+    pub fn commands(&self) -> &[Command] {
+        match self {
+            Self::Single(command) => std::slice::from_ref(command),
+            Self::Transaction(commands) | Self::Watched(_, commands) => commands,
+        }
+    }
+
+    pub fn keys(&self) -> u8 {
+        self.commands().iter().fold(0, |keys, command| keys | command.keys())
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.commands().iter().all(Command::is_read)
+    }
+
+    /// What to send. The reply to the last line is the request's.
+    pub fn lines(&self, tag: &str) -> Vec<Vec<Vec<u8>>> {
+        let lines = self.commands().iter().map(|command| command.words(tag));
+        match self {
+            Self::Single(_) => lines.collect(),
+            _ => [vec![b"MULTI".to_vec()]].into_iter().chain(lines).chain([vec![b"EXEC".to_vec()]]).collect(),
+        }
+    }
+}
+
+impl From<Reply> for Answer {
+    fn from(reply: Reply) -> Self {
+        match reply {
+            Reply::Status(status) if status == "OK" => Self::Ok,
+            Reply::Status(other) | Reply::Error(other) => Self::Garbled(other),
+            Reply::Nil => Self::Nil,
+            Reply::Integer(number) => Self::Number(number),
+            Reply::Array(replies) => Self::List(replies.into_iter().map(Self::from).collect()),
+            Reply::Bulk(bytes) => {
+                let number = str::from_utf8(&bytes).ok().and_then(|digits| digits.parse().ok());
+                number.map(Self::Number).or_else(|| text::decode(&bytes).map(Self::Text)).unwrap_or_else(|| {
+                    let start = bytes[..bytes.len().min(32)].escape_ascii();
+                    Self::Garbled(format!("{} bytes, from {start}", bytes.len()))
+                })
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! `tenure-audit`: records and checks any cluster, while something else causes the faults.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use tenure_audit::{Options, Record, Recording, Role, check};
+
+/// Check a cluster's promises from outside. Exits with 1 if one was broken
+#[derive(Parser)]
+enum Action {
+    /// Run clients, read every key back, and check what they saw. Leaves keys named {audit:*
+    Run(Run),
+    /// Check a saved record again
+    Check { record: PathBuf },
+}
+
+#[derive(Args)]
+struct Run {
+    /// The compute nodes, including any that will start later
+    #[arg(long, required = true, value_delimiter = ',', value_parser = resolve)]
+    nodes: Vec<SocketAddr>,
+    /// Any-key ports, which get a client each
+    #[arg(long, value_delimiter = ',', value_parser = resolve)]
+    any_key: Vec<SocketAddr>,
+    /// Clients that hammer one key
+    #[arg(long, default_value_t = 0)]
+    hot_clients: usize,
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How far a node's wall clock may be from this machine's
+    #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+    clock_error: Duration,
+    /// A file whose first line is the clients' password
+    #[arg(long)]
+    password_file: Option<PathBuf>,
+    /// Memory nodes will be down, so report waits without holding them to 5 s
+    #[arg(long)]
+    outages: bool,
+    /// Where to save the record
+    #[arg(long, default_value = "audit-record.json")]
+    out: PathBuf,
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    address.to_socket_addrs()?.next().context("the name has no address")
+}
+
+fn record(run: Run) -> Result<Record> {
+    let mut options = Options { clock_error: run.clock_error, ..Options::new(run.nodes) };
+    options.roles.extend(run.any_key.into_iter().map(Role::AnyKey));
+    options.roles.extend(vec![Role::Hot; run.hot_clients]);
+    if let Some(path) = run.password_file {
+        let text = std::fs::read_to_string(path).context("reading --password-file")?;
+        options.password = text.lines().next().map(|line| line.trim().into());
+    }
+    let mut recording = Recording::start(options);
+    let began = recording.now();
+    std::thread::sleep(run.duration);
+    if run.outages {
+        recording.note_outage(began);
+    }
+    let record = recording.finish();
+    record.save(&run.out)?;
+    Ok(record)
+}
+
+fn main() -> Result<ExitCode> {
+    let record = match Action::parse() {
+        Action::Run(run) => record(run)?,
+        Action::Check { record } => Record::load(&record)?,
+    };
+    let mut long_waits: Vec<_> = record.waits.iter().filter(|wait| wait.end - wait.start > 2_000_000).collect();
+    long_waits.sort_by_key(|wait| wait.start);
+    for wait in long_waits {
+        let seconds = |microseconds: u64| microseconds as f64 / 1e6;
+        println!("waited {:.1} s from {:.1}", seconds(wait.end - wait.start), seconds(wait.start));
+    }
+    let verdict = check(&record);
+    println!("{verdict}");
+    Ok(if verdict.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,61 @@
+//! What the clients saw. Times are Unix microseconds, advanced by one monotonic clock.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Answer, Request};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Answered(Answer),
+    /// An error, which promises that nothing changed.
+    Refused(String),
+    /// The connection broke or timed out. The request may take effect once, at any later time, or never.
+    Unknown(String),
+}
+
+/// The operations of one pipeline share `client` and `sent`, and are recorded in their order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub client: usize,
+    pub node: SocketAddr,
+    pub group: u32,
+    pub sent: u64,
+    pub ended: u64,
+    pub request: Request,
+    pub outcome: Outcome,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub seed: u64,
+    /// How far a node's wall clock may be from the recorder's.
+    pub clock_error_ms: u64,
+    pub operations: Vec<Operation>,
+    /// From when a client that follows the slot map first asked for a group, until it had an answer.
+    pub waits: Vec<Range<u64>>,
+    /// When a memory node, or every compute node, was down. Waiting then breaks no promise.
+    pub outages: Vec<Range<u64>>,
+    /// The groups that could not be read back at the end.
+    pub unreadable: Vec<u32>,
+}
+
+impl Record {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
+        let mut file = BufWriter::new(file);
+        serde_json::to_writer(&mut file, self)?;
+        Ok(file.flush()?)
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+        Ok(serde_json::from_reader(BufReader::new(file))?)
+    }
+}
