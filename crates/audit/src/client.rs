@@ -37,6 +37,8 @@ pub struct Client<'a> {
     role: Role,
     traffic: Traffic,
     map: SlotMap,
+    /// Nodes are asked in turn, so that a silent one costs a single time-out.
+    maps_asked_for: usize,
     connections: BTreeMap<SocketAddr, Connection>,
     pub operations: Vec<Operation>,
     pub waits: Vec<Range<u64>>,
@@ -50,6 +52,7 @@ impl<'a> Client<'a> {
             role,
             traffic: Traffic::new(shared.options.seed ^ number as u64, shared.options.largest_value),
             map: SlotMap::default(),
+            maps_asked_for: 0,
             connections: BTreeMap::new(),
             operations: Vec::new(),
             waits: Vec::new(),
@@ -78,7 +81,9 @@ impl<'a> Client<'a> {
                 self.waits.push(began..self.shared.now());
                 self.shared.progress[self.number].fetch_add(answered.into(), Relaxed);
             } else if failed.is_some() || self.operations.len() == recorded {
-                thread::sleep(RETRY_PAUSE);
+                // Each pipeline sent to a node that hangs up adds unknown writes, which slow the check.
+                let has_connection = !self.connections.is_empty();
+                thread::sleep(if has_connection { RETRY_PAUSE } else { 5 * RETRY_PAUSE });
                 self.refresh_map();
             }
             thread::sleep(self.shared.options.pause);
@@ -92,8 +97,7 @@ impl<'a> Client<'a> {
 
     fn insist(&mut self, group: u32, read: &Request, has_time: impl Fn() -> bool) -> bool {
         while has_time() {
-            self.refresh_map();
-            if self.send(vec![(group, read.clone())]).is_none() {
+            if self.refresh_map() && self.send(vec![(group, read.clone())]).is_none() {
                 return true;
             }
             thread::sleep(RETRY_PAUSE);
@@ -101,16 +105,16 @@ impl<'a> Client<'a> {
         false
     }
 
-    fn refresh_map(&mut self) {
+    fn refresh_map(&mut self) -> bool {
+        self.maps_asked_for += 1;
         let nodes = &self.shared.options.nodes;
         let node = match self.role {
-            Role::Follower | Role::Hot => nodes[self.traffic.random.random_range(0..nodes.len())],
+            Role::Follower | Role::Hot => nodes[(self.number + self.maps_asked_for) % nodes.len()],
             Role::Loyal(node) => node,
-            Role::AnyKey(_) => return,
+            Role::AnyKey(_) => return true,
         };
-        if let Some(map) = self.open(node, MAP_TIMEOUT).ok().as_mut().and_then(SlotMap::fetch) {
-            self.map = map;
-        }
+        let map = self.open(node, MAP_TIMEOUT).ok().as_mut().and_then(SlotMap::fetch);
+        map.map(|map| self.map = map).is_some()
     }
 
     fn open(&self, node: SocketAddr, timeout: Duration) -> io::Result<Connection> {
@@ -189,14 +193,14 @@ impl<'a> Client<'a> {
         for ((group, request), reply_count) in requests.into_iter().zip(reply_counts) {
             let outcome = match &broken {
                 Some(error) => Outcome::Unknown(error.to_string()),
-                None => receive(&mut connection, reply_count).unwrap_or_else(|error| {
-                    match broken.insert(error) {
+                None => {
+                    receive(&mut connection, reply_count).unwrap_or_else(|error| match broken.insert(error) {
                         error if error.kind() == io::ErrorKind::InvalidData => {
                             Outcome::Answered(Answer::Garbled(error.to_string()))
                         }
                         error => Outcome::Unknown(error.to_string()),
-                    }
-                }),
+                    })
+                }
             };
             match &outcome {
                 Outcome::Answered(answer) => self.traffic.observe(group, &request, answer),

@@ -146,10 +146,12 @@ impl From<Reply> for Answer {
             Reply::Array(replies) => Self::List(replies.into_iter().map(Self::from).collect()),
             Reply::Bulk(bytes) => {
                 let number = str::from_utf8(&bytes).ok().and_then(|digits| digits.parse().ok());
-                number.map(Self::Number).or_else(|| text::decode(&bytes).map(Self::Text)).unwrap_or_else(|| {
-                    let start = bytes[..bytes.len().min(32)].escape_ascii();
-                    Self::Garbled(format!("{} bytes, from {start}", bytes.len()))
-                })
+                number.map(Self::Number).or_else(|| text::decode(&bytes).map(Self::Text)).unwrap_or_else(
+                    || {
+                        let start = bytes[..bytes.len().min(32)].escape_ascii();
+                        Self::Garbled(format!("{} bytes, from {start}", bytes.len()))
+                    },
+                )
             }
         }
     }

@@ -17,7 +17,7 @@ mod verdict;
 mod wire;
 
 pub use client::Role;
-pub use record::{Operation, Outcome, Record};
+pub use record::{Operation, Outcome, Record, tag};
 pub use recording::{Options, Recording};
 pub use verdict::{Verdict, check};
 pub use wire::{Connection, Reply, SlotMap};

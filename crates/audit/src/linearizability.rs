@@ -1,8 +1,8 @@
 //! The search for an order of one group's operations that explains every answer.
 //!
 //! It is depth-first, with three things that keep it small: an operation that changes nothing is placed as
-//! soon as it fits, unknown writes are tried last, and a position is skipped if it has been reached before
-//! with fewer unknown writes spent.
+//! soon as it fits, orders that need fewer unknown writes are tried first, and a position is skipped if it
+//! has been reached before without some of them.
 
 use std::hash::Hash;
 use std::rc::Rc;
@@ -51,13 +51,20 @@ pub fn explain(operations: &[&Operation], clock_error_ms: u64) -> Result<(), Une
             // `EXEC` may report a conflict that there was not.
             (Outcome::Answered(Answer::Nil), Request::Watched(..)) | (Outcome::Refused(_), _) => {}
             (Outcome::Answered(answer), _) => search.answered.push((operation, answer)),
-            (Outcome::Unknown(_), request) => search.unknown.extend((!request.is_read()).then_some(operation)),
+            (Outcome::Unknown(_), request) => {
+                search.unknown.extend((!request.is_read()).then_some(operation))
+            }
         }
     }
     let mut furthest = Unexplained { gave_up: false, at: 0, state: Box::default() };
     let mut visited = FxHashMap::<u128, Vec<Vec<usize>>>::default();
-    let mut stack = vec![Position::default()];
+    // The positions that have spent one more unknown write wait in `costlier`.
+    let (mut stack, mut costlier) = (vec![Position::default()], Vec::new());
     for _ in 0..POSITION_LIMIT {
+        if stack.is_empty() {
+            std::mem::swap(&mut stack, &mut costlier);
+            stack.sort_by_key(|position| position.admitted);
+        }
         let Some(mut position) = stack.pop() else { return Err(furthest) };
         let Some(horizon) = search.place_observers(&mut position) else { return Ok(()) };
         if horizon > furthest.at {
@@ -69,7 +76,7 @@ pub fn explain(operations: &[&Operation], clock_error_ms: u64) -> Result<(), Une
         let is_spent = |index: &usize| position.spent.binary_search(index).is_ok();
         if !earlier.iter().any(|spent| spent.iter().all(is_spent)) {
             earlier.push(position.spent.clone());
-            search.push_unknown(&position, horizon, &mut stack);
+            search.push_unknown(&position, horizon, &mut costlier);
             search.push_answered(&position, &mut stack);
         }
     }
@@ -163,7 +170,9 @@ impl Search<'_> {
                 continue;
             }
             tried.push(&operation.request);
-            for (state, _) in position.state.outcomes(&operation.request, self.clock_ms(operation.sent, horizon)) {
+            for (state, _) in
+                position.state.outcomes(&operation.request, self.clock_ms(operation.sent, horizon))
+            {
                 if state != position.state {
                     let mut next = Position { state, ..position.clone() };
                     next.spent.insert(place, index);

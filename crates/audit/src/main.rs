@@ -73,7 +73,8 @@ fn main() -> Result<ExitCode> {
         Action::Run(run) => record(run)?,
         Action::Check { record } => Record::load(&record)?,
     };
-    let mut long_waits: Vec<_> = record.waits.iter().filter(|wait| wait.end - wait.start > 2_000_000).collect();
+    let mut long_waits: Vec<_> =
+        record.waits.iter().filter(|wait| wait.end - wait.start > 2_000_000).collect();
     long_waits.sort_by_key(|wait| wait.start);
     for wait in long_waits {
         let seconds = |microseconds: u64| microseconds as f64 / 1e6;

@@ -16,23 +16,25 @@ impl Group {
     /// Every state and answer that `request` can lead to, if the owner's clock shows a time in `clock_ms`.
     /// An expiry is a change of state, so a lock that was once seen to be gone stays gone.
     pub fn outcomes(&self, request: &Request, clock_ms: (u64, u64)) -> impl Iterator<Item = (Self, Answer)> {
-        let names_lock = |command: &Command| matches!(command, Command::GetLock | Command::Lock { .. });
-        let deadline = self.lock.filter(|_| request.commands().iter().any(names_lock)).map(|lock| lock.1);
-        let kept = deadline.is_none_or(|deadline| clock_ms.0 <= deadline).then(|| self.clone());
-        let expired = deadline
-            .is_some_and(|deadline| clock_ms.1 >= deadline)
-            .then(|| Self { lock: None, ..self.clone() });
-        kept.into_iter().chain(expired).map(|mut group| {
-            let answer = group.run(request);
+        let earliest = clock_ms.0.saturating_sub(1);
+        let new_deadlines = request.commands().iter().filter_map(|command| match command {
+            Command::Lock { until_unix_ms, .. } => Some(*until_unix_ms),
+            _ => None,
+        });
+        let deadlines = self.lock.map(|lock| lock.1).into_iter().chain(new_deadlines);
+        let turning_points = deadlines.filter(move |deadline| (clock_ms.0..=clock_ms.1).contains(deadline));
+        [earliest].into_iter().chain(turning_points).map(|now_ms| {
+            let mut group = self.clone();
+            let answer = group.run(request, now_ms);
             (group, answer)
         })
     }
 
-    pub fn run(&mut self, request: &Request) -> Answer {
+    pub fn run(&mut self, request: &Request, now_ms: u64) -> Answer {
         match request {
-            Request::Single(command) => self.apply(command),
+            Request::Single(command) => self.apply(command, now_ms),
             Request::Watched(seen, _) if *seen != self.get(Side::Left) => Answer::Nil,
-            _ => Answer::List(request.commands().iter().map(|command| self.apply(command)).collect()),
+            _ => Answer::List(request.commands().iter().map(|command| self.apply(command, now_ms)).collect()),
         }
     }
 
@@ -48,7 +50,10 @@ impl Group {
         Answer::Ok
     }
 
-    fn apply(&mut self, command: &Command) -> Answer {
+    fn apply(&mut self, command: &Command, now_ms: u64) -> Answer {
+        if let Command::GetLock | Command::Lock { .. } = command {
+            self.lock.take_if(|lock| lock.1 <= now_ms);
+        }
         let one_piece = |piece: Option<Piece>| piece.map_or(Answer::Nil, |piece| Answer::Text(vec![piece]));
         match *command {
             Command::Get(side) => self.get(side),
@@ -71,7 +76,9 @@ impl Group {
                 Answer::Ok
             }
             Command::GetCounter => self.counter.map_or(Answer::Nil, Answer::Number),
-            Command::Increment(step) => Answer::Number(*self.counter.insert(self.counter.unwrap_or(0) + step)),
+            Command::Increment(step) => {
+                Answer::Number(*self.counter.insert(self.counter.unwrap_or(0) + step))
+            }
             Command::GetFields => Answer::List(self.fields.map(one_piece).into()),
             Command::SetField(field, piece) => {
                 Answer::Number(self.fields[field].replace(piece).is_none().into())

@@ -46,6 +46,11 @@ pub struct Record {
     pub unreadable: Vec<u32>,
 }
 
+/// The hash tag of a group's keys.
+pub fn tag(seed: u64, group: u32) -> String {
+    format!("audit:{seed:x}:{group}")
+}
+
 impl Record {
     pub fn save(&self, path: &Path) -> Result<()> {
         let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::client::{Client, Role};
-use crate::record::{Operation, Record};
+use crate::record::{Operation, Record, tag};
 use crate::traffic::{HOT_GROUP, group_count};
 
 const READ_BACK_LIMIT: Duration = Duration::from_secs(60);
@@ -65,7 +65,7 @@ impl Shared {
     }
 
     pub fn tag(&self, group: u32) -> String {
-        format!("audit:{:x}:{group}", self.options.seed)
+        tag(self.options.seed, group)
     }
 }
 
@@ -100,11 +100,6 @@ impl Recording {
     /// The time, as the record gives it.
     pub fn now(&self) -> u64 {
         self.shared.now()
-    }
-
-    /// The hash tag that hot clients use.
-    pub fn hot_tag(&self) -> String {
-        self.shared.tag(HOT_GROUP)
     }
 
     /// Notes that a memory node, or every compute node, has been down from `since` until now.
@@ -151,7 +146,8 @@ impl Recording {
         let deadline = Instant::now() + READ_BACK_LIMIT;
         let mut reader = Client::new(&self.shared, self.shared.options.roles.len(), Role::Follower);
         let groups = (0..group_count(self.shared.elapsed())).chain([HOT_GROUP]);
-        unreadable.extend(groups.filter(|&group| Instant::now() > deadline || !reader.read_back(group, deadline)));
+        unreadable
+            .extend(groups.filter(|&group| Instant::now() > deadline || !reader.read_back(group, deadline)));
         reader.operations
     }
 }

@@ -9,8 +9,8 @@ use crate::linearizability::{Unexplained, explain};
 use crate::record::{Operation, Outcome, Record};
 
 const PROMISED_WAIT: Duration = Duration::from_secs(5);
-/// The errors that a fault may cause. `EXECABORT` follows one of the others inside a transaction.
-const REFUSALS: [&str; 5] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "EXECABORT"];
+/// How the errors start that a fault may cause. The last is for a refused disk.
+const REFUSALS: [&str; 5] = ["MOVED ", "TRYAGAIN ", "CLUSTERDOWN ", "OOM ", "ERR memory node "];
 
 #[derive(Debug, Default)]
 pub struct Verdict {
@@ -34,10 +34,9 @@ pub fn check(record: &Record) -> Verdict {
             Outcome::Unknown(_) => verdict.unknown_writes += usize::from(!operation.request.is_read()),
             Outcome::Refused(error) => {
                 let code = error.split(' ').next().unwrap_or_default();
-                let count = verdict.refusals.entry(code.into()).or_default();
-                *count += 1;
-                if *count == 1 && !REFUSALS.contains(&code) {
-                    verdict.violations.push(format!("an error that is no retry hint: {operation:?}"));
+                *verdict.refusals.entry(code.into()).or_default() += 1;
+                if !REFUSALS.iter().any(|start| error.starts_with(start)) {
+                    verdict.violations.push(format!("an error that no fault explains: {operation:?}"));
                 }
             }
         }

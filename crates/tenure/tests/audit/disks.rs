@@ -1,0 +1,133 @@
+//! Disks that are lost, rolled back or full.
+
+use std::fs;
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tenure_audit::{Outcome, Record, Reply};
+use tenure_fleet::NodeId::Memory;
+
+use crate::trial::*;
+
+fn has_refusal(record: &Record, words: &str) -> bool {
+    let says = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.contains(words));
+    record.operations.iter().any(|operation| says(&operation.outcome))
+}
+
+fn return_with_wrong_disk(is_empty: bool) {
+    let mut trial = Trial::start(3, |config| config.memory_nodes = 3);
+    let member = rand::random_range(0..3);
+    let (node, disk) = (Memory(member), trial.fleet.data_directory(Memory(member)));
+    let (wrong, latest) = (trial.path().join("wrong-disk"), trial.path().join("latest-disk"));
+    let mut recording = trial.record(|options| options.timeout = Duration::from_secs(4));
+    let began = recording.now();
+    trial.fleet.kill(node).unwrap();
+    if is_empty {
+        fs::create_dir(&wrong).unwrap();
+    } else {
+        assert!(Command::new("cp").arg("-a").args([&disk, &wrong]).status().unwrap().success());
+    }
+    let swap_disks = |trial: &mut Trial, outgoing, incoming| {
+        trial.fleet.kill(node).unwrap();
+        fs::rename(&disk, outgoing).unwrap();
+        fs::rename(incoming, &disk).unwrap();
+        trial.fleet.restart(node).unwrap();
+    };
+    let await_refusal = |trial: &Trial| {
+        until("the disk is refused", || trial.status()["memory_nodes"][member]["state"] == "refused");
+    };
+    trial.fleet.restart(node).unwrap();
+    await_service(&recording);
+    // The other members' notes trail by up to 1.5 s.
+    thread::sleep(Duration::from_secs(2));
+
+    swap_disks(&mut trial, &latest, &wrong);
+    await_refusal(&trial);
+    thread::sleep(Duration::from_secs(1));
+    // New compute nodes remember nothing, and must refuse it too.
+    trial.compute_nodes().into_iter().for_each(|node| trial.fleet.restart(node).unwrap());
+    thread::sleep(Duration::from_secs(4));
+    swap_disks(&mut trial, &wrong, &latest);
+    trial.fleet.wait_until_ready().unwrap();
+    recording.note_outage(began);
+    await_service(&recording);
+    let record = trial.judge(recording);
+    assert!(has_refusal(&record, &format!("memory node {member}")), "no error named the member");
+
+    swap_disks(&mut trial, &latest, &wrong);
+    await_refusal(&trial);
+    let accepted = trial.operate(&["accept-loss", "--member", &member.to_string()]);
+    assert!(accepted.status.success(), "{accepted:?}");
+    trial.settle();
+    let mut recording = trial.record(|_| ());
+    // The disk that was given up is now the wrong one.
+    let began = recording.now();
+    swap_disks(&mut trial, &wrong, &latest);
+    await_refusal(&trial);
+    swap_disks(&mut trial, &latest, &wrong);
+    trial.fleet.wait_until_ready().unwrap();
+    recording.note_outage(began);
+    await_service(&recording);
+    trial.judge(recording);
+}
+
+#[test]
+fn an_empty_disk_is_never_served_until_its_loss_is_accepted() {
+    return_with_wrong_disk(true);
+}
+
+#[test]
+fn an_old_copy_is_never_served_until_its_loss_is_accepted() {
+    return_with_wrong_disk(false);
+}
+
+/// A memory node reserves its space at the start, so a file-size limit stands in for a disk that fills anyway.
+#[test]
+fn a_disk_that_takes_no_more_writes_gives_no_false_ok_and_heals() {
+    let mut trial = Trial::start(2, |_| ());
+    let mut recording = trial.record(|_| ());
+    for round in rounds(2) {
+        let (node, began) = (Memory(round % 2), recording.now());
+        let pid = Pid::from_raw(trial.fleet.pid(node).unwrap() as i32);
+        let bytes = Some(rand::random_range(1..8) * MIB);
+        prlimit(pid, Resource::Fsize, Rlimit { current: bytes, maximum: bytes }).unwrap();
+        trial.fleet.wait_for_exit(node).unwrap();
+        until("it is reported down", || trial.status()["memory_nodes"][round % 2]["state"] == "down");
+        sleep_up_to(3000);
+        trial.fleet.restart(node).unwrap();
+        trial.fleet.wait_until_ready().unwrap();
+        recording.note_outage(began);
+        await_service(&recording);
+    }
+    trial.judge(recording);
+}
+
+#[test]
+fn a_full_pool_refuses_puts_through_a_takeover_and_heals_when_keys_are_deleted() {
+    let mut trial = Trial::start(3, |config| config.memory_bytes = 32 * MIB);
+    let recording = trial.record(|options| options.largest_value = 40_000);
+    let (filler, key) = ("x".repeat(100_000), |number: usize| format!("filler:{number}"));
+    let stored = (0..).find(|&number| trial.call(&["SET", &key(number), &filler]) != ok()).unwrap();
+    assert_eq!(trial.call(&["GET", &key(stored)]), Reply::Nil);
+    let mut offered = stored;
+    until("every partition has met the limit", || {
+        offered += 1;
+        trial.call(&["SET", &key(offered), &filler]);
+        offered > stored + 200
+    });
+    trial.fleet.kill(trial.compute_nodes()[0]).unwrap();
+    await_service(&recording);
+    for number in 0..=offered {
+        if number < stored {
+            assert!(trial.call(&["GET", &key(number)]) == Reply::Bulk(filler.clone().into()));
+        }
+        until("a delete is accepted", || matches!(trial.call(&["DEL", &key(number)]), Reply::Integer(_)));
+    }
+    for number in 0..stored / 2 {
+        until("a put is accepted", || trial.call(&["SET", &key(number), &filler]) == ok());
+    }
+    await_service(&recording);
+    assert!(has_refusal(&trial.judge(recording), "OOM"));
+}

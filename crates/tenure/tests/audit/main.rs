@@ -1,0 +1,11 @@
+//! Real processes fail under load, and `tenure-audit` judges what the clients saw. See docs/promises.md.
+//!
+//! Every run has fresh seeds. `AUDIT_ROUNDS` repeats each test's faults that many times. A test that fails
+//! keeps its record and its nodes' logs, and says where.
+
+mod disks;
+mod owners;
+mod placement;
+mod relays;
+mod restarts;
+mod trial;

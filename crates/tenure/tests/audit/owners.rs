@@ -1,0 +1,177 @@
+//! Compute nodes that freeze, die, or lose the pool while they own keys.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use tenure_audit::{Outcome, Reply, Role, tag};
+use tenure_fleet::NodeId::{self, Compute};
+use tenure_fleet::Port;
+
+use crate::trial::*;
+
+#[test]
+fn an_owner_woken_after_its_keys_moved_and_their_space_was_reused_does_no_harm() {
+    const POOL_BYTES: u64 = 96 * MIB;
+    let mut trial = Trial::start(3, |config| config.memory_bytes = POOL_BYTES / 2);
+    let (sleeper, address) = (Compute(0), trial.address(Compute(0)));
+    let recording = trial.record(|options| options.roles.extend([Role::Loyal(address); 4]));
+    for round in rounds(1) {
+        trial.settle();
+        let map = trial.map();
+        let keys = (0..1000).map(|key| format!("{round}:{key}"));
+        let keys: Vec<String> = keys.filter(|key| map.node_for(key) == Some(address)).take(20).collect();
+        let mut patient = trial.connect(sleeper);
+        for key in &keys {
+            assert_eq!(trial.call(&["SET", key, "old"]), ok());
+            patient.call(&["GET", key]).unwrap();
+        }
+        trial.fleet.freeze(sleeper).unwrap();
+        for key in &keys {
+            assert_eq!(trial.call(&["SET", key, "new"]), ok());
+            patient.queue(&["GET", key]);
+        }
+        patient.flush().unwrap();
+        let filler = "x".repeat(128 << 10);
+        for write in 0..2 * POOL_BYTES as usize / filler.len() {
+            assert_eq!(trial.call(&["SET", &format!("filler:{}", write % 100), &filler]), ok());
+        }
+        trial.fleet.thaw(sleeper).unwrap();
+        for reply in keys.iter().map_while(|_| patient.receive().ok()) {
+            assert!(matches!(reply, Reply::Error(_)) || reply == Reply::Bulk("new".into()), "{reply:?}");
+        }
+        await_service(&recording);
+    }
+    trial.settle();
+    await_service(&recording);
+    trial.judge(recording);
+}
+
+/// The pool is slow, so that moves last long enough to be hit.
+fn kill_in_mid_handover(victims: fn(NodeId, NodeId) -> Vec<NodeId>) {
+    let mut trial = Trial::start(2, |config| {
+        config.memory_flags = vec!["--delay".into(), "2ms".into()];
+        config.init_flags = vec!["--partitions".into(), "64".into()];
+    });
+    let mut recording = trial.record(|_| ());
+    let (giver, receiver) = (Compute(0), Compute(1));
+    for round in rounds(4) {
+        trial.settle();
+        let received = if round % 2 == 0 {
+            let received = trial.reading(receiver, "moves_in");
+            trial.fleet.terminate(giver).unwrap();
+            received
+        } else {
+            trial.fleet.kill(receiver).unwrap();
+            trial.settle();
+            await_service(&recording);
+            trial.fleet.restart(receiver).unwrap();
+            0
+        };
+        until("a first partition arrives", || trial.reading(receiver, "moves_in") > received);
+        let began = recording.now();
+        victims(giver, receiver).into_iter().for_each(|node| trial.fleet.kill(node).unwrap());
+        if trial.fleet.compute_addresses().is_empty() {
+            trial.fleet.restart(receiver).unwrap();
+            recording.note_outage(began);
+        }
+        await_service(&recording);
+        let running = trial.fleet.running();
+        for node in [giver, receiver].into_iter().filter(|node| !running.contains(node)) {
+            trial.fleet.restart(node).unwrap();
+        }
+    }
+    trial.judge(recording);
+}
+
+#[test]
+fn the_giver_is_killed_in_mid_handover() {
+    kill_in_mid_handover(|giver, _| vec![giver]);
+}
+
+#[test]
+fn the_receiver_is_killed_in_mid_handover() {
+    kill_in_mid_handover(|_, receiver| vec![receiver]);
+}
+
+#[test]
+fn both_are_killed_in_mid_handover() {
+    kill_in_mid_handover(|giver, receiver| vec![giver, receiver]);
+}
+
+#[test]
+fn other_owners_keys_meet_no_error_when_a_node_dies_or_freezes() {
+    let mut trial = Trial::start(4, |_| ());
+    for round in rounds(2) {
+        trial.settle();
+        let victim = *trial.compute_nodes().choose(&mut rand::rng()).unwrap();
+        let address = trial.address(victim);
+        let recording = trial.record(|options| options.timeout = Duration::from_secs(3));
+        let map = trial.map();
+        if round % 2 == 0 { trial.fleet.kill(victim) } else { trial.fleet.freeze(victim) }.unwrap();
+        await_service(&recording);
+        let record = trial.judge(recording);
+        for operation in &record.operations {
+            let is_served = match &operation.outcome {
+                Outcome::Answered(_) => true,
+                Outcome::Refused(error) => error.starts_with("MOVED"),
+                Outcome::Unknown(_) => false,
+            };
+            let was_owner = map.node_for(&tag(record.seed, operation.group)) == Some(operation.node);
+            assert!(is_served || !was_owner || operation.node == address, "{operation:?}");
+        }
+        trial.fleet.restart(victim).unwrap();
+    }
+}
+
+fn suffer_every_compute_fault(threads: usize) {
+    let mut trial = Trial::start(1, |config| {
+        (config.threads, config.cuttable_links) = (threads, true);
+        config.init_flags = vec!["--partitions".into(), "64".into()];
+    });
+    let ports = [(); 3].map(|()| Port::reserve(0).unwrap());
+    for port in &ports {
+        trial.fleet.add_compute_with(&["--any-key-listen", &port.address.to_string()]).unwrap();
+    }
+    trial.settle();
+    let recording = trial.record(|options| {
+        options.roles.extend(ports.iter().flat_map(|port| [Role::AnyKey(port.address); 2]));
+    });
+    let mut faults: Vec<usize> = rounds(10).map(|round| round % 5).collect();
+    faults.shuffle(&mut rand::rng());
+    for fault in faults {
+        let victim = *trial.compute_nodes().choose(&mut rand::rng()).unwrap();
+        let fleet = &mut trial.fleet;
+        match fault {
+            0 => fleet.kill(victim).map(|()| sleep_up_to(500)).and_then(|()| fleet.restart(victim)),
+            1 => fleet.freeze(victim).map(|()| sleep_up_to(2000)).and_then(|()| fleet.thaw(victim)),
+            2 => fleet.cut(victim).map(|()| sleep_up_to(3000)).and_then(|()| fleet.heal(victim)),
+            3 => {
+                // What the node last sent reaches the pool long after its death.
+                fleet.cut(victim).unwrap();
+                sleep_up_to(100);
+                fleet.kill(victim).unwrap();
+                await_service(&recording);
+                fleet.heal(victim).and_then(|()| fleet.restart(victim))
+            }
+            _ => {
+                fleet.terminate(victim).unwrap();
+                assert!(fleet.wait_for_exit(victim).unwrap().success());
+                fleet.restart(victim)
+            }
+        }
+        .unwrap();
+        await_service(&recording);
+    }
+    trial.settle();
+    trial.judge(recording);
+}
+
+#[test]
+fn nodes_die_freeze_leave_and_are_cut_off_behind_any_key_ports() {
+    suffer_every_compute_fault(1);
+}
+
+#[test]
+fn nodes_of_three_threads_die_freeze_leave_and_are_cut_off() {
+    suffer_every_compute_fault(3);
+}

@@ -1,0 +1,164 @@
+//! A cluster, and what the tests do to it and ask of it.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tenure_audit::{Connection, Options, Record, Recording, Reply, SlotMap};
+use tenure_fleet::{Client, Config, Fleet, NodeId};
+
+pub const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
+pub const MIB: u64 = 1 << 20;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Trial {
+    pub fleet: Fleet,
+    directory: Evidence,
+}
+
+/// A directory that is kept if the test fails.
+struct Evidence(TempDir);
+
+impl Drop for Evidence {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("kept {}", self.0.path().display());
+        }
+    }
+}
+
+impl Trial {
+    /// The caches are small, so that most reads reach the pool.
+    pub fn start(compute_nodes: usize, adjust: impl FnOnce(&mut Config)) -> Self {
+        let directory = Evidence(TempDir::with_prefix("tenure-audit-").unwrap());
+        let mut config = Config {
+            compute_nodes,
+            memory_bytes: 64 * MIB,
+            cache_bytes: MIB,
+            patience: PATIENCE,
+            ..Config::new(TENURE, directory.0.path())
+        };
+        adjust(&mut config);
+        Self { fleet: Fleet::start(config).unwrap(), directory }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.0.path()
+    }
+
+    pub fn address(&self, node: NodeId) -> SocketAddr {
+        self.fleet.address(node).unwrap()
+    }
+
+    pub fn compute_nodes(&self) -> Vec<NodeId> {
+        self.fleet.ids().filter(|node| node.is_compute()).collect()
+    }
+
+    pub fn node_at(&self, address: SocketAddr) -> NodeId {
+        self.fleet.ids().find(|&node| self.address(node) == address).unwrap()
+    }
+
+    pub fn record(&self, adjust: impl FnOnce(&mut Options)) -> Recording {
+        let mut options = Options::new(self.compute_nodes().iter().map(|&node| self.address(node)).collect());
+        adjust(&mut options);
+        let recording = Recording::start(options);
+        await_service(&recording);
+        recording
+    }
+
+    /// Ends the recording, which must show every promise kept and leave a sound pool.
+    pub fn judge(&mut self, recording: Recording) -> Record {
+        let record = recording.finish();
+        let verdict = tenure_audit::check(&record);
+        println!("{}: seed {}: {verdict}", thread::current().name().unwrap(), record.seed);
+        if !verdict.violations.is_empty() {
+            record.save(&self.path().join("record.json")).unwrap();
+            panic!("a promise was broken");
+        }
+        assert_eq!(self.fleet.crashed(), []);
+        let check = self.operate(&["check"]);
+        assert!(check.status.success(), "{check:?}");
+        record
+    }
+
+    pub fn operate(&self, arguments: &[&str]) -> Output {
+        Command::new(TENURE).args(arguments).args(["--pool", &self.fleet.pool()]).output().unwrap()
+    }
+
+    pub fn status(&self) -> serde_json::Value {
+        serde_json::from_slice(&self.operate(&["status", "--json"]).stdout).unwrap_or_default()
+    }
+
+    /// A reading from `INFO`, or zero while the node has none.
+    pub fn reading(&self, node: NodeId, name: &str) -> u64 {
+        let fields = Client::connect(self.address(node)).and_then(|mut client| client.fields(&["INFO"]));
+        fields.ok().and_then(|fields| fields.get(name)?.parse().ok()).unwrap_or(0)
+    }
+
+    pub fn connect(&self, node: NodeId) -> Connection {
+        Connection::open(self.address(node), None, PATIENCE).unwrap()
+    }
+
+    pub fn map(&mut self) -> SlotMap {
+        eventually("a node gives its slot map", || {
+            let nodes = self.fleet.compute_addresses();
+            let node = nodes[rand::random_range(..nodes.len())];
+            SlotMap::fetch(&mut Connection::open(node, None, PATIENCE).ok()?)
+        })
+    }
+
+    /// Waits until each running compute node has slots.
+    pub fn settle(&mut self) {
+        self.fleet.wait_until_ready().unwrap();
+        until("every node has slots", || {
+            let map = self.map();
+            self.fleet.compute_addresses().into_iter().all(|node| map.slots_of(node) > 0)
+        });
+    }
+
+    /// Sends a command, whose key has no hash tag, to the key's owner until it gets more than a retry hint.
+    pub fn call(&mut self, words: &[&str]) -> Reply {
+        eventually("a command is answered", || {
+            let owner = self.map().node_for(words[1])?;
+            match Connection::open(owner, None, Duration::from_secs(2)).ok()?.call(words).ok()? {
+                Reply::Error(error) if !error.starts_with("OOM") => None,
+                reply => Some(reply),
+            }
+        })
+    }
+}
+
+pub fn ok() -> Reply {
+    Reply::Status("OK".into())
+}
+
+pub fn rounds(usual: usize) -> std::ops::Range<usize> {
+    0..usual * std::env::var("AUDIT_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap())
+}
+
+pub fn await_service(recording: &Recording) {
+    assert!(recording.await_progress(60, PATIENCE), "clients are not being served");
+}
+
+pub fn sleep_up_to(milliseconds: u64) {
+    thread::sleep(Duration::from_micros(rand::random_range(..milliseconds * 1000)));
+}
+
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
+    eventually(what, || condition().then_some(()));
+}
