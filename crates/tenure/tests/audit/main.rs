@@ -4,6 +4,7 @@
 //! keeps its record and its nodes' logs, and says where.
 
 mod disks;
+mod overload;
 mod owners;
 mod placement;
 mod relays;

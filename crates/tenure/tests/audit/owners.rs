@@ -105,7 +105,7 @@ fn other_owners_keys_meet_no_error_when_a_node_dies_or_freezes() {
         trial.settle();
         let victim = *trial.compute_nodes().choose(&mut rand::rng()).unwrap();
         let address = trial.address(victim);
-        let recording = trial.record(|options| options.timeout = Duration::from_secs(3));
+        let recording = trial.record(|options| options.timeout = Duration::from_secs(2));
         let map = trial.map();
         if round % 2 == 0 { trial.fleet.kill(victim) } else { trial.fleet.freeze(victim) }.unwrap();
         await_service(&recording);
