@@ -13,6 +13,7 @@ pub mod os;
 mod reloaded;
 mod runtime;
 mod signal;
+mod waiting;
 
 use std::io::{self, IoSlice};
 use std::net::IpAddr;

@@ -12,10 +12,11 @@ use bytes::BytesMut;
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Token};
 use rustix::event::epoll;
-use rustix::time::{ClockId, Timespec, clock_gettime};
+use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+use crate::waiting::Waiter;
 use crate::{Doorbell, Event, Host, Instant, Runtime, SocketId};
 
 const DOORBELL: Token = Token(usize::MAX);
@@ -53,21 +54,13 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     runtime.enter(|| crate::spawn(async move { *slot.borrow_mut() = Some(main.await) }));
 
     let mut ready: Vec<epoll::Event> = Vec::with_capacity(EVENTS_PER_TURN);
+    let mut waiter = Waiter::default();
     loop {
         let due = runtime.turn(ready.drain(..).flat_map(translate).inspect(|&event| layer.notice(event)));
         if let Some(output) = output.take() {
             return Ok(output);
         }
-        // mio's own wait rounds time-outs up to a millisecond.
-        let patience = due.and_then(|due| Timespec::try_from(due - host.now()).ok());
-        match epoll::wait(
-            host.poll.registry().as_fd(),
-            rustix::buffer::spare_capacity(&mut ready),
-            patience.as_ref(),
-        ) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
+        waiter.wait(host.poll.registry().as_fd(), &mut ready, due, || host.now())?;
     }
 }
 
@@ -103,6 +96,8 @@ impl Os {
     fn register(&self, socket: Socket) -> io::Result<SocketId> {
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
+        // Where BBR is the default, it paces bursts by a timer. Reno is the one that every kernel allows.
+        socket.set_tcp_congestion(b"reno")?;
         // Otherwise an idle connection to a machine that lost power would stay open for ever.
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
         let mut sockets = self.sockets.borrow_mut();

@@ -1,0 +1,58 @@
+//! How a thread waits for its next events.
+//!
+//! Waking a sleeping core costs its waker several microseconds, and on a virtual machine the sleeper can take
+//! a millisecond to run again. So a thread whose events have lately come close together keeps polling for a
+//! moment before it sleeps. A lightly loaded thread never does, and one that polls gives way to any other.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+use rustix::event::epoll;
+use rustix::time::Timespec;
+
+use crate::Instant;
+
+/// The longest that a thread polls, and the longest wait that counts as short.
+const BRIEF: Duration = Duration::from_micros(250);
+/// One short wait earns one point and one long wait costs this many; a thread polls while it has half the most.
+const LONG_WAIT_PENALTY: u32 = 4;
+const MOST_POINTS: u32 = 64;
+
+#[derive(Default)]
+pub(crate) struct Waiter {
+    points: u32,
+}
+
+impl Waiter {
+    /// Returns when `ready` has events or `due` has come.
+    pub fn wait(
+        &mut self,
+        poll: BorrowedFd<'_>,
+        ready: &mut Vec<epoll::Event>,
+        due: Option<Instant>,
+        now: impl Fn() -> Instant,
+    ) -> io::Result<()> {
+        let began = now();
+        loop {
+            let moment = now();
+            let polls = self.points >= MOST_POINTS / 2 && moment - began < BRIEF;
+            // mio's own wait rounds time-outs up to a millisecond.
+            let patience = if polls { Some(Duration::ZERO) } else { due.map(|due| due - moment) };
+            let patience = patience.and_then(|patience| Timespec::try_from(patience).ok());
+            match epoll::wait(poll, rustix::buffer::spare_capacity(ready), patience.as_ref()) {
+                Ok(_) | Err(rustix::io::Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if !polls || !ready.is_empty() || due.is_some_and(|due| due <= moment) {
+                break;
+            }
+            std::thread::yield_now();
+        }
+        self.points = match now() - began < BRIEF {
+            true => MOST_POINTS.min(self.points + 1),
+            false => self.points.saturating_sub(LONG_WAIT_PENALTY),
+        };
+        Ok(())
+    }
+}
