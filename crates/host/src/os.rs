@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::BytesMut;
 use mio::unix::SourceFd;
@@ -122,8 +122,7 @@ impl Host for Os {
     }
 
     fn wall_ms(&self) -> u64 {
-        let time = clock_gettime(ClockId::Realtime);
-        time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+        UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
     }
 
     fn random(&self) -> u128 {
