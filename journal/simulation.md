@@ -9,8 +9,8 @@ seconds after its sender died. Real processes reach such moments by luck, and ca
 
 **Run the shipped code whole.** Each node already took its clock, randomness and sockets from one `Host` trait, so
 the simulator implements that and the disk trait, and nothing in the product is replaced. A simulator of the
-partition alone would have been quicker, and would have found none of the bugs below: all were in the control
-plane, the routing or the pool's admission.
+partition alone would have been quicker, and would have found at most one of the bugs below: the rest were in the
+control plane, the routing or the pool's admission.
 
 **Freeze inside a turn by running the world from inside the call.** The alternatives were a real thread for each
 simulated one, or pauses only between turns. The first needs a hand-over between threads at every turn, and the
@@ -27,14 +27,16 @@ unanswered writes, then with those that help at once, then with all. A search th
 The first few hundred seeds found nothing wrong with the product, which proved little. Breaking each rule in turn
 did: 14 of 37 breaks went unnoticed in 16 seeds each. Recipes brought that to 10 in 60 seeds. The rest pointed at
 things that the simulator never did. Only requests were ever late, never replies; latency was so even that
-connections did not overtake each other; and the cache seldom used shortcuts. With those mended, 4 remained.
+connections did not overtake each other; and the cache seldom used shortcuts. With those mended, five more gave wrong
+answers within 150 seeds.
 
 A second blind spot was that every fault was healed before service was checked. Leaving one in place, and asking
 that errors name the damage, found bugs 5 to 9 within minutes.
 
 ## Bugs found
 
-A seed means nothing after the code changes, so each is kept as a test or as a recipe that the quick set draws on.
+A seed means nothing after the code changes, so three are kept as tests. The rest have only the recipe that
+reaches them, and some took a thousand seeds or more, which the quick set does not run.
 
 | | What happened | Cause | Kept as |
 |---|---|---|---|
@@ -49,6 +51,7 @@ A seed means nothing after the code changes, so each is kept as a test or as a r
 | 9 | **Old values were served after a short rollback** | Only the worker that had seen the lost writes refused the disk. The others took over its partitions | `a_witness_stops_workers_that_saw_nothing_amiss`, recipe `old-disk` |
 | 10 | A node served a partition but never sent it requests | A deposed thread, late to finish its takeover, displaced its sibling in the node's table and then cleared the entry | recipe `rivals` |
 | 11 | A new node's lease was revoked again and again | A node that had left went on claiming the lease word of its old cell | recipe `moves` |
+| 12 | Puts stopped for good in a pool that was mostly free | One lost connection stranded 45 of a node's 79 segments. Every later cycle wanted survivors there, and failed whole | recipe `late-verbs` |
 
 Bug 9 is a hole in S15 as designed: notes on other memory nodes lag, and a surviving witness had no way to tell
 anyone. It now writes an objection on the disk itself. A handover in the 50 ms before the others next look could

@@ -44,9 +44,17 @@ pub(crate) struct Cleaner {
     failure: Option<Error>,
     /// The last cycle had more victims than it could take.
     left_victims: bool,
+    sat_out: bool,
 }
 
 impl Cleaner {
+    /// Whether this cycle takes no victims. S10: survivors need room on their own node, but a checkpoint can
+    /// go anywhere. So while cycles find no room, every other one only shortens the log and frees the dead.
+    fn sits_out(&mut self) -> bool {
+        self.sat_out = self.failure == Some(Error::Full) && !self.sat_out;
+        self.sat_out
+    }
+
     pub fn last_failure(&self) -> Option<Error> {
         self.failure.clone()
     }

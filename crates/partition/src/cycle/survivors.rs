@@ -33,8 +33,8 @@ impl Partition {
         let open = self.cleaner.borrow().survivors;
         // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
-        let victims =
-            self.choose_victims(&draft.table, clock, [replay_segment, open.map(|open| open.segment)]);
+        let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
+        let victims = self.choose_victims(table, clock, [replay_segment, open.map(|open| open.segment)]);
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
         if !victims.slots.is_empty() {
             self.site.space.note_gain(0);

@@ -16,6 +16,8 @@ use crate::segments::{RETRY_PAUSE, add};
 /// A crash strands the segments that are condemned but whose write is unsent, so these are capped. They
 /// stay so for one commit, and a lower cap would make freeing the limit on writes when commits are slow.
 const MOST_CONDEMNING: usize = 64;
+/// Nor may one crash strand more than one in this many of a small node's segments.
+const SEGMENTS_PER_CONDEMNING: usize = 32;
 
 impl Space {
     /// Frees segments that have been judged dead, in the background. The reserve is repaid first (S10).
@@ -86,7 +88,8 @@ impl Space {
     ) -> Result<(), LinkLost> {
         let address = self.segments.pool.segment_address(member, index);
         let encoded = |header: Header| Bytes::copy_from_slice(&header.encode(member, index));
-        self.condemned.until(|| self.condemning.get() < MOST_CONDEMNING).await;
+        let share = self.segments.pool.segment_count(member) as usize / SEGMENTS_PER_CONDEMNING;
+        self.condemned.until(|| self.condemning.get() < share.clamp(1, MOST_CONDEMNING)).await;
         self.condemning.set(self.condemning.get() + 1);
         let condemned = encoded(Header::fresh(State::Condemned { boot: link.greeting().boot }));
         let won = link.cas(address, HEADER_BYTES as u32, &seen.encode(member, index), condemned).await;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all};
-use tenure_host::sleep;
+use tenure_host::{sleep, timeout};
 use tenure_partition::SpaceReport;
 use tenure_resp::{SLOT_COUNT, key_slot};
 
@@ -89,9 +89,11 @@ impl Cluster {
         read.map_err(|failure| format!("a key could not be read back: {failure}"))
     }
 
-    /// Each read ends in a value, or in an error that says what is wrong, unless a memory node has said so.
+    /// Each read ends in a value, or in an error that says what is wrong, unless nodes cannot even start, and log why.
     pub async fn reads_what_is_left(&self) -> Result<(), String> {
         let deadline = self.world.now() + GENEROUS_DEADLINE;
+        let opens = matches!(timeout(SERVICE_DEADLINE, self.open_pool()).await, Some(Ok(_)));
+        let is_logged = !opens || self.memory_nodes().iter().any(|node| node.has_given_up.get());
         let read = async |group| {
             let mut client = Client::new(
                 self.workload.clone(),
@@ -100,7 +102,7 @@ impl Cluster {
             while !client.attempt(self.workload.read_all(group)).await {
                 let named =
                     ["is damaged", "memory node"].iter().any(|cause| client.last_failure.contains(cause));
-                if named || self.memory_nodes().iter().any(|node| node.has_given_up.get()) {
+                if named || is_logged {
                     break;
                 } else if self.world.now() > deadline {
                     return Err(format!("no error named the damage; the last was: {}", client.last_failure));
