@@ -3,7 +3,11 @@
 use siphasher::sip::SipHasher13;
 use tenure_pool::Layout;
 
-/// The largest key and value that a pool takes. Only segments under 64 KiB lower them.
+use crate::format::header::HEADER_BYTES;
+use crate::format::place::UNIT;
+use crate::format::record::MARKER_BYTES;
+
+/// The largest key and value that a pool takes. Only segments under 32 KiB lower them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     pub key_bytes: usize,
@@ -40,9 +44,9 @@ impl Geometry {
 
     /// A value's fragments share a page, and a page must fit a segment.
     pub fn limits(&self) -> Limits {
-        Limits {
-            key_bytes: (self.segment_bytes / 16).min(4 << 10),
-            value_bytes: (self.segment_bytes.pow(2) / 1024).min(4 << 20),
+        match self.segment_bytes {
+            size if size < 32 << 10 => Limits { key_bytes: size / 16, value_bytes: size.pow(2) / 1024 },
+            _ => Limits { key_bytes: 4 << 10, value_bytes: 4 << 20 },
         }
     }
 
@@ -50,6 +54,13 @@ impl Geometry {
     /// at the end of a segment.
     pub fn largest_fragment(&self) -> usize {
         (self.segment_bytes / 8).min(16 << 10)
+    }
+
+    /// The value bytes in a full fragment that has a head of this length: eight such records fit a segment.
+    pub fn full_fragment(&self, head_bytes: usize) -> usize {
+        let record_bytes =
+            self.largest_fragment() - (HEADER_BYTES + MARKER_BYTES).div_ceil(8).next_multiple_of(UNIT);
+        record_bytes.saturating_sub(head_bytes).max(self.largest_fragment() * 3 / 4)
     }
 
     /// Values up to this size are never split; larger ones are, to fill a log segment.

@@ -11,13 +11,17 @@ use crate::{AdminError, Layout, SLOTS};
 pub const MIN_SEGMENTS_PER_MEMBER: u32 = 32;
 const MIN_SEGMENTS_PER_PARTITION: u64 = 8;
 const BYTES_PER_PARTITION: u64 = 10_000_000;
+/// A small pool gets smaller partitions, so that several nodes can share it.
+const LEAST_BYTES_PER_PARTITION: u64 = 4_000_000;
+/// About five segments of each partition are part empty or in reserve, which must be a small share.
+const SEGMENTS_PER_PARTITION: u64 = 128;
 const BYTES_PER_CELL: u64 = 4 << 20;
 
 /// The settings that are fixed for the life of a pool. `None` is chosen from the pool's size.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
     pub partitions: Option<u32>,
-    pub segment_bytes: u32,
+    pub segment_bytes: Option<u32>,
     /// The most workers (threads of compute nodes) that can be in the cluster at once.
     pub cells: Option<u32>,
     /// The room for the planner's log of plans.
@@ -32,7 +36,7 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             partitions: None,
-            segment_bytes: 128 << 10,
+            segment_bytes: None,
             cells: None,
             plan_bytes: None,
             lease: Duration::from_millis(250),
@@ -45,7 +49,6 @@ impl Default for Options {
 impl Options {
     /// Lays out a pool whose founding members have these sizes.
     pub(crate) fn lay_out(&self, sizes: &[u64]) -> Result<Layout, AdminError> {
-        power_of_two("the segment size", self.segment_bytes, 4 << 10..=1 << 20)?;
         within("the member limit", self.member_limit, 1..=256)?;
         within("the number of memory nodes", sizes.len(), 1..=self.member_limit as usize)?;
         within("the lease", self.lease, Duration::from_millis(10)..=Duration::from_secs(4))?;
@@ -57,7 +60,9 @@ impl Options {
         if let Some(partitions) = self.partitions {
             return self.lay_out_with(sizes, cells, partitions);
         }
-        let mut partitions = 1 << (bytes / BYTES_PER_PARTITION).clamp(16, SLOTS.into()).ilog2();
+        let least =
+            if self.segment_bytes.is_some() { 16 } else { (bytes / LEAST_BYTES_PER_PARTITION).clamp(1, 16) };
+        let mut partitions = 1 << (bytes / BYTES_PER_PARTITION).clamp(least, SLOTS.into()).ilog2();
         loop {
             match self.lay_out_with(sizes, cells, partitions) {
                 Err(_) if partitions > 1 => partitions /= 2,
@@ -68,8 +73,13 @@ impl Options {
 
     fn lay_out_with(&self, sizes: &[u64], cells: u32, partitions: u32) -> Result<Layout, AdminError> {
         power_of_two("the number of partitions", partitions, 1..=SLOTS)?;
+        let partition_bytes = sizes.iter().sum::<u64>() / u64::from(partitions);
+        let segment_bytes = self
+            .segment_bytes
+            .unwrap_or(1 << (partition_bytes / SEGMENTS_PER_PARTITION).clamp(32 << 10, 128 << 10).ilog2());
+        power_of_two("the segment size", segment_bytes, 4 << 10..=1 << 20)?;
         // Eight bits more than it takes to number a partition's smallest records.
-        let records = sizes.iter().sum::<u64>() / u64::from(partitions) / 64;
+        let records = partition_bytes / 64;
         let hash_bits = self.hash_bits.unwrap_or((records.max(1).ilog2() + 8).clamp(20, 32));
         within("the number of hash bits", hash_bits, 1..=32)?;
         let plan_bytes =
@@ -78,7 +88,7 @@ impl Options {
         let layout = Layout {
             pool_id: tenure_host::random(),
             partitions,
-            segment_bytes: self.segment_bytes,
+            segment_bytes,
             cells,
             plan_bytes,
             hash_key: tenure_host::random().to_le_bytes(),

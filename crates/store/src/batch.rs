@@ -16,6 +16,8 @@ pub(crate) struct Batch<O> {
     /// The newest write of each key. Shared with the append while it is in flight.
     pub writes: Rc<Vec<Write>>,
     positions: HashTable<u32>,
+    /// Of the keys and values.
+    pub bytes: usize,
     pub jobs: Vec<Job<O>>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
@@ -26,6 +28,7 @@ impl<O> Default for Batch<O> {
         Batch {
             writes: Rc::default(),
             positions: HashTable::new(),
+            bytes: 0,
             jobs: Vec::new(),
             involved: FxHashSet::default(),
         }
@@ -47,9 +50,14 @@ impl<O: Operation> Batch<O> {
 
     pub fn write(&mut self, hash: KeyHash, key: &[u8], value: Option<Value>) {
         let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
+        let length = |value: &Option<Value>| value.as_ref().map_or(0, |value| value.bytes.len());
+        self.bytes += length(&value);
         match self.positions.find(hash.full, |&position| writes[position as usize].key[..] == *key) {
-            Some(&position) => writes[position as usize].value = value,
+            Some(&position) => {
+                self.bytes -= length(&std::mem::replace(&mut writes[position as usize].value, value));
+            }
             None => {
+                self.bytes += key.len();
                 let hash_at = |&position: &u32| writes[position as usize].hash.full;
                 self.positions.insert_unique(hash.full, writes.len() as u32, hash_at);
                 writes.push(Write { key: key.into(), hash, value });
@@ -66,6 +74,7 @@ impl<O: Operation> Batch<O> {
     pub fn forget_writes(&mut self) {
         Rc::get_mut(&mut self.writes).expect("its append has ended").clear();
         self.positions.clear();
+        self.bytes = 0;
     }
 
     /// Empties the batch.

@@ -18,6 +18,7 @@ impl<O: Operation> Tenancy<O> {
         let (tenancy, partition) = (self.clone(), partition.clone());
         spawn(async move {
             while let Some(writes) = tenancy.launch() {
+                tenancy.admit_crowded_out(&partition);
                 let appended = partition.append(&writes, |write| tenancy.note_committed(write)).await;
                 drop(writes);
                 match appended {

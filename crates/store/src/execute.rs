@@ -184,6 +184,14 @@ impl<O: Operation> Tenancy<O> {
 }
 
 impl<O: Operation> Book<O> {
+    /// Another write of a staged key replaces the first, so it always has room.
+    #[inline]
+    pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
+        self.staged.bytes >= self.batch_bytes
+            && job.work.access() != Access::Read
+            && job.keys().any(|(_, hash, key)| self.staged.find(hash, key).is_none())
+    }
+
     /// The later batch in which this session has a job on this key. Its next must not finish before that.
     #[inline]
     fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {

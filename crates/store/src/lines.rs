@@ -1,4 +1,4 @@
-//! Jobs that wait for a key's value to load, and those behind them.
+//! Jobs that wait for a key's value to load or for room in a batch, and those behind them.
 //!
 //! A job stands in the line of each of its keys, and runs when it is first in all of them. It joins them all
 //! at once, so there is no deadlock.
@@ -7,6 +7,7 @@
 //! the index points at the loaded value for the whole time: every job in the line may share it, and it may
 //! enter the cache.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use hashbrown::HashTable;
@@ -45,11 +46,18 @@ pub(crate) struct Lines<O> {
     lines: Slab<Line>,
     by_key: HashTable<u32>,
     waiting: Slab<Waiting<O>>,
+    /// Lines whose first job found the staged batch full, oldest first.
+    crowded_out: VecDeque<u32>,
 }
 
 impl<O> Default for Lines<O> {
     fn default() -> Self {
-        Lines { lines: Slab::new(), by_key: HashTable::new(), waiting: Slab::new() }
+        Lines {
+            lines: Slab::new(),
+            by_key: HashTable::new(),
+            waiting: Slab::new(),
+            crowded_out: VecDeque::new(),
+        }
     }
 }
 
@@ -79,6 +87,7 @@ impl<O: Operation> Lines<O> {
     /// Takes every job out. Loads that have started go on.
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         jobs.extend(self.waiting.drain().map(|waiting| waiting.job));
+        self.crowded_out.clear();
         self.by_key.retain(|&mut line| self.lines[line as usize].loading);
         self.lines.retain(|_, line| {
             (line.jobs, line.first) = (SmallVec::new(), 0);
@@ -150,6 +159,10 @@ impl<O: Operation> Tenancy<O> {
             book.lines.join(job);
             return;
         }
+        if book.has_no_room_for(&job) {
+            let position = book.lines.join(job);
+            return book.lines.crowded_out.push_back(book.lines.waiting[position].lines[0]);
+        }
         match self.execute(book, &mut job) {
             Ok(dependency) => self.dispatch(partition, book, job, dependency, finished),
             Err(missing) => {
@@ -157,6 +170,22 @@ impl<O: Operation> Tenancy<O> {
                 self.start_loads(partition, &mut book.lines, position, missing);
             }
         }
+    }
+
+    /// Fills a fresh batch with the jobs that the last had no room for.
+    pub fn admit_crowded_out(self: &Rc<Self>, partition: &Rc<Partition>) {
+        let mut finished = Finished::new();
+        {
+            let book = &mut *self.book.borrow_mut();
+            book.batch_bytes = partition.batch_bytes();
+            while book.staged.bytes < book.batch_bytes
+                && let Some(line) = book.lines.crowded_out.pop_front()
+            {
+                hooks::probe("store: a write waited for room in a batch");
+                self.advance(partition, book, line as usize, &mut finished);
+            }
+        }
+        finished.tell(&Outcome::Done);
     }
 
     /// Runs every job that was waiting only for this line.
@@ -170,6 +199,10 @@ impl<O: Operation> Tenancy<O> {
         let mut stirred: SmallVec<[u32; 4]> = smallvec![line as u32];
         while let Some(line) = stirred.pop() {
             let Some(position) = book.lines.next_ready(line as usize) else { continue };
+            if book.has_no_room_for(&book.lines.waiting[position].job) {
+                book.lines.crowded_out.push_back(line);
+                continue;
+            }
             let Waiting { mut job, lines } = book.lines.waiting.remove(position);
             match self.execute(book, &mut job) {
                 Ok(dependency) => {

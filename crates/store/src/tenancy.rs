@@ -41,6 +41,8 @@ pub(crate) struct Book<O> {
     pub lines: Lines<O>,
     pub staged: Batch<O>,
     pub flying: Batch<O>,
+    /// From this many bytes, the staged batch takes no more keys.
+    pub batch_bytes: usize,
     /// The flying jobs before this position were there when the batch left; the rest only read.
     pub sent_jobs: usize,
     /// Why jobs are waiting, if that is known.
@@ -79,6 +81,7 @@ impl<O: Operation> Tenancy<O> {
             lines: Lines::default(),
             staged: Batch::default(),
             flying: Batch::default(),
+            batch_bytes: shared.pool.layout().segment_bytes as usize,
             sent_jobs: 0,
             obstacle: None,
         };

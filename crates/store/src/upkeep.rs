@@ -14,7 +14,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 const MOST_CYCLES: usize = 4;
 /// Weighing a partition's garbage takes a pass over its segment table, so each is weighed this rarely.
 const TICKS_BETWEEN_WEIGHINGS: u32 = 4;
-const SOONEST_WEIGHING: Duration = Duration::from_millis(20);
+const SOONEST_WEIGHING: Duration = Duration::from_millis(5);
 
 impl<O: Operation> Store<O> {
     pub(crate) async fn keep_up(self) {
@@ -46,8 +46,11 @@ impl<O: Operation> Store<O> {
         let shared = &self.0.shared;
         let mut due: Vec<(Urgency, Rc<Tenancy<O>>)> = Vec::new();
         let (mut weighed_tick, mut weighed_at) = (0, now());
+        let mut pause = TICK;
         loop {
-            timeout(TICK, shared.cycle_ended.notified()).await;
+            // A cycle that ends too soon for a weighing must not put that off for a whole tick.
+            let ended = timeout(pause, shared.cycle_ended.notified()).await.is_some();
+            pause = if ended { SOONEST_WEIGHING } else { TICK };
             let tick = shared.tick.get();
             let is_new_tick = std::mem::replace(&mut weighed_tick, tick) != tick;
             if is_new_tick || due.is_empty() && weighed_at.elapsed() >= SOONEST_WEIGHING {

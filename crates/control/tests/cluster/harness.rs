@@ -53,7 +53,7 @@ impl Cluster {
         let memory = (0..memory_nodes).map(|_| TestNode::start(16 << 20)).collect();
         let mut cluster = Cluster { workers: BTreeMap::new(), started: 0, memory, loads: Loads::default() };
         let options =
-            Options { partitions: Some(PARTITIONS.into()), segment_bytes: 4096, ..Options::default() };
+            Options { partitions: Some(PARTITIONS.into()), segment_bytes: Some(4096), ..Options::default() };
         let addresses = cluster.addresses();
         os::block_on(async move {
             tenure_pool::init(&addresses, &Secrets::none(), &options, format_member).await

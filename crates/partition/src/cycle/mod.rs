@@ -23,7 +23,7 @@ use tenure_pool::MemberId;
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Tail};
 use crate::log::Chain;
-use crate::segments::Cursor;
+use crate::segments::{Cursor, RETRY_PAUSE};
 use crate::{Error, Partition};
 
 /// A checkpoint rewrites the whole index, so one is written for about this many keys to each changed key.
@@ -104,7 +104,9 @@ impl Partition {
     pub fn urgency(&self) -> Urgency {
         let (tail, cleaner) = (self.tail_urgency(), self.cleaner.borrow());
         let rested = cleaner.ended_at.elapsed();
-        if cleaner.failure.is_some() && rested < PAUSE_AFTER_FAILURE {
+        // A cycle that found no space was most likely waiting for another to give the reserve back.
+        let pause = if cleaner.failure == Some(Error::Full) { RETRY_PAUSE } else { PAUSE_AFTER_FAILURE };
+        if cleaner.failure.is_some() && rested < pause {
             return Urgency(0.0);
         }
         if tail.is_due() || hooks::provoke("cycle: early") {

@@ -1,4 +1,4 @@
-//! Copying the live records out of victims. They stay on their memory node (promise 3).
+//! Copying the live records out of victims, to new segments on the victims' memory node.
 
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId};
@@ -40,7 +40,8 @@ impl Partition {
             self.site.space.note_gain(0);
         }
         let member = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.member);
-        let open = open.filter(|open| member.is_none_or(|member| open.segment.member == member));
+        // The open segment is filled up wherever it is. Left part empty, it would be the next victim, and
+        // cycles would pass a few records to and fro between two nodes for ever.
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);
         let mut survivors = Survivors { spool, member, slots: Vec::new(), moved: Vec::new() };
 

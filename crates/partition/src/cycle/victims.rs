@@ -38,6 +38,7 @@ impl Partition {
         spared: [Option<Segment>; 2],
     ) -> Victims {
         let size = self.segments().geometry.segment_bytes;
+        let ceiling = self.live_ceiling();
         let mut bar: Option<(MemberId, f32, bool)> = None;
         let mut worthy = Vec::new();
         for (holding, slot) in table.iter().zip(0u32..) {
@@ -52,7 +53,7 @@ impl Partition {
             let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
             let live = holding.live_bytes as f32 / size as f32;
             let worth = weight * (1.0 - live) / live / bar;
-            if worth >= 1.0 && live <= MOST_LIVE_BAR || hooks::provoke("cycle: any victim") {
+            if worth >= 1.0 && live <= ceiling || hooks::provoke("cycle: any victim") {
                 worthy.push((worth, slot, starved));
             }
         }
@@ -91,10 +92,19 @@ impl Partition {
         pays.then(|| victims.garbage_bytes as f32 / (victims.slots.len() * size) as f32)
     }
 
+    /// Records are moved whole, so a packed segment may have room for almost one more. Copying a segment
+    /// that is fuller than this might gain nothing, again and again.
+    fn live_ceiling(&self) -> f32 {
+        let (manifest, geometry) = (&self.index.borrow().checkpoint.manifest, self.segments().geometry);
+        let live_bytes: u64 = manifest.table.iter().map(|holding| u64::from(holding.live_bytes)).sum();
+        let usual_record = (live_bytes / manifest.keys.max(1)).min(geometry.largest_fragment() as u64);
+        MOST_LIVE_BAR.min(0.99 - usual_record as f32 / geometry.segment_bytes as f32)
+    }
+
     /// The least garbage per live byte that is worth cleaning on this node, and whether it is starved.
     fn bar(&self, member: MemberId) -> (MemberId, f32, bool) {
         let (space, starved) = (&self.site.space, self.site.space.is_starved(member));
-        let free = if starved { 0.0 } else { space.free_share(member) };
+        let free = space.free_share(member);
         let live = ((RELAXED_FREE_SHARE - free) / (RELAXED_FREE_SHARE - DESPERATE_FREE_SHARE))
             .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
         (member, (1.0 - live) / live, starved)

@@ -17,8 +17,17 @@ use crate::{Error, Partition};
 
 /// How long an unsent batch may wait for space, for a checkpoint or for its lease.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A batch may fill this many segments, times the share of its home that is free.
+const BATCH_SEGMENTS: f32 = 24.0;
 
 impl Partition {
+    /// The size at which a batch should be closed. It needs all its space before it kills any old value, so
+    /// large batches in every partition would each hold part of the last free segments, and none commit (S10).
+    pub fn batch_bytes(&self) -> usize {
+        let free_share = self.site.space.free_share(self.segments().pool.home(self.id));
+        (self.segments().geometry.segment_bytes as f32 * (BATCH_SEGMENTS * free_share).max(1.0)) as usize
+    }
+
     /// Commits `writes`, whose keys are distinct and within the limits, all or none.
     ///
     /// At the moment that they become visible, `committed` is called for each. It returns true if it knows
@@ -168,7 +177,7 @@ impl Partition {
         log.fetching_spare = true;
         let partition = self.clone();
         spawn(async move {
-            let claimed = partition.site.space.try_claim_for_puts(partition.claimant(), 1).await;
+            let claimed = partition.site.space.try_claim_for_puts(partition.claimant(), 1, false).await;
             let mut log = partition.log.borrow_mut();
             log.spares.extend(claimed);
             log.fetching_spare = false;

@@ -52,7 +52,7 @@ pub(super) fn lay_out<'a>(
                         ..whole
                     };
                     let length = (total - done)
-                        .min(geometry.largest_fragment())
+                        .min(geometry.full_fragment(head.length()))
                         .min(room.saturating_sub(head.length()));
                     (length >= (total - done).min(geometry.smallest_fragment())).then_some((head, length))
                 } else {

@@ -36,6 +36,8 @@ const LONGEST_SEARCH: u32 = 4096;
 /// New segments go elsewhere when the home has less free than this and another node has plenty.
 const CROWDED: f32 = 0.04;
 const PLENTY: f32 = 0.2;
+/// More than the error of two estimates of the free share.
+const ROOMIER: f32 = 0.08;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Claimant {
@@ -137,10 +139,29 @@ impl Space {
         members
     }
 
+    /// Up to `count` free segments, from the memory nodes that puts need not wait for: the home, and those
+    /// with clearly more free. If puts took the others' last segments too, every partition would soon be spread
+    /// over every node, and each would eat what the others' cleaning had won.
+    async fn claim_nearby(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        let home = self.segments.pool.home(claimant.partition);
+        let mut members = self.preferred_members(claimant);
+        members.retain(|&member| member == home || self.free_share(member) > self.free_share(home) + ROOMIER);
+        self.claim_among(members, claimant, count).await
+    }
+
     /// Up to `count` free segments.
     pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        self.claim_among(self.preferred_members(claimant), claimant, count).await
+    }
+
+    async fn claim_among(
+        self: &Rc<Self>,
+        members: Vec<MemberId>,
+        claimant: Claimant,
+        count: usize,
+    ) -> Vec<Claimed> {
         let mut claimed = Vec::new();
-        for member in self.preferred_members(claimant) {
+        for member in members {
             if claimed.len() < count {
                 claimed.extend(self.claim_on(member, claimant, count - claimed.len()).await);
             }

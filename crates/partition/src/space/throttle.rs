@@ -20,7 +20,9 @@ const TIGHT_FREE_SHARE: f32 = 0.02;
 const MOST_CREDIT: usize = 128;
 /// Cleaning that has gained nothing for this long is not waited for.
 const STALE_GAIN: Duration = Duration::from_millis(300);
-/// The pool is called full only when no put has had a segment for this long.
+/// Puts this near their deadline take a segment from any memory node.
+const LAST_RESORT: Duration = Duration::from_millis(700);
+/// The pool is called full only when no put has had a segment, and no cycle a victim, for this long.
 const HOPELESS: Duration = Duration::from_millis(900);
 
 #[derive(Default)]
@@ -51,13 +53,22 @@ impl Space {
     }
 
     /// Up to `count` segments, if puts may have them now.
-    pub async fn try_claim_for_puts(self: &Rc<Self>, claimant: Claimant, mut count: usize) -> Vec<Claimed> {
+    pub async fn try_claim_for_puts(
+        self: &Rc<Self>,
+        claimant: Claimant,
+        mut count: usize,
+        is_last_resort: bool,
+    ) -> Vec<Claimed> {
         let throttle = &self.throttle;
-        if self.is_tight(self.preferred_members(claimant)[0]) && is_within(STALE_GAIN, &throttle.gained_at) {
+        let cleaning_pays = is_within(STALE_GAIN, &throttle.gained_at);
+        if cleaning_pays && self.is_tight(self.preferred_members(claimant)[0]) {
             count = count.min(throttle.credit.get());
         }
         throttle.credit.update(|credit| credit.saturating_sub(count));
-        let claimed = self.claim_anywhere(claimant, count).await;
+        let claimed = match cleaning_pays && !is_last_resort {
+            true => self.claim_nearby(claimant, count).await,
+            false => self.claim_anywhere(claimant, count).await,
+        };
         if !claimed.is_empty() {
             throttle.claimed_at.set(Some(now()));
         }
@@ -76,7 +87,7 @@ impl Space {
         let mut turn = None;
         while now() < deadline {
             if turn.is_some() || throttle.queue.try_lock().is_some() {
-                let claimed = self.try_claim_for_puts(claimant, count).await;
+                let claimed = self.try_claim_for_puts(claimant, count, deadline < now() + LAST_RESORT).await;
                 if !claimed.is_empty() {
                     return Ok(claimed);
                 }
@@ -88,7 +99,10 @@ impl Space {
             }
         }
         let is_starved = self.segments.pool.members().into_iter().any(|member| self.is_starved(member));
-        if !is_starved || is_within(HOPELESS, &throttle.claimed_at) {
+        if !is_starved
+            || is_within(HOPELESS, &throttle.claimed_at)
+            || is_within(HOPELESS, &throttle.gained_at)
+        {
             return Err(Error::TimedOut("the cleaner to make room"));
         }
         hooks::probe("space: the pool was full");

@@ -21,7 +21,7 @@ pub fn run(test: impl Future<Output = ()> + 'static) {
 }
 
 pub fn options() -> Options {
-    Options { segment_bytes: 4096, cells: Some(8), member_limit: 8, ..Options::default() }
+    Options { segment_bytes: Some(4096), cells: Some(8), member_limit: 8, ..Options::default() }
 }
 
 pub fn start(count: usize) -> Vec<TestNode> {

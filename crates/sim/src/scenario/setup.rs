@@ -89,7 +89,7 @@ impl Setup {
             },
             pool: tenure_pool::Options {
                 partitions: Some(partitions),
-                segment_bytes,
+                segment_bytes: Some(segment_bytes),
                 cells: Some(64),
                 plan_bytes: Some(dice.pick(&[8 << 10, 16 << 10])),
                 lease: Duration::from_millis(dice.pick(&[60, 250, 250, 1000])),
@@ -121,7 +121,7 @@ impl Setup {
 
     pub fn draw_groups(&self, dice: &Dice) -> Vec<Group> {
         use Family::*;
-        let segment_bytes = self.pool.segment_bytes as usize;
+        let segment_bytes = self.pool.segment_bytes.expect("every setup chooses it") as usize;
         let pool_bytes = (self.member_bytes - FIXED_BYTES) as usize * self.members;
         let share = (pool_bytes * self.fill_percent as usize / 100 / self.busy_groups / 2)
             .clamp(16, segment_bytes / 2);

@@ -60,7 +60,7 @@ pub fn with_pool(segments: u64, partitions: PartitionId, test: impl AsyncFnOnce(
     let rig = Rig { nodes, partitions };
     let options = tenure_pool::Options {
         partitions: Some(partitions.into()),
-        segment_bytes: SEGMENT_BYTES,
+        segment_bytes: Some(SEGMENT_BYTES),
         cells: Some(16),
         member_limit: 4,
         // Few enough that keys often share a hash.

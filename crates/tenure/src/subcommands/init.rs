@@ -18,9 +18,9 @@ pub struct Args {
     /// A power of two, at most 16384 [default: about one for each 10 MB of pool]
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
-    /// The unit of allocation and cleaning: a power of two from 4KiB to 1MiB
-    #[arg(long, value_name = "SIZE", default_value = "128KiB", value_parser = flags::size)]
-    segment_size: u64,
+    /// The unit of allocation and cleaning: a power of two from 4KiB to 1MiB [default: 32KiB to 128KiB, by partition size]
+    #[arg(long, value_name = "SIZE", value_parser = flags::size)]
+    segment_size: Option<u64>,
     /// The most compute threads that the cluster can have at once [default: 256 to 4096, by pool size]
     #[arg(long, value_name = "N")]
     cells: Option<u32>,
@@ -38,7 +38,12 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let options = Options {
         partitions: args.partitions,
-        segment_bytes: args.segment_size.try_into().ok().context("the segment size is too large")?,
+        segment_bytes: args
+            .segment_size
+            .map(u32::try_from)
+            .transpose()
+            .ok()
+            .context("the segment size is too large")?,
         cells: args.cells,
         lease: args.lease,
         hash_bits: args.hash_bits,
