@@ -1,0 +1,60 @@
+#!/usr/bin/env bash
+# Saturates a small Tenure cluster, and durable Valkey Cluster on the same cores, with many kinds of traffic.
+#
+#   workloads.sh [PATTERN]    only the rows whose names match
+#
+# Settings come from the environment: TENURE (target/release/tenure), SCALE (multiplies the keys; 1),
+# SYSTEMS ("tenure valkey"), OUT (bench-results/workloads). The servers get the first four of this script's
+# cores, and the generator the rest.
+set -euo pipefail
+
+tenure=${TENURE:-target/release/tenure}
+out=${OUT:-bench-results/workloads}
+valkey=$(dirname "$0")/valkey-cluster.sh
+mapfile -t cpus < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+export VALKEY_DIR=$out/valkey VALKEY_PORT=${VALKEY_PORT:-7400}
+VALKEY_CPUS=$(IFS=,; echo "${cpus[*]:0:4}")
+generator_cpus=$(IFS=,; echo "${cpus[*]:4}")
+export VALKEY_CPUS
+trap '"$valkey" stop' EXIT
+
+# The name, keys, requests in flight, the pool's size over the data's, and other flags.
+rows() {
+    cat <<'ROWS'
+steady 250000 4k 1.5
+uniform 250000 4k 1.5 --skew 0
+skew-1.2 250000 4k 1.5 --skew 1.2
+half-writes 250000 4k 1.5 --writes 50%
+deletes 250000 4k 1.5 --deletes 10%
+expiring 250000 4k 1.5 --expiring 50%
+absent 250000 4k 1.5 --absent 50%
+mget-16 250000 512 1.5 --mget 16
+32B 1000000 4k 2.5 --value-size 32 --overwrite 1
+64KiB 4000 256 1.5 --value-size 64KiB
+1MiB 250 32 1.5 --value-size 1MiB
+ROWS
+}
+
+measure() {
+    local system=$1 ratio=$2
+    shift 2
+    if [[ $system == tenure ]]; then
+        "$tenure" bench steady "$@" --server-cores 4 --compute 3 --memory 2 --pool-ratio "$ratio"
+    else
+        "$valkey" start 4 durable
+        taskset -c "$generator_cpus" "$tenure" bench steady "$@" --address "127.0.0.1:$VALKEY_PORT"
+        "$valkey" stop
+    fi
+}
+
+mkdir -p "$out"
+rows | grep -E "^(${1:-.*}) " | while read -r name keys in_flight ratio rest; do
+    read -ra flags <<<"$rest"
+    for system in ${SYSTEMS:-tenure valkey}; do
+        run=$out/$name-$system
+        measure "$system" "$ratio" --keys $((keys * ${SCALE:-1})) --closed "$in_flight" --duration 5s \
+            --out "$run" "${flags[@]}" >"$run.txt" 2>&1 </dev/null
+        echo "$name, $system:"
+        grep -E '^(loaded|answered|pool|CPU|errors|answers)' "$run.txt" | sed 's/^/    /'
+    done
+done
