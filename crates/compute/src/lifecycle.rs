@@ -93,7 +93,7 @@ async fn open_pool(config: &Config, listener: &Listener, leave: &Mailbox<()>) ->
             let (stream, _) = client::next_connection(listener).await;
             client::turn_away(
                 stream,
-                "-LOADING this node is waiting for its pool; its log says for what\r\n",
+                "-CLUSTERDOWN this node is waiting for its pool; its log says for what\r\n",
             );
         }
     };

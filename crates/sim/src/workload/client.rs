@@ -15,7 +15,7 @@ use super::history::Operation;
 use super::{Action, Workload};
 
 /// Errors that promise that nothing was applied, and that a healthy store may give.
-const REFUSALS: [&str; 6] = ["LOADING", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "EXECABORT"];
+const REFUSALS: [&str; 5] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "EXECABORT"];
 /// Sent only to see that they do no harm.
 const UNCHECKED: [&str; 5] = ["DBSIZE", "SCAN 0 COUNT 50", "INFO", "CLUSTER SHARDS", "CLUSTER NODES"];
 const RETRY_PAUSE: Duration = Duration::from_millis(20);

@@ -103,7 +103,7 @@ impl Counter {
                 }
                 Ok(Reply::Error(error)) => match error.split(' ').collect::<Vec<_>>()[..] {
                     ["MOVED", _, owner] => node = owner.parse().unwrap(),
-                    ["TRYAGAIN" | "CLUSTERDOWN" | "LOADING", ..] => return None,
+                    ["TRYAGAIN" | "CLUSTERDOWN", ..] => return None,
                     _ => panic!("{key}: {error}"),
                 },
                 Ok(reply) => panic!("{key}: {reply:?}"),
