@@ -20,6 +20,7 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::MemberId;
 
+use crate::format::place::Segment;
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Tail};
 use crate::log::Chain;
@@ -38,7 +39,9 @@ const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Cleaner {
     /// Segments with room left. Survivors and pages are kept apart, because pages die with their checkpoint.
-    survivors: Option<Cursor>,
+    /// Survivors have one on each memory node that holds any: a segment that was left part empty would be
+    /// the next victim, and cycles would copy a few records on one node after another for ever.
+    survivors: Vec<Cursor>,
     pages: Option<Cursor>,
     ended_at: Instant,
     failure: Option<Error>,
@@ -48,6 +51,10 @@ pub(crate) struct Cleaner {
 }
 
 impl Cleaner {
+    fn is_filling(&self, segment: Segment) -> bool {
+        self.survivors.iter().any(|open| open.segment == segment)
+    }
+
     /// Whether this cycle takes no victims. S10: survivors need room on their own node, but a checkpoint can
     /// go anywhere. So while cycles find no room, every other one only shortens the log and frees the dead.
     fn sits_out(&mut self) -> bool {
@@ -115,7 +122,7 @@ impl Partition {
         let home = self.segments().pool.home(self.id);
         let space = &self.site.space;
         let may_clean = space.is_tight(home) || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
-        if let Some(garbage_share) = may_clean.then(|| self.worthwhile_garbage(&cleaner)).flatten() {
+        if let Some(garbage_share) = may_clean.then(|| self.worthwhile_garbage()).flatten() {
             return Urgency(1.0 + garbage_share);
         }
         // Garbage shows only once a checkpoint has judged the log.

@@ -82,7 +82,8 @@ impl Partition {
         let survivors_end = survivors.spool.finish(self.id, self.epoch(), &survivor_runs, &mut pieces);
         let pages_end = packed.spool.finish(self.id, self.epoch(), &page_runs, &mut pieces);
         // Whatever happens next, the old cursors are of no more use.
-        self.set_open_segments(None, None);
+        self.cleaner.borrow_mut().pages = None;
+        self.cleaner.borrow_mut().survivors.retain(|open| Some(open.segment.member) != survivors.member);
         let members = pieces.iter().map(|piece| piece.at.segment.member);
         let links =
             self.segments().clear_to_send(members, Lane::Bulk, &self.lease, now() + LEASE_PATIENCE).await?;
@@ -119,7 +120,7 @@ impl Partition {
 
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_segments, packed.page_bytes);
         let dead = unneeded(checkpoint.segments().collect());
-        self.set_open_segments(survivors_end.filter(|end| !dead.contains(&end.segment)), pages_end);
+        self.keep_open(survivors_end, pages_end, &dead);
         let moves =
             draft.replaced.iter().copied().chain(survivors.moved.iter().map(|&(from, to)| (from, Some(to))));
         self.install(snapshot, checkpoint, moves, &renumbered);
@@ -217,9 +218,11 @@ impl Partition {
         Ok(claimed)
     }
 
-    fn set_open_segments(&self, survivors: Option<Cursor>, pages: Option<Cursor>) {
+    fn keep_open(&self, survivors: Option<Cursor>, pages: Option<Cursor>, dead: &[Segment]) {
         let mut cleaner = self.cleaner.borrow_mut();
-        (cleaner.survivors, cleaner.pages) = (survivors, pages);
+        cleaner.survivors.extend(survivors);
+        cleaner.survivors.retain(|open| !dead.contains(&open.segment));
+        cleaner.pages = pages;
     }
 
     /// Switches lookups to a committed checkpoint. S7: a key that was written since the snapshot stays in the

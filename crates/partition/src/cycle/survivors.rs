@@ -1,4 +1,4 @@
-//! Copying the live records out of victims, to new segments on the victims' memory node.
+//! Copying the live records out of victims. They stay on their memory node (promise 3).
 
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId};
@@ -30,18 +30,17 @@ impl Partition {
         draft: &mut Draft,
     ) -> Result<Survivors, Error> {
         let clock = snapshot.chain.open_slot();
-        let open = self.cleaner.borrow().survivors;
         // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
         let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
-        let victims = self.choose_victims(table, clock, [replay_segment, open.map(|open| open.segment)]);
+        let victims = self.choose_victims(table, clock, replay_segment);
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
         if !victims.slots.is_empty() {
             self.site.space.note_gain(0);
         }
         let member = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.member);
-        // The open segment is filled up wherever it is. Left part empty, it would be the next victim, and
-        // cycles would pass a few records to and fro between two nodes for ever.
+        let open =
+            self.cleaner.borrow().survivors.iter().copied().find(|open| Some(open.segment.member) == member);
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);
         let mut survivors = Survivors { spool, member, slots: Vec::new(), moved: Vec::new() };
 

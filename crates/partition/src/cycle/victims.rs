@@ -6,7 +6,6 @@
 use tenure_host::hooks;
 use tenure_pool::MemberId;
 
-use super::Cleaner;
 use crate::Partition;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
@@ -30,19 +29,17 @@ pub(super) struct Victims {
 }
 
 impl Partition {
-    /// `spared` segments are still being written to. `clock` counts log segments, as `written_at` does.
-    pub(super) fn choose_victims(
-        &self,
-        table: &[Holding],
-        clock: u32,
-        spared: [Option<Segment>; 2],
-    ) -> Victims {
+    /// Segments that are still being written to are spared. `clock` counts log segments, as `written_at` does.
+    pub(super) fn choose_victims(&self, table: &[Holding], clock: u32, open_log: Option<Segment>) -> Victims {
         let size = self.segments().geometry.segment_bytes;
-        let ceiling = self.live_ceiling();
+        let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
         let mut bar: Option<(MemberId, f32, bool)> = None;
         let mut worthy = Vec::new();
         for (holding, slot) in table.iter().zip(0u32..) {
-            if holding.live_bytes == 0 || spared.contains(&Some(holding.segment)) {
+            if holding.live_bytes == 0
+                || open_log == Some(holding.segment)
+                || cleaner.is_filling(holding.segment)
+            {
                 continue;
             }
             let member = holding.segment.member;
@@ -62,11 +59,11 @@ impl Partition {
 
         let member = table[best as usize].segment.member;
         let index_segments = self.index.borrow().checkpoint.page_bytes() / size;
-        let mut room = size
-            * match starved {
-                true => self.site.space.bundle(member).saturating_sub(index_segments + 2).max(1),
-                false => SURVIVOR_SEGMENTS + 4 * index_segments,
-            };
+        let mut segments = SURVIVOR_SEGMENTS + 4 * index_segments;
+        if starved {
+            segments = self.site.space.bundle(member).saturating_sub(index_segments + 2).clamp(1, segments);
+        }
+        let mut room = size * segments;
         let mut victims = Victims::default();
         for (_, slot, _) in worthy {
             let holding = &table[slot as usize];
@@ -83,10 +80,10 @@ impl Partition {
     }
 
     /// The share of the victims that is garbage, if cleaning alone would pay for rewriting the index.
-    pub(super) fn worthwhile_garbage(&self, cleaner: &Cleaner) -> Option<f32> {
+    pub(super) fn worthwhile_garbage(&self) -> Option<f32> {
         let (checkpoint, log) = (self.index.borrow().checkpoint.clone(), self.log.borrow());
-        let spared = [Some(log.cursor.segment), cleaner.survivors.map(|cursor| cursor.segment)];
-        let victims = self.choose_victims(&checkpoint.manifest.table, log.chain.open_slot(), spared);
+        let victims =
+            self.choose_victims(&checkpoint.manifest.table, log.chain.open_slot(), Some(log.cursor.segment));
         let size = self.segments().geometry.segment_bytes;
         let pays = victims.cut_short || victims.garbage_bytes >= size * 3 / 2 + checkpoint.page_bytes();
         pays.then(|| victims.garbage_bytes as f32 / (victims.slots.len() * size) as f32)
