@@ -27,8 +27,8 @@ unanswered writes, then with those that help at once, then with all. A search th
 The first few hundred seeds found nothing wrong with the product, which proved little. Breaking each rule in turn
 did: 14 of 37 breaks went unnoticed in 16 seeds each. Recipes brought that to 10 in 60 seeds. The rest pointed at
 things that the simulator never did. Only requests were ever late, never replies; latency was so even that
-connections did not overtake each other; and the cache seldom used shortcuts. With those mended, five more gave wrong
-answers within 150 seeds.
+connections did not overtake each other; and the cache seldom used shortcuts. With those mended, five more were
+caught within 150 seeds.
 
 A second blind spot was that every fault was healed before service was checked. Leaving one in place, and asking
 that errors name the damage, found bugs 5 to 9 within minutes.
@@ -56,6 +56,11 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 Bug 9 is a hole in S15 as designed: notes on other memory nodes lag, and a surviving witness had no way to tell
 anyone. It now writes an objection on the disk itself. A handover in the 50 ms before the others next look could
 still read the rolled-back log; no seed has shown that.
+
+## What was run
+
+Over 15,000 seeds in all, on a changing tree and a busy machine: a few core-hours. The long set of 20 has not
+been run. Nor has the share of a 3 GB pool that 1,000 kills strand been measured: one kill can strand up to 64 frees.
 
 ## The model check
 
