@@ -243,6 +243,7 @@ async fn read_requests(worker: Rc<Worker>) {
             clients.visit_wanted.notified().await;
             continue;
         };
+        clients.pauses.refresh_events().await;
         connection.awaits_visit.set(false);
         let before = connection.charged.get();
         let requests = visit(&worker, &connection);
@@ -297,6 +298,9 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>) -> usize {
         if connection.read(&mut clients.arena.borrow_mut()).is_err() {
             clients.close(connection);
             return taken;
+        }
+        if clients.pauses.events_are_stale() {
+            break;
         }
     }
     clients.want_visit(connection);

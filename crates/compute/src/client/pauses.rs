@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tenure_host::{Instant, now, sleep};
+use tenure_host::{Instant, next_turn, now, sleep};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Shorter than any takeover.
@@ -17,19 +17,36 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 pub struct Pauses {
     last_tick: Cell<Instant>,
     wary_until: Cell<Instant>,
+    events_are_stale: Cell<bool>,
 }
 
 impl Pauses {
     pub fn new() -> Pauses {
-        Pauses { last_tick: Cell::new(now()), wary_until: Cell::default() }
+        Pauses {
+            last_tick: Cell::new(now()),
+            wary_until: Cell::default(),
+            events_are_stale: Cell::new(false),
+        }
     }
 
     pub fn has_just_woken(&self) -> bool {
         let now = now();
         if now - self.last_tick.replace(now) > PAUSE {
             self.wary_until.set(now + AFTERMATH);
+            self.events_are_stale.set(true);
         }
         now < self.wary_until.get()
+    }
+
+    /// A pause in the middle of a turn leaves the worker with what it knew of its sockets before.
+    pub fn events_are_stale(&self) -> bool {
+        self.has_just_woken() && self.events_are_stale.get()
+    }
+
+    pub async fn refresh_events(&self) {
+        if self.events_are_stale.take() {
+            next_turn().await;
+        }
     }
 
     pub async fn keep_ticking(&self) {
