@@ -56,11 +56,8 @@ impl Cluster {
         let groups = self.one_in_each_partition(0..self.setup.still_groups().end);
         let mut writable = self.one_in_each_partition(0..self.setup.busy_groups);
         writable.retain(|_| self.setup.theme != Theme::FullPool);
-        // The promise is for the default lease. A longer one takes longer to lapse, and then to be waited out.
-        let within = SERVICE_DEADLINE
-            + 2 * self.setup.pool.lease.saturating_sub(tenure_pool::Options::default().lease);
-        let reads = self.on_each(&groups, within, |group| self.workload.read_all(group));
-        let writes = self.on_each(&writable, within, |group| self.workload.write(group, 0));
+        let reads = self.on_each(&groups, SERVICE_DEADLINE, |group| self.workload.read_all(group));
+        let writes = self.on_each(&writable, SERVICE_DEADLINE, |group| self.workload.write(group, 0));
         try_join(reads, writes)
             .await
             .map(drop)
