@@ -79,6 +79,7 @@ impl Identity {
                 .with_context(|| {
                     format!("{key_path:?} is not a usable key for the first certificate in {chain_path:?}")
                 })?;
+            // So that AES-128, the cheapest, wins wherever the client has it.
             config.ignore_client_order = true;
             config.send_tls13_tickets = 0;
             anyhow::Ok(Settings { certificates, config: Arc::new(config) })
@@ -148,7 +149,8 @@ fn server_name(name: &str) -> io::Result<ServerName<'static>> {
 )]
 fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
-    // The cheapest goes first. The key exchange is no stronger than it.
+    // Handshakes run on serving threads, and P-384, which would be chosen if it were there, costs several times as much.
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
