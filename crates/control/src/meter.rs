@@ -6,14 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{now, spawn, timeout};
-use tenure_pool::{Lane, MemberId};
+use tenure_pool::{Lane, Lease, MemberId};
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
 use crate::{Holder, PartitionId, Rate, Report};
 
 const PERIOD: Duration = Duration::from_millis(200);
-const NO_REPLY: Duration = Duration::from_secs(1);
+const NO_REPLY: Duration = Duration::from_millis(500);
 /// The weight of the newest sample in a running mean.
 const SMOOTHING: f32 = 0.3;
 
@@ -108,9 +108,11 @@ async fn watch_home(shared: &Shared, home: MemberId) {
     loop {
         // Without a seat, the lease word is somebody else's, and claiming it would revoke their lease.
         let is_seated = shared.heartbeat.seat().is_some();
-        // Asking for a valid lease is free. Load can make one lapse, so only a home that gives no reply at
+        // Asking for a lease that is being renewed is free. Load can delay that, so only a home that gives no reply at
         // all counts as out of reach.
-        let reached = is_seated && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(_)))
+        let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
+        let reached = is_seated
+            && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
             || matches!(timeout(NO_REPLY, shared.pool.read(home, Lane::Lease, 0, 1)).await, Some(Ok(_)));
         {
             let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;

@@ -41,7 +41,7 @@ const GATHERING: Duration = Duration::from_millis(200);
 /// How long a new planner waits for an orphan's root before it names an heir anyway.
 const FIRST_SURVEY: Duration = Duration::from_millis(200);
 /// How long a worker must fail to reach a home that the planner reaches, to count as cut off from it.
-const CUT_OFF: Duration = Duration::from_secs(1);
+const CUT_OFF: Duration = Duration::from_millis(700);
 
 pub async fn serve_when_elected(shared: Rc<Shared>) {
     loop {
