@@ -15,7 +15,7 @@ use crate::plan::Plan;
 
 const TIMEOUT: Duration = Duration::from_millis(200);
 const ASKING_THREADS: usize = 16;
-const COUNTERS: [&str; 12] = [
+const COUNTERS: [&str; 14] = [
     "pool_round_trips",
     "pool_verbs",
     "pool_read_verbs",
@@ -26,6 +26,8 @@ const COUNTERS: [&str; 12] = [
     "cache_pointer_hits",
     "cache_misses",
     "cleaned_segments",
+    "moves_in",
+    "takeovers",
     "used_cpu_user",
     "used_cpu_sys",
 ];
