@@ -3,6 +3,7 @@
 //! Every run has fresh seeds. `AUDIT_ROUNDS` repeats each test's faults that many times. A test that fails
 //! keeps its record and its nodes' logs, and says where.
 
+mod clocks;
 mod disks;
 mod overload;
 mod owners;

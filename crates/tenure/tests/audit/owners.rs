@@ -117,7 +117,10 @@ fn other_owners_keys_meet_no_error_when_a_node_dies_or_freezes() {
                 Outcome::Unknown(_) => false,
             };
             let was_owner = map.node_for(&tag(record.seed, operation.group)) == Some(operation.node);
-            assert!(is_served || !was_owner || operation.node == address, "{operation:?}");
+            if !is_served && was_owner && operation.node != address {
+                for o in record.operations.iter().filter(|o| (o.client,o.sent)==(operation.client,operation.sent)) { println!("DIAG victim {address} owner {:?} {o:?}", map.node_for(&tag(record.seed, o.group))); }
+                trial.fail(&record, &format!("a healthy owner did not serve {operation:?}"));
+            }
         }
         trial.fleet.restart(victim).unwrap();
     }

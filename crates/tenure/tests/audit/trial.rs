@@ -76,13 +76,17 @@ impl Trial {
         let verdict = tenure_audit::check(&record);
         println!("{}: seed {}: {verdict}", thread::current().name().unwrap(), record.seed);
         if !verdict.violations.is_empty() {
-            record.save(&self.path().join("record.json")).unwrap();
-            panic!("a promise was broken");
+            self.fail(&record, "a promise was broken");
         }
         assert_eq!(self.fleet.crashed(), []);
         let check = self.operate(&["check"]);
         assert!(check.status.success(), "{check:?}");
         record
+    }
+
+    pub fn fail(&self, record: &Record, reason: &str) -> ! {
+        record.save(&self.path().join("record.json")).unwrap();
+        panic!("{reason}");
     }
 
     pub fn operate(&self, arguments: &[&str]) -> Output {

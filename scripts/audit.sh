@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# The whole outside check of docs/promises.md, on this machine, with fresh seeds.
+#
+#   scripts/audit.sh [ROUNDS]     each test repeats its faults this many times; 3 by default
+set -euo pipefail
+cd "$(dirname "$0")/.."
+export AUDIT_ROUNDS=${1:-3}
+
+cargo test --release -p tenure-audit
+cargo test --release -p tenure --test audit -- --nocapture
+cargo build --release -p tenure -p tenure-audit
+scripts/audit-links.sh "${CARGO_TARGET_DIR:-target}/release" $((AUDIT_ROUNDS * 6))
