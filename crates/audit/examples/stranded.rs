@@ -75,11 +75,19 @@ fn main() -> Result<()> {
         "{} MB written during {KILLS} kills\n{verdict}",
         (written.load(Relaxed) - POOL_BYTES) / 1_000_000
     );
-    let is_sound = Command::new(binary).args(["check", "--pool", &fleet.pool()]).status()?.success();
+    let report = Command::new(binary).args(["check", "--json", "--pool", &fleet.pool()]).output()?;
+    let is_sound = report.status.success();
     let is_right = is_sound && verdict.violations.is_empty() && fleet.crashed().is_empty();
     if !is_right {
         record.save(&directory.path().join("record.json"))?;
     }
     ensure!(is_right, "the run failed; kept {}", directory.keep().display());
+    let report: serde_json::Value = serde_json::from_slice(&report.stdout)?;
+    let members = report["space"].as_object().context("the report lists no memory nodes")?;
+    let total =
+        |name| members.values().map(|member| member[name].as_u64()).sum::<Option<u64>>().context(name);
+    let (stranded, segments) = (total("stranded")?, total("total")?);
+    println!("{stranded} of {segments} segments are stranded");
+    ensure!(stranded * 100 < segments, "that is 1% or more");
     Ok(())
 }

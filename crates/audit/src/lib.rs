@@ -20,4 +20,4 @@ pub use client::Role;
 pub use record::{Operation, Outcome, Record, tag};
 pub use recording::{Options, Recording};
 pub use verdict::{Verdict, check};
-pub use wire::{Connection, Reply, SlotMap};
+pub use wire::{Connection, Reply, SlotMap, slot};

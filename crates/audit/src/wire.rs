@@ -80,6 +80,12 @@ impl Connection {
     }
 }
 
+/// Of a hash tag, or of a key that has none.
+pub fn slot(tag: &str) -> u16 {
+    const CRC: crc::Crc<u16> = crc::Crc::<u16>::new(&crc::CRC_16_XMODEM);
+    CRC.checksum(tag.as_bytes()) % 16_384
+}
+
 /// One node's answer to `CLUSTER SLOTS`.
 #[derive(Default)]
 pub struct SlotMap(Vec<(std::ops::RangeInclusive<i64>, SocketAddr)>);
@@ -99,10 +105,8 @@ impl SlotMap {
         ranges.iter().map(parse).collect::<Option<_>>().map(Self)
     }
 
-    /// The node for a hash tag, or for a key that has none.
     pub fn node_for(&self, tag: &str) -> Option<SocketAddr> {
-        const CRC: crc::Crc<u16> = crc::Crc::<u16>::new(&crc::CRC_16_XMODEM);
-        let slot = i64::from(CRC.checksum(tag.as_bytes()) % 16_384);
+        let slot = i64::from(slot(tag));
         self.0.iter().find(|(slots, _)| slots.contains(&slot)).map(|&(_, node)| node)
     }
 

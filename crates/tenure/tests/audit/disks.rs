@@ -1,19 +1,24 @@
 //! Disks that are lost, rolled back or full.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tenure_audit::{Outcome, Record, Reply};
-use tenure_fleet::NodeId::Memory;
+use tenure_fleet::NodeId::{Compute, Memory};
 
 use crate::trial::*;
 
 fn has_refusal(record: &Record, words: &str) -> bool {
     let says = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.contains(words));
     record.operations.iter().any(|operation| says(&operation.outcome))
+}
+
+fn copy_disk(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 fn return_with_wrong_disk(is_empty: bool) {
@@ -27,7 +32,7 @@ fn return_with_wrong_disk(is_empty: bool) {
     if is_empty {
         fs::create_dir(&wrong).unwrap();
     } else {
-        assert!(Command::new("cp").arg("-a").args([&disk, &wrong]).status().unwrap().success());
+        copy_disk(&disk, &wrong);
     }
     let swap_disks = |trial: &mut Trial, outgoing, incoming| {
         trial.fleet.kill(node).unwrap();
@@ -81,6 +86,24 @@ fn an_empty_disk_is_never_served_until_its_loss_is_accepted() {
 #[test]
 fn an_old_copy_is_never_served_until_its_loss_is_accepted() {
     return_with_wrong_disk(false);
+}
+
+/// The limit of one copy, and proof that the audit notices lost writes in a real cluster.
+#[test]
+fn a_rollback_that_outlives_every_witness_is_seen_only_by_clients() {
+    let mut trial = Trial::start(1, |config| config.memory_nodes = 1);
+    let (disk, copy) = (trial.fleet.data_directory(Memory(0)), trial.path().join("copy"));
+    trial.fleet.kill(Memory(0)).unwrap();
+    copy_disk(&disk, &copy);
+    trial.fleet.restart(Memory(0)).unwrap();
+    trial.fleet.wait_until_ready().unwrap();
+    let recording = trial.record(|_| ());
+    [Compute(0), Memory(0)].into_iter().for_each(|node| trial.fleet.kill(node).unwrap());
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(&copy, &disk).unwrap();
+    [Memory(0), Compute(0)].into_iter().for_each(|node| trial.fleet.restart(node).unwrap());
+    let violations = tenure_audit::check(&recording.finish()).violations;
+    assert!(violations.iter().any(|violation| violation.contains("is not linearizable")), "{violations:?}");
 }
 
 /// A memory node reserves its space at the start, so a file-size limit stands in for a disk that fills anyway.

@@ -1,9 +1,10 @@
 //! Compute nodes that freeze, die, or lose the pool while they own keys.
 
+use std::fs;
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
-use tenure_audit::{Outcome, Reply, Role, tag};
+use tenure_audit::{Operation, Outcome, Reply, Role, slot, tag};
 use tenure_fleet::NodeId::{self, Compute};
 use tenure_fleet::Port;
 
@@ -98,31 +99,44 @@ fn both_are_killed_in_mid_handover() {
     kill_in_mid_handover(|giver, receiver| vec![giver, receiver]);
 }
 
+/// The partitions that the nodes' logs say were taken over, once for each time.
+fn taken_over(trial: &Trial) -> Vec<u16> {
+    let read = |node| fs::read_to_string(trial.fleet.log_path(node)).unwrap();
+    let logs: String = trial.compute_nodes().into_iter().map(read).collect();
+    let entries = logs.split("took over a partition partition=").skip(1);
+    entries.map(|entry| entry.split(' ').next().unwrap().parse().unwrap()).collect()
+}
+
+/// A slot map cannot say which keys are the victim's: the balancer may be giving it more as it fails.
 #[test]
 fn other_owners_keys_meet_no_error_when_a_node_dies_or_freezes() {
-    let mut trial = Trial::start(4, |_| ());
+    const PARTITIONS: u16 = 16;
     for round in rounds(2) {
+        let mut trial =
+            Trial::start(4, |config| config.init_flags = vec!["--partitions".into(), PARTITIONS.to_string()]);
         trial.settle();
         let victim = *trial.compute_nodes().choose(&mut rand::rng()).unwrap();
-        let address = trial.address(victim);
         let recording = trial.record(|options| options.timeout = Duration::from_secs(2));
-        let map = trial.map();
         if round % 2 == 0 { trial.fleet.kill(victim) } else { trial.fleet.freeze(victim) }.unwrap();
         await_service(&recording);
         let record = trial.judge(recording);
-        for operation in &record.operations {
-            let is_served = match &operation.outcome {
-                Outcome::Answered(_) => true,
-                Outcome::Refused(error) => error.starts_with("MOVED"),
-                Outcome::Unknown(_) => false,
+        let (address, lost) = (trial.address(victim), taken_over(&trial));
+        assert!((1..=usize::from(PARTITIONS) / 2).contains(&lost.len()), "took over {lost:?}");
+        let is_victims = |operation: &Operation| {
+            let partition = slot(&tag(record.seed, operation.group)) / (16_384 / PARTITIONS);
+            operation.node == address || lost.contains(&partition)
+        };
+        for pipeline in record.operations.chunk_by(|a, b| (a.client, a.sent) == (b.client, b.sent)) {
+            let is_harmed = |operation: &&Operation| match &operation.outcome {
+                Outcome::Answered(_) => false,
+                Outcome::Refused(error) => !error.starts_with("MOVED") && !is_victims(operation),
+                // One write in doubt closes the whole connection.
+                Outcome::Unknown(_) => !pipeline.iter().any(is_victims),
             };
-            let was_owner = map.node_for(&tag(record.seed, operation.group)) == Some(operation.node);
-            if !is_served && was_owner && operation.node != address {
-                for o in record.operations.iter().filter(|o| (o.client,o.sent)==(operation.client,operation.sent)) { println!("DIAG victim {address} owner {:?} {o:?}", map.node_for(&tag(record.seed, o.group))); }
-                trial.fail(&record, &format!("a healthy owner did not serve {operation:?}"));
+            if let Some(operation) = pipeline.iter().find(is_harmed) {
+                trial.fail(&record, &format!("another owner's key was not served: {operation:?}"));
             }
         }
-        trial.fleet.restart(victim).unwrap();
     }
 }
 
