@@ -142,3 +142,19 @@ fn power_of_two(what: &str, value: u32, range: RangeInclusive<u32>) -> Result<()
     }
     Err(AdminError::Invalid(format!("{what} must be a power of two, not {value}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partitions_and_segments_grow_with_the_pool() {
+        for (members, mebibytes, partitions, segment_kibibytes) in
+            [(1, 16, 4, 32), (4, 18, 16, 32), (4, 725, 256, 64), (4, 1024, 256, 128), (64, 65536, 16384, 128)]
+        {
+            let lay_out = async move { Options::default().lay_out(&vec![mebibytes << 20; members]) };
+            let layout = tenure_host::os::block_on(lay_out).unwrap().unwrap();
+            assert_eq!((layout.partitions, layout.segment_bytes), (partitions, segment_kibibytes << 10));
+        }
+    }
+}

@@ -222,3 +222,30 @@ fn a_value_over_the_limit_changes_nothing() {
         assert_holds(&rig.owner(1, 0).await, &Model::from([(1, vec![1; limit])]), 2).await;
     });
 }
+
+#[test]
+fn more_writes_at_once_than_there_is_free_space_all_succeed() {
+    const SEGMENTS: u32 = 300;
+    const VALUE_BYTES: u32 = 480;
+    with_pool(SEGMENTS.into(), 4, async |rig| {
+        let keys = 2 * SEGMENTS * SEGMENT_BYTES / 3 * 2 / (VALUE_BYTES + 32);
+        let owner = rig.owner(0, 1 << 20).await;
+        let value = |round: u8| vec![round; VALUE_BYTES as usize];
+        for round in 0..3 {
+            let mut unwritten = Vec::from_iter(0..keys);
+            while !unwritten.is_empty() {
+                let replies = join_all(unwritten.iter().map(|&key| owner.set(key, Some(value(round))))).await;
+                let is_left = |reply| match reply {
+                    Ok(_) => false,
+                    Err(Outcome::Refused(Refusal::Busy(_))) => true,
+                    Err(other) => panic!("{other:?}"),
+                };
+                let mut left = replies.into_iter().map(is_left);
+                let before = unwritten.len();
+                unwritten.retain(|_| left.next().unwrap());
+                assert!(unwritten.len() < before, "no write got through");
+            }
+        }
+        assert_holds(&owner, &(0..keys).map(|key| (key, value(2))).collect(), keys).await;
+    });
+}
