@@ -2,14 +2,15 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::thread;
+use std::process::Command;
+use std::{fs, thread};
 
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
-use tenure_fleet::{Client, ClientOptions, Reply};
+use tenure_fleet::{Client, ClientOptions, Config, Fleet, Reply};
 
 use crate::load::Load;
-use crate::support::{eventually, fails, fleet, port, succeeds};
+use crate::support::{BINARY, call, check_keys, eventually, fails, fleet, port, succeeds, write_keys};
 
 #[test]
 fn a_rolling_restart_of_every_node_under_load_loses_nothing() {
@@ -37,7 +38,7 @@ fn nodes_of_another_version_are_refused_by_name() {
 
     let mut future_client = TcpStream::connect(fleet.address(Memory(0)).unwrap()).unwrap();
     future_client.write_all(&hello_from_the_future).unwrap();
-    let log = || std::fs::read_to_string(fleet.log_path(Memory(0))).unwrap();
+    let log = || fs::read_to_string(fleet.log_path(Memory(0))).unwrap();
     eventually("the memory node's complaint", || log().contains("speaks version 99").then_some(()));
 
     let mut future_peer = Client::connect(fleet.address(Compute(0)).unwrap()).unwrap();
@@ -54,5 +55,43 @@ fn nodes_of_another_version_are_refused_by_name() {
     let compute = format!("compute --listen {}", port().address);
     for command in [&compute, "init", "status"] {
         fails(&format!("{command} --pool {pool}"), "speaks version 99");
+    }
+}
+
+/// `expected` has a command on each line and, after a tab, its reply.
+#[track_caller]
+fn check_expected(fleet: &Fleet, expected: &str) {
+    assert!(expected.lines().count() > 400);
+    for (command, wanted) in expected.lines().map(|line| line.split_once('\t').unwrap()) {
+        let answer = match call(fleet.address(Compute(0)).unwrap(), &Vec::from_iter(command.split(' '))) {
+            Reply::Bulk(bytes) => String::from_utf8(bytes).unwrap(),
+            Reply::Integer(number) => number.to_string(),
+            other => panic!("{command}: {other:?}"),
+        };
+        assert_eq!(answer, wanted, "{command}");
+    }
+}
+
+/// `scripts/write-release-fixture.sh` adds a release.
+#[test]
+fn the_pools_and_backups_of_all_releases_still_open() {
+    let releases = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases")).unwrap();
+    for release in releases.map(|entry| entry.unwrap().path()) {
+        let directory = TempDir::new().unwrap();
+        assert!(
+            Command::new("tar").arg("-xzf").arg(release).current_dir(&directory).status().unwrap().success()
+        );
+        let expected = fs::read_to_string(directory.path().join("expected")).unwrap();
+
+        let old =
+            Fleet::start(Config { memory_bytes: 2 << 20, ..Config::new(BINARY, directory.path()) }).unwrap();
+        check_expected(&old, &expected);
+        write_keys(old.address(Compute(0)).unwrap(), "added later");
+        check_keys(old.address(Compute(0)).unwrap(), "added later");
+        assert!(succeeds(&format!("check --pool {}", old.pool())).contains("sound"));
+
+        let (new, backup) = (fleet(directory.path().join("restored")), directory.path().join("backup"));
+        succeeds(&format!("restore {} --cluster {}", backup.display(), new.address(Compute(0)).unwrap()));
+        check_expected(&new, &expected);
     }
 }
