@@ -9,8 +9,8 @@ const SEEDS_PER_RECIPE: u64 = 4;
 /// A search stops at the first seed that notices, which is nearly always among the first few.
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
-/// One for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 16] = [
+/// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
+const SABOTAGES: [&str; 18] = [
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -26,6 +26,8 @@ const SABOTAGES: [&str; 16] = [
     "S13",
     "S14.wait",
     "S15",
+    "S16",
+    "S16.order",
     "S16.resend",
 ];
 
