@@ -16,8 +16,8 @@ use crate::worker::Worker;
 /// redirected. By then every node has the same plan, so a client that refetches the map agrees with us.
 const SETTLING: Duration = Duration::from_millis(100);
 
-/// The plan names an heir as soon as the root does. It serves once the old lease has run out and the log is read.
-const RECOVERY: Duration = Duration::from_secs(1);
+/// The plan names an heir as soon as the root does. It serves within this long of the old lease running out.
+const LOG_READING: Duration = Duration::from_millis(750);
 
 /// When the plan's latest changes to a partition will have taken effect.
 #[derive(Clone, Copy, Default)]
@@ -90,7 +90,7 @@ impl Placement {
             let has_died =
                 from.and_then(|owner| new.worker(owner.seat.cell)).is_some_and(|owner| !owner.is_alive());
             if has_died || before.is_some_and(|route| route.failed) {
-                changes.recovered_at = now + RECOVERY;
+                changes.recovered_at = now + self.takeover_wait + LOG_READING;
                 if has_moved {
                     let until = now + self.takeover_wait;
                     changes.settled_at = changes.settled_at.max(until);

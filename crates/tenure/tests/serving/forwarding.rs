@@ -3,6 +3,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
@@ -129,6 +130,45 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
         }
         !refused.contains(&true)
     });
+}
+
+#[test]
+fn an_heir_that_waits_out_a_lease_is_not_named_and_holds_up_no_other_key() {
+    const LEASE: Duration = Duration::from_secs(4);
+    let mut cluster = Cluster::start_with(|config| {
+        config.compute_nodes = 2;
+        // With one partition each, nothing moves but by the takeover.
+        config.init_flags = ["--partitions", "2", "--lease", "4s"].map(String::from).to_vec();
+    });
+    let (heir, mut wire, mut observer) = (cluster.address(1), cluster.connect(1), cluster.connect(1));
+    let mut keys = (0..).map(|key| format!("k{key}"));
+    let [kept, orphan] = [heir, cluster.address(0)].map(|owner| {
+        let key = keys.find(|key| observer.named_for(key) == Some(owner)).unwrap();
+        eventually("the key is written", || Wire::connect(owner).call(&format!("SET {key} 1")) == ok());
+        key
+    });
+
+    let killed_at = Instant::now();
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let mut refusals = 0;
+    loop {
+        wire.stream.write_all(&encode(&[format!("GET {orphan}"), format!("GET {kept}")])).unwrap();
+        // The heir has one thread, so these count its turns, however slow the machine.
+        let is_held = (0..20).all(|_| {
+            thread::sleep(Duration::from_millis(2));
+            observer.counter("held_requests") > 0
+        });
+        let (replies, named) = ([(); 2].map(|()| wire.receive().unwrap()), observer.named_for(&orphan));
+        if killed_at.elapsed() >= LEASE {
+            break;
+        }
+        assert!(!is_held, "a request for the orphan held up the one behind it");
+        assert_ne!(named, Some(heir));
+        assert_eq!(replies[1], bulk("1"));
+        refusals += usize::from(error_code(&replies[0]) == Some("TRYAGAIN"));
+    }
+    assert!(refusals > 0);
+    eventually("the heir serves the orphan", || wire.call(&format!("GET {orphan}")) == bulk("1"));
 }
 
 #[test]
