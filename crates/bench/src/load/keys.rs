@@ -76,6 +76,10 @@ impl Keys {
     pub const MAX: u32 = 2_000_000_000;
     pub const MAX_GROUP: u32 = 1000;
 
+    pub fn hot_slot(&self) -> u16 {
+        self.name(self.hot_keys().start).slot()
+    }
+
     pub fn hot_keys(&self) -> Range<u32> {
         self.ordinary..self.first_absent()
     }

@@ -9,7 +9,7 @@ use super::latencies::{INFINITE, Latencies};
 use super::timing::latency;
 use crate::client::{Context, NodeIndex};
 use crate::history::{History, MILLISECOND, Micros, Record, SECOND};
-use crate::scenario::{Action, Event, Occurrence};
+use crate::scenario::{Action, Event, Occurrence, Victim};
 
 /// An event is watched for this long, unless another comes first.
 const LONGEST_WATCH: Micros = 10 * SECOND;
@@ -107,6 +107,10 @@ impl Watch {
                     let owned =
                         fates.iter_mut().zip(&map.owners).filter(|(_, owner)| victims.contains(owner));
                     owned.for_each(|(fate, _)| *fate = Fate::Struck);
+                }
+                // These maps name only one of its relays.
+                if matches!(event.victim, Victim::HotOwner | Victim::HotRelay) {
+                    fates[usize::from(context.keys.hot_slot())] = Fate::Struck;
                 }
             }
         }

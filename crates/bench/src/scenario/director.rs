@@ -145,7 +145,7 @@ impl Director<'_> {
             _ => nodes.retain(|id| id.is_compute()),
         }
         let topology = self.context.topology;
-        let hot_slot = usize::from(self.plan.keys.name(self.plan.keys.hot_keys().start).slot());
+        let hot_slot = usize::from(self.plan.keys.hot_slot());
         let hot_owner = topology.map_at(self.context.clock, self.plan.mix.hot_period.start).owners[hot_slot];
         let serves_hot_slot =
             |node| (0..self.plan.threads).any(|thread| topology.map(thread).owners[hot_slot] == node);

@@ -10,4 +10,4 @@ pub use cluster::Cluster;
 pub use director::{Occurrence, direct};
 pub use presets::Preset;
 pub use sampler::{Sample, sample_each_second};
-pub use script::{Action, Event, Script};
+pub use script::{Action, Event, Script, Victim};
