@@ -117,7 +117,12 @@ impl HotSlots {
             }
             let before = hot.relays.clone();
             let least = if before.is_empty() { hot_rate } else { COOL * hot_rate };
-            let wanted = if rate < least { 0 } else { (rate / (RELAY_SHARE * hot_rate)).ceil() as usize };
+            let wanted = match rate >= least {
+                false => 0,
+                // A lone owner reports what it can answer, and the demand may be any multiple of that.
+                true if before.is_empty() => MOST_RELAYS,
+                true => (rate / (RELAY_SHARE * hot_rate)).ceil() as usize,
+            };
             let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
             hot.rate = rate;
             hot.resize(wanted.min(MOST_RELAYS), owner, &mut loads, now);
@@ -146,7 +151,9 @@ impl HotSlot {
         loads: &mut BTreeMap<NodeId, f64>,
         now: Instant,
     ) {
-        self.relays.retain(|node| loads.contains_key(node));
+        let small = loads.len() <= SMALL_FLEET;
+        let may_relay = |node: &NodeId| small || Some(*node) != owner;
+        self.relays.retain(|node| loads.contains_key(node) && may_relay(node));
         if 2 * wanted > self.relays.len() {
             self.hot_at = now;
         } else if now - self.hot_at >= COOLING {
@@ -154,8 +161,7 @@ impl HotSlot {
         }
         while self.relays.len() < wanted {
             let rank = |(node, load): &(&NodeId, &mut f64)| (Some(**node) == owner, **load as u64);
-            let small = loads.len() <= SMALL_FLEET;
-            let eligible = |node: &NodeId| !self.relays.contains(node) && (small || Some(*node) != owner);
+            let eligible = |node: &NodeId| !self.relays.contains(node) && may_relay(node);
             let others = loads.iter_mut().filter(|(node, _)| eligible(node));
             let Some((&node, load)) = others.min_by_key(rank) else { break };
             *load += self.rate / wanted as f64;
@@ -199,7 +205,7 @@ mod tests {
         let (mut hot, nodes) = (none(), Vec::from_iter(0..12));
         assert_eq!(relays_after(&mut hot, &nodes, 20_000, 0), []);
         let relays = relays_after(&mut hot, &nodes, 200_000, 200);
-        assert_eq!(relays, Vec::from_iter(1..=10));
+        assert_eq!(relays, Vec::from_iter(1..=11));
         assert_eq!(relays_after(&mut hot, &nodes, 150_000, 5000), relays);
         assert_eq!(relays_after(&mut hot, &nodes, 100, 6000), relays);
         assert_eq!(relays_after(&mut hot, &nodes, 100, 7000), []);
@@ -208,8 +214,15 @@ mod tests {
     #[test]
     fn a_lost_relay_is_replaced_and_the_rest_keep_their_order() {
         let mut hot = none();
-        assert_eq!(relays_after(&mut hot, &Vec::from_iter(0..9), 62_000, 0), [1, 2, 3, 4]);
-        assert_eq!(relays_after(&mut hot, &[0, 1, 3, 4, 5, 6, 7, 8, 9], 62_000, 200), [1, 3, 4, 5]);
+        assert_eq!(relays_after(&mut hot, &Vec::from_iter(0..9), 62_000, 0).len(), 8);
+        assert_eq!(relays_after(&mut hot, &Vec::from_iter(0..9), 62_000, 2000), [1, 2, 3, 4]);
+        assert_eq!(relays_after(&mut hot, &[0, 1, 3, 4, 5, 6, 7, 8, 9], 62_000, 2200), [1, 3, 4, 5]);
+    }
+
+    #[test]
+    fn a_relay_that_inherits_the_slot_stops_relaying() {
+        let mut hot = HotSlots::new(&[(SLOT, [2, 0, 1].map(NodeId).to_vec())].into(), Instant(0));
+        assert_eq!(relays_after(&mut hot, &[0, 1, 2, 3], 1_000_000, 0), [2, 1, 3]);
     }
 
     #[test]
@@ -218,7 +231,7 @@ mod tests {
         for (rate, ms) in [(45_000, 0), (45_000, 200), (33_000, 400), (45_000, 600), (45_000, 800)] {
             assert_eq!(relays_after(&mut hot, &nodes, rate, ms), []);
         }
-        assert_eq!(relays_after(&mut hot, &nodes, 45_000, 1000), [1, 2, 3]);
+        assert_eq!(relays_after(&mut hot, &nodes, 45_000, 1000).len(), 8);
     }
 
     #[test]
