@@ -30,6 +30,8 @@ One 32-core virtual machine, of which the audit had 24 cores, shared with other 
 | `scripts/audit.sh`: 18 one-way cuts of 7 s | b196ff6 | 2.8 million answers, all explained. Longest wait 4.2 s. |
 | A real full disk (tmpfs), by hand | e7b1e72 | A first start is refused, with the bytes needed and free. Filling the disk later had no effect on 260,000 requests. |
 | 1,000 kills, with 36.6 GB written to a half-full 3 GB pool | 3a57f54 | 266,000 answers, all explained. Longest wait 1.8 s. **3.6% of the pool was stranded, against a target of 1%.** |
+| The same with 42 GB written, the disks in RAM, and segments of 64 KiB, not 128 | b196ff6 | 300,000 answers, all explained. 0.55% was stranded. Syncs cost nothing there, so this does not show that a real disk meets the target. |
+| `cargo test`, on two shared cores | 3b68deb | All 19 scenarios pass, in 155 s. |
 
 The waits nearest the limit, 3 to 4.2 s, come when a compute node loses its link to just one memory node.
 
