@@ -51,8 +51,7 @@ impl Options {
     pub(crate) fn lay_out(&self, sizes: &[u64]) -> Result<Layout, AdminError> {
         within("the member limit", self.member_limit, 1..=256)?;
         within("the number of memory nodes", sizes.len(), 1..=self.member_limit as usize)?;
-        // A takeover waits out the lease, and keys must be back within five seconds.
-        within("the lease", self.lease, Duration::from_millis(10)..=Duration::from_secs(1))?;
+        within("the lease", self.lease, Duration::from_millis(10)..=Duration::from_secs(4))?;
         let bytes: u64 = sizes.iter().sum();
         let cells =
             self.cells.unwrap_or((bytes / BYTES_PER_CELL).next_power_of_two().clamp(256, 4096) as u32);
