@@ -57,7 +57,10 @@ had been 128. It stops at 32 KiB because smaller segments lower the limits on ke
 
 ## What did not help
 
-Narrowing the band of free space in which the bar moves (12% to 8% or 5%), sampling four times as many headers, and
-widening or removing the weight of age all left 16-partition pools within 2.1 to 2.4 bytes a byte put under Zipf, which is
+Narrowing the band of free space in which the bar moves (12% to 8% or 5%), averaging over four times as many headers, and
+widening or removing the weight of age all left 16-partition pools within 2.0 to 2.4 bytes a byte put under Zipf, which is
 about the spread between two runs. The free share of such a pool swings between 0 and 15%, because a few cycles change it by
 several percent. With 128 partitions it stays between 3% and 8%.
+
+Doubling a cycle's survivors when space is tight, or a worker's concurrent cycles from four to eight, did not raise the rate
+of saturated uniform overwrites: 65,000 and 63,000 a second against 100,000, in one simultaneous run.
