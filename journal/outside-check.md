@@ -49,6 +49,9 @@ Each was traced in its record or logs before the check was changed.
 | A client waited 7.5 s. | It drew the frozen node five times running when it fetched the map. It now asks nodes in turn, as applications should. |
 | A healthy owner refused a key, or closed a connection, in 3 of about 20 runs. | In the two that had debug logs, the balancer was giving that owner's keys to the victim as it failed. The test now takes the victim's keys from the log of takeovers. |
 
+That last change was reviewed by someone who did not write it. It also excuses requests that share a pipeline with a write of
+unknown outcome, which S3 requires; the promises page now says so.
+
 ## What it has not seen
 
 - **Separate machines.** None could be had. Network namespaces on one kernel stand in for them.
@@ -56,6 +59,5 @@ Each was traced in its record or logs before the check was changed.
   and tear unsynced writes.
 - **Clocks that run at different rates.** The audit only offsets wall clocks, by ten minutes each way.
 - **The latency of unaffected keys.** The tests allow them no error, but assert nothing about speed. `tenure bench` measures it.
-- **A lasting cut from a memory node that holds a partition's data but is not its home.** The planner works round cuts from
-  homes only.
+- **A lasting cut from a memory node that holds a partition's data but is not its home.** Only the simulator does that.
 - **TLS.**

@@ -52,6 +52,12 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 10 | A node served a partition but never sent it requests | A deposed thread, late to finish its takeover, displaced its sibling in the node's table and then cleared the entry | recipe `rivals` |
 | 11 | A new node's lease was revoked again and again | A node that had left went on claiming the lease word of its old cell | recipe `moves` |
 | 12 | Puts stopped for good in a pool that was mostly free | One lost connection stranded 45 of a node's 79 segments. Every later cycle wanted survivors there, and failed whole | recipe `late-verbs` |
+| 13 | **Values moved between memory nodes** | A change to the cleaner filled its open segment wherever that was. It lived for four minutes | recipe `full-pool` |
+| 14 | With a 1 s lease, one run in a hundred took over 5 s after a cut from one home | The worker began to test the link only once its lease had lapsed, then waited 1 s, and the planner another | the lasting fault |
+| 15 | A cut from a memory node that held a partition's log, but was not its home, never healed | Workers reported only homes. Now a stuck partition makes its owner test every memory node | recipe `spilled` |
+
+Bug 14 was at first answered by giving those runs 6.5 s. That was the wrong fix, and hid how common it was: with the limit
+back at 5 s, 38 of 4,521 seeds failed.
 
 Bug 9 is a hole in S15 as designed: notes on other memory nodes lag, and a surviving witness had no way to tell
 anyone. It now writes an objection on the disk itself. A handover in the 50 ms before the others next look could

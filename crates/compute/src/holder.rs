@@ -26,6 +26,10 @@ impl Holder for StoreHolder {
         self.store.held()
     }
 
+    fn stuck(&self) -> Vec<PartitionId> {
+        self.store.stuck()
+    }
+
     fn requests(&self, partition: PartitionId) -> u64 {
         self.store.requests(partition)
     }

@@ -138,7 +138,7 @@ impl Control {
         spawn(follower::follow(shared.clone()));
         spawn(planner::serve_when_elected(shared.clone()));
         spawn(meter::measure_load(shared.clone(), holder.clone()));
-        spawn(meter::measure_reach(shared.clone()));
+        spawn(meter::measure_reach(shared.clone(), holder.clone()));
         spawn(Steward::run(shared.clone(), holder));
         Ok(Control(shared))
     }

@@ -16,6 +16,9 @@ pub trait Holder: 'static {
     /// Every partition for which [`Holder::holds`] is true.
     fn held(&self) -> Vec<PartitionId>;
 
+    /// The partitions whose requests, or whose arrival, have been waiting for unusually long.
+    fn stuck(&self) -> Vec<PartitionId>;
+
     /// Requests run on the partition so far. The count may restart when the partition arrives.
     fn requests(&self, partition: PartitionId) -> u64;
 

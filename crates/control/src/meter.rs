@@ -1,4 +1,4 @@
-//! Measures what a worker reports: its load, and the homes that it cannot reach.
+//! Measures what a worker reports: its load, and the memory nodes that it cannot reach.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -89,40 +89,48 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
 }
 
 /// Each home that the plan gives this worker partitions on has a task, so that a silent one delays no other.
-pub async fn measure_reach(shared: Rc<Shared>) {
-    let watched: Rc<RefCell<BTreeSet<MemberId>>> = Rc::default();
+/// A partition always needs its home. One that is stuck may be waiting for any other member, since its
+/// segments can be anywhere.
+pub async fn measure_reach(shared: Rc<Shared>, holder: Rc<impl Holder>) {
+    let watched: Rc<RefCell<BTreeSet<(MemberId, MemberId)>>> = Rc::default();
     while !shared.heartbeat.is_retired() {
         shared.ticker.next(PERIOD).await;
-        for &home in shared.needed_homes.borrow().iter().filter(|&&home| watched.borrow_mut().insert(home)) {
+        let mut needs: Vec<_> = shared.needed_homes.borrow().iter().map(|&home| (home, home)).collect();
+        for home in
+            BTreeSet::from_iter(holder.stuck().into_iter().map(|partition| shared.pool.home(partition)))
+        {
+            needs.extend(shared.pool.members().into_iter().map(|member| (home, member)));
+        }
+        for (home, member) in needs.into_iter().filter(|&need| watched.borrow_mut().insert(need)) {
             let (shared, watched) = (shared.clone(), watched.clone());
             spawn(async move {
-                watch_home(&shared, home).await;
-                watched.borrow_mut().remove(&home);
+                watch(&shared, home, member).await;
+                watched.borrow_mut().remove(&(home, member));
             });
         }
     }
 }
 
-/// Ends once the home answers and is no longer needed.
-async fn watch_home(shared: &Shared, home: MemberId) {
+/// Ends once the member answers, unless it is a home that is still needed.
+async fn watch(shared: &Shared, home: MemberId, member: MemberId) {
     loop {
         // Without a seat, the lease word is somebody else's, and claiming it would revoke their lease.
-        let is_seated = shared.heartbeat.seat().is_some();
-        // Asking for a lease that is being renewed is free. Load can delay that, so only a home that gives no reply at
-        // all counts as out of reach.
+        let has_lease = member == home && shared.heartbeat.seat().is_some();
+        // Asking for a lease that is being renewed is free. Load can delay that, so only a member that gives
+        // no reply at all counts as out of reach.
         let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
-        let reached = is_seated
+        let reached = has_lease
             && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
-            || matches!(timeout(NO_REPLY, shared.pool.read(home, Lane::Lease, 0, 1)).await, Some(Ok(_)));
+            || matches!(timeout(NO_REPLY, shared.pool.read(member, Lane::Lease, 0, 1)).await, Some(Ok(_)));
         {
             let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;
-            unreachable.retain(|&member| member != home.0);
+            unreachable.retain(|&need| need != (home.0, member.0));
             if !reached && unreachable.len() < LIST_LIMIT {
-                unreachable.push(home.0);
+                unreachable.push((home.0, member.0));
             }
         }
         shared.ticker.next(PERIOD).await;
-        if reached && !shared.needed_homes.borrow().contains(&home) {
+        if reached && !(member == home && shared.needed_homes.borrow().contains(&home)) {
             return;
         }
     }

@@ -182,7 +182,7 @@ impl<H: Holder> Steward<H> {
             }
             Duty::TakeOver { epoch, from: Some(cell) } => {
                 let cause = match shared.log.view().worker(cell) {
-                    Some(owner) if owner.is_alive() => "its owner cannot reach its home",
+                    Some(owner) if owner.is_alive() => "its owner cannot reach a memory node that it needs",
                     _ => "the planner found its owner dead",
                 };
                 self.take_over(partition, epoch, cause).await?;

@@ -15,6 +15,7 @@ use crate::{Operation, Outcome, Refusal, Standing};
 const UNSENT_PATIENCE: u32 = 20;
 /// How long a job may wait for the outcome of its append.
 const SENT_PATIENCE: u32 = 42;
+const STUCK_AFTER: u32 = 2;
 const JOBS_PER_TURN: usize = 1024;
 
 impl<O: Operation> Tenancy<O> {
@@ -63,6 +64,16 @@ impl<O: Operation> Tenancy<O> {
             }
             tenancy.resuming.set(false);
         });
+    }
+
+    /// Whether it has been waiting for the pool for longer than load explains.
+    pub fn is_stuck(&self) -> bool {
+        let book = self.book.borrow();
+        let jobs =
+            book.flying.jobs.first().into_iter().chain(book.lines.jobs()).map(|job| job.submitted_tick);
+        let mut began = jobs.chain(self.partition.get().is_none().then_some(self.arrived_tick));
+        matches!(book.obstacle, Some(Error::Pool(_)))
+            || began.any(|tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER)
     }
 
     /// Gives up on jobs that have waited too long. All unsent ones are refused together, so that a retried

@@ -275,6 +275,7 @@ impl<O: Operation> Tenancy<O> {
         let mut finished = Finished::new();
         {
             let book = &mut *self.book.borrow_mut();
+            book.obstacle = book.obstacle.take().filter(|_| loaded.is_none());
             (book.lines.lines[line].loading, book.lines.lines[line].loaded) = (false, loaded);
             self.advance(partition, book, line, &mut finished);
         }

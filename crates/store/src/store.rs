@@ -129,6 +129,11 @@ impl<O: Operation> Store<O> {
         self.tenancies().iter().map(|tenancy| tenancy.id).collect()
     }
 
+    /// The partitions that seem to be waiting for a memory node.
+    pub fn stuck(&self) -> Vec<PartitionId> {
+        self.tenancies().iter().filter(|tenancy| tenancy.is_stuck()).map(|tenancy| tenancy.id).collect()
+    }
+
     /// The newest claim that this worker wrote or received.
     pub fn last_claim(&self, partition: PartitionId) -> Option<Claim> {
         self.0.claims.borrow().get(&partition).copied()

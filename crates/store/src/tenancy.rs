@@ -20,6 +20,7 @@ pub(crate) struct Tenancy<O> {
     /// Never recurs on this worker, so nothing cached during another stay can be found in this one (S6).
     pub number: u32,
     pub shared: Rc<Shared>,
+    pub arrived_tick: u32,
     pub standing: Cell<Standing>,
     /// Set once the log is fenced, or has proved unreadable.
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
@@ -88,6 +89,7 @@ impl<O: Operation> Tenancy<O> {
         Tenancy {
             id,
             number,
+            arrived_tick: shared.tick.get(),
             shared,
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),

@@ -36,8 +36,8 @@ pub struct Report {
     pub busy_slots: Vec<(u16, u32)>,
     /// A worker of each node to which a connection has just broken.
     pub suspects: Vec<CellId>,
-    /// Homes that this worker needs, and that do not answer it.
-    pub unreachable: Vec<u16>,
+    /// `(home, member)`: this worker's partitions of that home need a member that does not answer it.
+    pub unreachable: Vec<(u16, u16)>,
     /// Partitions that the plan has in the wrong place, by what this worker knows.
     pub disputed: Vec<PartitionId>,
     /// The mean of the partitions that are not in `busiest`.
@@ -97,7 +97,7 @@ pub(crate) mod tests {
             bytes_per_move: u32::MAX,
             busy_slots: vec![(16383, u32::MAX); LIST_LIMIT],
             suspects: vec![1 << 20; LIST_LIMIT],
-            unreachable: vec![u16::MAX; LIST_LIMIT],
+            unreachable: vec![(4095, 4095); LIST_LIMIT],
             disputed: vec![16383; LIST_LIMIT],
             busiest: vec![(16383, Rate(200)); 100],
             ..Report::new(Identity { node: NodeId(u128::MAX), address, thread: u16::MAX, threads: u16::MAX })

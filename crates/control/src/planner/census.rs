@@ -15,13 +15,20 @@ use crate::{CellId, NodeId, PartitionId, Report, Seat, State, Worker};
 /// A dead worker keeps its cell this long, so that one that was only paused can carry on in it.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// A worker says that its partitions of `home` need `member`, which does not answer it.
+#[derive(Clone, Copy)]
+pub struct Complaint {
+    pub home: MemberId,
+    pub member: MemberId,
+    pub since: Instant,
+}
+
 struct Entry {
     worker: Rc<Worker>,
     hearing: Hearing,
     /// `None` for a worker known only from the last planner's plan.
     report: Option<Report>,
-    /// The homes that it says it cannot reach, and since when.
-    complaints: Vec<(MemberId, Instant)>,
+    complaints: Vec<Complaint>,
     /// Its cell has been freed.
     vacated: bool,
 }
@@ -85,10 +92,12 @@ impl Census {
             );
         }
         let entry = self.entries.get_mut(&cell).expect("it was found or made");
-        let since =
-            |home| entry.complaints.iter().find(|(old, _)| *old == home).map_or(now, |(_, since)| *since);
-        entry.complaints =
-            report.unreachable.iter().map(|&home| (MemberId(home), since(MemberId(home)))).collect();
+        let complaint = |&(home, member): &(u16, u16)| {
+            let (home, member) = (MemberId(home), MemberId(member));
+            let old = entry.complaints.iter().find(|old| (old.home, old.member) == (home, member));
+            old.copied().unwrap_or(Complaint { home, member, since: now })
+        };
+        entry.complaints = report.unreachable.iter().map(complaint).collect();
         let state = report.state;
         // The first sight of an inherited worker's cell shows its last beat, not a new one.
         if entry.report.replace(report).is_none() && !entry.worker.is_alive() {
@@ -180,14 +189,13 @@ impl Census {
         self.reports().flat_map(|(_, report)| report.disputed.iter().copied())
     }
 
-    pub fn complaints(&self) -> impl Iterator<Item = (CellId, MemberId, Instant)> {
+    pub fn complaints(&self) -> impl Iterator<Item = (CellId, Complaint)> {
         let alive = self.entries.iter().filter(|(_, entry)| entry.worker.is_alive());
-        alive
-            .flat_map(|(&cell, entry)| entry.complaints.iter().map(move |&(home, since)| (cell, home, since)))
+        alive.flat_map(|(&cell, entry)| entry.complaints.iter().map(move |&complaint| (cell, complaint)))
     }
 
-    pub fn troubled_homes(&self) -> BTreeSet<MemberId> {
-        self.complaints().map(|(_, home, _)| home).collect()
+    pub fn troubled_members(&self) -> BTreeSet<MemberId> {
+        self.complaints().map(|(_, complaint)| complaint.member).collect()
     }
 }
 

@@ -118,7 +118,7 @@ impl Planner {
             let census = self.roll_call.census();
             self.survey.read(
                 self.ledger.uncertain(&self.fleet, now()).chain(census.disputed()),
-                census.troubled_homes(),
+                census.troubled_members(),
             );
         }
         if self.roll_call.has_been_read() {
@@ -188,15 +188,20 @@ impl Planner {
         self.roll_call.reclaim_unless(|cell| named[cell as usize]);
         let census = self.roll_call.census();
         let workers = census.workers(|cell| named[cell as usize]);
-        let cut_off = |since: Instant, home| {
-            self.survey
-                .reachable_since(home)
-                .is_some_and(|reachable| reachable.max(since).elapsed() > CUT_OFF)
-        };
-        let cuts = census.complaints().filter(|&(_, home, since)| cut_off(since, home));
+        let cuts = census.complaints().filter(|(_, complaint)| {
+            let reachable = self.survey.reachable_since(complaint.member);
+            reachable.is_some_and(|reachable| reachable.max(complaint.since).elapsed() > CUT_OFF)
+        });
+        let cuts = cuts.inspect(|(_, complaint)| {
+            if complaint.home != complaint.member {
+                tenure_host::hooks::probe(
+                    "control: a stuck partition's owner was cut off from another member",
+                );
+            }
+        });
         // A node's workers share its network, so none of them should be the heir.
         let node = |cell: CellId| workers.get(&cell).map(|worker| worker.identity.node);
-        let cuts: BTreeSet<_> = cuts.map(|(cell, home, _)| (node(cell), home)).collect();
+        let cuts: BTreeSet<_> = cuts.map(|(cell, complaint)| (node(cell), complaint.home)).collect();
         let cuts = cuts.iter().flat_map(|&(cut, home)| {
             workers.keys().filter(move |&&cell| node(cell) == cut).map(move |&cell| (cell, home))
         });
@@ -240,8 +245,17 @@ impl Planner {
             let (others, own): (Vec<_>, Vec<_>) =
                 owners.filter_map(|cell| census.report(cell)).partition(|report| is_elsewhere(report));
             match others.is_empty() {
-                false => others.iter().any(|report| report.unreachable.is_empty()),
-                true => !own.is_empty() && census.reports().any(|(_, report)| is_elsewhere(report)),
+                // A home that is slow for most is overloaded, and another planner would see no more of it.
+                false => {
+                    2 * others.iter().filter(|report| report.unreachable.is_empty()).count() >= others.len()
+                }
+                true => {
+                    let needs_it = |report: &Report| {
+                        !is_elsewhere(report) && report.unreachable.iter().any(|need| need.1 == home.0)
+                    };
+                    (!own.is_empty() || census.reports().any(|(_, report)| needs_it(report)))
+                        && census.reports().any(|(_, report)| is_elsewhere(report))
+                }
             }
         };
         let failing =

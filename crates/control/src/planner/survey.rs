@@ -25,8 +25,6 @@ type Findings = Rc<RefCell<Vec<(PartitionId, Option<Root>)>>>;
 
 #[derive(Default)]
 struct Home {
-    /// A partition whose root is here.
-    sample: PartitionId,
     busy: Cell<bool>,
     /// When the first read was sent that has had no success after it.
     unanswered_since: Cell<Option<Instant>>,
@@ -45,11 +43,7 @@ pub struct Survey {
 
 impl Survey {
     pub fn new(pool: Pool, news: Rc<Signal>) -> Survey {
-        let mut homes = BTreeMap::new();
-        for sample in (0..pool.layout().partitions).map(|partition| partition as PartitionId) {
-            homes.entry(pool.home(sample)).or_insert_with(|| Rc::new(Home { sample, ..Home::default() }));
-        }
-        Survey { pool, news, homes, findings: Rc::default(), swept_at: now(), swept_to: 0 }
+        Survey { pool, news, homes: BTreeMap::new(), findings: Rc::default(), swept_at: now(), swept_to: 0 }
     }
 
     pub fn take_findings(&self) -> Vec<(PartitionId, Option<Root>)> {
@@ -65,7 +59,7 @@ impl Survey {
         self.homes.get(&home)?.unanswered_since.get().filter(|since| since.elapsed() > RESPITE)
     }
 
-    /// Starts to read these roots, and one on each of `troubled`, except on homes that are still being read.
+    /// Starts to read these roots, and to try each of `troubled`, except on members that are still being read.
     pub fn read(&mut self, partitions: impl Iterator<Item = PartitionId>, mut troubled: BTreeSet<MemberId>) {
         let count = self.pool.layout().partitions as usize;
         let mut sweep = 0..0;
@@ -74,14 +68,14 @@ impl Survey {
             (self.swept_at, self.swept_to) = (now(), sweep.end % count);
         }
         troubled.extend(self.homes.keys().filter(|&&home| self.failing_since(home).is_some()));
-        let samples = troubled.iter().filter_map(|home| self.homes.get(home)).map(|home| home.sample);
-        let wanted = partitions.chain(sweep.map(|partition| partition as PartitionId)).chain(samples);
-        let mut by_home: BTreeMap<MemberId, Vec<PartitionId>> = BTreeMap::new();
+        let wanted = partitions.chain(sweep.map(|partition| partition as PartitionId));
+        let mut by_home: BTreeMap<MemberId, Vec<PartitionId>> =
+            troubled.into_iter().map(|member| (member, Vec::new())).collect();
         for partition in wanted.filter(|&partition| usize::from(partition) < count) {
             by_home.entry(self.pool.home(partition)).or_default().push(partition);
         }
         for (member, partitions) in by_home {
-            let home = self.homes[&member].clone();
+            let home = self.homes.entry(member).or_default().clone();
             if home.busy.replace(true) {
                 continue;
             }
@@ -107,9 +101,13 @@ async fn read_roots(
     let adjacent = |a: &PartitionId, b: &PartitionId| {
         pool.root_address(*a) + u64::from(ROOT_BYTES) == pool.root_address(*b)
     };
-    for batch in partitions.chunks(ROOTS_A_READ) {
+    // With no roots to read, one empty batch still shows whether the member answers.
+    for batch in partitions.chunks(ROOTS_A_READ).chain(partitions.is_empty().then_some(partitions)) {
         home.unanswered_since.update(|since| since.or(Some(now())));
         let link = pool.link(member, Lane::Control).await?;
+        if batch.is_empty() {
+            link.read(0, 1).await.map_err(|lost| pool.unreachable(member, lost))?;
+        }
         let read = |run: &[PartitionId]| link.read(pool.root_address(run[0]), run.len() as u32 * ROOT_BYTES);
         let reads: Vec<_> = batch.chunk_by(adjacent).map(|run| (run, read(run))).collect();
         for (run, read) in reads {

@@ -45,6 +45,10 @@ impl Holder for Shelf {
         self.held.borrow().keys().copied().filter(|&id| self.holds(id)).collect()
     }
 
+    fn stuck(&self) -> Vec<u16> {
+        Vec::new()
+    }
+
     fn requests(&self, id: u16) -> u64 {
         let rate = self.loads.lock().unwrap().get(&id).copied().unwrap_or(0);
         self.get(id).map_or(0, |(_, since)| (since.elapsed().as_secs_f64() * f64::from(rate)) as u64)

@@ -42,7 +42,7 @@ pub struct Cluster {
     replacements: RefCell<Vec<(Duration, Option<MachineId>)>>,
     /// A node that clients do not ask for the slot map.
     pub unlisted: Cell<Option<MachineId>>,
-    machines: Cell<u8>,
+    machines: Cell<u16>,
     /// For each still key, the memory node that it must stay on.
     still_homes: Rc<RefCell<BTreeMap<Vec<u8>, MachineId>>>,
 }

@@ -25,7 +25,7 @@ use cluster::Cluster;
 pub use recipe::Recipe;
 use setup::{Setup, Theme};
 
-const OPERATOR_MACHINE: MachineId = MachineId(254);
+const OPERATOR_MACHINE: MachineId = MachineId(u16::MAX);
 /// Segments that an owner may hold ready for its log.
 const SPARES_PER_PARTITION: u32 = 2;
 /// No run that is making progress lasts this long.
@@ -118,7 +118,7 @@ impl Cluster {
         self.make_trouble(self.setup.trouble).await;
         self.calm();
         self.serves_again().await?;
-        if self.setup.theme == Theme::Plain && self.world.dice.one_in(2) {
+        if self.setup.theme == Theme::Plain && (self.world.dice.one_in(2) || self.setup.cuts_newest_member) {
             self.inflict_lasting_fault();
             self.serves_again().await?;
             self.calm();

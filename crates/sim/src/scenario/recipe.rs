@@ -35,6 +35,8 @@ pub enum Recipe {
     LongOutage,
     /// The pool stays about two thirds full
     Crowded,
+    /// A crowded pool gains memory nodes, so that partitions have segments away from home
+    Spilled,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -88,6 +90,11 @@ impl Recipe {
                 (setup.trouble, setup.outage_ms) = (Duration::from_secs(16), 10_000..=14_000);
             }
             Recipe::Crowded => (setup.fill_percent, setup.busy_groups) = (65, 400),
+            Recipe::Spilled => {
+                press(&[AddMember], 100, &[]);
+                (setup.fill_percent, setup.busy_groups) = (88, 400);
+                (setup.members, setup.damaged_member, setup.cuts_newest_member) = (1, 0, true);
+            }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {
                 press(&[Join, Leave, KillCompute, KillFleet], 700, &[EARLY_CYCLES, ANY_VICTIM]);

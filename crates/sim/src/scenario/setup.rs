@@ -59,6 +59,8 @@ pub struct Setup {
     pub mean_gap: Duration,
     /// Groups are numbered: busy ones, then still ones, then the ballast that fills the pool.
     pub busy_groups: usize,
+    /// The run ends with a lasting cut from the newest memory node.
+    pub cuts_newest_member: bool,
     pub fill_percent: u64,
 }
 
@@ -111,6 +113,7 @@ impl Setup {
             trouble: Duration::from_millis(dice.between(3000..=9000)),
             mean_gap: dice.millis(100..=1500),
             busy_groups: dice.magnitude(4..=300) as usize,
+            cuts_newest_member: false,
             fill_percent: dice.between(5..=40),
         }
     }

@@ -137,7 +137,7 @@ impl Network {
         address: &str,
     ) -> io::Result<PipeId> {
         let target: SocketAddrV4 = address.parse().map_err(|_| ErrorKind::InvalidInput)?;
-        let to = MachineId(target.ip().octets()[3]);
+        let to = MachineId(target.ip().to_bits() as u16);
         let mut state = self.state.borrow_mut();
         let id = state.pipes.len();
         state.pipes.extend([Pipe::new(from, to, None), Pipe::new(to, from, Some(own))]);

@@ -20,11 +20,11 @@ const MILLION: i128 = 1_000_000;
 
 /// A machine outlives its processes. Its number is the last part of its address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct MachineId(pub u8);
+pub struct MachineId(pub u16);
 
 impl MachineId {
     pub fn ip(self) -> Ipv4Addr {
-        Ipv4Addr::new(127, 0, 1, self.0)
+        Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() | u32::from(self.0))
     }
 }
 
