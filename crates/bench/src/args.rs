@@ -230,6 +230,9 @@ pub struct FleetArgs {
     /// Cores for the nodes; the generator gets the rest; 0 pins nothing [default: half, given 4 or more]
     #[arg(long, value_name = "CORES")]
     pub server_cores: Option<usize>,
+    /// How many of the servers' cores the memory nodes have to themselves; 0 lets all nodes share all
+    #[arg(long, default_value = "0", value_name = "CORES")]
+    pub memory_cores: usize,
     /// Another build of tenure to run the nodes from [default: this one]
     #[arg(long, value_name = "FILE")]
     pub binary: Option<PathBuf>,

@@ -52,6 +52,8 @@ pub struct FleetPlan {
     pub memory_bytes: u64,
     pub cache_bytes: u64,
     pub server_cpus: Vec<usize>,
+    /// The first of `server_cpus` that only memory nodes use.
+    pub memory_cores: usize,
     pub memory_flags: Vec<String>,
     pub init_flags: Vec<String>,
     pub compute_flags: Vec<String>,
@@ -255,6 +257,7 @@ fn fleet(
         "load needs an --address: a cluster that it starts does not last"
     );
     ensure!((1.0..=1000.0).contains(&fleet.pool_ratio), "--pool-ratio must be from 1 to 1000");
+    ensure!(fleet.memory_cores < cpus.len().max(1), "--memory-cores must be less than --server-cores");
     let (mut nodes, mut most_nodes) = (usize::from(fleet.compute), usize::from(fleet.compute));
     for event in events {
         nodes = event.fleet_after(nodes);
@@ -272,6 +275,7 @@ fn fleet(
         memory_bytes: (memory_bytes >> 20 << 20).max(SMALLEST_MEMORY_NODE),
         cache_bytes: fleet.cache.unwrap_or(cache_bytes.max(SMALLEST_CACHE * fleet.compute_threads as u64)),
         server_cpus: cpus,
+        memory_cores: fleet.memory_cores,
         memory_flags: [&["--delay".to_owned(), fleet.delay.clone()], &fleet.memory_flags[..]].concat(),
         init_flags: partitions.chain(fleet.init_flags.iter().cloned()).collect(),
         compute_flags: fleet.compute_flags.clone(),

@@ -37,6 +37,8 @@ pub struct Config {
     pub first_memory_port: Option<u16>,
     /// The CPUs that all nodes share. Empty means no restriction.
     pub cpus: Vec<usize>,
+    /// How many of `cpus` the memory nodes have to themselves. With none, all nodes share all.
+    pub memory_cpus: usize,
     pub memory_flags: Vec<String>,
     pub init_flags: Vec<String>,
     pub compute_flags: Vec<String>,
@@ -62,6 +64,7 @@ impl Config {
             first_compute_port: None,
             first_memory_port: None,
             cpus: Vec::new(),
+            memory_cpus: 0,
             memory_flags: Vec::new(),
             init_flags: Vec::new(),
             compute_flags: Vec::new(),
@@ -316,10 +319,15 @@ impl Fleet {
     fn spawn(&self, name: &str, arguments: &[String]) -> Result<Process> {
         let mut command = Command::new(&self.config.binary);
         // The parent's own flags may have come from the environment, and mean something else to a node.
-        let inherited =
-            |name: &std::ffi::OsStr| name == "TENURE_LOG" || !name.as_encoded_bytes().starts_with(b"TENURE_");
-        command.args(arguments).env_clear().envs(env::vars_os().filter(|(name, _)| inherited(name)));
-        Process::spawn(command, &self.log_named(name), &self.config.cpus)
+        for (name, _) in env::vars_os() {
+            if name != "TENURE_LOG" && name.as_encoded_bytes().starts_with(b"TENURE_") {
+                command.env_remove(name);
+            }
+        }
+        command.args(arguments);
+        let (memory_cpus, compute_cpus) = self.config.cpus.split_at(self.config.memory_cpus);
+        let is_apart = name.starts_with("memory") && !memory_cpus.is_empty();
+        Process::spawn(command, &self.log_named(name), if is_apart { memory_cpus } else { compute_cpus })
     }
 
     fn initialise(&self) -> Result<()> {

@@ -9,8 +9,8 @@ use std::sync::{LazyLock, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -48,30 +48,28 @@ pub(crate) struct Process {
 
 impl Process {
     /// Starts `command` with its output appended to `log`, on `cpus` unless that is empty.
-    pub fn spawn(mut command: Command, log: &Path, cpus: &[usize]) -> Result<Self> {
+    ///
+    /// The child is killed when this process ends. `setpriv` arranges that, because doing it in `pre_exec` would
+    /// make the start a fork, which stalls every thread of a large parent, such as a load generator's.
+    pub fn spawn(command: Command, log: &Path, cpus: &[usize]) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log);
         let log = log.context("cannot open a node's log file")?;
+        let mut guarded = Command::new("setpriv");
+        guarded.args(["--pdeathsig", "KILL", "--"]).arg(command.get_program()).args(command.get_args());
+        // Clearing the environment, or setting `PATH`, would make it a fork too.
+        for (name, value) in command.get_envs() {
+            match value {
+                Some(value) => guarded.env(name, value),
+                None => guarded.env_remove(name),
+            };
+        }
         // In a group of its own, the child misses a Ctrl-C, so the parent decides the order of stopping.
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        guarded.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         ensure!(cpus.iter().all(|&cpu| cpu < CpuSet::MAX_CPU), "no such CPU in {cpus:?}");
-        let affinity = (!cpus.is_empty()).then(|| {
-            let mut set = CpuSet::new();
-            cpus.iter().for_each(|&cpu| set.set(cpu));
-            set
-        });
-        let parent = rustix::process::getpid();
-        let prepare = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            if rustix::process::getppid() != Some(parent) {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            affinity.map_or(Ok(()), |set| Ok(sched_setaffinity(None, &set)?))
-        };
-        // SAFETY: `prepare` only makes system calls. It allocates nothing and takes no lock.
-        unsafe { command.pre_exec(prepare) };
-        let program = command.get_program().to_owned();
-        let child = spawn_from_lasting_thread(command)
-            .with_context(|| format!("cannot start {}", program.display()))?;
+        let mut affinity = if cpus.is_empty() { sched_getaffinity(None)? } else { CpuSet::new() };
+        cpus.iter().for_each(|&cpu| affinity.set(cpu));
+        let child =
+            spawn_from_lasting_thread(guarded, affinity).context("cannot start util-linux's setpriv")?;
         Ok(Self { child, state: State::Running, usage: Usage::default() })
     }
 
@@ -139,19 +137,22 @@ impl Drop for Process {
 }
 
 /// The parent-death signal comes when the spawning *thread* ends, so one thread that never ends spawns all.
-fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
-    type Job = (Command, mpsc::Sender<io::Result<Child>>);
+fn spawn_from_lasting_thread(command: Command, affinity: CpuSet) -> io::Result<Child> {
+    type Job = (Command, CpuSet, mpsc::Sender<io::Result<Child>>);
     static SPAWNER: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
         let (sender, jobs) = mpsc::channel::<Job>();
         thread::spawn(move || {
-            for (mut command, answer) in jobs {
-                answer.send(command.spawn()).expect("the caller waits for its child");
+            for (mut command, affinity, answer) in jobs {
+                // A child inherits the affinity of the thread that starts it.
+                let child =
+                    sched_setaffinity(None, &affinity).map_err(Into::into).and_then(|()| command.spawn());
+                answer.send(child).expect("the caller waits for its child");
             }
         });
         sender
     });
     let (answer, answered) = mpsc::channel();
-    SPAWNER.send((command, answer)).expect("the spawning thread never ends");
+    SPAWNER.send((command, affinity, answer)).expect("the spawning thread never ends");
     answered.recv().expect("the spawning thread answers every job")
 }
 

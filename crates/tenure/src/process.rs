@@ -1,6 +1,7 @@
 //! This process's limits and signals.
 
 use std::ffi::c_int;
+use std::os::fd::RawFd;
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -8,10 +9,20 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+/// The descriptors that a process has room for from its start, at 8 bytes of the kernel's memory each.
+const READY_DESCRIPTORS: u64 = 65_536;
+
+/// Must be called while the process has one thread.
 pub fn prepare() -> Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })
-        .context("cannot raise the limit on open files")
+        .context("cannot raise the limit on open files")?;
+    // Once there are other threads, each doubling of the descriptor table stops its caller for tens of
+    // milliseconds, and every memory node would meet that at the same join.
+    let highest = limit.maximum.unwrap_or(u64::MAX).min(READY_DESCRIPTORS) - 1;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as RawFd)
+        .context("cannot reserve descriptors")?;
+    Ok(())
 }
 
 /// Calls `stop`, on a thread of its own, at each SIGTERM or SIGINT.

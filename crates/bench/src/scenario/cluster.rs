@@ -53,6 +53,7 @@ impl Cluster {
             cache_bytes: fleet.cache_bytes,
             threads: fleet.compute_threads,
             cpus: fleet.server_cpus.clone(),
+            memory_cpus: fleet.memory_cores,
             memory_flags: fleet.memory_flags.clone(),
             init_flags: fleet.init_flags.clone(),
             compute_flags: fleet.compute_flags.clone(),
