@@ -13,8 +13,10 @@ const LEAST_BYTES_PER_SECOND: f64 = 8e6;
 /// The budget rises if it could not clear a backlog in this long: a fleet that is out of balance is slow too.
 const SLOWEST_REBALANCE: Duration = Duration::from_secs(8);
 /// Of the fleet's load, each second.
-const LOAD_SHARE: f64 = 0.4;
+const LOAD_SHARE: f64 = 0.2;
 const LEAST_LOAD_PER_SECOND: f64 = 10_000.0;
+/// How many times as fast a leaver's load moves.
+const DRAIN_HASTE: f64 = 2.0;
 /// How much of a budget can be saved up.
 const BURST: Duration = Duration::from_millis(100);
 /// Until some worker has measured one.
@@ -70,6 +72,7 @@ impl Pace {
     pub fn admit(&mut self, load: f64, draining: bool) -> bool {
         let admitted = self.load > 0.0 && (self.bytes > 0.0 || draining);
         if admitted {
+            let load = if draining { load / DRAIN_HASTE } else { load };
             // One very hot partition must not hold up all the others.
             self.load -= load.min(LOAD_SHARE * BURST.as_secs_f64() * self.fleet_load);
             self.bytes -= if draining { 0.0 } else { self.bytes_per_move };
@@ -110,6 +113,6 @@ mod tests {
 
     #[test]
     fn a_drain_is_paced_by_load_alone() {
-        assert!((seconds_to_start(6000, 125.0, true) - 0.75 / LOAD_SHARE).abs() < 0.1);
+        assert!((seconds_to_start(6000, 125.0, true) - 0.75 / LOAD_SHARE / DRAIN_HASTE).abs() < 0.1);
     }
 }
