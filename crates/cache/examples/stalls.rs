@@ -53,7 +53,6 @@ fn main() {
         read(&mut values, keys + call / 4);
         call < keys / 2
     });
-    time("hottest", |call| !values.hottest(call as u32, 1 << 20).is_empty());
     time("forget", |call| {
         values.forget(call as u32);
         call < 15

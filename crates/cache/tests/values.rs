@@ -215,16 +215,6 @@ fn shrinking_keeps_the_hottest() {
 }
 
 #[test]
-fn hottest_ranks_one_owners_keys_within_the_limit() {
-    let (mut values, value) = (Values::new(1 << 20), [7; 92]);
-    read_rounds(&mut values, 2, 100..110, 50, &value);
-    for key in 0..10 {
-        read_rounds(&mut values, 1, key..key + 1, key as usize + 2, &value);
-    }
-    assert_eq!(values.hottest(1, 399), [9u64, 8, 7].map(u64::to_le_bytes));
-}
-
-#[test]
 fn a_value_too_large_to_cache_still_removes_the_old_one() {
     let mut values = Values::new(64 << 20);
     read_rounds(&mut values, 1, 0..1, 5, b"old");

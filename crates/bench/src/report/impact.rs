@@ -61,6 +61,8 @@ impl Watch {
         for Occurrence { event, victims } in occurrences {
             let next =
                 occurrences.iter().map(|other| other.event.at).find(|&at| at >= event.at + SHORTEST_WATCH);
+            // Requests that are in flight when the next event strikes say nothing about this one.
+            let next = next.map(|at| at - STALL);
             let period = event.at..next.unwrap_or(end).min(event.at + LONGEST_WATCH).max(event.at);
             let mut watch = Self::new(*event, victims.as_deref(), period, context);
             if victims.is_none() && event.action.is_fault() {

@@ -23,7 +23,6 @@ const REPEATED: u8 = 2;
 const READS_PER_SHRINK_STEP: u32 = 64;
 /// Steps that `set_budget` takes itself.
 const IMMEDIATE_SHRINK_STEPS: usize = 4;
-const MOST_RANKED_ENTRIES: usize = 1024;
 
 /// About what the cache spends on a key and value of this length.
 pub(crate) fn entry_bytes(length: f64) -> f64 {
@@ -102,19 +101,6 @@ impl Values {
     pub fn forget(&mut self, owner: u32) {
         self.tables.forget(owner);
         self.bar = 0.0;
-    }
-
-    /// An owner's most read keys, hottest first, whose keys and values come to at most `max_bytes`. To
-    /// bound the time taken, an owner with very many entries has only a sample of them ranked.
-    pub fn hottest(&self, owner: u32, max_bytes: usize) -> Vec<&[u8]> {
-        let entries = self.tables.locations(owner).take(MOST_RANKED_ENTRIES).map(|at| self.arena.entry(at));
-        let mut ranked: Vec<_> = entries.map(|entry| (entry.count(self.clock.epoch), entry)).collect();
-        ranked.sort_by_key(|&(count, _)| std::cmp::Reverse(count));
-        let within_limit = ranked.into_iter().scan(max_bytes, |left, (_, entry)| {
-            *left = left.checked_sub(entry.key().len() + entry.cached().value.len())?;
-            Some(entry.key())
-        });
-        within_limit.collect()
     }
 
     /// A large cut takes effect gradually, as reads go by or [`shrink_step`](Self::shrink_step) is called.

@@ -214,11 +214,6 @@ impl Tables {
         self.by_owner.contains_key(&owner)
     }
 
-    pub fn locations(&self, owner: u32) -> impl Iterator<Item = Location> {
-        let shards = self.by_owner.get(&owner).into_iter().flat_map(|table| &table.shards);
-        shards.flat_map(Shard::filled).map(Location::unpack)
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
