@@ -38,22 +38,39 @@ writes. We kept relays.
 
 ## What relays give
 
-One key of 1 KB with 10% writes, closed loop, 16 source addresses, on the same shared machine; two runs each:
+The figures and commands are in [docs/hot-keys.md](../docs/hot-keys.md#measured). The aim was three times one node's rate
+with four relays, and twice a durable Valkey shard's.
 
-```
-tenure bench --keys 1 --cache 16MiB --compute N --memory 1 --threads 16 --sources 16 --server-cores 0 --overwrite 0 \
-    --closed 8192                    # or: --closed 1024 --pipeline 1
-```
+On the shared machine, four nodes gave 1.9 to 2.6 times one node pipelined and 2.1 to 3.3 unpipelined. But four nodes are
+only three relays. With five on a quieter machine, the worst run over one node's best is 3.5 pipelined and 4.6 unpipelined.
+Against Valkey with six I/O threads it is 6.1 pipelined, and 1.4 unpipelined, which misses the aim.
 
-| | 1 node | 4 nodes |
+Our first runs on that machine were worse: 928,000 pipelined with four nodes, and 128,000 unpipelined with five. No node
+was fully busy, commits were few, and the host was withholding CPU. At the same time, with 16 sources and caches of 1%,
+one key, 50% writes and a tag all missed the limits, with `GET` p99 of 3.9, 86 and 222 ms. For the last two the worst
+second by far was the first, after a warm-up of 2 s. Later runs have a longer warm-up and larger caches as well as the
+change below, so we cannot credit the change alone.
+
+## How many relays, how soon
+
+Relays were first added in proportion to the slot's measured rate. Unpipelined, on 14 nodes, the log showed 5 relays, then
+6, then 13: a saturated node reports what it answers, not what is asked. The backlog from that climb was never cleared, and
+p99 stayed over 2 s. Now a slot that turns hot gets every relay at once, and loses the surplus later. A relay too many costs
+some redirects, and one too few costs a queue. A backlog still forms before the first report: unpipelined, it lasts into
+the second second.
+
+## What did not cure the unpipelined case
+
+400,000 unpipelined requests a second on 17 cores miss the limits, though they are all served.
+
+| tried | `GET` p99 | verdict |
 |---|---|---|
-| Pipelined, requests/s | 824,000 and 910,000 | 1,531,000 and 2,372,000 |
-| Unpipelined, requests/s | 49,000 and 45,000 | 164,000 and 96,000 |
+| 14 nodes, 30 sources | 46 ms | Nearly all of it is waiting to be sent. We think that the relay with the most addresses is saturated. |
+| The same, with a relay holding each batch until its last questions are answered (`experiments/paced-questions.patch`) | 49 ms | Left out. It gave 2.5 against 3.2 ms over a steady 50,000, 9% more unpipelined capacity and 2% less pipelined, in one pair of runs each. That is within the spread. |
+| One node of 14 threads, so that connections spread evenly | 4.1 ms | The best, and still twice the limit. The generator's own p99 before sending was 1.6 ms. |
 
-The aim was three times one node's rate, and one pair of the four reached it. The four nodes used only 2.1 to 3.5 cores
-between them, and the gain follows that. We think that 16 addresses hash unevenly over four relays, and that a generator
-thread cannot fill a relay alone, but did not confirm it. Pool verbs in two seconds were 16,500, 18,400 and 18,000 at 1%,
-10% and 50% writes, background included, so they do not follow the rate of writes.
+Pipelined, we also tried counting a relayed request as a quarter of an ordinary one when balancing. Other keys' p99 was 0.72
+and 2.02 ms, against 0.92, so we left the weights equal.
 
 ## Two things that the design left open
 
