@@ -150,6 +150,9 @@ impl Space {
                 .set(((u64::from(knowledge.position.get()) + stride) % u64::from(total)) as u32);
             knowledge.position.get()
         };
+        // A few dozen headers of a healthy node often hold no free one. A joiner that went by so few would
+        // take the node for full, and copy segments that are nearly all live.
+        let count = if knowledge.sampled.get() == 0 { count.max(WINDOW) } else { count };
         let indices: Vec<u32> = (0..count.min(total)).map(step).collect();
         let (link, headers) = self.read_headers(member, &indices).await?;
 
