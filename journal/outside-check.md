@@ -32,6 +32,8 @@ One 32-core virtual machine, of which the audit had 24 cores, shared with other 
 | 1,000 kills, with 36.6 GB written to a half-full 3 GB pool | 3a57f54 | 266,000 answers, all explained. Longest wait 1.8 s. **3.6% of the pool was stranded, against a target of 1%.** |
 | The same with 42 GB written, the disks in RAM, and segments of 64 KiB, not 128 | b196ff6 | 300,000 answers, all explained. 0.55% was stranded. Syncs cost nothing there, so this does not show that a real disk meets the target. |
 | `cargo test`, on two shared cores | 3b68deb | All 19 scenarios pass, in 155 s. |
+| The same, with 43.6 GB written, after the default segment was halved | aa49bb8 | 295,000 answers, all explained. Longest wait 1.35 s. 0.54% stranded. The expected share is the rate of frees times the time of a commit, so it depends on the load. |
+| `scripts/audit.sh`, while 1,000 other processes starved the machine | aa49bb8 | **2 of 19 failed, and neither was traced.** In the full-pool test a `SET` that was not answered `OK` was then read back; the test does not record whether it was refused or timed out. In the other, no handover began within the test's patience. |
 
 The waits nearest the limit, 3 to 4.2 s, come when a compute node loses its link to just one memory node.
 

@@ -65,8 +65,15 @@ still read the rolled-back log; no seed has shown that.
 
 ## What was run
 
-Over 15,000 seeds in all, on a changing tree and a busy machine: a few core-hours. The long set of 20 has not
-been run. Nor has the share of a 3 GB pool that 1,000 kills strand been measured: one kill can strand up to 64 frees.
+About 60,000 seeds in all, on a changing tree and a busy machine. The longest run was 27,385 fresh seeds at e19b724, which
+took 2.7 core-hours and reached all 78 probes. The long set of 20 core-hours has not been run. Three seeds failed at that
+commit, and are still open:
+
+| Seed | Failure |
+|---|---|
+| 7026099 | Under rival takeovers, a read got "partition 0 is damaged" although nothing was. The value was not wrong, but the error was. |
+| 7015965 | With a 1 s lease, a takeover followed by a cut took over 5 s to serve again. |
+| 7007118 | A memory node refused to start because both copies of its superblock were invalid, and the simulator knew no cause. |
 
 ## The model check
 
