@@ -34,6 +34,12 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
     if !has_shape || disk.length(Area::Image) < superblock::AREA_BYTES {
         return Err(Error::Foreign("their lengths are impossible"));
     }
+    // S1: a killed process may have written its last batch, or a copy of the superblock, without syncing it.
+    // Nothing may rest on those, least of all the choice of which copy to overwrite first.
+    let nothing = Arc::new(Pages::zeroed(BLOCK_BYTES)?);
+    for area in [Area::Journal, Area::Image] {
+        disk.write(area, &[], &nothing).await.map_err(Error::Disk)?;
+    }
     let found = Superblock::fetch(disk).await?;
     check_lengths(disk, size, found.as_ref().map(|(superblock, _)| superblock))?;
     let chunk_count = (size as usize).div_ceil(CHUNK_BYTES);
@@ -60,8 +66,6 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
         BlockMap::fetch(disk, chunk_count).await?
     };
 
-    // S1: a killed process may have written its last batch without syncing it.
-    disk.write(Area::Journal, &[], &Arc::new(Pages::zeroed(BLOCK_BYTES)?)).await.map_err(Error::Disk)?;
     begin_boot(&mut superblock, end);
     superblock.store(disk, first_copy).await?;
     let Greeting { disk: identity, boot, .. } = superblock.greeting;
