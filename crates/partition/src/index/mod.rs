@@ -86,6 +86,13 @@ impl Partition {
                 Err(Error::Damaged { .. }) if self.root.get().stamp != stamp => {
                     tenure_host::hooks::probe("index: a lookup was overtaken by the cleaner");
                 }
+                // The root may hold a checkpoint whose commit this owner has not heard of, and a successor
+                // sweeps what that no longer needs while this owner's lease is still valid.
+                Err(Error::Damaged { .. })
+                    if Box::pin(self.segments().read_root(self.id)).await?.stamp != stamp =>
+                {
+                    return Err(Error::TimedOut("a change of checkpoint or owner"));
+                }
                 outcome => return outcome,
             }
         }
