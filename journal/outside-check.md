@@ -33,7 +33,7 @@ One 32-core virtual machine, of which the audit had 24 cores, shared with other 
 | The same with 42 GB written, the disks in RAM, and segments of 64 KiB, not 128 | b196ff6 | 300,000 answers, all explained. 0.55% was stranded. Syncs cost nothing there, so this does not show that a real disk meets the target. |
 | `cargo test`, on two shared cores | 3b68deb | All 19 scenarios pass, in 155 s. |
 | The same, with 43.6 GB written, after the default segment was halved | aa49bb8 | 295,000 answers, all explained. Longest wait 1.35 s. 0.54% stranded. The expected share is the rate of frees times the time of a commit, so it depends on the load. |
-| `scripts/audit.sh`, while 1,000 other processes starved the machine | aa49bb8 | **2 of 19 failed, and neither was traced.** In the full-pool test a `SET` that was not answered `OK` was then read back; the test does not record whether it was refused or timed out. In the other, no handover began within the test's patience. |
+| `scripts/audit.sh`, while 1,000 other processes starved the machine | aa49bb8 | **2 of 19 failed, and neither was traced.** In the full-pool test a `SET` that was not answered `OK` was then read back; the test resends after a 2 s time-out, so an earlier copy may have been applied, but it keeps no record of that. In the other, no handover began within the test's patience. |
 
 The waits nearest the limit, 3 to 4.2 s, come when a compute node loses its link to just one memory node.
 

@@ -67,13 +67,13 @@ still read the rolled-back log; no seed has shown that.
 
 About 60,000 seeds in all, on a changing tree and a busy machine. The longest run was 27,385 fresh seeds at e19b724, which
 took 2.7 core-hours and reached all 78 probes. The long set of 20 core-hours has not been run. Three seeds failed at that
-commit, and are still open:
+commit:
 
-| Seed | Failure |
-|---|---|
-| 7026099 | Under rival takeovers, a read got "partition 0 is damaged" although nothing was. The value was not wrong, but the error was. |
-| 7015965 | With a 1 s lease, a takeover followed by a cut took over 5 s to serve again. |
-| 7007118 | A memory node refused to start because both copies of its superblock were invalid, and the simulator knew no cause. |
+| Seed | Failure | State |
+|---|---|---|
+| 7026099 | A read got "partition 0 is damaged" although nothing was. We think the owner had not heard that its checkpoint was committed, and its successor swept the old one while the lease was still valid. | Damage is now believed only if the root is unchanged. That seed passes with this change alone. |
+| 7007118 | **A memory node lost both copies of its superblock**, after two kills and a power cut in a row. By our reading, a start trusted a copy that had never been synced, and overwrote the other. | A start now syncs first. That changes the seed's run, so it cannot confirm the fix, and there is no directed test. |
+| 7015965 | With a 1 s lease, a takeover followed by a cut took over 5 s to serve again. | Open |
 
 ## The model check
 
