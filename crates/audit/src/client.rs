@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 
-use crate::command::{Answer, Command, Request, Side};
+use crate::command::{Answer, Command, NO_SUCH_KEY, Request, Side};
 use crate::record::{Operation, Outcome};
 use crate::recording::Shared;
 use crate::traffic::{Traffic, read_everything};
@@ -29,6 +29,14 @@ pub enum Role {
     Loyal(SocketAddr),
     /// Asks one any-key port for everything.
     AnyKey(SocketAddr),
+    /// The same, on a node that will not fail, so its waits are recorded.
+    SteadyAnyKey(SocketAddr),
+}
+
+impl Role {
+    pub fn is_timed(self) -> bool {
+        matches!(self, Self::Follower | Self::Hot | Self::SteadyAnyKey(_))
+    }
 }
 
 pub struct Client<'a> {
@@ -65,19 +73,15 @@ impl<'a> Client<'a> {
             let (began, recorded) = (self.shared.now(), self.operations.len());
             let failed = match self.role {
                 Role::Hot => {
-                    let requests = self.traffic.hot_pipeline();
+                    let requests = self.traffic.hot_pipeline(began / 1000);
                     self.send(requests)
                 }
                 _ if self.traffic.random.random_ratio(1, 12) => self.send_watched(),
                 _ => self.send_mixed(),
             };
-            if let Role::Follower | Role::Hot = self.role {
+            if self.role.is_timed() {
                 // One unanswered group stands for the rest, which went to the same node.
-                let answered = failed.is_none_or(|group| {
-                    self.insist(group, &Request::Single(Command::GetCounter), || {
-                        !self.shared.is_stopping.load(Relaxed)
-                    })
-                });
+                let answered = failed.is_none_or(|group| self.await_recovery(group));
                 self.waits.push(began..self.shared.now());
                 self.shared.progress[self.number].fetch_add(answered.into(), Relaxed);
             } else if failed.is_some() || self.operations.len() == recorded {
@@ -93,6 +97,20 @@ impl<'a> Client<'a> {
     pub fn read_back(&mut self, group: u32, deadline: Instant) -> bool {
         self.send(vec![(group, read_everything())]).is_none()
             || self.insist(group, &read_everything(), || Instant::now() < deadline)
+    }
+
+    /// A group is back when it takes a write. Reads go first, because unanswered ones do not slow the check.
+    fn await_recovery(&mut self, group: u32) -> bool {
+        let is_running = || !self.shared.is_stopping.load(Relaxed);
+        while self.insist(group, &Request::Single(Command::GetCounter), is_running) {
+            let write = Request::Single(Command::Increment(self.traffic.step()));
+            let is_full = |operation: &Operation| matches!(&operation.outcome, Outcome::Refused(error) if error.starts_with("OOM "));
+            if self.send(vec![(group, write)]).is_none() || self.operations.last().is_some_and(is_full) {
+                return true;
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+        false
     }
 
     fn insist(&mut self, group: u32, read: &Request, has_time: impl Fn() -> bool) -> bool {
@@ -111,7 +129,7 @@ impl<'a> Client<'a> {
         let node = match self.role {
             Role::Follower | Role::Hot => nodes[(self.number + self.maps_asked_for) % nodes.len()],
             Role::Loyal(node) => node,
-            Role::AnyKey(_) => return true,
+            Role::AnyKey(_) | Role::SteadyAnyKey(_) => return true,
         };
         let map = self.open(node, MAP_TIMEOUT).ok().as_mut().and_then(SlotMap::fetch);
         map.map(|map| self.map = map).is_some()
@@ -134,7 +152,7 @@ impl<'a> Client<'a> {
         match self.role {
             Role::Follower | Role::Hot => named,
             Role::Loyal(node) => named.filter(|&named| named == node),
-            Role::AnyKey(port) => Some(port),
+            Role::AnyKey(port) | Role::SteadyAnyKey(port) => Some(port),
         }
     }
 
@@ -225,7 +243,7 @@ fn receive(connection: &mut Connection, reply_count: usize) -> io::Result<Outcom
         }
     }
     Ok(match connection.receive()? {
-        Reply::Error(error) => Outcome::Refused(cause.unwrap_or(error)),
+        Reply::Error(error) if error != NO_SUCH_KEY => Outcome::Refused(cause.unwrap_or(error)),
         reply => Outcome::Answered(reply.into()),
     })
 }

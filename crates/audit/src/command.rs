@@ -12,25 +12,53 @@ pub enum Side {
     Right,
 }
 
+impl Side {
+    pub fn other(self) -> Self {
+        if self == Self::Left { Self::Right } else { Self::Left }
+    }
+}
+
+/// An error that is an answer, not a refusal: it says that `RENAME` found nothing.
+pub const NO_SUCH_KEY: &str = "ERR no such key";
 pub const FIELDS: [&str; 3] = ["x", "y", "z"];
+const LOCK_KEY: u8 = 1 << 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Get(Side),
+    Length(Side),
     Set(Side, Piece),
+    SetEmpty(Side),
+    Exchange(Side, Piece),
     SetIfAbsent(Side, Piece),
     SetIfEqual(Side, Piece, Text),
     Append(Side, Piece),
     Delete(Side),
+    DeleteIfEqual(Side, Text),
+    Take(Side),
+    /// From this side to the other, as is `Copy`.
+    Rename(Side),
+    Copy(Side),
     GetBoth,
+    CountBoth,
     SetBoth(Piece, Piece),
+    SetBothIfAbsent(Piece, Piece),
+    DeleteBoth,
     GetCounter,
     Increment(i64),
     GetFields,
     SetField(usize, Piece),
     DeleteField(usize),
+    DeleteHash,
     GetLock,
-    Lock { holder: Piece, until_unix_ms: u64, if_absent: bool },
+    GetDeadline,
+    Lock {
+        holder: Piece,
+        until_unix_ms: u64,
+        if_absent: bool,
+    },
+    SetDeadline(u64),
+    Persist,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +74,7 @@ pub enum Request {
 pub enum Answer {
     Ok,
     Nil,
+    NoSuchKey,
     Number(i64),
     Text(Text),
     List(Vec<Answer>),
@@ -58,8 +87,12 @@ impl Command {
         let word = |word: &str| word.as_bytes().to_vec();
         let key = |name: &str| format!("{{{tag}}}:{name}").into_bytes();
         let string = |side: &Side| key(["left", "right"][*side as usize]);
+        let (left, right) = (string(&Side::Left), string(&Side::Right));
         match self {
             Self::Get(side) => vec![word("GET"), string(side)],
+            Self::Length(side) => vec![word("STRLEN"), string(side)],
+            Self::SetEmpty(side) => vec![word("SET"), string(side), word("")],
+            Self::Exchange(side, piece) => vec![word("SET"), string(side), piece.bytes(), word("GET")],
             Self::Set(side, piece) => vec![word("SET"), string(side), piece.bytes()],
             Self::SetIfAbsent(side, piece) => vec![word("SET"), string(side), piece.bytes(), word("NX")],
             Self::SetIfEqual(side, piece, old) => {
@@ -67,10 +100,17 @@ impl Command {
             }
             Self::Append(side, piece) => vec![word("APPEND"), string(side), piece.bytes()],
             Self::Delete(side) => vec![word("DEL"), string(side)],
-            Self::GetBoth => vec![word("MGET"), string(&Side::Left), string(&Side::Right)],
-            Self::SetBoth(left, right) => {
-                vec![word("MSET"), string(&Side::Left), left.bytes(), string(&Side::Right), right.bytes()]
+            Self::DeleteIfEqual(side, old) => vec![word("DELIFEQ"), string(side), text::encode(old)],
+            Self::Take(side) => vec![word("GETDEL"), string(side)],
+            Self::Rename(side) => vec![word("RENAME"), string(side), string(&side.other())],
+            Self::Copy(side) => vec![word("COPY"), string(side), string(&side.other()), word("REPLACE")],
+            Self::GetBoth => vec![word("MGET"), left, right],
+            Self::CountBoth => vec![word("EXISTS"), left, right],
+            Self::SetBoth(first, second) => vec![word("MSET"), left, first.bytes(), right, second.bytes()],
+            Self::SetBothIfAbsent(first, second) => {
+                vec![word("MSETNX"), left, first.bytes(), right, second.bytes()]
             }
+            Self::DeleteBoth => vec![word("UNLINK"), left, right],
             Self::GetCounter => vec![word("GET"), key("counter")],
             Self::Increment(1) => vec![word("INCR"), key("counter")],
             Self::Increment(step) => vec![word("INCRBY"), key("counter"), word(&step.to_string())],
@@ -79,7 +119,11 @@ impl Command {
                 vec![word("HSET"), key("hash"), word(FIELDS[*field]), piece.bytes()]
             }
             Self::DeleteField(field) => vec![word("HDEL"), key("hash"), word(FIELDS[*field])],
+            Self::DeleteHash => vec![word("DEL"), key("hash")],
             Self::GetLock => vec![word("GET"), key("lock")],
+            Self::GetDeadline => vec![word("PEXPIRETIME"), key("lock")],
+            Self::SetDeadline(unix_ms) => vec![word("PEXPIREAT"), key("lock"), word(&unix_ms.to_string())],
+            Self::Persist => vec![word("PERSIST"), key("lock")],
             Self::Lock { holder, until_unix_ms, if_absent } => {
                 [word("SET"), key("lock"), holder.bytes(), word("PXAT"), word(&until_unix_ms.to_string())]
                     .into_iter()
@@ -93,20 +137,47 @@ impl Command {
     fn keys(&self) -> u8 {
         match self {
             Self::Get(side)
+            | Self::Length(side)
             | Self::Set(side, _)
+            | Self::SetEmpty(side)
+            | Self::Exchange(side, _)
             | Self::SetIfAbsent(side, _)
             | Self::SetIfEqual(side, ..)
             | Self::Append(side, _)
-            | Self::Delete(side) => 1 << *side as u8,
-            Self::GetBoth | Self::SetBoth(..) => 0b11,
+            | Self::Delete(side)
+            | Self::DeleteIfEqual(side, _)
+            | Self::Take(side) => 1 << *side as u8,
+            Self::Rename(_)
+            | Self::Copy(_)
+            | Self::GetBoth
+            | Self::CountBoth
+            | Self::SetBoth(..)
+            | Self::SetBothIfAbsent(..)
+            | Self::DeleteBoth => 0b11,
             Self::GetCounter | Self::Increment(_) => 1 << 2,
-            Self::GetFields | Self::SetField(..) | Self::DeleteField(_) => 1 << 3,
-            Self::GetLock | Self::Lock { .. } => 1 << 4,
+            Self::GetFields | Self::SetField(..) | Self::DeleteField(_) | Self::DeleteHash => 1 << 3,
+            Self::GetLock | Self::GetDeadline | Self::Lock { .. } | Self::SetDeadline(_) | Self::Persist => {
+                LOCK_KEY
+            }
         }
     }
 
+    pub fn names_lock(&self) -> bool {
+        self.keys() == LOCK_KEY
+    }
+
     fn is_read(&self) -> bool {
-        matches!(self, Self::Get(_) | Self::GetBoth | Self::GetCounter | Self::GetFields | Self::GetLock)
+        matches!(
+            self,
+            Self::Get(_)
+                | Self::Length(_)
+                | Self::GetBoth
+                | Self::CountBoth
+                | Self::GetCounter
+                | Self::GetFields
+                | Self::GetLock
+                | Self::GetDeadline
+        )
     }
 }
 
@@ -140,6 +211,7 @@ impl From<Reply> for Answer {
     fn from(reply: Reply) -> Self {
         match reply {
             Reply::Status(status) if status == "OK" => Self::Ok,
+            Reply::Error(error) if error == NO_SUCH_KEY => Self::NoSuchKey,
             Reply::Status(other) | Reply::Error(other) => Self::Garbled(other),
             Reply::Nil => Self::Nil,
             Reply::Integer(number) => Self::Number(number),

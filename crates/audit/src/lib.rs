@@ -19,5 +19,5 @@ mod wire;
 pub use client::Role;
 pub use record::{Operation, Outcome, Record, tag};
 pub use recording::{Options, Recording};
-pub use verdict::{Verdict, check};
+pub use verdict::{Verdict, check, is_retry_hint};
 pub use wire::{Connection, Reply, SlotMap, slot};

@@ -1,13 +1,16 @@
 //! `tenure-audit`: records and checks any cluster, while something else causes the faults.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use tenure_audit::{Options, Record, Recording, Role, check};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Check a cluster's promises from outside. Exits with 1 if one was broken
 #[derive(Parser)]
@@ -26,11 +29,18 @@ struct Run {
     /// Any-key ports, which get a client each
     #[arg(long, value_delimiter = ',', value_parser = resolve)]
     any_key: Vec<SocketAddr>,
+    /// The memory nodes. Time in which one of them, or every compute node, takes no connection is not
+    /// counted against the 5 s
+    #[arg(long, value_delimiter = ',', value_parser = resolve)]
+    memory: Vec<SocketAddr>,
     /// Clients that hammer one key
     #[arg(long, default_value_t = 0)]
     hot_clients: usize,
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Between a client's pipelines
+    #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
+    pause: Duration,
     /// How far a node's wall clock may be from this machine's
     #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
     clock_error: Duration,
@@ -40,6 +50,9 @@ struct Run {
     /// Memory nodes will be down, so report waits without holding them to 5 s
     #[arg(long)]
     outages: bool,
+    /// Part of an error that your faults should cause, such as OOM. Only retry hints need no naming
+    #[arg(long, value_name = "TEXT")]
+    expect_error: Vec<String>,
     /// Where to save the record
     #[arg(long, default_value = "audit-record.json")]
     out: PathBuf,
@@ -50,7 +63,12 @@ fn resolve(address: &str) -> Result<SocketAddr> {
 }
 
 fn record(run: Run) -> Result<Record> {
-    let mut options = Options { clock_error: run.clock_error, ..Options::new(run.nodes) };
+    let mut options = Options {
+        clock_error: run.clock_error,
+        pause: run.pause,
+        expected_errors: run.expect_error,
+        ..Options::new(run.nodes.clone())
+    };
     options.roles.extend(run.any_key.into_iter().map(Role::AnyKey));
     options.roles.extend(vec![Role::Hot; run.hot_clients]);
     if let Some(path) = run.password_file {
@@ -58,10 +76,21 @@ fn record(run: Run) -> Result<Record> {
         options.password = text.lines().next().map(|line| line.trim().into());
     }
     let mut recording = Recording::start(options);
-    let began = recording.now();
-    std::thread::sleep(run.duration);
-    if run.outages {
-        recording.note_outage(began);
+    let is_up = |node: &SocketAddr| TcpStream::connect_timeout(node, PROBE_TIMEOUT).is_ok();
+    let is_watched = !run.memory.is_empty();
+    let is_out =
+        || run.outages || is_watched && !(run.memory.iter().all(is_up) && run.nodes.iter().any(is_up));
+    let deadline = Instant::now() + run.duration;
+    while Instant::now() < deadline {
+        let (began, mut was_out) = (recording.now(), false);
+        while Instant::now() < deadline && is_out() {
+            was_out = true;
+            std::thread::sleep(PROBE_INTERVAL);
+        }
+        if was_out {
+            recording.note_outage(began);
+        }
+        std::thread::sleep(PROBE_INTERVAL);
     }
     let record = recording.finish();
     record.save(&run.out)?;
@@ -73,14 +102,17 @@ fn main() -> Result<ExitCode> {
         Action::Run(run) => record(run)?,
         Action::Check { record } => Record::load(&record)?,
     };
+    let seconds = |microseconds: u64| microseconds as f64 / 1e6;
+    for outage in &record.outages {
+        println!("outage of {:.1} s from {:.1}", seconds(outage.end - outage.start), seconds(outage.start));
+    }
     let mut long_waits: Vec<_> =
         record.waits.iter().filter(|wait| wait.end - wait.start > 2_000_000).collect();
     long_waits.sort_by_key(|wait| wait.start);
     for wait in long_waits {
-        let seconds = |microseconds: u64| microseconds as f64 / 1e6;
         println!("waited {:.1} s from {:.1}", seconds(wait.end - wait.start), seconds(wait.start));
     }
     let verdict = check(&record);
-    println!("{verdict}");
+    println!("seed {}: {verdict}", record.seed);
     Ok(if verdict.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -37,8 +37,11 @@ pub struct Record {
     pub seed: u64,
     /// How far a node's wall clock may be from the recorder's.
     pub clock_error_ms: u64,
+    /// Parts of the errors that the run's faults should cause, besides retry hints.
+    #[serde(default)]
+    pub expected_errors: Vec<String>,
     pub operations: Vec<Operation>,
-    /// From when a client that follows the slot map first asked for a group, until it had an answer.
+    /// From when a timed client sent a pipeline, until it was answered or its keys could be read and written.
     pub waits: Vec<Range<u64>>,
     /// When a memory node, or every compute node, was down. Waiting then breaks no promise.
     pub outages: Vec<Range<u64>>,
@@ -46,9 +49,10 @@ pub struct Record {
     pub unreadable: Vec<u32>,
 }
 
-/// The hash tag of a group's keys.
+/// The hash tag of a group's keys. One in 32 is so long that its longest key is at the limit of 4 KiB.
 pub fn tag(seed: u64, group: u32) -> String {
-    format!("audit:{seed:x}:{group}")
+    let width = if group.is_multiple_of(32) { 4096 - "{}:counter".len() } else { 0 };
+    format!("{:.<width$}", format!("audit:{seed:x}:{group}"))
 }
 
 impl Record {

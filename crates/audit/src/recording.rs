@@ -28,6 +28,8 @@ pub struct Options {
     pub largest_value: u32,
     /// How far a node's wall clock may be from this machine's.
     pub clock_error: Duration,
+    /// Parts of the errors that the caller's faults should cause, besides retry hints.
+    pub expected_errors: Vec<String>,
 }
 
 impl Options {
@@ -42,6 +44,7 @@ impl Options {
             pause: Duration::from_millis(1),
             largest_value: 1 << 20,
             clock_error: Duration::from_millis(20),
+            expected_errors: Vec::new(),
         }
     }
 }
@@ -49,7 +52,7 @@ impl Options {
 pub struct Shared {
     pub options: Options,
     pub is_stopping: AtomicBool,
-    /// For each client that follows the map, how many of its waits have ended in an answer.
+    /// For each timed client, how many of its waits have ended in an answer.
     pub progress: Vec<AtomicU64>,
     began: Instant,
     began_unix: Duration,
@@ -107,12 +110,12 @@ impl Recording {
         self.outages.push(since..self.now());
     }
 
-    /// Waits until every client that follows the map has had `rounds` more answers. False if time ran out.
+    /// Waits until every timed client has had `rounds` more answers. False if time ran out.
     pub fn await_progress(&self, rounds: u64, patience: Duration) -> bool {
         let deadline = Instant::now() + patience;
         let clients = self.shared.options.roles.iter().zip(&self.shared.progress);
         let goals: Vec<_> = clients
-            .filter(|(role, _)| matches!(role, Role::Follower | Role::Hot))
+            .filter(|(role, _)| role.is_timed())
             .map(|(_, progress)| (progress, progress.load(Relaxed) + rounds))
             .collect();
         while goals.iter().any(|(progress, goal)| progress.load(Relaxed) < *goal) {
@@ -130,6 +133,7 @@ impl Recording {
         let mut record = Record {
             seed: self.shared.options.seed,
             clock_error_ms: self.shared.options.clock_error.as_millis() as u64,
+            expected_errors: self.shared.options.expected_errors.clone(),
             outages: std::mem::take(&mut self.outages),
             ..Record::default()
         };

@@ -12,7 +12,7 @@ use crate::text::{Piece, Text};
 /// which keeps the check quick, and the groups left behind must survive checkpoints and cleaning.
 const WINDOW: u32 = 96;
 const GROUPS_A_SECOND: f64 = 24.0;
-/// Outside the window: it has only its counter.
+/// Outside the window: only hot clients use it.
 pub const HOT_GROUP: u32 = u32::MAX;
 
 pub struct Traffic {
@@ -28,7 +28,13 @@ pub fn group_count(elapsed: Duration) -> u32 {
 }
 
 pub fn read_everything() -> Request {
-    Request::Transaction(vec![Command::GetBoth, Command::GetCounter, Command::GetFields, Command::GetLock])
+    Request::Transaction(vec![
+        Command::GetBoth,
+        Command::GetCounter,
+        Command::GetFields,
+        Command::GetLock,
+        Command::GetDeadline,
+    ])
 }
 
 impl Traffic {
@@ -53,15 +59,26 @@ impl Traffic {
             return (group, vec![Request::Single(self.read())]);
         }
         if let Some((group, old)) = self.seen.take() {
-            return (group, vec![Request::Single(Command::SetIfEqual(Side::Left, self.piece(), old))]);
+            let write = match self.random.random_range(0..4) {
+                0 => Command::DeleteIfEqual(Side::Left, old),
+                _ => Command::SetIfEqual(Side::Left, self.piece(), old),
+            };
+            return (group, vec![Request::Single(write)]);
         }
         let count = self.random.random_range(1..=3);
         (self.live_group(elapsed), (0..count).map(|_| self.request(unix_ms)).collect())
     }
 
-    pub fn hot_pipeline(&mut self) -> Vec<(u32, Request)> {
-        let mut requests = vec![(HOT_GROUP, Request::Single(Command::GetCounter)); 128];
-        requests[self.random.random_range(0..128)].1 = Request::Single(Command::Increment(1));
+    /// Many reads of one key, and one write among them. Relays must notice a delete and an expiry too.
+    pub fn hot_pipeline(&mut self, unix_ms: u64) -> Vec<(u32, Request)> {
+        let (read, write) = match self.random.random_range(0..8) {
+            0..4 => (Command::GetCounter, Command::Increment(1)),
+            4..6 => (Command::Get(Side::Right), Command::Set(Side::Right, self.piece_of_up_to(200))),
+            6 => (Command::Get(Side::Right), Command::Delete(Side::Right)),
+            _ => (Command::GetLock, self.lock(unix_ms)),
+        };
+        let mut requests = vec![(HOT_GROUP, Request::Single(read)); 128];
+        requests[self.random.random_range(0..128)].1 = Request::Single(write);
         requests
     }
 
@@ -79,33 +96,54 @@ impl Traffic {
     }
 
     fn read(&mut self) -> Command {
-        match self.random.random_range(0..6) {
-            0..2 => Command::Get(self.side()),
-            2 => Command::GetBoth,
-            3 => Command::GetCounter,
-            4 => Command::GetFields,
-            _ => Command::GetLock,
+        match self.random.random_range(0..15) {
+            0..4 => Command::Get(self.side()),
+            4..6 => Command::GetBoth,
+            6..8 => Command::GetCounter,
+            8..10 => Command::GetFields,
+            10..12 => Command::GetLock,
+            12 => Command::GetDeadline,
+            13 => Command::Length(self.side()),
+            _ => Command::CountBoth,
         }
     }
 
     fn write(&mut self, unix_ms: u64) -> Command {
         let field = self.random.random_range(0..FIELDS.len());
-        match self.random.random_range(0..12) {
-            0..2 => Command::Set(self.side(), self.piece()),
-            2 => Command::SetIfAbsent(self.side(), self.piece()),
-            3 => Command::Append(self.side(), self.piece_of_up_to(200)),
-            4 => Command::Delete(self.side()),
-            5 => Command::SetBoth(self.piece(), self.piece()),
-            6..8 => Command::Increment(self.step()),
-            8 => Command::SetField(field, self.piece_of_up_to(3000)),
-            9 => Command::DeleteField(field),
-            _ => Command::Lock {
-                holder: self.piece_of_up_to(50),
-                // From 4 ms to 16 s: some expire under contention, others after their group is left behind.
-                until_unix_ms: unix_ms + (1 << self.random.random_range(2..15)),
-                if_absent: self.random.random(),
-            },
+        match self.random.random_range(0..47) {
+            0..6 => Command::Set(self.side(), self.piece()),
+            6..9 => Command::SetIfAbsent(self.side(), self.piece()),
+            9..12 => Command::Append(self.side(), self.piece_of_up_to(200)),
+            12..14 => Command::Delete(self.side()),
+            14..17 => Command::SetBoth(self.piece(), self.piece()),
+            17..23 => Command::Increment(self.step()),
+            23..27 => Command::SetField(field, self.piece_of_up_to(3000)),
+            27..30 => Command::DeleteField(field),
+            30..36 => self.lock(unix_ms),
+            36..38 => Command::SetDeadline(self.deadline(unix_ms)),
+            38 => Command::Persist,
+            39 => Command::SetEmpty(self.side()),
+            40 => Command::Exchange(self.side(), self.piece()),
+            41 => Command::Take(self.side()),
+            42 => Command::Rename(self.side()),
+            43 => Command::Copy(self.side()),
+            44 => Command::SetBothIfAbsent(self.piece(), self.piece()),
+            45 => Command::DeleteBoth,
+            _ => Command::DeleteHash,
         }
+    }
+
+    fn lock(&mut self, unix_ms: u64) -> Command {
+        Command::Lock {
+            holder: self.piece_of_up_to(50),
+            until_unix_ms: self.deadline(unix_ms),
+            if_absent: self.random.random(),
+        }
+    }
+
+    /// From 4 ms to 16 s away: some pass under contention, others after their group is left behind.
+    fn deadline(&mut self, unix_ms: u64) -> u64 {
+        unix_ms + (1 << self.random.random_range(2..15))
     }
 
     fn side(&mut self) -> Side {
@@ -113,7 +151,7 @@ impl Traffic {
     }
 
     /// Different each time, so that a count shows which increments it holds.
-    fn step(&mut self) -> i64 {
+    pub fn step(&mut self) -> i64 {
         self.random.random_range(1..1 << 32)
     }
 

@@ -9,8 +9,9 @@ use crate::linearizability::{Unexplained, explain};
 use crate::record::{Operation, Outcome, Record};
 
 const PROMISED_WAIT: Duration = Duration::from_secs(5);
-/// How the errors start that a fault may cause. The last is for a refused disk.
-const REFUSALS: [&str; 5] = ["MOVED ", "TRYAGAIN ", "CLUSTERDOWN ", "OOM ", "ERR memory node "];
+const RETRY_HINTS: [&str; 3] = ["MOVED ", "TRYAGAIN ", "CLUSTERDOWN "];
+/// These tell an operator that data is lost, so no retry hint may say them without cause.
+const ALARMS: [&str; 2] = ["is refused", "is damaged"];
 
 #[derive(Debug, Default)]
 pub struct Verdict {
@@ -24,6 +25,11 @@ pub struct Verdict {
     pub violations: Vec<String>,
 }
 
+pub fn is_retry_hint(error: &str) -> bool {
+    RETRY_HINTS.iter().any(|hint| error.starts_with(hint))
+        && !ALARMS.iter().any(|alarm| error.contains(alarm))
+}
+
 pub fn check(record: &Record) -> Verdict {
     let mut verdict = Verdict::default();
     let mut groups = BTreeMap::<u32, Vec<&Operation>>::new();
@@ -35,7 +41,7 @@ pub fn check(record: &Record) -> Verdict {
             Outcome::Refused(error) => {
                 let code = error.split(' ').next().unwrap_or_default();
                 *verdict.refusals.entry(code.into()).or_default() += 1;
-                if !REFUSALS.iter().any(|start| error.starts_with(start)) {
+                if !is_retry_hint(error) && !record.expected_errors.iter().any(|part| error.contains(part)) {
                     verdict.violations.push(format!("an error that no fault explains: {operation:?}"));
                 }
             }

@@ -126,7 +126,38 @@ fn expiry_is_neither_early_nor_late_nor_undone() {
 }
 
 #[test]
-fn long_waits_strange_errors_unread_keys_and_empty_records_are_violations() {
+fn a_key_may_vanish_within_a_transaction_only_if_its_deadline_can_have_passed() {
+    for (until_unix_ms, is_right) in [(1100, true), (1102, false)] {
+        let request =
+            Request::Transaction(vec![Lock { holder: piece(1), until_unix_ms, if_absent: false }, GetLock]);
+        let outcome = Outcome::Answered(Answer::List(vec![Answer::Ok, Answer::Nil]));
+        assert_eq!(passes(vec![operation(0, 1000..1001, request, outcome)]), is_right);
+    }
+}
+
+#[test]
+fn a_changed_deadline_replaces_the_old_one() {
+    for (change, is_kept) in [(Persist, true), (SetDeadline(3000), true), (SetDeadline(1500), false)] {
+        for (read, is_right) in [(saw(1), is_kept), (NIL, !is_kept)] {
+            let lock = Lock { holder: piece(1), until_unix_ms: 1000, if_absent: false };
+            let steps = [(0..1, lock, OK), (2..3, change.clone(), number(1)), (2000..2001, GetLock, read)];
+            assert_eq!(passes_timed(steps), is_right);
+        }
+    }
+}
+
+#[test]
+fn half_a_rename_is_caught() {
+    for (count, is_right) in [(0, false), (1, true), (2, false)] {
+        assert_eq!(
+            passes_in_turn([(set(1), OK), (Rename(Left), UNKNOWN), (CountBoth, number(count))]),
+            is_right
+        );
+    }
+}
+
+#[test]
+fn long_waits_unread_keys_and_empty_records_are_violations() {
     let violations = |adjust: fn(&mut Record)| {
         let operations = vec![operation(0, 0..1, Request::Single(set(1)), OK)];
         let mut record = Record { operations, ..Record::default() };
@@ -141,7 +172,22 @@ fn long_waits_strange_errors_unread_keys_and_empty_records_are_violations() {
     assert_eq!(violations(mostly_outage), 0);
     assert_eq!(violations(|record| record.unreadable.push(7)), 1);
     assert_eq!(violations(|record| record.operations.clear()), 1);
-    assert!(!passes_in_turn([(set(1), OK), (set(2), Outcome::Refused("ERR oops".into()))]));
+}
+
+#[test]
+fn an_error_other_than_a_plain_retry_hint_must_be_expected() {
+    for error in ["ERR oops", "OOM full", "ERR memory node 0 is refused", "TRYAGAIN partition 1 is damaged"] {
+        for (expected, is_right) in [(error, true), ("another", false)] {
+            let operations = [OK, Outcome::Refused(error.into())]
+                .map(|outcome| operation(0, 0..1, Request::Single(set(1)), outcome));
+            let record = Record {
+                operations: operations.into(),
+                expected_errors: vec![expected.into()],
+                ..Record::default()
+            };
+            assert_eq!(check(&record).violations.is_empty(), is_right, "{error}");
+        }
+    }
 }
 
 /// Whether any order of `operations` that respects time explains them, by trying every one.

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use tenure_audit::{Outcome, Record, Reply};
+use tenure_audit::{Options, Outcome, Record, Reply};
 use tenure_fleet::NodeId::{Compute, Memory};
 
 use crate::trial::*;
@@ -26,7 +26,12 @@ fn return_with_wrong_disk(is_empty: bool) {
     let member = rand::random_range(0..3);
     let (node, disk) = (Memory(member), trial.fleet.data_directory(Memory(member)));
     let (wrong, latest) = (trial.path().join("wrong-disk"), trial.path().join("latest-disk"));
-    let mut recording = trial.record(|options| options.timeout = Duration::from_secs(4));
+    let expect_refusal =
+        |options: &mut Options| options.expected_errors.push(format!("memory node {member} "));
+    let mut recording = trial.record(|options| {
+        options.timeout = Duration::from_secs(4);
+        expect_refusal(options);
+    });
     let began = recording.now();
     trial.fleet.kill(node).unwrap();
     if is_empty {
@@ -66,7 +71,7 @@ fn return_with_wrong_disk(is_empty: bool) {
     let accepted = trial.operate(&["accept-loss", "--member", &member.to_string()]);
     assert!(accepted.status.success(), "{accepted:?}");
     trial.settle();
-    let mut recording = trial.record(|_| ());
+    let mut recording = trial.record(expect_refusal);
     // The disk that was given up is now the wrong one.
     let began = recording.now();
     swap_disks(&mut trial, &wrong, &latest);
@@ -130,26 +135,44 @@ fn a_disk_that_takes_no_more_writes_gives_no_false_ok_and_heals() {
 #[test]
 fn a_full_pool_refuses_puts_through_a_takeover_and_heals_when_keys_are_deleted() {
     let mut trial = Trial::start(3, |config| config.memory_bytes = 32 * MIB);
-    let recording = trial.record(|options| options.largest_value = 40_000);
-    let (filler, key) = ("x".repeat(100_000), |number: usize| format!("filler:{number}"));
-    let stored = (0..).find(|&number| trial.call(&["SET", &key(number), &filler]) != ok()).unwrap();
-    assert_eq!(trial.call(&["GET", &key(stored)]), Reply::Nil);
-    let mut offered = stored;
-    until("every partition has met the limit", || {
-        offered += 1;
-        trial.call(&["SET", &key(offered), &filler]);
-        offered > stored + 200
+    let recording = trial.record(|options| {
+        options.largest_value = 40_000;
+        options.expected_errors.push("OOM the pool is full".into());
     });
+    let (filler, key) = ("x".repeat(100_000), |number: usize| format!("filler:{number}"));
+    // Each put is sent once. One that waits for cleaning can outlast the time-out, and then apply.
+    let (mut stored, mut refused, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+    for key in (0..).map(key) {
+        match trial.attempt(&["SET", &key, &filler]) {
+            Some(Reply::Error(error)) if error.starts_with("OOM") => {
+                assert!(trial.call(&["GET", &key]) == Reply::Nil, "{key} was refused, yet stored");
+                refused.push(key);
+            }
+            Some(reply) => {
+                assert_eq!(reply, ok());
+                stored.push(key);
+            }
+            None => unknown.push(key),
+        }
+        assert!(unknown.len() < 200, "puts get no answer");
+        // By now every partition has met the limit.
+        if refused.len() == 200 {
+            break;
+        }
+    }
     trial.fleet.kill(trial.compute_nodes()[0]).unwrap();
     await_service(&recording);
-    for number in 0..=offered {
-        if number < stored {
-            assert!(trial.call(&["GET", &key(number)]) == Reply::Bulk(filler.clone().into()));
-        }
-        until("a delete is accepted", || matches!(trial.call(&["DEL", &key(number)]), Reply::Integer(_)));
+    for key in &refused {
+        assert!(trial.call(&["GET", key]) == Reply::Nil, "{key} was refused, yet stored");
     }
-    for number in 0..stored / 2 {
-        until("a put is accepted", || trial.call(&["SET", &key(number), &filler]) == ok());
+    for key in &stored {
+        assert!(trial.call(&["GET", key]) == Reply::Bulk(filler.clone().into()), "{key} was lost");
+    }
+    for key in stored.iter().chain(&unknown) {
+        until("a delete is accepted", || matches!(trial.call(&["DEL", key]), Reply::Integer(_)));
+    }
+    for key in &stored[..stored.len() / 2] {
+        until("a put is accepted", || trial.call(&["SET", key, &filler]) == ok());
     }
     await_service(&recording);
     assert!(has_refusal(&trial.judge(recording), "OOM"));

@@ -5,9 +5,13 @@
 
 mod clocks;
 mod disks;
+mod faults;
+mod gateways;
+mod members;
 mod overload;
 mod owners;
 mod placement;
 mod relays;
 mod restarts;
+mod sizes;
 mod trial;

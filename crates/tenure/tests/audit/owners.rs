@@ -1,13 +1,14 @@
 //! Compute nodes that freeze, die, or lose the pool while they own keys.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use tenure_audit::{Operation, Outcome, Reply, Role, slot, tag};
 use tenure_fleet::NodeId::{self, Compute};
-use tenure_fleet::Port;
 
+use crate::faults::Fault;
 use crate::trial::*;
 
 #[test]
@@ -99,12 +100,13 @@ fn both_are_killed_in_mid_handover() {
     kill_in_mid_handover(|giver, receiver| vec![giver, receiver]);
 }
 
-/// The partitions that the nodes' logs say were taken over, once for each time.
-fn taken_over(trial: &Trial) -> Vec<u16> {
+/// The partitions that the nodes' logs say were taken from `owner`.
+fn taken_from(trial: &Trial, owner: SocketAddr) -> Vec<u16> {
     let read = |node| fs::read_to_string(trial.fleet.log_path(node)).unwrap();
     let logs: String = trial.compute_nodes().into_iter().map(read).collect();
-    let entries = logs.split("took over a partition partition=").skip(1);
-    entries.map(|entry| entry.split(' ').next().unwrap().parse().unwrap()).collect()
+    let lines = logs.lines().filter(|line| line.contains(&format!("from=\"{owner}\"")));
+    let entries = lines.filter_map(|line| line.split_once("took over a partition partition="));
+    entries.map(|(_, entry)| entry.split(' ').next().unwrap().parse().unwrap()).collect()
 }
 
 /// A slot map cannot say which keys are the victim's: the balancer may be giving it more as it fails.
@@ -120,18 +122,23 @@ fn other_owners_keys_meet_no_error_when_a_node_dies_or_freezes() {
         if round % 2 == 0 { trial.fleet.kill(victim) } else { trial.fleet.freeze(victim) }.unwrap();
         await_service(&recording);
         let record = trial.judge(recording);
-        let (address, lost) = (trial.address(victim), taken_over(&trial));
+        let address = trial.address(victim);
+        let lost = taken_from(&trial, address);
         assert!((1..=usize::from(PARTITIONS) / 2).contains(&lost.len()), "took over {lost:?}");
         let is_victims = |operation: &Operation| {
             let partition = slot(&tag(record.seed, operation.group)) / (16_384 / PARTITIONS);
             operation.node == address || lost.contains(&partition)
+        };
+        let is_in_doubt = |operation: &Operation| {
+            let is_unknown = matches!(operation.outcome, Outcome::Unknown(_));
+            operation.node == address || is_unknown && is_victims(operation) && !operation.request.is_read()
         };
         for pipeline in record.operations.chunk_by(|a, b| (a.client, a.sent) == (b.client, b.sent)) {
             let is_harmed = |operation: &&Operation| match &operation.outcome {
                 Outcome::Answered(_) => false,
                 Outcome::Refused(error) => !error.starts_with("MOVED") && !is_victims(operation),
                 // One write in doubt closes the whole connection.
-                Outcome::Unknown(_) => !pipeline.iter().any(is_victims),
+                Outcome::Unknown(_) => !is_victims(operation) && !pipeline.iter().any(is_in_doubt),
             };
             if let Some(operation) = pipeline.iter().find(is_harmed) {
                 trial.fail(&record, &format!("another owner's key was not served: {operation:?}"));
@@ -145,38 +152,14 @@ fn suffer_every_compute_fault(threads: usize) {
         (config.threads, config.cuttable_links) = (threads, true);
         config.init_flags = vec!["--partitions".into(), "64".into()];
     });
-    let ports = [(); 3].map(|()| Port::reserve(0).unwrap());
-    for port in &ports {
-        trial.fleet.add_compute_with(&["--any-key-listen", &port.address.to_string()]).unwrap();
-    }
+    let ports = [(); 3].map(|()| trial.add_gateway());
     trial.settle();
     let recording = trial.record(|options| {
         options.roles.extend(ports.iter().flat_map(|port| [Role::AnyKey(port.address); 2]));
     });
-    let mut faults: Vec<usize> = rounds(10).map(|round| round % 5).collect();
-    faults.shuffle(&mut rand::rng());
-    for fault in faults {
+    for fault in Fault::shuffled(2) {
         let victim = *trial.compute_nodes().choose(&mut rand::rng()).unwrap();
-        let fleet = &mut trial.fleet;
-        match fault {
-            0 => fleet.kill(victim).map(|()| sleep_up_to(500)).and_then(|()| fleet.restart(victim)),
-            1 => fleet.freeze(victim).map(|()| sleep_up_to(2000)).and_then(|()| fleet.thaw(victim)),
-            2 => fleet.cut(victim).map(|()| sleep_up_to(3000)).and_then(|()| fleet.heal(victim)),
-            3 => {
-                // What the node last sent reaches the pool long after its death.
-                fleet.cut(victim).unwrap();
-                sleep_up_to(100);
-                fleet.kill(victim).unwrap();
-                await_service(&recording);
-                fleet.heal(victim).and_then(|()| fleet.restart(victim))
-            }
-            _ => {
-                fleet.terminate(victim).unwrap();
-                assert!(fleet.wait_for_exit(victim).unwrap().success());
-                fleet.restart(victim)
-            }
-        }
-        .unwrap();
+        fault.strike(&mut trial, victim, &recording);
         await_service(&recording);
     }
     trial.settle();

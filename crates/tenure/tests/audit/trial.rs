@@ -7,12 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tenure_audit::{Connection, Options, Record, Recording, Reply, SlotMap};
-use tenure_fleet::{Client, Config, Fleet, NodeId};
+use tenure_audit::{Connection, Options, Record, Recording, Reply, SlotMap, is_retry_hint};
+use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 
 pub const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
 pub const MIB: u64 = 1 << 20;
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Trial {
     pub fleet: Fleet,
@@ -125,14 +125,32 @@ impl Trial {
     }
 
     /// Sends a command, whose key has no hash tag, to the key's owner until it gets more than a retry hint.
-    pub fn call(&mut self, words: &[&str]) -> Reply {
-        eventually("a command is answered", || {
+    /// `None` if the outcome is unknown: the command may apply, now or later.
+    pub fn attempt(&mut self, words: &[&str]) -> Option<Reply> {
+        eventually("a command is accepted", || {
             let owner = self.map().node_for(words[1])?;
-            match Connection::open(owner, None, Duration::from_secs(2)).ok()?.call(words).ok()? {
-                Reply::Error(error) if !error.starts_with("OOM") => None,
-                reply => Some(reply),
+            match Connection::open(owner, None, Duration::from_secs(2)).ok()?.call(words).ok() {
+                Some(Reply::Error(error)) if is_retry_hint(&error) => None,
+                outcome => Some(outcome),
             }
         })
+    }
+
+    /// Also resends after an unknown outcome, so a refusal speaks only for the last copy.
+    pub fn call(&mut self, words: &[&str]) -> Reply {
+        eventually("a command is answered", || self.attempt(words))
+    }
+
+    pub fn restart_everything(&mut self) {
+        self.fleet.ids().for_each(|node| self.fleet.kill(node).unwrap());
+        self.fleet.ids().for_each(|node| self.fleet.restart(node).unwrap());
+    }
+
+    /// Starts a compute node with an any-key port.
+    pub fn add_gateway(&mut self) -> Port {
+        let port = Port::reserve(0).unwrap();
+        self.fleet.add_compute_with(&["--any-key-listen", &port.address.to_string()]).unwrap();
+        port
     }
 }
 

@@ -1,0 +1,51 @@
+//! Memory nodes that join the pool, or change their address, under load.
+
+use std::fs;
+
+use tenure_audit::Reply;
+use tenure_fleet::NodeId::{self, Compute};
+
+use crate::trial::*;
+
+fn announce(trial: &Trial, action: &str, node: NodeId) {
+    let address = trial.address(node).to_string();
+    until("the node listens", || std::net::TcpStream::connect(&address).is_ok());
+    let output = trial.operate(&[action, "--address", &address]);
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_member_that_was_added_takes_data_and_keeps_it_through_a_move() {
+    let mut trial = Trial::start(3, |config| config.memory_bytes = 32 * MIB);
+    let mut recording = trial.record(|options| {
+        options.largest_value = 40_000;
+        options.expected_errors.push("OOM the pool is full".into());
+    });
+    let [joiner, _] = [(); 2].map(|()| {
+        let joiner = trial.fleet.add_memory().unwrap();
+        announce(&trial, "add-memory", joiner);
+        joiner
+    });
+    // More than the founders hold.
+    let (keys, value) = (0..700, |key: usize| format!("{key:05}").repeat(20_000));
+    for key in keys.clone() {
+        until("a put is accepted", || trial.call(&["SET", &key.to_string(), &value(key)]) == ok());
+    }
+
+    let successor = trial.fleet.add_memory().unwrap();
+    let began = recording.now();
+    [successor, joiner, Compute(0)].into_iter().for_each(|node| trial.fleet.kill(node).unwrap());
+    let directory = trial.fleet.data_directory(successor);
+    if directory.exists() {
+        fs::remove_dir_all(&directory).unwrap();
+    }
+    fs::rename(trial.fleet.data_directory(joiner), directory).unwrap();
+    trial.fleet.restart(successor).unwrap();
+    announce(&trial, "move-memory", successor);
+    recording.note_outage(began);
+    await_service(&recording);
+    for key in keys {
+        assert!(trial.call(&["GET", &key.to_string()]) == Reply::Bulk(value(key).into()), "{key} was lost");
+    }
+    trial.judge(recording);
+}
