@@ -8,7 +8,6 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::NodeId;
 use tenure_host::{hooks, now, sleep, spawn, timeout};
 
 use crate::forward::{Channel, Message};
@@ -20,11 +19,13 @@ const REPEAT: Duration = Duration::from_secs(1);
 /// An exile ends with a new plan, or when the news is not repeated.
 const TERM: Duration = Duration::from_secs(3);
 
-/// Tells `node` whenever the plan counts it dead.
-pub async fn announce(worker: &Worker, channel: &Channel, node: NodeId) -> ! {
+/// Tells the node at `address` whenever the plan has no live one there. It goes by the address, because the
+/// channel may have reached the successor of the node that was dialled.
+pub async fn announce(worker: &Worker, channel: &Channel, address: &str) -> ! {
     let control = &worker.control;
+    let is_vacant = || !control.view().nodes().iter().any(|node| node.alive && node.address == address);
     loop {
-        control.changed().until(|| !control.view().node(node).is_some_and(|node| node.alive)).await;
+        control.changed().until(is_vacant).await;
         channel.push(Message::Replaced { plan_version: control.view().version() });
         sleep(REPEAT).await;
     }
@@ -39,6 +40,10 @@ pub fn hear(worker: &Worker, plan_version: u64) {
 async fn consider(worker: Rc<Worker>, plan_version: u64) {
     let is_news = !worker.leaving.get() && worker.control.view().version() < plan_version;
     if !is_news || timeout(CATCH_UP, worker.control.changed().notified()).await.is_some() {
+        return;
+    }
+    // Its plan is late, but the pool hears it, so the planner will too.
+    if worker.control.is_beating() {
         return;
     }
     if !worker.is_exiled() {

@@ -158,6 +158,11 @@ impl Control {
         self.0.heartbeat.seat().map(|seat| seat.cell)
     }
 
+    /// Whether a beat has landed lately enough to keep this worker alive.
+    pub fn is_beating(&self) -> bool {
+        self.0.heartbeat.is_landing()
+    }
+
     pub fn stats(&self) -> Stats {
         Stats { is_planner: self.0.is_planner(), ..self.0.stats.get() }
     }

@@ -67,7 +67,7 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
             let handshake = introduce(&stream, worker.node.config.peer_secrets());
             timeout(HANDSHAKE_PATIENCE, handshake).await.ok_or(Failure::Silent)??;
             reached = true;
-            let announce = async { exile::announce(worker, channel, node).await };
+            let announce = async { exile::announce(worker, channel, address).await };
             select(pin!(carry(worker, channel, &stream)), pin!(announce)).await.factor_first().0
         };
         let (converse, silence) = (pin!(converse), pin!(notice_silence(worker, channel, node)));

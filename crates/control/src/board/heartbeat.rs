@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tenure_host::{Signal, hooks, now, sleep, spawn, timeout};
+use tenure_host::{Instant, Signal, hooks, now, sleep, spawn, timeout};
 use tenure_pool::{Leases, MemberId, Pool, PoolError};
 
 use super::cell::{BoardCell, Mark};
-use super::silence::{BeatClock, BeatTime};
+use super::silence::{BeatClock, BeatTime, FATAL_SILENCE};
 use crate::ticker::{BEAT, RESPITE, TICK, Ticker};
 use crate::{CellId, Report, Seat, State, board};
 
@@ -33,6 +33,7 @@ pub struct Heartbeat {
     retired: Cell<bool>,
     clock: Cell<BeatClock>,
     landings: RefCell<BTreeMap<MemberId, Landing>>,
+    landed_at: Cell<Option<Instant>>,
     /// Notified when a beat is due or has landed, and when the seat changes.
     progress: Signal,
 }
@@ -47,6 +48,7 @@ impl Heartbeat {
             retired: Cell::new(false),
             clock: Cell::default(),
             landings: RefCell::default(),
+            landed_at: Cell::new(None),
             progress: Signal::default(),
         });
         spawn(heartbeat.clone().keep_seat(leases, ticker));
@@ -70,6 +72,10 @@ impl Heartbeat {
 
     pub fn time(&self) -> BeatTime {
         self.clock.get().at(now())
+    }
+
+    pub fn is_landing(&self) -> bool {
+        self.landed_at.get().is_some_and(|then| then.elapsed() < FATAL_SILENCE)
     }
 
     pub fn beat_now(&self) {
@@ -183,6 +189,7 @@ impl Heartbeat {
             let wind = if reconnecting { BeatClock::after_reconnecting } else { BeatClock::after_landing };
             self.clock.set(wind(self.clock.get(), now()));
             self.landings.borrow_mut().insert(member, Landing { beat, sent });
+            self.landed_at.set(Some(now()));
             self.progress.notify();
         }
         Ok(landed)
