@@ -23,6 +23,10 @@ const ABSTENTION: Duration = Duration::from_secs(1);
 /// do the workers that would be first to notice the planner's death.
 const ALERT: Duration = Duration::from_millis(500);
 
+/// Polls that the whole fleet may send in a tick. Three memory nodes answer them all, so in a larger fleet
+/// each worker polls less often, down to once a beat, when the poll travels in the beat's frame.
+const FLEET_POLLS_A_TICK: usize = 128;
+
 /// Once the planner has been silent this long, the other workers of its node are listened to as well. Any
 /// that is then as long silent falls with it, since a process usually freezes whole.
 const SIBLING_SILENCE: Duration = Duration::from_millis(200);
@@ -67,9 +71,17 @@ pub async fn follow(shared: Rc<Shared>) {
         let watchful = view
             .planner()
             .is_some_and(|planner| view.watched_by(shared.node).any(|node| node.id == planner.identity.node));
+        let alert = changed_at.elapsed() < ALERT;
+        let period = if watchful { TICK } else { poll_period(view.plan.workers.len(), alert) };
         drop(view);
-        shared.ticker.next(if watchful || changed_at.elapsed() < ALERT { TICK } else { 2 * TICK }).await;
+        shared.ticker.next(period).await;
     }
+}
+
+/// Always divides [`BEAT`].
+fn poll_period(workers: usize, alert: bool) -> Duration {
+    let ticks = workers.div_ceil(FLEET_POLLS_A_TICK).max(if alert { 1 } else { 2 });
+    (TICK * ticks.next_power_of_two() as u32).min(BEAT)
 }
 
 /// A node that had this one's address has ended, though connections to it succeed again.
@@ -202,4 +214,17 @@ fn candidacy(old: &Plan, seat: Seat, has_fallen: impl Fn(&Worker) -> bool) -> Pl
         sequence: old.version.sequence + (1 << 16) + random_below(1 << 16),
     };
     plan
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_larger_fleet_polls_less_often_until_polls_ride_on_beats() {
+        let periods =
+            |alert| [24, 128, 256, 384, 16_384].map(|workers| poll_period(workers, alert).as_millis());
+        assert_eq!(periods(true), [25, 25, 50, 100, 100]);
+        assert_eq!(periods(false), [50, 50, 50, 100, 100]);
+    }
 }
