@@ -18,10 +18,14 @@ use crate::{Error, Partition, Site};
 
 const ROOT_POLL: Duration = Duration::from_millis(1);
 const OFFER_POLL: Duration = Duration::from_millis(4);
+const SLOWEST_POLL: Duration = Duration::from_millis(16);
 const PRELOAD_ATTEMPTS: usize = 3;
 
-/// Polls fall on multiples of their period, so that those of concurrent moves share a frame.
-async fn next_beat(period: Duration) {
+/// Polls fall on multiples of their period, so that those of concurrent moves share a frame. A partner is
+/// usually late because something is overloaded, so the period doubles to stay near an eighth of the wait.
+async fn next_beat(first_period: Duration, waiting_since: Instant) {
+    let stretch = (waiting_since.elapsed().div_duration_f32(8 * first_period) as u32).max(1);
+    let period = (first_period * (1 << stretch.ilog2())).min(SLOWEST_POLL);
     sleep_until(Instant((now().0 + 1).next_multiple_of(period.as_nanos() as u64))).await;
 }
 
@@ -233,6 +237,7 @@ impl Offering {
         let (segments, id) = (&site.segments, recovery.id);
         let wanted = Claim { epoch: recovery.root.claim.epoch + 1, owner: Some(lease.id()) };
         let offer = segments.write_offer(id, &segments.read_offer(id).await?, wanted).await?;
+        let offered_at = now();
         loop {
             let (last_look, root) = (now() >= deadline, segments.read_root(id).await?);
             // Only a giver's root spares the wait: a takeover of this worker's own may have landed late.
@@ -247,7 +252,7 @@ impl Offering {
                 segments.write_offer(id, &offer, Claim { epoch: 0, owner: None }).await?;
                 return Err(Error::TimedOut("the owner to hand over"));
             }
-            next_beat(ROOT_POLL).await;
+            next_beat(ROOT_POLL, offered_at).await;
         }
     }
 }
@@ -255,6 +260,7 @@ impl Offering {
 impl Partition {
     /// Waits for another worker to offer to receive this partition.
     pub async fn await_offer(&self, deadline: Instant) -> Result<LeaseId, Error> {
+        let began = now();
         while !self.is_deposed() {
             let offer = root::decode_offer(&self.segments().read_offer(self.id).await?, self.id);
             let receiver =
@@ -262,7 +268,7 @@ impl Partition {
             match receiver.filter(|&receiver| receiver != self.lease.id()) {
                 Some(receiver) => return Ok(receiver),
                 None if now() >= deadline => return Err(Error::TimedOut("an offer")),
-                None => next_beat(OFFER_POLL).await,
+                None => next_beat(OFFER_POLL, began).await,
             }
         }
         Err(Error::Deposed)
