@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{now, spawn, timeout};
-use tenure_pool::{Lane, Lease, MemberId};
+use tenure_pool::{Lane, Lease, MemberId, Pool};
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
@@ -89,8 +89,8 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
 }
 
 /// Each home that the plan gives this worker partitions on has a task, so that a silent one delays no other.
-/// A partition always needs its home. One that is stuck may be waiting for any other member, since its
-/// segments can be anywhere.
+/// A partition always needs its home. One that is stuck may be waiting for any member that owes this worker
+/// an answer, since its segments can be anywhere. Asking the rest too would add to an overload.
 pub async fn measure_reach(shared: Rc<Shared>, holder: Rc<impl Holder>) {
     let watched: Rc<RefCell<BTreeSet<(MemberId, MemberId)>>> = Rc::default();
     while !shared.heartbeat.is_retired() {
@@ -99,7 +99,8 @@ pub async fn measure_reach(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         for home in
             BTreeSet::from_iter(holder.stuck().into_iter().map(|partition| shared.pool.home(partition)))
         {
-            needs.extend(shared.pool.members().into_iter().map(|member| (home, member)));
+            let awaited = shared.pool.members().into_iter().filter(|&member| shared.pool.awaits(member));
+            needs.extend(awaited.map(|member| (home, member)));
         }
         for (home, member) in needs.into_iter().filter(|&need| watched.borrow_mut().insert(need)) {
             let (shared, watched) = (shared.clone(), watched.clone());
@@ -121,7 +122,7 @@ async fn watch(shared: &Shared, home: MemberId, member: MemberId) {
         let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
         let reached = has_lease
             && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
-            || matches!(timeout(NO_REPLY, shared.pool.read(member, Lane::Lease, 0, 1)).await, Some(Ok(_)));
+            || answers(&shared.pool, member).await;
         {
             let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;
             unreachable.retain(|&need| need != (home.0, member.0));
@@ -134,6 +135,14 @@ async fn watch(shared: &Shared, home: MemberId, member: MemberId) {
             return;
         }
     }
+}
+
+/// Making a link takes many round trips to several members, so that is not held to [`NO_REPLY`].
+async fn answers(pool: &Pool, member: MemberId) -> bool {
+    let lanes = [Lane::Lease, Lane::Request];
+    let lane = lanes.into_iter().find(|&lane| pool.live_link(member, lane).is_some());
+    let Ok(link) = pool.link(member, lane.unwrap_or(Lane::Lease)).await else { return false };
+    matches!(timeout(NO_REPLY, link.read(0, 1)).await, Some(Ok(_)))
 }
 
 #[cfg(test)]

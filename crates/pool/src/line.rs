@@ -45,6 +45,12 @@ impl Line {
         self.failure.borrow().clone()
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.attempting.get()
+            || self.failure.borrow().is_some()
+            || self.links.borrow().iter().flatten().any(Link::is_owed_replies)
+    }
+
     /// Failure always takes time, so callers may retry in a plain loop.
     pub async fn link<Attempt>(
         self: &Rc<Self>,

@@ -99,6 +99,11 @@ impl Pool {
         self.member(member).map_or_else(Some, |member| member.admitted.failure())
     }
 
+    /// Whether anything here may be waiting for the member: for a reply, or for a link.
+    pub fn awaits(&self, member: MemberId) -> bool {
+        self.member(member).is_ok_and(|member| member.admitted.is_awaited())
+    }
+
     pub fn partition_of(&self, slot: u16) -> PartitionId {
         self.0.layout.partition_of(slot)
     }

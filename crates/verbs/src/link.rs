@@ -135,6 +135,11 @@ impl Link {
         self.0.connection.loss().is_some()
     }
 
+    /// Counts verbs whose callers have given up, too.
+    pub fn is_owed_replies(&self) -> bool {
+        self.0.connection.is_owed_replies()
+    }
+
     /// The newest count of synced mutations that the node has reported on this link.
     pub fn synced_count(&self) -> u64 {
         self.0.connection.synced_count.get()

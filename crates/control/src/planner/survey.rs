@@ -103,8 +103,11 @@ async fn read_roots(
     };
     // With no roots to read, one empty batch still shows whether the member answers.
     for batch in partitions.chunks(ROOTS_A_READ).chain(partitions.is_empty().then_some(partitions)) {
-        home.unanswered_since.update(|since| since.or(Some(now())));
-        let link = pool.link(member, Lane::Control).await?;
+        // A new planner must link to every member, and under load that is slow. So only a failure counts.
+        let (asked_at, link) = (now(), pool.link(member, Lane::Control).await);
+        let waiting_since = if link.is_ok() { now() } else { asked_at };
+        home.unanswered_since.update(|since| since.or(Some(waiting_since)));
+        let link = link?;
         if batch.is_empty() {
             link.read(0, 1).await.map_err(|lost| pool.unreachable(member, lost))?;
         }

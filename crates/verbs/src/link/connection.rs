@@ -82,6 +82,10 @@ impl Connection {
         self.loss.get()
     }
 
+    pub fn is_owed_replies(&self) -> bool {
+        self.unanswered.get() > 0
+    }
+
     async fn lost(&self) {
         self.ended.until(|| self.loss().is_some()).await;
     }
