@@ -52,6 +52,7 @@ struct View {
 struct Nodes {
     addresses: Vec<SocketAddr>,
     suspected: Vec<Option<Instant>>,
+    by_address: FxHashMap<SocketAddr, usize>,
     by_name: FxHashMap<String, NodeIndex>,
 }
 
@@ -193,7 +194,7 @@ impl Topology {
 
     pub fn index_of(&self, address: SocketAddr) -> NodeIndex {
         let nodes = &mut *lock(&self.nodes);
-        let index = nodes.addresses.iter().position(|&known| known == address).unwrap_or_else(|| {
+        let index = *nodes.by_address.entry(address).or_insert_with(|| {
             nodes.addresses.push(address);
             nodes.suspected.push(None);
             nodes.addresses.len() - 1
