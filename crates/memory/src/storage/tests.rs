@@ -286,3 +286,24 @@ fn the_history_stays_bounded_and_usable_after_many_starts() {
         }
     });
 }
+
+/// Two kills leave a write of the superblock unsynced each. If those are to different copies, the power cut
+/// that follows can tear both.
+#[test]
+fn two_kills_and_a_power_cut_leave_a_superblock() {
+    run(async {
+        let disk = new_disk(0);
+        let first = boot(&disk, async |storage| storage.greeting().point()).await.unwrap();
+        for lifetimes in (0..12).flat_map(|first| (0..12).map(move |second| [first, second])) {
+            let disk = FaultyDisk::holding(disk.visible.borrow().clone(), 0);
+            for lifetime in lifetimes {
+                disk.lifetime.set(lifetime);
+                _ = recover(&disk, SIZE as u64).await;
+            }
+            disk.tear_all_unsynced();
+            disk.lifetime.set(usize::MAX);
+            let outcome = boot(&disk, async |storage| storage.greeting().includes(first)).await;
+            assert!(matches!(outcome, Ok(true)), "killed after {lifetimes:?} operations: {outcome:?}");
+        }
+    });
+}

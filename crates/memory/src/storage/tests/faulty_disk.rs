@@ -49,6 +49,17 @@ impl FaultyDisk {
         visible.clone_from(&durable);
     }
 
+    /// The worst power cut: every byte that was changing ends up neither old nor new.
+    pub fn tear_all_unsynced(&self) {
+        let (mut visible, mut durable) = (self.visible.borrow_mut(), self.durable.borrow_mut());
+        for (new, old) in visible.iter().flatten().zip(durable.iter_mut().flatten()) {
+            if new != old {
+                *old = (0..3).find(|byte| byte != new && byte != old).expect("two bytes exclude two");
+            }
+        }
+        visible.clone_from(&durable);
+    }
+
     async fn operate(&self) -> io::Result<()> {
         let turns = self.random.borrow_mut().random_range(1..4);
         for _ in 0..turns {
