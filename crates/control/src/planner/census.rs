@@ -154,19 +154,23 @@ impl Census {
         !dead.is_empty()
     }
 
-    /// The dead whose cells can be freed now. They are remembered for a while longer, so that a member whose
-    /// copy is late does not bring them back.
-    pub fn reclaim_unless(&mut self, named: impl Fn(CellId) -> bool, time: BeatTime) -> Vec<Seat> {
-        let mut seats = Vec::new();
+    /// Evicts the dead whose cells can be freed now. They are remembered for a while longer, so that a member
+    /// whose copy is late does not bring them back.
+    pub fn evict_unless(&mut self, named: impl Fn(CellId) -> bool, time: BeatTime) {
         self.entries.retain(|&cell, entry| {
             if entry.worker.is_alive() || named(cell) || entry.hearing.silence_until(time) < GRACE {
                 return true;
             }
-            seats.push(entry.worker.seat);
             entry.hearing.observe(Mark::vacated(entry.worker.seat.generation), time);
             !std::mem::replace(&mut entry.vacated, true)
         });
-        seats
+    }
+
+    /// The evicted worker that this copy of a cell still shows. Its beats no longer count, so if it is alive
+    /// after all, it is of no use until the cell has been freed and it has joined again.
+    pub fn squatter(&self, cell: CellId, mark: Mark) -> Option<Seat> {
+        let seat = self.entries.get(&cell).filter(|entry| entry.vacated)?.worker.seat;
+        (seat.generation == mark.generation).then_some(seat)
     }
 
     /// Everyone with a cell, and everyone whom a root still names.
@@ -219,6 +223,11 @@ mod tests {
         census.workers(|_| false).values().map(|worker| worker.state).collect()
     }
 
+    fn squatters(census: &Census) -> Vec<Seat> {
+        let mark = Mark { generation: worker(0, State::Dead).seat.generation, beat: 1 };
+        (0..2).filter_map(|cell| census.squatter(cell, mark)).collect()
+    }
+
     fn pair() -> Census {
         let mut census = Census::new(&Workers::new(), at(0));
         assert!(beat(&mut census, 0, 0, &[]) && beat(&mut census, 1, 0, &[]));
@@ -259,9 +268,21 @@ mod tests {
     fn a_cell_is_reclaimed_only_once_no_root_names_it() {
         let mut census = pair();
         census.judge(at(500));
-        assert_eq!(census.reclaim_unless(|_| false, at(1000)), []);
-        assert_eq!(census.reclaim_unless(|cell| cell == 0, at(2000)), [worker(1, State::Dead).seat]);
+        census.evict_unless(|_| false, at(1000));
+        assert_eq!(squatters(&census), []);
+        census.evict_unless(|cell| cell == 0, at(2000));
+        assert_eq!(squatters(&census), [worker(1, State::Dead).seat]);
         assert!(!beat(&mut census, 1, 2100, &[]), "a late copy brought it back");
         assert_eq!(states(&census), [State::Dead]);
+    }
+
+    #[test]
+    fn an_evicted_worker_that_beats_on_is_a_squatter_until_its_cell_is_free() {
+        let (mut census, seat) = (pair(), worker(1, State::Dead).seat);
+        census.judge(at(500));
+        census.evict_unless(|cell| cell == 0, at(2000));
+        beat(&mut census, 1, 2100, &[]);
+        assert_eq!(squatters(&census), [seat]);
+        assert_eq!(census.squatter(1, Mark::vacated(seat.generation)), None);
     }
 }

@@ -3,7 +3,8 @@
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 
-use tenure_host::{Signal, hooks, now, spawn};
+use futures_util::future::try_join_all;
+use tenure_host::{Signal, hooks, now};
 use tenure_pool::{MemberId, PoolError};
 
 use super::census::Census;
@@ -51,15 +52,7 @@ impl RollCall {
     }
 
     pub fn reclaim_unless(&self, named: impl Fn(CellId) -> bool) {
-        let shared = &self.reader.shared;
-        for seat in self.reader.census.borrow_mut().reclaim_unless(named, shared.heartbeat.time()) {
-            hooks::probe("control: a cell was reclaimed");
-            for member in shared.pool.board_members() {
-                let pool = shared.pool.clone();
-                // If the member is away, the worker reappears when it returns, is silent, and is reclaimed again.
-                spawn(async move { drop(board::reclaim(&pool, member, seat).await) });
-            }
-        }
+        self.reader.census.borrow_mut().evict_unless(named, self.reader.shared.heartbeat.time());
     }
 }
 
@@ -68,7 +61,7 @@ impl Reader {
         let (pool, heartbeat) = (&self.shared.pool, &self.shared.heartbeat);
         let urgent = !self.census.borrow().overdue(heartbeat.time()).is_empty();
         let witnessed = heartbeat.witness(member, urgent).await;
-        let (mut start, mut changed) = (0, false);
+        let (mut start, mut changed, mut squatters) = (0, false, Vec::new());
         loop {
             let end = pool.layout().cells.min(self.census.borrow().extent() + JOINING_WINDOW);
             if end <= start {
@@ -78,6 +71,7 @@ impl Reader {
             let (time, now, mut census) = (heartbeat.time(), now(), self.census.borrow_mut());
             for (number, cell) in (start..).zip(cells) {
                 changed |= census.observe(number, cell.mark(), || cell.report(), time, now);
+                squatters.extend(census.squatter(number, cell.mark()));
             }
             start = end;
         }
@@ -86,6 +80,8 @@ impl Reader {
             self.changed.set(true);
             self.news.notify();
         }
-        Ok(())
+        // A beat can defeat this, or the link fail. The next read of this member shows that.
+        let reclaims = squatters.into_iter().map(|seat| board::reclaim(pool, member, seat));
+        try_join_all(reclaims.inspect(|_| hooks::probe("control: a cell was reclaimed"))).await.map(drop)
     }
 }
