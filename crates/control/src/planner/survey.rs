@@ -20,7 +20,7 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A longer gap between replies breaks a home's record of being reachable.
 const GAP: Duration = Duration::from_millis(300);
 
-/// `None` for a root that is damaged.
+/// `None` for a root that is damaged, or on a memory node that is refused.
 type Findings = Rc<RefCell<Vec<(PartitionId, Option<Root>)>>>;
 
 #[derive(Default)]
@@ -81,8 +81,13 @@ impl Survey {
             }
             let (pool, findings, news) = (self.pool.clone(), self.findings.clone(), self.news.clone());
             spawn(async move {
-                if read_roots(&pool, &home, member, &partitions, &findings).await.is_ok() {
-                    news.notify();
+                match read_roots(&pool, &home, member, &partitions, &findings).await {
+                    Ok(()) => news.notify(),
+                    // S15: else the slot map would name a dead owner, and nobody would tell clients why.
+                    Err(error) if error.is_permanent() => findings
+                        .borrow_mut()
+                        .extend(partitions.into_iter().map(|partition| (partition, None))),
+                    Err(_) => {}
                 }
                 home.busy.set(false);
             });
