@@ -2,13 +2,15 @@
 //! binding on writes, and leases make it binding on reads.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use tenure_cache::Shortcuts;
-use tenure_host::{Instant, hooks, now, sleep_until};
-use tenure_pool::{Lane, Lease, LeaseId, PartitionId, Swapped};
+use tenure_host::{Instant, hooks, now, sleep_until, timeout};
+use tenure_pool::{Lane, Lease, LeaseId, MemberId, PartitionId, Swapped};
 
 use crate::format::root::{self, Claim, OFFER_AT, OFFER_BYTES, ROOT_BYTES, Root};
 use crate::index::{Checkpoint, Index, Tail};
@@ -20,6 +22,7 @@ const ROOT_POLL: Duration = Duration::from_millis(1);
 const OFFER_POLL: Duration = Duration::from_millis(4);
 const SLOWEST_POLL: Duration = Duration::from_millis(16);
 const PRELOAD_ATTEMPTS: usize = 3;
+const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Polls fall on multiples of their period, so that those of concurrent moves share a frame. A partner is
 /// usually late because something is overloaded, so the period doubles to stay near an eighth of the wait.
@@ -29,12 +32,22 @@ async fn next_beat(first_period: Duration, waiting_since: Instant) {
     sleep_until(Instant((now().0 + 1).next_multiple_of(period.as_nanos() as u64))).await;
 }
 
-/// A partition that has been taken over.
+/// A partition that has been taken over. It must neither serve nor be handed on until it has [settled].
+///
+/// [settled]: Arrival::settle
 pub struct Arrival {
     pub partition: Rc<Partition>,
-    /// S14, step 4: until then the previous owner may still be answering, so this one must neither serve
-    /// nor hand the partition on.
-    pub serve_from: Instant,
+    serve_from: Instant,
+}
+
+impl Arrival {
+    pub async fn settle(self) -> Result<Rc<Partition>, Error> {
+        // S14, step 4: until then the previous owner may still be answering.
+        sleep_until(self.serve_from).await;
+        // S15: it may also have been silent because it refuses a disk, and has had this long to say so.
+        let heeded = timeout(WITNESS_PATIENCE, self.partition.heed_witnesses()).await;
+        heeded.ok_or(Error::TimedOut("the notes on a memory node"))?.map(|()| self.partition)
+    }
 }
 
 /// A partition's pointers, loaded while its owner still serves it.
@@ -242,7 +255,11 @@ impl Offering {
             let (last_look, root) = (now() >= deadline, segments.read_root(id).await?);
             // Only a giver's root spares the wait: a takeover of this worker's own may have landed late.
             if root.claim == wanted && (root.handed_over || hooks::sabotaged("S14.handed")) {
-                return Recovery::finish(Some(recovery), &site, id, root, lease).await;
+                let partition = Recovery::finish(Some(recovery), &site, id, root, lease).await?;
+                if partition.log_end_member() != segments.pool.home(id) {
+                    partition.heed_witnesses().await?;
+                }
+                return Ok(partition);
             }
             if root.claim.epoch >= wanted.epoch {
                 return Err(Error::Deposed);
@@ -279,8 +296,34 @@ impl Partition {
     pub async fn hand_over(&self, receiver: Option<LeaseId>) -> Result<Claim, Error> {
         let root = self.root.get().passed_to(receiver, true);
         self.deposed.set(true);
+        self.testify().await?;
         self.segments().swap_root(self.id, &self.root.get(), &root).await?;
         Ok(root.claim)
+    }
+
+    /// S15: a log that a rollback has cut short is still valid, so the next owner must be told how much
+    /// history to expect of the members that hold it.
+    async fn testify(&self) -> Result<(), Error> {
+        let (pool, home) = (&self.segments().pool, self.segments().pool.home(self.id));
+        let mut away: BTreeSet<_> =
+            self.log.borrow().chain.segments().map(|segment| segment.member).collect();
+        away.retain(|&member| member != home && !hooks::sabotaged("S15.giver"));
+        try_join_all(away.into_iter().map(|member| pool.leave_note(home, member))).await?;
+        Ok(())
+    }
+
+    /// S15: an old copy can hide only a later root, or more log. All else fails validation if it is missing.
+    async fn heed_witnesses(&self) -> Result<(), Error> {
+        let (pool, last) = (&self.segments().pool, self.log_end_member());
+        let home = pool.home(self.id);
+        let mut notes = BTreeSet::from([(home, home), (home, last), (last, last)]);
+        notes.retain(|_| !hooks::sabotaged("S15.heir"));
+        try_join_all(notes.into_iter().map(|(holder, member)| pool.heed_note(holder, member))).await?;
+        Ok(())
+    }
+
+    fn log_end_member(&self) -> MemberId {
+        self.log.borrow().cursor.segment.member
     }
 
     /// Commits a checkpoint.

@@ -5,10 +5,12 @@
 //! take them back as from a dead owner.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
+use tenure_host::{now, sleep};
 use tenure_pool::{Lane, Leases, MemberId, PartitionId, Pool};
 
 use crate::authority::Recovery;
@@ -18,7 +20,7 @@ use crate::format::manifest::Manifest;
 use crate::format::root::Root;
 use crate::index::Checkpoint;
 use crate::log::Replay;
-use crate::segments::Cursor;
+use crate::segments::{Cursor, RETRY_PAUSE};
 use crate::space::Claimant;
 use crate::{Error, Site};
 
@@ -27,6 +29,7 @@ const EPOCH_LEAP: u32 = 1 << 16;
 const AT_ONCE: usize = 8;
 /// Running compute nodes compete for the partitions.
 const ATTEMPTS: usize = 20;
+const SPACE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// `lost` has been formatted where it was blank, and its leases have been re-stamped.
 pub async fn accept_loss(pool: &Pool, lost: MemberId) -> Result<(), Error> {
@@ -110,13 +113,20 @@ impl Site {
         };
         // If the damage was only a rival's cleaning, this cycle's CAS on the root fails.
         let partition = Recovery { id, root, checkpoint, replay }.into_partition(self, root, lease, cursor);
-        partition.cycle_without_losses(lost).await
+        let deadline = now() + SPACE_PATIENCE;
+        loop {
+            match partition.cycle_after_loss(Some(lost)).await {
+                // S10: in a full pool, the partitions' cycles take turns at the reserve.
+                Err(Error::Full) if now() < deadline => sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn restart_log(&self, id: PartitionId, root: &Root, replay: &mut Replay) -> Result<Cursor, Error> {
         let claimant = Claimant { partition: id, epoch: root.claim.epoch };
-        let deadline = tenure_host::now() + std::time::Duration::from_secs(5);
-        let cursor = self.space.claim_for_deletes(claimant, 1, deadline).await?.remove(0).keep();
+        let cursor =
+            self.space.claim_for_deletes(claimant, 1, now() + SPACE_PATIENCE).await?.remove(0).keep();
         replay.break_off(cursor.segment);
         Ok(cursor)
     }

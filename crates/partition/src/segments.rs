@@ -235,9 +235,18 @@ impl Segments {
         let Cursor { segment, offset, .. } = piece.at;
         while !lease.is_revoked() {
             let member = [segment.member].into_iter();
-            let Ok(links) = self.clear_to_send(member, lane, lease, now() + RETRY_PAUSE).await else {
-                sleep(RETRY_PAUSE).await;
-                continue;
+            let links = match self.clear_to_send(member, lane, lease, now() + RETRY_PAUSE).await {
+                Ok(links) => links,
+                // S15: the lease on a healthy home would keep clients waiting here, with no word of the cause.
+                Err(Error::Pool(error))
+                    if error.is_permanent() && segment.member != self.pool.home(partition) =>
+                {
+                    break;
+                }
+                Err(_) => {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                }
             };
             let Ok(applied) = self.send(partition, piece, &links[0]).await else { continue };
             if applied {

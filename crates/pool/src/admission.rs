@@ -67,7 +67,7 @@ impl Pool {
         let keepers = self.keepers();
         let others = keepers.iter().filter(|keeper| keeper.id != member.id);
         join_all(others.map(|keeper| self.consult(keeper))).await;
-        let notes = member.notes.each_ref().map(|note| note.get());
+        let (notes, hearsay) = (member.notes.each_ref().map(|note| note.get()), member.hearsay.get());
 
         let own_entry = link.read(self.layout().directory().at(member.id.0.into()), ENTRY_BYTES);
         let (identity, own_entry) = join(self.check_superblock(member, link), own_entry).await;
@@ -87,7 +87,7 @@ impl Pool {
         // Links to an earlier run close first, so that nothing more can be witnessed through them.
         member.doubt();
         let objection = self
-            .exchange_objections(member, link, &history)
+            .exchange_objections(member, link, &history, hearsay)
             .await
             .map_err(|lost| member.unreachable(lost))?;
         let covers_all = notes.into_iter().chain([objection]).flatten().all(|point| history.covers(point));
@@ -97,7 +97,7 @@ impl Pool {
             return Err(member.refused(Refusal::OldCopy));
         }
         if notes.iter().flatten().all(|note| note.boot != history.greeting.boot) {
-            self.0.unnoted_start.notify();
+            self.0.urgent_news.notify();
         }
         if member.witnessed().is_some_and(|before| before.greeting.boot != history.greeting.boot) {
             self.listen_for_objections(member, link);

@@ -162,7 +162,10 @@ impl Leases {
             &stamp,
             stored(tenure_host::random()),
         );
-        timeout(PATIENCE, swap).await.ok_or_else(|| pool.unreachable(member, LinkLost::Silent))?.map(drop)
+        timeout(PATIENCE, swap).await.ok_or_else(|| pool.unreachable(member, LinkLost::Silent))??;
+        // S15: a rollback to before this moment would revive the lease, for a holder that saw nothing amiss.
+        pool.0.urgent_news.notify();
+        Ok(())
     }
 
     /// Claims if need be, then renews until the lease is revoked or nobody wants it.

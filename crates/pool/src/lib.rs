@@ -21,6 +21,7 @@ mod options;
 mod pool;
 mod records;
 mod swap;
+mod testimony;
 
 pub use error::{AdminError, PoolError, Refusal};
 pub use init::init;

@@ -36,6 +36,10 @@ impl Line {
         self.last(lane).filter(|link| !link.is_lost())
     }
 
+    pub fn any_live(&self) -> Option<Link> {
+        (0..LANES).find_map(|lane| self.live(lane))
+    }
+
     pub fn for_each(&self, action: impl FnMut(&Link)) {
         self.links.borrow().iter().flatten().for_each(action);
     }

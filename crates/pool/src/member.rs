@@ -26,6 +26,8 @@ pub(crate) struct Member {
     pub vouched: Cell<bool>,
     /// The note about this member that each keeper last showed.
     pub notes: [Cell<Option<Point>>; KEEPERS],
+    /// A note from elsewhere that this worker has set against the member, as if it had seen that itself.
+    pub hearsay: Cell<Option<Point>>,
     /// Set only inside `accept_loss`, which must reach the disk that everybody else refuses.
     pub excused: Cell<bool>,
 }
@@ -68,6 +70,7 @@ impl Member {
             history: RefCell::default(),
             vouched: Cell::default(),
             notes: Default::default(),
+            hearsay: Cell::default(),
             excused: Cell::default(),
         }
     }
@@ -86,6 +89,12 @@ impl Member {
             }
         });
         history.clone()
+    }
+
+    /// A note of a run that this worker never met means that the member has restarted since, or that it is
+    /// an old copy that was admitted for want of a witness. A fresh admission tells which.
+    pub fn is_contradicted_by(&self, note: Point) -> bool {
+        self.witnessed().is_some_and(|history| note.boot != history.greeting.boot && !history.covers(note))
     }
 
     pub fn vouch(&self, history: History) {

@@ -43,6 +43,11 @@ impl Pool {
         timeout(KEEPER_PATIENCE, self.read_notes(keeper)).await;
     }
 
+    /// The same on every member.
+    pub(crate) fn note_address(&self, about: MemberId) -> u64 {
+        self.layout().notes().at(about.0.into())
+    }
+
     fn witnessed(&self) -> Points {
         let members = self.0.members.borrow();
         members.values().filter_map(|member| Some((member.id, member.witnessed()?.end()))).collect()
@@ -81,9 +86,8 @@ impl Pool {
                     && (own.get(&member.id) == Some(&note)
                         || overdue.get(&member.id).is_some_and(|&seen| lacks(note, seen)))
             });
-            let write = due.then(|| {
-                link.cas(self.layout().notes().at(member.id.0.into()), NOTE_BYTES, &record, end.encode())
-            })?;
+            let write =
+                due.then(|| link.cas(self.note_address(member.id), NOTE_BYTES, &record, end.encode()))?;
             Some(async move {
                 write.await.ok()?.then(|| {
                     member.notes[usize::from(keeper.id.0)].set(Some(end));
@@ -104,12 +108,8 @@ fn lacks(note: Point, seen: Point) -> bool {
     note.incarnation != seen.incarnation || note.boot != seen.boot || note.count < seen.count
 }
 
-/// A note of a run that this worker never met means that the member has restarted since, or that it is an
-/// old copy that was admitted while this keeper was away. A fresh admission tells which.
 pub(crate) fn doubt_if_contradicted(member: &Member, note: Point) {
-    let contradicted =
-        member.witnessed().is_some_and(|history| note.boot != history.greeting.boot && !history.covers(note));
-    if contradicted && member.vouched.get() {
+    if member.is_contradicted_by(note) && member.vouched.get() {
         hooks::probe("pool: a note contradicted an admitted member");
         member.doubt();
     }
@@ -118,17 +118,17 @@ pub(crate) fn doubt_if_contradicted(member: &Member, note: Point) {
 /// Keeps one keeper's notes fresh, for as long as the pool is in use. It is silent while nothing changes.
 pub(crate) async fn keep_notes(weak: WeakPool, keeper: MemberId) {
     let mut own = Points::new();
-    while let Some((mut seen, start)) =
-        weak.upgrade().map(|pool| (pool.witnessed(), pool.0.unnoted_start.clone()))
+    while let Some((mut seen, urgent)) =
+        weak.upgrade().map(|pool| (pool.witnessed(), pool.0.urgent_news.clone()))
     {
         let range = BYSTANDER_INTERVAL_MS;
         let bystander_interval = Duration::from_millis(range.start + random_below(range.end - range.start));
         let interval = if own.is_empty() { bystander_interval } else { WRITER_INTERVAL };
-        let started = timeout(interval, start.notified()).await.is_some();
+        let is_urgent = timeout(interval, urgent.notified()).await.is_some();
         let Some(pool) = weak.upgrade() else { return };
         let latest = pool.witnessed();
-        let has_news = pool.has_news_for(keeper, if started || !own.is_empty() { &latest } else { &seen });
-        if started {
+        let has_news = pool.has_news_for(keeper, if is_urgent || !own.is_empty() { &latest } else { &seen });
+        if is_urgent {
             seen = latest;
         }
         own = match pool.member(keeper) {

@@ -13,12 +13,13 @@ use tenure_verbs::{Link, LinkLost};
 use crate::Pool;
 use crate::member::{History, Member};
 use crate::notes::doubt_if_contradicted;
+use crate::pool::WeakPool;
 use crate::records::{NOTE_BYTES, Point};
 
-/// Shorter than any takeover.
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A witness that is running reconnects well within this many intervals of a restart.
 const LOOKS: usize = 100;
+const PATROL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Pool {
     /// The objection on the disk, after adding this worker's if it has one and none stands.
@@ -27,11 +28,13 @@ impl Pool {
         member: &Member,
         link: &Link,
         history: &History,
+        hearsay: Option<Point>,
     ) -> Result<Option<Point>, LinkLost> {
-        let address = self.layout().notes().at(member.id.0.into());
+        let address = self.note_address(member.id);
         let record = link.read(address, NOTE_BYTES).await?;
         let standing = Point::decode(&record).filter(|&point| !history.covers(point));
-        let own = member.witnessed().map(|seen| seen.end()).filter(|&point| !history.covers(point));
+        let seen = member.witnessed().map(|seen| seen.end());
+        let own = seen.into_iter().chain(hearsay).find(|&point| !history.covers(point));
         if let (None, Some(own)) = (standing, own) {
             hooks::probe("pool: a witness objected to a disk");
             // If this loses a race, it is to another objection.
@@ -42,14 +45,35 @@ impl Pool {
 
     /// For a member that was admitted just after a restart, perhaps before a witness could object.
     pub(crate) fn listen_for_objections(&self, member: &Rc<Member>, link: &Link) {
-        let (address, member, link) =
-            (self.layout().notes().at(member.id.0.into()), member.clone(), link.clone());
+        let (address, member, link) = (self.note_address(member.id), member.clone(), link.clone());
         spawn(async move {
             for _ in 0..LOOKS {
                 sleep(INTERVAL).await;
-                let Ok(record) = link.read(address, NOTE_BYTES).await else { return };
-                Point::decode(&record).into_iter().for_each(|point| doubt_if_contradicted(&member, point));
+                let Ok(()) = look_for_objection(&member, &link, address).await else { return };
             }
         });
+    }
+}
+
+async fn look_for_objection(member: &Member, link: &Link, address: u64) -> Result<(), LinkLost> {
+    let objection = Point::decode(&link.read(address, NOTE_BYTES).await?);
+    objection.into_iter().for_each(|point| doubt_if_contradicted(member, point));
+    Ok(())
+}
+
+/// Visits the members in use in turn, because a worker that started after a restart cannot know to listen.
+pub(crate) async fn patrol_for_objections(weak: WeakPool) {
+    for turn in 0usize.. {
+        sleep(PATROL_INTERVAL).await;
+        let Some(pool) = weak.upgrade() else { return };
+        let members = pool.0.members.borrow();
+        let in_use =
+            members.values().filter_map(|member| Some((member.clone(), member.admitted.any_live()?)));
+        let mut in_use: Vec<_> = in_use.collect();
+        if let Some(index) = turn.checked_rem(in_use.len()) {
+            let (member, link) = in_use.swap_remove(index);
+            let address = pool.note_address(member.id);
+            spawn(async move { _ = look_for_objection(&member, &link, address).await });
+        }
     }
 }

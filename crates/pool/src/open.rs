@@ -11,6 +11,7 @@ use tenure_verbs::{ConnectError, Secrets};
 use crate::directory::follow_directory;
 use crate::disk::{Disk, may_pass};
 use crate::notes::keep_notes;
+use crate::objection::patrol_for_objections;
 use crate::pool::{KEEPERS, WeakPool};
 use crate::{MemberId, Pool, PoolError, Refusal};
 
@@ -69,6 +70,7 @@ impl Pool {
             }
         }
         spawn(follow_directory(pool.downgrade()));
+        spawn(patrol_for_objections(pool.downgrade()));
         (0..KEEPERS as u16).for_each(|keeper| spawn(keep_notes(pool.downgrade(), MemberId(keeper))));
         Ok(pool)
     }

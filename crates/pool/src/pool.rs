@@ -37,8 +37,8 @@ pub(crate) struct Shared {
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
     pub secrets: Secrets,
     pub traffic: Rc<Traffic>,
-    /// Notified when a member is admitted after a start that the notes do not know.
-    pub unnoted_start: Rc<Signal>,
+    /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
+    pub urgent_news: Rc<Signal>,
 }
 
 /// What background tasks hold between rounds, so that they end with the last [`Pool`].
@@ -58,7 +58,7 @@ impl Pool {
             members: RefCell::default(),
             secrets: secrets.clone(),
             traffic: Rc::default(),
-            unnoted_start: Rc::default(),
+            urgent_news: Rc::default(),
         }))
     }
 

@@ -1,6 +1,6 @@
 //! Runs ranges of seeds, or replays one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::io;
 use std::ops::ControlFlow;
 use std::process::ExitCode;
@@ -11,6 +11,9 @@ use tenure_sim::{Recipe, Run, hook_names, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The near misses, which show what to mend before a seed fails.
+const SLOWEST_SHOWN: usize = 5;
 
 #[derive(Parser)]
 #[command(about = "Simulates Tenure clusters under faults")]
@@ -95,8 +98,10 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>) -> io::Result<bool> {
     let mut reached: BTreeMap<String, u64> =
         hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
     let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
+    let mut recoveries = BinaryHeap::new();
     let run = |seed| Run { recipe, ..Run::new(seed) }.simulate();
     seeds.run(run, |report| {
+        recoveries.push((report.slowest_recovery, report.seed));
         (runs, operations, simulated) =
             (runs + 1, operations + report.operations, simulated + report.simulated);
         report.probes.keys().for_each(|name| *reached.entry((*name).to_owned()).or_default() += 1);
@@ -108,6 +113,9 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>) -> io::Result<bool> {
     });
     for (name, count) in &reached {
         println!("{:>11}  {name}", if *count == 0 { "NOT REACHED".into() } else { format!("{count} seeds") });
+    }
+    for (span, seed) in std::iter::from_fn(|| recoveries.pop()).take(SLOWEST_SHOWN) {
+        println!("seed {seed} took {span:.2?} to serve again");
     }
     println!(
         "{runs} seeds, {failures} failed; {operations} operations in {} simulated seconds; {} of {} probes reached",

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, now, sleep_until, timeout};
-use tenure_partition::{Arrival, Claim, Error, Partition};
+use tenure_host::{Instant, hooks, now, timeout};
+use tenure_partition::{Claim, Error, Partition};
 use tenure_pool::{LeaseId, PartitionId};
 
 use crate::tenancy::Tenancy;
@@ -28,11 +28,10 @@ impl<O: Operation> Store<O> {
     pub async fn take_over(&self, id: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {
         let tenancy = self.expect(id)?;
         match self.0.shared.site.take_over(id, seen_epoch).await {
-            Ok(Arrival { partition, serve_from }) => {
+            Ok(arrival) => {
                 // Its pages load during the wait.
-                tenancy.partition.get_or_init(|| Ok(partition.clone()));
-                sleep_until(serve_from).await;
-                self.welcome(&tenancy, Ok(partition))
+                tenancy.partition.get_or_init(|| Ok(arrival.partition.clone()));
+                self.welcome(&tenancy, arrival.settle().await)
             }
             Err(error) => self.welcome(&tenancy, Err(error)),
         }

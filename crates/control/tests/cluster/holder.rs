@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tenure_control::Holder;
-use tenure_host::{Instant, now, sleep_until};
+use tenure_host::{Instant, now};
 use tenure_partition::{Error, Partition, Site};
 
 /// Requests a second, by partition.
@@ -59,9 +59,8 @@ impl Holder for Shelf {
     }
 
     async fn take_over(&self, id: u16, seen_epoch: u32) -> Result<(), Error> {
-        let arrival = self.site.take_over(id, seen_epoch).await?;
-        sleep_until(arrival.serve_from).await;
-        self.held.borrow_mut().insert(id, (arrival.partition, now()));
+        let partition = self.site.take_over(id, seen_epoch).await?.settle().await?;
+        self.held.borrow_mut().insert(id, (partition, now()));
         Ok(())
     }
 

@@ -137,9 +137,17 @@ impl Partition {
 
     /// Runs one cycle. It must not be dropped before it ends.
     pub async fn cycle(&self) -> Result<(), Error> {
+        self.cycle_after_loss(None).await
+    }
+
+    /// If a memory node has `lost` data, only the values that can be read whole are kept.
+    pub(crate) async fn cycle_after_loss(&self, lost: Option<MemberId>) -> Result<(), Error> {
         let outcome = async {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
+            if let Some(lost) = lost {
+                self.drop_losses(&mut draft, lost).await?;
+            }
             let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
             self.publish_checkpoint(&snapshot, draft, survivors).await
         };
@@ -147,15 +155,6 @@ impl Partition {
         let mut cleaner = self.cleaner.borrow_mut();
         (cleaner.ended_at, cleaner.failure) = (now(), outcome.clone().err());
         outcome
-    }
-
-    /// A cycle that keeps only the values that can be read whole.
-    pub(crate) async fn cycle_without_losses(&self, lost: MemberId) -> Result<(), Error> {
-        let snapshot = self.snapshot();
-        let mut draft = self.resolve(&snapshot).await?;
-        self.drop_losses(&mut draft, lost).await?;
-        let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
-        self.publish_checkpoint(&snapshot, draft, survivors).await
     }
 
     /// The exact number of keys, counting those that have expired but are not yet deleted.

@@ -154,3 +154,45 @@ fn a_damaged_superblock_or_entry_costs_no_data() {
         });
     }
 }
+
+/// A lone member has no notes, so a newcomer that comes before the objection has nothing to go by.
+#[test]
+fn a_newcomer_that_came_before_the_objection_finds_it() {
+    for takes_over in [true, false] {
+        run(async move {
+            let mut nodes = initialised(1).await;
+            let (witness, member) = (open(&nodes).await, MemberId(0));
+            let old = copy_disk(&mut nodes[0]);
+            write(&witness, member).await;
+            replace_disk(&mut nodes[0], &old);
+            let newcomer = open(&nodes).await;
+            assert_eq!(verdict(&newcomer, member).await, None);
+            assert_eq!(verdict(&witness, member).await, Some(Refusal::OldCopy));
+
+            if takes_over {
+                assert!(newcomer.heed_note(member, member).await.is_err());
+            }
+            assert_eq!(eventually(async || verdict(&newcomer, member).await).await, Refusal::OldCopy);
+        });
+    }
+}
+
+/// The home is no keeper, and the keepers are down, so the giver's note is all that is left.
+#[test]
+fn a_givers_note_stops_a_receiver_that_had_admitted_the_old_copy() {
+    run(async {
+        let (home, spilled_to) = (MemberId(3), MemberId(4));
+        let mut nodes = initialised(5).await;
+        let (giver, receiver) = (open(&nodes).await, open(&nodes).await);
+        nodes[..3].iter_mut().for_each(|node| node.stop());
+        let old = copy_disk(&mut nodes[4]);
+        write(&giver, spilled_to).await;
+        giver.leave_note(home, spilled_to).await.unwrap();
+        drop(giver);
+        replace_disk(&mut nodes[4], &old);
+        assert_eq!(verdict(&receiver, spilled_to).await, None);
+
+        assert!(receiver.heed_note(home, spilled_to).await.is_err_and(|error| error.is_permanent()));
+        assert_eq!(verdict(&receiver, spilled_to).await, Some(Refusal::OldCopy));
+    });
+}

@@ -42,6 +42,8 @@ pub struct Cluster {
     replacements: RefCell<Vec<(Duration, Option<MachineId>)>>,
     /// A node that clients do not ask for the slot map.
     pub unlisted: Cell<Option<MachineId>>,
+    /// The longest that service has taken to return after a last fault.
+    pub slowest_recovery: Cell<Duration>,
     machines: Cell<u16>,
     /// For each still key, the memory node that it must stay on.
     still_homes: Rc<RefCell<BTreeMap<Vec<u8>, MachineId>>>,
@@ -74,6 +76,7 @@ impl Cluster {
             compute: RefCell::default(),
             replacements: RefCell::default(),
             unlisted: Cell::new(None),
+            slowest_recovery: Cell::default(),
             machines: Cell::new(0),
             still_homes: Rc::default(),
         })

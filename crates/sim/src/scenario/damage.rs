@@ -9,7 +9,7 @@ use tenure_pool::{AdminError, MemberId};
 
 use super::cluster::Cluster;
 use super::setup::Theme;
-use crate::world::Death;
+use crate::world::{Death, MachineId};
 
 /// A rollback shows only once another memory node has a note of a later point, which takes this long.
 const WITNESS_DELAY: Duration = Duration::from_millis(2500);
@@ -23,7 +23,7 @@ impl Cluster {
         let (world, dice) = (&self.world, &self.world.dice);
         let node = self.memory_nodes().swap_remove(self.setup.damaged_member.into());
         let old_copy = node.drive.platters.borrow().clone();
-        let is_recent = self.setup.theme == Theme::OldDisk && dice.one_in(2);
+        let is_recent = self.setup.theme == Theme::OldDisk && (self.setup.spills || dice.one_in(2));
         sleep(if is_recent { dice.millis(2..=500) } else { WITNESS_DELAY }).await;
         world.note(format_args!("FAULT {:?} (memory{})", self.setup.theme, node.machine.0));
         node.kill(world, Death::Kill);
@@ -39,12 +39,26 @@ impl Cluster {
         if !in_journal && !is_recent && dice.one_in(2) {
             self.compute_nodes().iter().for_each(|node| node.process.kill(world, Death::Kill));
         }
+        if is_recent && (self.setup.spills || dice.one_in(2)) {
+            self.outrun_the_witnesses(node.machine);
+        }
         if self.setup.theme == Theme::FlippedBits && !in_journal {
             self.make_trouble(AFTERMATH).await;
             self.calm();
         } else {
             sleep(AFTERMATH).await;
         }
+    }
+
+    /// A node that saw nothing joins and is given partitions, while those that saw the lost writes are slow to
+    /// reach the disk. They do reach it before they can be thought cut off.
+    fn outrun_the_witnesses(&self, disk: MachineId) {
+        let (world, witnesses) = (&self.world, self.staying_nodes());
+        let delay = Duration::from_millis(world.dice.between(20..=600));
+        world.note(format_args!("FAULT: the witnesses are cut from the disk for {delay:?}"));
+        witnesses.iter().for_each(|node| world.network.cut(world, node.process.machine, disk, delay));
+        self.start_compute_node(None);
+        witnesses.iter().filter(|_| world.dice.one_in(2)).for_each(|node| node.leave());
     }
 
     fn flip_bits(&self, area: &mut [u8]) {

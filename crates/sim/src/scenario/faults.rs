@@ -193,7 +193,7 @@ impl Cluster {
         }
         let (process, span) = (dice.pick(&fleet).process.clone(), Duration::from_secs(1000));
         let cut_from = match dice.below(3) {
-            _ if self.setup.cuts_newest_member => Vec::from_iter(self.memory_nodes().pop()),
+            _ if self.setup.spills => Vec::from_iter(self.memory_nodes().pop()),
             0 => Vec::new(),
             1 => self.memory_nodes(),
             _ => vec![dice.pick(&self.memory_nodes())],

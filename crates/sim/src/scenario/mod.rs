@@ -49,6 +49,7 @@ pub struct Report {
     pub probes: BTreeMap<&'static str, u64>,
     pub operations: usize,
     pub simulated: Duration,
+    pub slowest_recovery: Duration,
     pub events: u64,
     /// The dice's next roll, which differs between runs that differed anywhere.
     pub fingerprint: u128,
@@ -80,11 +81,12 @@ impl Run<'_> {
         world.note(format_args!("{recipe:?} {setup:?}"));
         let workload = Rc::new(Workload::new(world.clone(), groups));
         let cluster = Cluster::new(workload.clone(), setup);
+        let directed = cluster.clone();
         Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
             &world,
             async move {
-                let verdict = tenure_host::timeout(LONGEST_RUN, cluster.direct()).await;
-                cluster.world.conclude(verdict.unwrap_or(Err("the run never ended".into())));
+                let verdict = tenure_host::timeout(LONGEST_RUN, directed.direct()).await;
+                directed.world.conclude(verdict.unwrap_or(Err("the run never ended".into())));
             },
         );
         let verdict = world.run();
@@ -96,6 +98,7 @@ impl Run<'_> {
             probes: world.hooks.probes(),
             operations: workload.operations(),
             simulated: world.now(),
+            slowest_recovery: cluster.slowest_recovery.get(),
             events: world.events(),
             fingerprint: world.dice.bits(),
         }
@@ -118,7 +121,7 @@ impl Cluster {
         self.make_trouble(self.setup.trouble).await;
         self.calm();
         self.serves_again().await?;
-        if self.setup.theme == Theme::Plain && (self.world.dice.one_in(2) || self.setup.cuts_newest_member) {
+        if self.setup.theme == Theme::Plain && (self.world.dice.one_in(2) || self.setup.spills) {
             self.inflict_lasting_fault();
             self.serves_again().await?;
             self.calm();

@@ -58,10 +58,9 @@ impl Cluster {
         writable.retain(|_| self.setup.theme != Theme::FullPool);
         let reads = self.on_each(&groups, SERVICE_DEADLINE, |group| self.workload.read_all(group));
         let writes = self.on_each(&writable, SERVICE_DEADLINE, |group| self.workload.write(group, 0));
-        try_join(reads, writes)
-            .await
-            .map(drop)
-            .map_err(|failure| format!("no service within 5 s of the last fault: {failure}"))
+        let (began, served) = (self.world.now(), try_join(reads, writes).await);
+        self.slowest_recovery.update(|slowest| slowest.max(self.world.now() - began));
+        served.map(drop).map_err(|failure| format!("no service within 5 s of the last fault: {failure}"))
     }
 
     /// S10: deletes work in a full pool, and puts follow by themselves.
@@ -96,6 +95,7 @@ impl Cluster {
                 self.workload.clone(),
                 Habits { patience: SERVICE_DEADLINE, ..Habits::default() },
             );
+            client.fetch_map().await;
             while !client.attempt(self.workload.read_all(group)).await {
                 let named =
                     ["is damaged", "memory node"].iter().any(|cause| client.last_failure.contains(cause));

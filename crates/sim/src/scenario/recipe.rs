@@ -37,6 +37,8 @@ pub enum Recipe {
     Crowded,
     /// A crowded pool gains memory nodes, so that partitions have segments away from home
     Spilled,
+    /// The same, and then the new memory node loses its last moments
+    SpilledOldDisk,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -93,7 +95,11 @@ impl Recipe {
             Recipe::Spilled => {
                 press(&[AddMember], 100, &[]);
                 (setup.fill_percent, setup.busy_groups) = (88, 400);
-                (setup.members, setup.damaged_member, setup.cuts_newest_member) = (1, 0, true);
+                (setup.members, setup.damaged_member, setup.spills) = (1, 0, true);
+            }
+            Recipe::SpilledOldDisk => {
+                Recipe::Spilled.apply(setup);
+                (setup.theme, setup.damaged_member) = (Theme::OldDisk, 1);
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {
@@ -113,7 +119,8 @@ impl Recipe {
         match rule {
             "S1" | "S1.mismatch" => Recipe::PowerLoss,
             "S10" => Recipe::FullPool,
-            "S15" => Recipe::OldDisk,
+            "S15" | "S15.heir" => Recipe::OldDisk,
+            "S15.giver" => Recipe::SpilledOldDisk,
             "S5.absent" => Recipe::FlippedBits,
             "S11" | "S14.giver" | "S6.checkpoint" => Recipe::Moves,
             "S12.final" | "S13" | "S14.revoke" | "S14.wait" => Recipe::Isolation,

@@ -59,8 +59,8 @@ pub struct Setup {
     pub mean_gap: Duration,
     /// Groups are numbered: busy ones, then still ones, then the ballast that fills the pool.
     pub busy_groups: usize,
-    /// The run ends with a lasting cut from the newest memory node.
-    pub cuts_newest_member: bool,
+    /// Logs spill on to a new memory node, and the run's last fault strikes that one.
+    pub spills: bool,
     pub fill_percent: u64,
 }
 
@@ -113,7 +113,7 @@ impl Setup {
             trouble: Duration::from_millis(dice.between(3000..=9000)),
             mean_gap: dice.millis(100..=1500),
             busy_groups: dice.magnitude(4..=300) as usize,
-            cuts_newest_member: false,
+            spills: false,
             fill_percent: dice.between(5..=40),
         }
     }

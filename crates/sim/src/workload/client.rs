@@ -150,7 +150,7 @@ impl Client {
         self.workload.world.dice.pick(&self.workload.addresses.borrow())
     }
 
-    async fn fetch_map(&mut self) {
+    pub async fn fetch_map(&mut self) {
         let entry = |range: &Value| {
             let [Value::Integer(first), Value::Integer(last), Value::Array(node), ..] = range.as_array()?
             else {
