@@ -11,7 +11,7 @@ use crate::heat::Heat;
 use crate::operation::Operation;
 
 pub struct StoreHolder {
-    pub store: Store<Operation>,
+    pub store: Store<Box<Operation>>,
     pub heat: Rc<Heat>,
 }
 

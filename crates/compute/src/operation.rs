@@ -46,7 +46,10 @@ pub struct Awaited {
     answered: Signal,
 }
 
-pub struct Operation {
+pub(crate) type Operations = Vec<Box<Operation>>;
+
+/// Always boxed, because it changes hands about ten times.
+pub(crate) struct Operation {
     worker: Weak<Worker>,
     pub origin: Origin,
     pub work: Work,
@@ -72,8 +75,8 @@ impl Operation {
         protocol: Protocol,
         slot: u16,
         session: u64,
-    ) -> Operation {
-        Operation {
+    ) -> Box<Operation> {
+        Box::new(Operation {
             worker: Rc::downgrade(worker),
             origin,
             work,
@@ -85,7 +88,7 @@ impl Operation {
             serial: worker.lanes.next_serial(),
             held_since: None,
             reply: None,
-        }
+        })
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -94,7 +97,7 @@ impl Operation {
 
     /// Gives the final answer to whoever waits for it.
     #[inline]
-    pub fn conclude(self, worker: &Worker, answer: Answer) {
+    pub fn conclude(self: Box<Self>, worker: &Worker, answer: Answer) {
         match (&self.origin, answer) {
             (Origin::Client(connection, ticket), Answer::Reply(reply)) => {
                 client::answer(worker, connection, *ticket, reply);
@@ -116,7 +119,7 @@ impl Operation {
 
     /// Runs on this worker's own partitions.
     #[inline]
-    pub fn run_here(self, worker: &Rc<Worker>) {
+    pub fn run_here(self: Box<Self>, worker: &Rc<Worker>) {
         let Work::Chore(chore) = self.work else { return worker.store.submit(self.partition, self) };
         let worker = worker.clone();
         spawn(async move {
@@ -126,15 +129,18 @@ impl Operation {
     }
 }
 
-impl tenure_store::Operation for Operation {
+impl tenure_store::Operation for Box<Operation> {
+    #[inline]
     fn key_count(&self) -> usize {
         self.work.key_count()
     }
 
+    #[inline]
     fn key(&self, key: usize) -> &[u8] {
         self.work.key(key)
     }
 
+    #[inline]
     fn access(&self) -> tenure_store::Access {
         match self.work.access() {
             Access::Read => tenure_store::Access::Read,
@@ -161,6 +167,7 @@ impl tenure_store::Operation for Operation {
         });
     }
 
+    #[inline]
     fn finish(mut self, outcome: Outcome) {
         let Some(worker) = self.worker.upgrade() else { return };
         let reply = self.reply.take();

@@ -113,15 +113,16 @@ impl Work {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn key(&self, key: usize) -> &[u8] {
-        match self {
-            Work::Call(call) => call.key(key),
-            Work::Question(question) => question.get.key(key),
-            Work::Versions(watch) => watch.key(key),
-            Work::Transaction(transaction) => &transaction.keys[key],
+        let call = match self {
+            Work::Call(call) => call,
+            Work::Question(question) => &question.get,
+            Work::Versions(watch) => watch,
+            Work::Transaction(transaction) => return &transaction.keys[key],
             Work::Chore(_) => unreachable!("a chore has no keys"),
-        }
+        };
+        call.key(key)
     }
 
     #[inline]

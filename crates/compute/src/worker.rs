@@ -43,7 +43,7 @@ pub struct Worker {
     pub leaving: Cell<bool>,
     pub exiled_until: Cell<Instant>,
     pub pool: Pool,
-    pub store: Store<Operation>,
+    pub store: Store<Box<Operation>>,
     pub control: Control,
     pub clients: Clients,
     pub placement: Placement,

@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use smallvec::SmallVec;
 use tenure_host::{Instant, hooks, now, sleep, timeout};
 use tenure_pool::{Lane, Lease, MemberId, PartitionId, Pool};
-use tenure_verbs::Link;
+use tenure_verbs::{Link, Read};
 
 use crate::Error;
 use crate::format::place::{Location, Place, Segment};
@@ -82,11 +82,20 @@ impl Segments {
         self.pool.segment_address(segment.member, segment.index) + offset as u64
     }
 
-    /// A length class may reach past the segment's end; the read stops there.
+    /// An address and a length. A length class may reach past the segment's end; this stops there.
+    fn range(&self, Location { segment, offset, length }: Location) -> (u64, u32) {
+        let room = (self.geometry.segment_bytes as u32).saturating_sub(offset);
+        (self.address(segment, offset as usize), length.min(room))
+    }
+
     pub async fn read(&self, location: Location, lane: Lane) -> Result<Bytes, Error> {
-        let Location { segment, offset, length } = location;
-        let length = length.min((self.geometry.segment_bytes as u32).saturating_sub(offset));
-        Ok(self.pool.read(segment.member, lane, self.address(segment, offset as usize), length).await?)
+        let (address, length) = self.range(location);
+        Ok(self.pool.read(location.segment.member, lane, address, length).await?)
+    }
+
+    pub fn read_on(&self, link: &Link, location: Location) -> Read {
+        let (address, length) = self.range(location);
+        link.read(address, length)
     }
 
     /// Reads all at once, with one verb for each run of neighbours. Also returns the number of verbs.
@@ -141,10 +150,8 @@ impl Segments {
         let mut results = Vec::with_capacity(locations.len());
         for _ in 0..READ_ATTEMPTS {
             let mut reads = Vec::with_capacity(locations.len() - results.len());
-            for &Location { segment, offset, length } in &locations[results.len()..] {
-                let length = length.min((self.geometry.segment_bytes as u32).saturating_sub(offset));
-                let link = self.pool.link(segment.member, lane).await?;
-                reads.push(link.read(self.address(segment, offset as usize), length));
+            for &location in &locations[results.len()..] {
+                reads.push(self.read_on(&self.pool.link(location.segment.member, lane).await?, location));
             }
             for read in reads {
                 let Ok(bytes) = read.await else { break };

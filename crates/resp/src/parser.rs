@@ -200,6 +200,18 @@ fn bulk_bounds(input: &[u8], offset: usize) -> Result<Option<(usize, usize)>, Pa
 /// The number in a `*3\r\n` or `$5\r\n` line, and the line's size.
 #[inline]
 fn header(input: &[u8], invalid: ParseError) -> Result<Option<(i64, usize)>, ParseError> {
+    let digit = |byte: u8| i64::from(byte - b'0');
+    match *input {
+        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(ones), 4))),
+        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((digit(tens) * 10 + digit(ones), 5)))
+        }
+        _ => long_header(input, invalid),
+    }
+}
+
+#[inline(never)]
+fn long_header(input: &[u8], invalid: ParseError) -> Result<Option<(i64, usize)>, ParseError> {
     let window = &input[..input.len().min(MAX_HEADER_BYTES)];
     match window.iter().position(|&byte| byte == b'\n') {
         Some(newline) => match &window[..newline] {

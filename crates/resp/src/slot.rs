@@ -1,9 +1,9 @@
-use crc::{CRC_16_XMODEM, Crc, Table};
+use crc::{CRC_16_XMODEM, Crc};
 use memchr::memchr;
 
 pub const SLOT_COUNT: u16 = 16_384;
 
-static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
+static CRC16: Crc<u16> = Crc::<u16>::new(&CRC_16_XMODEM);
 
 /// The Redis Cluster slot of a key. If the key has a non-empty `{tag}`, only the tag counts.
 #[inline]

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use hashbrown::HashTable;
 use rustc_hash::FxHashSet;
-use tenure_partition::{KeyHash, Value, Write};
+use tenure_partition::{Key, KeyHash, Value, Write};
 
 use crate::Operation;
 use crate::job::Job;
@@ -60,14 +60,13 @@ impl<O: Operation> Batch<O> {
                 self.bytes += key.len();
                 let hash_at = |&position: &u32| writes[position as usize].hash.full;
                 self.positions.insert_unique(hash.full, writes.len() as u32, hash_at);
-                writes.push(Write { key: key.into(), hash, value });
+                writes.push(Write { key: Key::from_slice(key), hash, value });
             }
         }
     }
 
     pub fn attach(&mut self, job: Job<O>) {
-        let session = job.work.session();
-        self.involved.extend(job.hashes.iter().map(|hash| session ^ hash.full));
+        self.involved.extend(job.hashes.iter().map(|hash| job.session ^ hash.full));
         self.jobs.push(job);
     }
 

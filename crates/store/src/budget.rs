@@ -3,12 +3,12 @@
 use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
-use tenure_cache::{Demand, Shares, Split, Values, affordable};
+use tenure_cache::{Demand, Served, Shares, Split, Values, affordable};
 use tenure_host::{next_turn, sleep};
-use tenure_partition::{Footprint, Partition};
+use tenure_partition::{Footprint, KeyHash, Partition};
 
 use crate::upkeep::TICK;
-use crate::{Operation, Options, Store};
+use crate::{Entry, Operation, Options, Store};
 
 const LOADS_AT_ONCE: usize = 4;
 /// The room kept for fixed bytes falls by one part in this many each round.
@@ -35,6 +35,14 @@ impl Cache {
             page_share: 1.0,
             fixed_room: 0,
         }
+    }
+
+    /// Looks up a key that a client reads, and learns from that.
+    #[inline]
+    pub fn read(&mut self, owner: u32, hash: KeyHash, key: &[u8]) -> Option<Entry<'_>> {
+        let entry = self.values.get(owner, hash.full, key)?;
+        self.split.record(hash.full, Some((key.len() + entry.value.len()) as u32), Served::Value);
+        Some(entry)
     }
 
     /// How much of an arriving partition's pages to load before it serves.

@@ -4,12 +4,13 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tenure_cache::{Served, Values};
+use tenure_cache::Values;
 use tenure_host::hooks;
 use tenure_partition::{Error, KeyHash, Partition};
 
+use crate::budget::Cache;
 use crate::job::Job;
-use crate::keys::{Change, Entry, Keys, Slot, entry_of};
+use crate::keys::{Change, Entry, Keys, Stored, entry_of};
 use crate::stats::count;
 use crate::tenancy::{Book, Finished, Tenancy};
 use crate::{Access, Operation, Refusal};
@@ -34,50 +35,78 @@ enum State<'a> {
     Missing,
 }
 
+/// Where a job finds its keys' cached values.
+#[derive(Clone, Copy)]
+enum Cached<'a> {
+    /// Its only key has just been looked up.
+    Seen(Option<Entry<'a>>),
+    In(&'a Values),
+}
+
+/// Makes a slice of `count` items, which is on the stack if there is one.
+macro_rules! per_key {
+    (let $name:ident = [$item:expr; $count:expr]) => {
+        let (mut one, mut many);
+        let $name: &mut [_] = if $count == 1 {
+            one = [$item];
+            &mut one
+        } else {
+            many = vec![$item; $count];
+            &mut many
+        };
+    };
+}
+
 impl<O: Operation> Tenancy<O> {
-    /// Tells the cache of a read. Those that must go to the pool are counted when they are back.
+    /// Tells the cache of a client's read, once. Keys that must go to the pool are counted when they are back.
     #[inline]
-    pub fn note_reads(&self, job: &Job<O>) {
-        let cache = &mut *self.shared.cache.borrow_mut();
-        for (_, hash, key) in job.keys() {
-            if let Some(entry) = cache.values.get(self.number, hash.full, key) {
-                cache.split.record(hash.full, Some((key.len() + entry.value.len()) as u32), Served::Value);
+    fn consult<'a>(&self, cache: &'a mut Cache, job: &mut Job<O>) -> Cached<'a> {
+        if std::mem::take(&mut job.is_news) {
+            count(&self.shared.counters.reads, job.hashes.len());
+            if let [hash] = job.hashes[..] {
+                return Cached::Seen(cache.read(self.number, hash, job.work.key(0)));
             }
+            job.keys().for_each(|(hash, key)| _ = cache.read(self.number, hash, key));
         }
-        count(&self.shared.counters.reads, job.hashes.len());
+        Cached::In(&cache.values)
+    }
+
+    /// For a job that must wait before it is executed.
+    pub fn note_reads(&self, job: &mut Job<O>) {
+        self.consult(&mut self.shared.cache.borrow_mut(), job);
     }
 
     /// Executes the job and stages its writes, unless some of its keys must be loaded first.
     #[inline]
     pub fn execute(&self, book: &mut Book<O>, job: &mut Job<O>) -> Result<Dependency, Missing> {
-        let (session, access) = (job.work.session(), job.work.access());
-        let cache = self.shared.cache.borrow();
-        let mut slots = SmallVec::<[Slot<'_>; 1]>::with_capacity(job.hashes.len());
+        let cache = &mut *self.shared.cache.borrow_mut();
+        let cached = self.consult(cache, job);
+        let key_count = job.hashes.len();
+        per_key!(let stored = [Stored::default(); key_count]);
+        per_key!(let changes = [Change::None; key_count]);
         let (mut dependency, mut missing, now_ms) = (Dependency::None, Missing::new(), OnceCell::new());
         let has_expired = |entry: &Entry<'_>| {
             entry
                 .deadline_ms
                 .is_some_and(|deadline_ms| deadline_ms <= *now_ms.get_or_init(tenure_host::wall_ms))
         };
-        for (number, &hash) in job.hashes.iter().enumerate() {
-            let earlier = book.last_involving(session, hash);
+        for (number, (&hash, stored)) in job.hashes.iter().zip(&mut *stored).enumerate() {
+            let earlier = book.last_involving(job.session, hash);
             dependency = dependency.max(earlier);
-            let mut slot = Slot { stored: None, change: Change::None, identity: Some(self.identity(hash)) };
-            if access != Access::Overwrite && job.is_first(number) && job.refusal.is_none() {
+            stored.identity = Some(self.identity(hash));
+            if job.access != Access::Overwrite && job.is_first(number) && job.refusal.is_none() {
                 // A lone read need not wait for other sessions' writes: it takes effect before them.
-                let may_precede =
-                    access == Access::Read && job.hashes.len() == 1 && earlier == Dependency::None;
+                let may_precede = job.access == Access::Read && key_count == 1 && earlier == Dependency::None;
                 let precedes = |entry: &Entry<'_>| may_precede && !has_expired(entry);
-                match self.state(book, &cache.values, hash, job.work.key(number), precedes) {
+                match self.state(book, cached, hash, job.work.key(number), precedes) {
                     State::Known(entry, written_by) => {
-                        (slot.stored, dependency) = (entry, dependency.max(written_by))
+                        (stored.entry, dependency) = (entry, dependency.max(written_by))
                     }
-                    State::Outgoing(entry) => (slot.stored, slot.identity) = (Some(entry), None),
+                    State::Outgoing(entry) => *stored = Stored { entry: Some(entry), identity: None },
                     State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
                     State::Missing => missing.push(number as u32),
                 }
             }
-            slots.push(slot);
         }
         if job.refusal.is_some() {
             return Ok(dependency);
@@ -85,19 +114,19 @@ impl<O: Operation> Tenancy<O> {
         if !missing.is_empty() {
             return Err(missing);
         }
-        for slot in slots.iter_mut().filter(|slot| slot.stored.as_ref().is_some_and(has_expired)) {
-            // S11: the job now writes a tombstone, so its answer waits until no owner can revive the key.
-            slot.stored = None;
-            slot.change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
-            slot.identity.into_iter().for_each(|identity| self.shared.versions.borrow_mut().forget(identity));
+        for (stored, change) in stored.iter_mut().zip(&mut *changes) {
+            if stored.entry.take_if(|entry| has_expired(entry)).is_some() {
+                // S11: the job now writes a tombstone, so its answer waits until no owner can revive the key.
+                *change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
+                stored.identity.inspect(|&identity| self.shared.versions.borrow_mut().forget(identity));
+            }
         }
 
-        let mut keys = Keys { slots, firsts: &job.firsts, versions: &self.shared.versions, now_ms };
-        job.work.execute(&mut keys);
-        if keys.slots.iter().all(|slot| matches!(slot.change, Change::None)) {
+        let versions = &self.shared.versions;
+        job.work.execute(&mut Keys { stored, changes, firsts: &job.firsts, versions, now_ms });
+        if changes.iter().all(|change| matches!(change, Change::None)) {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
-        let changes = keys.into_changes();
         Ok(if self.stage(book, job, changes) { Dependency::Staged } else { dependency })
     }
 
@@ -105,12 +134,15 @@ impl<O: Operation> Tenancy<O> {
     fn state<'a>(
         &self,
         book: &'a Book<O>,
-        values: &'a Values,
+        cached: Cached<'a>,
         hash: KeyHash,
         key: &[u8],
         precedes: impl Fn(&Entry<'_>) -> bool,
     ) -> State<'a> {
-        let cached = || values.peek(self.number, hash.full, key);
+        let cached = || match cached {
+            Cached::Seen(entry) => entry,
+            Cached::In(values) => values.peek(self.number, hash.full, key),
+        };
         let staged = book.staged.find(hash, key).map(|write| (write, Dependency::Staged));
         if let Some((write, batch)) =
             staged.or_else(|| Some((book.flying.find(hash, key)?, Dependency::Flying)))
@@ -128,7 +160,7 @@ impl<O: Operation> Tenancy<O> {
     }
 
     /// Adds all of a job's changes to the next batch, or refuses it and adds none.
-    fn stage(&self, book: &mut Book<O>, job: &mut Job<O>, changes: SmallVec<[Change; 1]>) -> bool {
+    fn stage(&self, book: &mut Book<O>, job: &mut Job<O>, changes: &mut [Change]) -> bool {
         let (site, limit) = (&self.shared.site, self.shared.site.limits().value_bytes);
         let put_bytes =
             |change: &Change| if let Change::Put(value) = change { Some(value.bytes.len()) } else { None };
@@ -142,12 +174,12 @@ impl<O: Operation> Tenancy<O> {
             job.refuse(Refusal::Full);
             return false;
         }
-        for (number, change) in changes.into_iter().enumerate() {
+        for (number, change) in changes.iter_mut().enumerate() {
             let hash = job.hashes[number];
             if matches!(change, Change::Deleted | Change::Put(_)) {
                 self.shared.versions.borrow_mut().forget(self.identity(hash));
             }
-            match change {
+            match std::mem::replace(change, Change::None) {
                 Change::None => {}
                 Change::Expired | Change::Deleted => book.staged.write(hash, job.work.key(number), None),
                 Change::Put(value) => book.staged.write(hash, job.work.key(number), Some(value)),
@@ -188,8 +220,8 @@ impl<O: Operation> Book<O> {
     #[inline]
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
         self.staged.bytes >= self.batch_bytes
-            && job.work.access() != Access::Read
-            && job.keys().any(|(_, hash, key)| self.staged.find(hash, key).is_none())
+            && job.access != Access::Read
+            && job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none())
     }
 
     /// The later batch in which this session has a job on this key. Its next must not finish before that.

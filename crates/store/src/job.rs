@@ -22,6 +22,8 @@ pub(crate) enum Work<O> {
 
 pub(crate) struct Job<O> {
     pub work: Work<O>,
+    pub access: Access,
+    pub session: u64,
     /// The order of submission.
     pub serial: u64,
     pub submitted_tick: u32,
@@ -32,43 +34,44 @@ pub(crate) struct Job<O> {
     pub refusal: Option<Box<Refusal>>,
     /// Its last execution stored a value.
     pub puts: bool,
+    /// It is a client's read, and the cache has not yet been told of it.
+    pub is_news: bool,
 }
 
 impl<O: Operation> Job<O> {
     #[inline]
     pub fn new(work: Work<O>, site: &Site, serial: u64, submitted_tick: u32) -> Job<O> {
-        let count = work.key_count();
-        let hashes = (0..count).map(|number| site.hash(work.key(number))).collect();
-        let mut job =
-            Job { work, serial, submitted_tick, hashes, firsts: Box::default(), refusal: None, puts: false };
-        if count > 1 {
-            let mut met = FxHashMap::default();
-            let first = |number| {
-                *met.entry((job.hashes[number as usize].full, job.work.key(number as usize)))
-                    .or_insert(number)
-            };
-            job.firsts = (0..count as u32).map(first).collect();
-        }
+        let mut longest = 0;
+        let mut hash = |number| {
+            let key = work.key(number);
+            longest = longest.max(key.len());
+            site.hash(key)
+        };
+        let (hashes, firsts) = match work.key_count() {
+            1 => (SmallVec::from_buf([hash(0)]), Box::default()),
+            count => {
+                let hashes: SmallVec<_> = (0..count).map(hash).collect();
+                let firsts = first_occurrences(&work, &hashes);
+                (hashes, firsts)
+            }
+        };
         let limit = site.limits().key_bytes;
-        if (0..count).any(|number| job.work.key(number).len() > limit) {
-            job.refuse(Refusal::TooLarge { what: "the key", limit });
-        }
-        job
+        let refusal = (longest > limit).then(|| Box::new(Refusal::TooLarge { what: "the key", limit }));
+        let (access, session) = (work.access(), work.session());
+        let is_news = work.is_client_read(access);
+        Job { work, access, session, serial, submitted_tick, hashes, firsts, refusal, puts: false, is_news }
     }
 
+    #[inline]
     pub fn is_first(&self, number: usize) -> bool {
         self.firsts.get(number).is_none_or(|&first| first as usize == number)
     }
 
-    /// Each key once, with its number.
-    pub fn keys(&self) -> impl Iterator<Item = (usize, KeyHash, &[u8])> {
+    /// Each key once.
+    #[inline]
+    pub fn keys(&self) -> impl Iterator<Item = (KeyHash, &[u8])> {
         let firsts = self.hashes.iter().enumerate().filter(|&(number, _)| self.is_first(number));
-        firsts.map(|(number, &hash)| (number, hash, self.work.key(number)))
-    }
-
-    /// Whether the cache should learn from it.
-    pub fn is_client_read(&self) -> bool {
-        matches!(&self.work, Work::Client(operation) if operation.access() != Access::Overwrite)
+        firsts.map(|(number, &hash)| (hash, self.work.key(number)))
     }
 
     pub fn refuse(&mut self, refusal: Refusal) {
@@ -84,6 +87,21 @@ impl<O: Operation> Job<O> {
     }
 }
 
+fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
+    let mut met = FxHashMap::default();
+    let first = |(number, hash): (usize, &KeyHash)| {
+        *met.entry((hash.full, work.key(number))).or_insert(number as u32)
+    };
+    hashes.iter().enumerate().map(first).collect()
+}
+
+impl<O> Work<O> {
+    /// Whether the cache should learn from it.
+    pub fn is_client_read(&self, access: Access) -> bool {
+        matches!(self, Work::Client(_)) && access != Access::Overwrite
+    }
+}
+
 impl<O: Operation> Operation for Work<O> {
     fn key_count(&self) -> usize {
         match self {
@@ -92,6 +110,7 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
+    #[inline]
     fn key(&self, number: usize) -> &[u8] {
         match self {
             Work::Client(operation) => operation.key(number),

@@ -3,7 +3,6 @@
 use std::cell::{OnceCell, RefCell};
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 use tenure_partition::Value;
 
 use crate::versions::Versions;
@@ -14,6 +13,7 @@ pub(crate) fn entry_of(value: &Value) -> Entry<'_> {
     Entry { kind: value.kind, deadline_ms: value.deadline_ms, value: &value.bytes }
 }
 
+#[derive(Clone)]
 pub(crate) enum Change {
     None,
     /// The stored value has passed its deadline, and needs a tombstone.
@@ -22,33 +22,35 @@ pub(crate) enum Change {
     Put(Value),
 }
 
-pub(crate) struct Slot<'a> {
-    pub stored: Option<Entry<'a>>,
-    pub change: Change,
-    /// What the key's version is filed under. `None` if `stored` is about to be replaced.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stored<'a> {
+    pub entry: Option<Entry<'a>>,
+    /// What the key's version is filed under. `None` if `entry` is about to be replaced.
     pub identity: Option<u64>,
 }
 
 /// Keys are named by their number in the operation.
 pub struct Keys<'a> {
-    pub(crate) slots: SmallVec<[Slot<'a>; 1]>,
+    pub(crate) stored: &'a [Stored<'a>],
+    pub(crate) changes: &'a mut [Change],
     /// The number of each key's first occurrence. Empty if there is only one key.
     pub(crate) firsts: &'a [u32],
     pub(crate) versions: &'a RefCell<Versions>,
     pub(crate) now_ms: OnceCell<u64>,
 }
 
-impl<'a> Keys<'a> {
+impl Keys<'_> {
     /// Unix time, the same throughout one execution.
     pub fn now_ms(&self) -> u64 {
         *self.now_ms.get_or_init(tenure_host::wall_ms)
     }
 
     /// `None` if the key is absent or has expired.
+    #[inline]
     pub fn get(&self, key: usize) -> Option<Entry<'_>> {
-        let slot = &self.slots[self.first(key)];
-        match &slot.change {
-            Change::None => slot.stored,
+        let first = self.first(key);
+        match &self.changes[first] {
+            Change::None => self.stored[first].entry,
             Change::Expired | Change::Deleted => None,
             Change::Put(value) => Some(entry_of(value)),
         }
@@ -56,26 +58,25 @@ impl<'a> Keys<'a> {
 
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
         let first = self.first(key);
-        self.slots[first].change = Change::Put(Value { kind, deadline_ms, bytes });
+        self.changes[first] = Change::Put(Value { kind, deadline_ms, bytes });
     }
 
     pub fn delete(&mut self, key: usize) {
         let first = self.first(key);
-        self.slots[first].change = Change::Deleted;
+        self.changes[first] = Change::Deleted;
     }
 
     /// Two operations get the same version only if the key was not written between them. They may get
     /// different ones although it was not, for instance after the partition has moved.
     pub fn version(&self, key: usize) -> u128 {
-        let slot = &self.slots[self.first(key)];
-        let identity = slot.identity.filter(|_| matches!(slot.change, Change::None | Change::Expired));
+        let first = self.first(key);
+        let identity = self.stored[first]
+            .identity
+            .filter(|_| matches!(self.changes[first], Change::None | Change::Expired));
         self.versions.borrow_mut().of(identity)
     }
 
-    pub(crate) fn into_changes(self) -> SmallVec<[Change; 1]> {
-        self.slots.into_iter().map(|slot| slot.change).collect()
-    }
-
+    #[inline]
     fn first(&self, key: usize) -> usize {
         self.firsts.get(key).map_or(key, |&first| first as usize)
     }

@@ -2,7 +2,7 @@
 //!
 //! An [`Operation`] goes through these steps, of which a cached read needs only the second:
 //!
-//! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`).
+//! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`, `loads`).
 //! 2. It is executed against the newest state of those keys, pending writes included (`execute`).
 //! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
 //!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
@@ -20,6 +20,7 @@ mod holding;
 mod job;
 mod keys;
 mod lines;
+mod loads;
 mod moves;
 mod operation;
 mod stats;

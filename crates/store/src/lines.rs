@@ -12,17 +12,14 @@ use std::rc::Rc;
 
 use hashbrown::HashTable;
 use slab::Slab;
-use smallvec::{SmallVec, smallvec};
-use tenure_cache::Served;
-use tenure_host::{hooks, spawn};
-use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
+use smallvec::SmallVec;
+use tenure_host::hooks;
+use tenure_partition::{Error, Key, KeyHash, Partition, Value, Write};
 
 use crate::execute::Missing;
 use crate::job::Job;
-use crate::keys::entry_of;
-use crate::stats::count;
 use crate::tenancy::{Book, Finished, Tenancy};
-use crate::{Access, Operation, Outcome, Refusal};
+use crate::{Access, Operation, Outcome};
 
 type Loaded = Result<Option<Value>, Error>;
 
@@ -74,6 +71,16 @@ impl<O: Operation> Lines<O> {
         self.lines[self.find(hash, key)?].loaded.as_ref()
     }
 
+    #[inline]
+    pub fn key_of(&self, line: usize) -> (&[u8], KeyHash) {
+        let line = &self.lines[line];
+        (&line.key, line.hash)
+    }
+
+    pub fn is_awaited(&self, line: usize) -> bool {
+        !self.lines[line].jobs.is_empty()
+    }
+
     pub fn note_committed(&mut self, write: &Write) {
         if let Some(line) = self.find(write.hash, &write.key) {
             self.lines[line].loaded = Some(Ok(write.value.clone()));
@@ -103,11 +110,11 @@ impl<O: Operation> Lines<O> {
 
     fn join(&mut self, job: Job<O>) -> usize {
         let (position, mut lines) = (self.waiting.vacant_key(), SmallVec::new());
-        for (_, hash, key) in job.keys() {
+        for (hash, key) in job.keys() {
             let line = self.find(hash, key).unwrap_or_else(|| {
                 let line = Line {
                     hash,
-                    key: key.into(),
+                    key: Key::from_slice(key),
                     loading: false,
                     loaded: None,
                     jobs: SmallVec::new(),
@@ -151,15 +158,14 @@ impl<O: Operation> Tenancy<O> {
         mut job: Job<O>,
         finished: &mut Finished<O>,
     ) {
-        if job.is_client_read() {
-            self.note_reads(&job);
-        }
-        let overtakes = hooks::sabotaged("S6.load") && job.work.access() == Access::Overwrite;
-        if job.keys().any(|(_, hash, key)| book.lines.find(hash, key).is_some()) && !overtakes {
+        let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;
+        if job.keys().any(|(hash, key)| book.lines.find(hash, key).is_some()) && !overtakes {
+            self.note_reads(&mut job);
             book.lines.join(job);
             return;
         }
         if book.has_no_room_for(&job) {
+            self.note_reads(&mut job);
             let position = book.lines.join(job);
             return book.lines.crowded_out.push_back(book.lines.waiting[position].lines[0]);
         }
@@ -167,7 +173,7 @@ impl<O: Operation> Tenancy<O> {
             Ok(dependency) => self.dispatch(partition, book, job, dependency, finished),
             Err(missing) => {
                 let position = book.lines.join(job);
-                self.start_loads(partition, &mut book.lines, position, missing);
+                self.start_loads(&mut book.lines, position, &missing);
             }
         }
     }
@@ -196,8 +202,9 @@ impl<O: Operation> Tenancy<O> {
         line: usize,
         finished: &mut Finished<O>,
     ) {
-        let mut stirred: SmallVec<[u32; 4]> = smallvec![line as u32];
-        while let Some(line) = stirred.pop() {
+        // A job of several keys stirs the lines of the others.
+        let (mut next, mut stirred) = (Some(line as u32), Vec::new());
+        while let Some(line) = next.take().or_else(|| stirred.pop()) {
             let Some(position) = book.lines.next_ready(line as usize) else { continue };
             if book.has_no_room_for(&book.lines.waiting[position].job) {
                 book.lines.crowded_out.push_back(line);
@@ -206,77 +213,46 @@ impl<O: Operation> Tenancy<O> {
             let Waiting { mut job, lines } = book.lines.waiting.remove(position);
             match self.execute(book, &mut job) {
                 Ok(dependency) => {
-                    lines.iter().for_each(|&line| book.lines.lines[line as usize].first += 1);
-                    stirred.extend(lines);
+                    for &line in &lines {
+                        book.lines.lines[line as usize].first += 1;
+                        stirred.extend(next.replace(line));
+                    }
                     self.dispatch(partition, book, job, dependency, finished);
                 }
                 Err(missing) => {
                     let again = book.lines.waiting.insert(Waiting { job, lines });
                     assert_eq!(again, position, "a slab reuses the entry that was vacated last");
-                    self.start_loads(partition, &mut book.lines, position, missing);
+                    self.start_loads(&mut book.lines, position, &missing);
                 }
             }
         }
     }
 
-    fn start_loads(
-        self: &Rc<Self>,
-        partition: &Rc<Partition>,
-        lines: &mut Lines<O>,
-        position: usize,
-        missing: Missing,
-    ) {
-        let job = &lines.waiting[position].job;
-        for number in missing {
-            let (hash, key) = (job.hashes[number as usize], job.work.key(number as usize));
-            let line = lines.find(hash, key).expect("the job stands in this line");
+    fn start_loads(self: &Rc<Self>, lines: &mut Lines<O>, position: usize, missing: &Missing) {
+        let Waiting { job, lines: joined } = &lines.waiting[position];
+        for &number in missing {
+            let line = match joined[..] {
+                [only] => only as usize,
+                _ => lines
+                    .find(job.hashes[number as usize], job.work.key(number as usize))
+                    .expect("the job stands in this line"),
+            };
             lines.lines[line].loading = true;
-            let (tenancy, partition, key, for_client) =
-                (self.clone(), partition.clone(), Key::from(key), job.is_client_read());
-            spawn(async move {
-                let loaded = loop {
-                    match partition.get(&key, hash).await {
-                        Ok(found) => break Some(Ok(tenancy.note_found(&key, hash, found, for_client))),
-                        Err(error) if matches!(error.clone().into(), Refusal::Broken(_)) => {
-                            break Some(Err(error));
-                        }
-                        Err(error) => {
-                            let mut book = tenancy.book.borrow_mut();
-                            book.obstacle = Some(error);
-                            if book.lines.lines[line].jobs.is_empty() {
-                                break None;
-                            }
-                        }
-                    }
-                };
-                tenancy.end_load(&partition, line, loaded);
-            });
+            self.want_load(line, job.work.is_client_read(job.access));
         }
     }
 
-    fn note_found(&self, key: &[u8], hash: KeyHash, found: Found, for_client: bool) -> Option<Value> {
-        if for_client {
-            let (cache, counters) = (&mut *self.shared.cache.borrow_mut(), &self.shared.counters);
-            let found_bytes = found.value.as_ref().map(|value| (key.len() + value.bytes.len()) as u32);
-            cache.split.record(hash.full, found_bytes, found.served);
-            if let Some(value) = found.value.as_ref().filter(|_| self.serving().is_some()) {
-                cache.values.offer(self.number, hash.full, key, entry_of(value));
-            }
-            count(&counters.read_verbs, found.verbs);
-            match found.served {
-                Served::Missed => count(&counters.misses, 1),
-                _ => count(&counters.pointer_hits, (found.verbs > 0).into()),
-            }
-        }
-        found.value
-    }
-
-    fn end_load(self: &Rc<Self>, partition: &Rc<Partition>, line: usize, loaded: Option<Loaded>) {
+    /// `None`: the load was given up, because no job waits for it any more.
+    #[inline]
+    pub fn end_load(self: &Rc<Self>, partition: &Rc<Partition>, line: usize, loaded: Option<Loaded>) {
         let mut finished = Finished::new();
         {
             let book = &mut *self.book.borrow_mut();
-            book.obstacle = book.obstacle.take().filter(|_| loaded.is_none());
-            (book.lines.lines[line].loading, book.lines.lines[line].loaded) = (false, loaded);
+            if loaded.is_some() {
+                book.obstacle = None;
+            }
+            let this = &mut book.lines.lines[line];
+            (this.loading, this.loaded) = (false, loaded);
             self.advance(partition, book, line, &mut finished);
         }
         finished.tell(&Outcome::Done);

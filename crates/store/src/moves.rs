@@ -66,7 +66,8 @@ impl<O: Operation> Store<O> {
             return Err(MoveError::AlreadyHere);
         }
         self.0.arrivals.update(|arrivals| arrivals + 1);
-        let tenancy = Rc::new(Tenancy::new(id, self.0.arrivals.get(), self.0.shared.clone()));
+        let tenancy =
+            Rc::new(Tenancy::new(id, self.0.arrivals.get(), self.0.shared.clone(), self.0.loads.clone()));
         self.0.tenancies.borrow_mut().insert(id, tenancy.clone());
         self.0.shared.changed.notify();
         Ok(tenancy)

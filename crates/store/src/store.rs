@@ -1,7 +1,7 @@
 //! The store's handle, and the state that its partitions share.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
@@ -11,6 +11,7 @@ use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::budget::Cache;
 use crate::job::{Job, Work};
+use crate::loads::Loads;
 use crate::stats::{Counters, count};
 use crate::tenancy::Tenancy;
 use crate::versions::Versions;
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct Inner<O> {
     pub shared: Rc<Shared>,
+    pub loads: Weak<Loads<O>>,
     /// One that has departed stays until the next round of upkeep.
     pub tenancies: RefCell<FxHashMap<PartitionId, Rc<Tenancy<O>>>>,
     pub claims: RefCell<FxHashMap<PartitionId, Claim>>,
@@ -85,6 +87,7 @@ impl<O: Operation> Store<O> {
         };
         let store = Store(Rc::new(Inner {
             shared: Rc::new(shared),
+            loads: Loads::start(),
             tenancies: RefCell::default(),
             claims: RefCell::default(),
             arrivals: Cell::new(0),

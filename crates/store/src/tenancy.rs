@@ -2,9 +2,8 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use smallvec::SmallVec;
 use tenure_host::Signal;
 use tenure_partition::{Error, KeyHash, Partition};
 use tenure_pool::PartitionId;
@@ -12,6 +11,7 @@ use tenure_pool::PartitionId;
 use crate::batch::Batch;
 use crate::job::Job;
 use crate::lines::Lines;
+use crate::loads::Loads;
 use crate::store::Shared;
 use crate::{Operation, Outcome, Standing};
 
@@ -20,6 +20,7 @@ pub(crate) struct Tenancy<O> {
     /// Never recurs on this worker, so nothing cached during another stay can be found in this one (S6).
     pub number: u32,
     pub shared: Rc<Shared>,
+    pub loads: Weak<Loads<O>>,
     pub arrived_tick: u32,
     pub standing: Cell<Standing>,
     /// Set once the log is fenced, or has proved unreadable.
@@ -51,32 +52,45 @@ pub(crate) struct Book<O> {
 }
 
 /// Jobs that are over. They are told only when nothing is borrowed, since they may call the store.
-pub(crate) struct Finished<O>(SmallVec<[Job<O>; 1]>);
+pub(crate) struct Finished<O> {
+    first: Option<Job<O>>,
+    rest: Vec<Job<O>>,
+}
 
 impl<O: Operation> Finished<O> {
+    #[inline]
     pub fn new() -> Self {
-        Finished(SmallVec::new())
+        Finished { first: None, rest: Vec::new() }
     }
 
     #[inline]
     pub fn push(&mut self, job: Job<O>) {
-        self.0.push(job);
+        match self.first {
+            None => self.first = Some(job),
+            Some(_) => self.rest.push(job),
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn tell(&mut self, outcome: &Outcome) {
-        self.0.drain(..).for_each(|job| job.finish(outcome.clone()));
+        let Some(first) = self.first.take() else { return };
+        first.finish(outcome.clone());
+        if !self.rest.is_empty() {
+            self.rest.drain(..).for_each(|job| job.finish(outcome.clone()));
+        }
     }
 }
 
-impl<O> Extend<Job<O>> for Finished<O> {
+impl<O: Operation> Extend<Job<O>> for Finished<O> {
     fn extend<I: IntoIterator<Item = Job<O>>>(&mut self, jobs: I) {
-        self.0.extend(jobs);
+        let mut jobs = jobs.into_iter();
+        self.first = self.first.take().or_else(|| jobs.next());
+        self.rest.extend(jobs);
     }
 }
 
 impl<O: Operation> Tenancy<O> {
-    pub fn new(id: PartitionId, number: u32, shared: Rc<Shared>) -> Tenancy<O> {
+    pub fn new(id: PartitionId, number: u32, shared: Rc<Shared>, loads: Weak<Loads<O>>) -> Tenancy<O> {
         let book = Book {
             held: VecDeque::new(),
             lines: Lines::default(),
@@ -91,6 +105,7 @@ impl<O: Operation> Tenancy<O> {
             number,
             arrived_tick: shared.tick.get(),
             shared,
+            loads,
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),
             book: book.into(),

@@ -11,6 +11,6 @@ pub mod wire;
 
 pub use greeting::{Greeting, Point};
 pub use handshake::ConnectError;
-pub use link::{Link, LinkLost, Traffic};
+pub use link::{Link, LinkLost, Read, Traffic};
 pub use secrets::{Proof, Secrets, SecretsError, read_password};
 pub use wire::MAX_VERB_BYTES;

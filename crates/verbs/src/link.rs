@@ -97,12 +97,9 @@ impl Link {
 
     /// Sees every mutation that was answered, on any connection, before this call. It does not wait for this
     /// link's unanswered ones. The bytes share a receive buffer: copy what is kept for long.
-    pub fn read(
-        &self,
-        address: u64,
-        length: u32,
-    ) -> impl Future<Output = Result<Bytes, LinkLost>> + Unpin + use<> {
-        self.issue(Verb::Read, address, length, &[], Bytes::new()).map(|answer| Ok(answer?.bytes))
+    #[inline]
+    pub fn read(&self, address: u64, length: u32) -> Read {
+        Read(self.issue(Verb::Read, address, length, &[], Bytes::new()))
     }
 
     /// `bytes` counts as zero-extended to `length`.
@@ -150,6 +147,18 @@ impl Link {
             tag: Some(self.0.connection.queue(verb, address, length, expected, new)),
             link: self.clone(),
         }
+    }
+}
+
+/// The future of [`Link::read`].
+pub struct Read(Outstanding);
+
+impl Future for Read {
+    type Output = Result<Bytes, LinkLost>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_unpin(context).map_ok(|answer| answer.bytes)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{exile, routing};
 
 /// What waits for one answer.
 enum Pending {
-    One(Operation),
+    One(Box<Operation>),
     Question(Asked),
 }
 
@@ -91,11 +91,11 @@ impl Channel {
     }
 
     /// Has the other end run `operation`, and settles it when the answer comes.
-    pub fn send(&self, worker: &Worker, operation: Operation, generation: u32) {
+    pub fn send(&self, worker: &Worker, operation: Box<Operation>, generation: u32) {
         worker.counters.forwarded.add();
         let (mut pending, mut questions) = (self.pending.borrow_mut(), self.questions.borrow_mut());
         let id = pending.vacant_key();
-        let Operation { slot, session, protocol, .. } = operation;
+        let Operation { slot, session, protocol, .. } = *operation;
         let (work, waiting) = match &operation.work {
             Work::Call(get) if operation.may_share => {
                 if let Some(Pending::Question(asked)) =

@@ -12,7 +12,7 @@ use tenure_commands::Call;
 use tenure_host::hooks;
 use tenure_resp::Protocol;
 
-use crate::operation::{Answer, Operation};
+use crate::operation::{Answer, Operation, Operations};
 use crate::work::{Question, VERSION_BYTES, Work};
 
 const REMEMBERED_BYTES: usize = 256 << 10;
@@ -30,7 +30,7 @@ pub struct Asked {
     session: u64,
     protocol: Protocol,
     known: Option<Known>,
-    pub readers: Vec<Operation>,
+    pub readers: Operations,
 }
 
 impl Asked {

@@ -19,7 +19,7 @@ use tenure_pool::{PartitionId, PoolError};
 
 use super::placement::Outlook;
 use crate::forward::Channel;
-use crate::operation::{Answer, Operation, Origin};
+use crate::operation::{Answer, Operation, Operations, Origin};
 use crate::worker::Worker;
 
 /// Long enough for a takeover, and short enough to leave a retry within the promised 5 s.
@@ -65,7 +65,7 @@ struct Lane {
 
 struct Stall {
     began: Instant,
-    held: Vec<Operation>,
+    held: Operations,
     not_before: Instant,
 }
 
@@ -113,7 +113,7 @@ impl Lanes {
 
     /// `operation` is one to hold.
     #[cold]
-    fn stall(&self, partition: PartitionId, operation: Option<Operation>) {
+    fn stall(&self, partition: PartitionId, operation: Option<Box<Operation>>) {
         let mut stalls = self.stalls.borrow_mut();
         let stall = stalls.entry(partition).or_insert_with(|| Stall {
             began: now(),
@@ -137,7 +137,7 @@ impl Lanes {
 
 /// Sends an operation on its way, or holds it. It is concluded exactly once, perhaps before this returns.
 #[inline]
-pub fn submit(worker: &Rc<Worker>, operation: Operation) {
+pub fn submit(worker: &Rc<Worker>, operation: Box<Operation>) {
     let partition = operation.partition;
     if must_go_back(worker, &operation) {
         return operation.conclude(worker, Answer::Returned);
@@ -158,7 +158,7 @@ pub fn submit(worker: &Rc<Worker>, operation: Operation) {
 
 /// Takes back an operation that was in flight.
 #[inline]
-pub fn settle(worker: &Worker, operation: Operation, answer: Answer) {
+pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     let (lanes, partition) = (&worker.lanes, operation.partition);
     let not_applied = matches!(answer, Answer::Returned | Answer::Refused(_));
     let closes = not_applied && !hooks::sabotaged("S16.order");

@@ -115,9 +115,14 @@ impl Checkpoint {
 
     /// `None` if the page is not in memory.
     pub fn find_resident(&self, page: usize, hash: u32) -> Option<Pointers> {
+        self.with_resident(page, |page| page.find(hash).collect())
+    }
+
+    #[inline]
+    pub fn with_resident<T>(&self, page: usize, action: impl FnOnce(&Page<'_>) -> T) -> Option<T> {
         let resident = self.resident.borrow();
         let bytes = resident.page(self.span(page..page + 1))?;
-        Some(Page::new(bytes, self.manifest.pages[page].first_hash)?.find(hash).collect())
+        Some(action(&Page::new(bytes, self.manifest.pages[page].first_hash)?))
     }
 
     pub async fn find_in_pool(&self, segments: &Segments, page: usize, hash: u32) -> Result<Pointers, Error> {

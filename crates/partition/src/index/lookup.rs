@@ -24,7 +24,7 @@ pub struct Found {
 }
 
 /// What some candidate records say about a key.
-enum Verdict {
+pub(super) enum Verdict {
     Present(Value),
     Deleted,
     /// They belong to other keys.
@@ -35,7 +35,7 @@ enum Verdict {
 
 /// Whether the candidates may hold several versions of a key.
 #[derive(Clone, Copy, PartialEq)]
-enum Order {
+pub(super) enum Order {
     NewestFirst,
     OneVersionEach,
 }
@@ -159,19 +159,28 @@ impl Lookup<'_> {
             [] => Ok(Verdict::Silent),
             &[location] => {
                 self.verbs += 1;
-                Ok(self.judge(locations, &[segments.read(location, Lane::Request).await?], order))
+                let record = segments.read(location, Lane::Request).await?;
+                Ok(self.partition.judge(self.key, locations, &[record], order))
             }
             _ => {
                 let (records, verbs) = Box::pin(segments.read_many(locations, Lane::Request)).await?;
                 self.verbs += verbs;
-                Ok(self.judge(locations, &records, order))
+                Ok(self.partition.judge(self.key, locations, &records, order))
             }
         }
     }
+}
 
-    fn judge(&self, locations: &[Location], records: &[Bytes], order: Order) -> Verdict {
-        let decode =
-            |which: usize| Record::decode(&records[which], locations[which].place(self.partition.id));
+impl Partition {
+    #[inline]
+    pub(super) fn judge(
+        &self,
+        key: &[u8],
+        locations: &[Location],
+        records: &[Bytes],
+        order: Order,
+    ) -> Verdict {
+        let decode = |which: usize| Record::decode(&records[which], locations[which].place(self.id));
         let mut verdict = Verdict::Silent;
         for (which, &location) in locations.iter().enumerate() {
             let Some(record) = decode(which) else {
@@ -182,7 +191,7 @@ impl Lookup<'_> {
                 }
                 continue;
             };
-            if record.head.key != self.key && !hooks::sabotaged("S5.key") {
+            if record.head.key != key && !hooks::sabotaged("S5.key") {
                 hooks::probe("index: a candidate had another key");
                 continue;
             }

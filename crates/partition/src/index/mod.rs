@@ -5,6 +5,7 @@
 //! 3. the [`Checkpoint`]'s pages, by hash, with shortcuts into those that are not in memory.
 
 mod checkpoint;
+mod glance;
 mod inherited;
 mod listing;
 mod lookup;
@@ -14,6 +15,7 @@ mod tail;
 use std::rc::Rc;
 
 pub(crate) use checkpoint::Checkpoint;
+pub use glance::{Glance, Nominee};
 pub(crate) use inherited::Inherited;
 pub use listing::Listed;
 pub use lookup::Found;

@@ -1,0 +1,160 @@
+//! Loading the values that lines wait for.
+//!
+//! Nearly every load is one read. One task does all of those for the worker, and awaits each memory node's in
+//! the order sent. Any other load gets a task of its own.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::{Rc, Weak};
+use std::task::{Context, Poll, Waker};
+
+use futures_util::FutureExt;
+use tenure_cache::Served;
+use tenure_host::spawn;
+use tenure_partition::{Found, Glance, Key, Nominee, Partition};
+use tenure_verbs::Read;
+
+use crate::keys::entry_of;
+use crate::stats::count;
+use crate::tenancy::Tenancy;
+use crate::{Operation, Refusal};
+
+struct Load<O> {
+    tenancy: Rc<Tenancy<O>>,
+    line: usize,
+    /// Whether the cache should learn from it.
+    for_client: bool,
+}
+
+struct Reading<O> {
+    load: Load<O>,
+    nominee: Nominee,
+    read: Read,
+}
+
+pub(crate) struct Loads<O> {
+    wanted: RefCell<Vec<Load<O>>>,
+    waker: RefCell<Waker>,
+}
+
+impl<O: Operation> Loads<O> {
+    /// The task holds the only lasting reference, since loads and tenancies refer to each other.
+    pub fn start() -> Weak<Loads<O>> {
+        let loads = Rc::new(Loads { wanted: RefCell::default(), waker: Waker::noop().clone().into() });
+        let handle = Rc::downgrade(&loads);
+        spawn(loads.run());
+        handle
+    }
+
+    async fn run(self: Rc<Self>) {
+        let (mut wanted, mut by_member) = (Vec::new(), Vec::<VecDeque<Reading<O>>>::new());
+        poll_fn(|context| {
+            self.waker.borrow_mut().clone_from(context.waker());
+            std::mem::swap(&mut wanted, &mut self.wanted.borrow_mut());
+            for reading in wanted.drain(..).filter_map(Load::begin) {
+                let member = usize::from(reading.nominee.member().0);
+                if member >= by_member.len() {
+                    by_member.resize_with(member + 1, VecDeque::new);
+                }
+                by_member[member].push_back(reading);
+            }
+            by_member.iter_mut().for_each(|readings| take_answers(readings, context));
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut Context<'_>) {
+    while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
+        let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
+        let found = answer.ok().and_then(|record| {
+            load.partition().confirm(load.tenancy.book.borrow().lines.key_of(load.line).0, nominee, record)
+        });
+        match found {
+            Some(found) => load.end(found),
+            None => spawn(load.persevere()),
+        }
+    }
+}
+
+impl<O: Operation> Tenancy<O> {
+    #[inline]
+    pub fn want_load(self: &Rc<Self>, line: usize, for_client: bool) {
+        let Some(loads) = self.loads.upgrade() else { return };
+        let mut wanted = loads.wanted.borrow_mut();
+        if wanted.is_empty() {
+            loads.waker.borrow().wake_by_ref();
+        }
+        wanted.push(Load { tenancy: self.clone(), line, for_client });
+    }
+}
+
+impl<O: Operation> Load<O> {
+    fn partition(&self) -> &Rc<Partition> {
+        self.tenancy.fenced().expect("only a partition that has served has lines")
+    }
+
+    #[inline]
+    fn begin(self) -> Option<Reading<O>> {
+        let glance = {
+            let book = self.tenancy.book.borrow();
+            let (key, hash) = book.lines.key_of(self.line);
+            self.partition().glance(key, hash)
+        };
+        match glance {
+            Glance::Reading(nominee, read) => return Some(Reading { load: self, nominee, read }),
+            Glance::Absent(found) => self.end(found),
+            Glance::Unsure => spawn(self.persevere()),
+        }
+        None
+    }
+
+    /// Tries until the key is found, proves unreadable, or is no longer awaited.
+    async fn persevere(self) {
+        let (key, hash) = {
+            let book = self.tenancy.book.borrow();
+            let (key, hash) = book.lines.key_of(self.line);
+            (Key::from_slice(key), hash)
+        };
+        let loaded = loop {
+            match self.partition().get(&key, hash).await {
+                Ok(found) => return self.end(found),
+                Err(error) if matches!(error.clone().into(), Refusal::Broken(_)) => break Some(Err(error)),
+                Err(error) => {
+                    let mut book = self.tenancy.book.borrow_mut();
+                    book.obstacle = Some(error);
+                    if !book.lines.is_awaited(self.line) {
+                        break None;
+                    }
+                }
+            }
+        };
+        self.tenancy.end_load(self.partition(), self.line, loaded);
+    }
+
+    fn end(&self, found: Found) {
+        if self.for_client {
+            self.tell_cache(&found);
+        }
+        self.tenancy.end_load(self.partition(), self.line, Some(Ok(found.value)));
+    }
+
+    #[inline]
+    fn tell_cache(&self, found: &Found) {
+        let (tenancy, book) = (&self.tenancy, self.tenancy.book.borrow());
+        let (key, hash) = book.lines.key_of(self.line);
+        let (cache, counters) = (&mut *tenancy.shared.cache.borrow_mut(), &tenancy.shared.counters);
+        let found_bytes = found.value.as_ref().map(|value| (key.len() + value.bytes.len()) as u32);
+        cache.split.record(hash.full, found_bytes, found.served);
+        if let Some(value) = found.value.as_ref().filter(|_| tenancy.serving().is_some()) {
+            cache.values.offer(tenancy.number, hash.full, key, entry_of(value));
+        }
+        count(&counters.read_verbs, found.verbs);
+        match found.served {
+            Served::Missed => count(&counters.misses, 1),
+            _ => count(&counters.pointer_hits, (found.verbs > 0).into()),
+        }
+    }
+}
