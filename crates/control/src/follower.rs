@@ -132,7 +132,7 @@ impl Follower {
             _ => Hearing::new(Mark::default(), heartbeat.time()),
         };
         let suspected = view.planner().is_some_and(|worker| self.shared.suspects(worker.identity.node));
-        let limit = fatal_silence(suspected);
+        let limit = fatal_silence(suspected, latest().is_strained(heartbeat.time()));
         let witnessed = heartbeat.witness(member, latest().silence_until(heartbeat.time()) >= limit).await;
         let mark = board::read_one(&self.shared.pool, member, planner.cell).await?.mark();
         if mark.generation > planner.generation {

@@ -10,11 +10,20 @@ use super::cell::Mark;
 pub const FATAL_SILENCE: Duration = Duration::from_millis(500);
 /// The same when a connection to it has broken: one missed beat.
 pub const SUSPECT_SILENCE: Duration = Duration::from_millis(120);
+/// The same for a worker that may only be short of CPU. Taking its partitions would add to the load.
+const STRAINED_SILENCE: Duration = Duration::from_millis(1500);
+/// A worker that beats again after this long a silence counts as strained, for [`STRAIN_LASTS`].
+const LATE: Duration = Duration::from_millis(300);
+const STRAIN_LASTS: Duration = Duration::from_secs(3);
 /// The most that the clock runs on without a beat landing.
 const COAST: Duration = Duration::from_millis(125);
 
-pub fn fatal_silence(suspected: bool) -> Duration {
-    if suspected { SUSPECT_SILENCE } else { FATAL_SILENCE }
+pub fn fatal_silence(suspected: bool, strained: bool) -> Duration {
+    match (suspected, strained) {
+        (true, _) => SUSPECT_SILENCE,
+        (false, true) => STRAINED_SILENCE,
+        (false, false) => FATAL_SILENCE,
+    }
 }
 
 /// A reading of a [`BeatClock`].
@@ -54,20 +63,28 @@ impl BeatClock {
 pub struct Hearing {
     mark: Mark,
     at: BeatTime,
+    strained_until: BeatTime,
 }
 
 impl Hearing {
     pub fn new(mark: Mark, at: BeatTime) -> Hearing {
-        Hearing { mark, at }
+        Hearing { mark, at, strained_until: BeatTime::default() }
     }
 
     /// True if `mark` is news.
     pub fn observe(&mut self, mark: Mark, at: BeatTime) -> bool {
         let news = mark > self.mark;
         if news {
-            *self = Hearing { mark, at };
+            if self.silence_until(at) >= LATE {
+                self.strained_until = BeatTime(at.0 + STRAIN_LASTS);
+            }
+            (self.mark, self.at) = (mark, at);
         }
         news
+    }
+
+    pub fn is_strained(&self, time: BeatTime) -> bool {
+        time < self.strained_until
     }
 
     pub fn silence_until(&self, time: BeatTime) -> Duration {

@@ -15,6 +15,9 @@ use crate::{CellId, NodeId, PartitionId, Report, Seat, State, Worker};
 /// A dead worker keeps its cell this long, so that one that was only paused can carry on in it.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// While this many nodes are strained, the others are presumed to be, since they share the cause.
+const STRAINED_NODES: usize = 3;
+
 /// A worker says that its partitions of `home` need `member`, which does not answer it.
 #[derive(Clone, Copy)]
 pub struct Complaint {
@@ -118,6 +121,12 @@ impl Census {
         suspects.filter_map(|cell| self.entries.get(cell)).map(|entry| entry.worker.identity.node).collect()
     }
 
+    fn is_strained(&self, time: BeatTime) -> bool {
+        let strained =
+            self.entries.values().filter(|entry| entry.worker.is_alive() && entry.hearing.is_strained(time));
+        BTreeSet::from_iter(strained.map(|entry| entry.worker.identity.node)).len() >= STRAINED_NODES
+    }
+
     /// Whether a live worker is suspected.
     pub fn has_suspects(&self) -> bool {
         let mut suspects = self.reports().flat_map(|(_, report)| &report.suspects);
@@ -126,9 +135,10 @@ impl Census {
 
     /// The live workers that will be dead if they prove to have been silent until `time`.
     pub fn overdue(&self, time: BeatTime) -> Vec<CellId> {
-        let suspected = self.suspected_nodes();
+        let (suspected, all_strained) = (self.suspected_nodes(), self.is_strained(time));
         let late = |entry: &Entry| {
-            let limit = fatal_silence(suspected.contains(&entry.worker.identity.node));
+            let strained = all_strained || entry.hearing.is_strained(time);
+            let limit = fatal_silence(suspected.contains(&entry.worker.identity.node), strained);
             entry.worker.is_alive() && entry.hearing.silence_until(time) >= limit
         };
         self.entries.iter().filter(|(_, entry)| late(entry)).map(|(&cell, _)| cell).collect()
@@ -254,6 +264,28 @@ mod tests {
         }
         assert!(census.judge(at(1125)));
         assert_eq!(states(&census), [State::Active, State::Dead]);
+    }
+
+    /// Workers below `late` skip their beats from 100 to 300 ms. Returns when `victim`, whose last beat is at
+    /// `last_ms`, is found dead.
+    fn verdict_ms(late: CellId, victim: CellId, last_ms: u64) -> Option<u64> {
+        let mut census = Census::new(&Workers::new(), at(0));
+        (0..10_000).step_by(100).find(|&ms| {
+            for cell in (0..5).filter(|&cell| cell >= late || !(100..400).contains(&ms)) {
+                if cell != victim || ms <= last_ms {
+                    beat(&mut census, cell, ms, &[]);
+                }
+            }
+            census.judge(at(ms))
+        })
+    }
+
+    #[test]
+    fn lateness_earns_patience_for_a_while_and_for_all_if_it_is_common() {
+        assert_eq!(verdict_ms(1, 0, 1000), Some(2500));
+        assert_eq!(verdict_ms(2, 4, 1000), Some(1500));
+        assert_eq!(verdict_ms(3, 4, 0), Some(1500));
+        assert_eq!(verdict_ms(3, 4, 4000), Some(4500));
     }
 
     #[test]
