@@ -43,8 +43,8 @@ pub struct Options {
 struct Node {
     options: Options,
     storage: Storage,
-    inbound: Option<Pacer>,
-    outbound: Option<Pacer>,
+    inbound: Option<Rc<Pacer>>,
+    outbound: Option<Rc<Pacer>>,
     /// Admitted connections, by name.
     connections: RefCell<BTreeMap<u128, Rc<Replies>>>,
     quiet_until: Cell<Instant>,
@@ -58,8 +58,8 @@ struct Node {
 pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Result<Infallible, Error> {
     let node = Rc::new(Node {
         storage: storage::recover(&disk, options.size).await?,
-        inbound: options.bandwidth_bits.map(Pacer::new),
-        outbound: options.bandwidth_bits.map(Pacer::new),
+        inbound: options.bandwidth_bits.map(Pacer::start),
+        outbound: options.bandwidth_bits.map(Pacer::start),
         options,
         connections: RefCell::default(),
         quiet_until: Cell::default(),

@@ -140,16 +140,17 @@ impl Replies {
     }
 
     async fn write_forever(&self, node: &Node, stream: &Stream) -> io::Result<Infallible> {
-        let quantum = node.outbound.as_ref().map_or(usize::MAX, |pacer| pacer.quantum_bytes());
         loop {
             self.released.until(|| self.due_bytes.get() > 0).await;
             poll_fn(|context| stream.poll_writable(context)).await;
-            let sent = self.outbox.borrow_mut().send(stream, self.due_bytes.get().min(quantum))?;
+            let mut allowed = self.due_bytes.get();
+            if let Some(pacer) = &node.outbound {
+                allowed = allowed.min(pacer.quantum_bytes());
+                pacer.take_turn(allowed, self.due_bytes.get()).await;
+            }
+            let sent = self.outbox.borrow_mut().send(stream, allowed)?;
             self.due_bytes.update(|due| due - sent);
             self.drained.notify();
-            if let Some(pacer) = &node.outbound {
-                pacer.pay(sent).await;
-            }
         }
     }
 }

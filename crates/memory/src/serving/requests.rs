@@ -71,7 +71,7 @@ fn header(bytes: &[u8]) -> Option<Request> {
 
 impl Requests<'_> {
     async fn serve_forever(&self, node: &Node, stream: &Stream) -> io::Result<Infallible> {
-        let (mut inbox, mut covered, mut received) = (Inbox::default(), 0, 0);
+        let (mut inbox, mut covered) = (Inbox::default(), 0);
         loop {
             self.replies.drained.until(|| self.has_room()).await;
             let Pause::Input(message_bytes) = self.serve(&mut inbox.bytes, &mut covered)? else {
@@ -79,7 +79,7 @@ impl Requests<'_> {
                 tenure_host::next_turn().await;
                 continue;
             };
-            received = match &node.inbound {
+            let received = match &node.inbound {
                 None => {
                     poll_fn(|context| {
                         let readable = stream.poll_readable(context);
@@ -92,9 +92,9 @@ impl Requests<'_> {
                     inbox.fill(stream, message_bytes)?
                 }
                 Some(pacer) => {
-                    pacer.pay(received).await;
                     let mut quantum = BytesMut::with_capacity(pacer.quantum_bytes());
                     stream.read(&mut quantum).await?;
+                    pacer.take_turn(quantum.len(), message_bytes.max(quantum.len())).await;
                     inbox.bytes.extend_from_slice(&quantum);
                     quantum.len()
                 }
