@@ -12,6 +12,9 @@ use crate::{Operation, Standing, Store};
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// A cycle holds its partition's index and survivors in memory.
 const MOST_CYCLES: usize = 4;
+/// Cycles compete with requests, so more than this run only if space is tight or a tail is [`OVERDUE`].
+const USUAL_CYCLES: usize = 1;
+const OVERDUE: Urgency = Urgency(1.3);
 /// Weighing a partition's garbage takes a pass over its segment table, so each is weighed this rarely.
 const TICKS_BETWEEN_WEIGHINGS: u32 = 4;
 const SOONEST_WEIGHING: Duration = Duration::from_millis(5);
@@ -67,8 +70,7 @@ impl<O: Operation> Store<O> {
                 due.sort_by(|left, right| left.0.0.total_cmp(&right.0.0));
                 weighed_at = now();
             }
-            while shared.running_cycles.get() < MOST_CYCLES {
-                let Some((_, tenancy)) = due.pop() else { break };
+            while let Some((_, tenancy)) = due.pop_if(|(_, tenancy)| tenancy.has_room_to_cycle()) {
                 tenancy.start_cycle();
             }
         }
@@ -76,10 +78,16 @@ impl<O: Operation> Store<O> {
 }
 
 impl<O: Operation> Tenancy<O> {
+    fn has_room_to_cycle(&self) -> bool {
+        let is_overdue = || self.serving().is_some_and(|partition| partition.tail_urgency() >= OVERDUE);
+        let running = self.shared.running_cycles.get();
+        running < USUAL_CYCLES || running < MOST_CYCLES && (self.shared.site.is_tight() || is_overdue())
+    }
+
     /// Does nothing unless a cycle is due and there is room for one.
     pub fn start_cycle(self: &Rc<Self>) {
         let running = &self.shared.running_cycles;
-        let may_start = running.get() < MOST_CYCLES && !self.cycling.get() && !self.cycles_barred.get();
+        let may_start = !self.cycling.get() && !self.cycles_barred.get() && self.has_room_to_cycle();
         let Some(partition) = self.serving().filter(|partition| may_start && partition.urgency().is_due())
         else {
             return;

@@ -7,6 +7,7 @@
 //!
 //! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7).
 
+mod allowance;
 mod losses;
 mod publish;
 mod resolve;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::MemberId;
 
+use self::allowance::Allowance;
 use crate::format::place::Segment;
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Tail};
@@ -36,18 +38,33 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
 
 /// What one cycle leaves for the next.
-#[derive(Default)]
 pub(crate) struct Cleaner {
     /// Segments with room left. Survivors and pages are kept apart, because pages die with their checkpoint.
     /// Survivors have one on each memory node that holds any: a segment that was left part empty would be
     /// the next victim, and cycles would copy a few records on one node after another for ever.
     survivors: Vec<Cursor>,
     pages: Option<Cursor>,
+    /// Or when the partition arrived.
     ended_at: Instant,
+    allowance: Allowance,
     failure: Option<Error>,
     /// The last cycle had more victims than it could take.
     left_victims: bool,
     sat_out: bool,
+}
+
+impl Default for Cleaner {
+    fn default() -> Cleaner {
+        Cleaner {
+            survivors: Vec::new(),
+            pages: None,
+            ended_at: now(),
+            allowance: Allowance::default(),
+            failure: None,
+            left_victims: false,
+            sat_out: false,
+        }
+    }
 }
 
 impl Cleaner {

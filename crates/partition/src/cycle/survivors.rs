@@ -12,7 +12,9 @@ use crate::format::record::{self, Record};
 use crate::segments::add;
 use crate::{Error, Partition};
 
-const RECORDS_AT_ONCE_BYTES: usize = 768 << 10;
+// Bound the buffers on both sides, and the time for which one read holds up requests.
+const RECORDS_AT_ONCE: usize = 512;
+const RECORDS_AT_ONCE_BYTES: usize = 192 << 10;
 
 pub(super) struct Survivors {
     pub spool: Spool,
@@ -33,8 +35,9 @@ impl Partition {
         // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
         let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
-        let victims = self.choose_victims(table, clock, replay_segment);
+        let victims = self.choose_victims(table, clock, replay_segment, snapshot.chain.links.len() - 1);
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
+        self.cleaner.borrow_mut().allowance = victims.allowance;
         if !victims.slots.is_empty() {
             self.site.space.note_gain(0);
         }
@@ -64,7 +67,7 @@ impl Partition {
                 bytes += pointer.length();
                 bytes <= RECORDS_AT_ONCE_BYTES
             };
-            let count = rest.iter().take_while(within_bound).count();
+            let count = rest.iter().take(RECORDS_AT_ONCE).take_while(within_bound).count();
             let batch = rest.split_off(..count).expect("they were counted");
             let locate = |&(_, pointer, _): &(_, Pointer, _)| {
                 pointer.within(draft.table[pointer.slot as usize].segment)

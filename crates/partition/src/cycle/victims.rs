@@ -6,6 +6,7 @@
 use tenure_host::hooks;
 use tenure_pool::MemberId;
 
+use super::allowance::Allowance;
 use crate::Partition;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
@@ -16,6 +17,8 @@ const RELAXED_FREE_SHARE: f32 = 0.12;
 const DESPERATE_FREE_SHARE: f32 = 0.01;
 const LEAST_LIVE_BAR: f32 = 0.04;
 const MOST_LIVE_BAR: f32 = 0.93;
+/// A victim this many times better than the bar is no accident of sampling, and needs no allowance.
+const BARGAIN: f32 = 3.0;
 /// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
 const SURVIVOR_SEGMENTS: usize = 10;
 
@@ -26,11 +29,20 @@ pub(super) struct Victims {
     pub garbage_bytes: usize,
     /// More would have been worth it.
     pub cut_short: bool,
+    /// What is left for the next cycle.
+    pub allowance: Allowance,
 }
 
 impl Partition {
     /// Segments that are still being written to are spared. `clock` counts log segments, as `written_at` does.
-    pub(super) fn choose_victims(&self, table: &[Holding], clock: u32, open_log: Option<Segment>) -> Victims {
+    /// The cycle covers `log_segments` of the log.
+    pub(super) fn choose_victims(
+        &self,
+        table: &[Holding],
+        clock: u32,
+        open_log: Option<Segment>,
+        log_segments: usize,
+    ) -> Victims {
         let size = self.segments().geometry.segment_bytes;
         let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
         let mut bar: Option<(MemberId, f32, bool)> = None;
@@ -50,8 +62,10 @@ impl Partition {
             let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
             let live = holding.live_bytes as f32 / size as f32;
             let worth = weight * (1.0 - live) / live / bar;
-            if worth >= 1.0 && live <= ceiling || hooks::provoke("cycle: any victim") {
+            if worth >= 1.0 && live <= ceiling {
                 worthy.push((worth, slot, starved));
+            } else if hooks::provoke("cycle: any victim") {
+                worthy.push((BARGAIN, slot, starved));
             }
         }
         worthy.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -64,17 +78,27 @@ impl Partition {
             segments = self.site.space.bundle(member).saturating_sub(index_segments + 2).clamp(1, segments);
         }
         let mut room = size * segments;
-        let mut victims = Victims::default();
-        for (_, slot, _) in worthy {
+        let allowance = cleaner.allowance.after(log_segments, cleaner.ended_at.elapsed());
+        let mut victims = Victims { allowance, ..Victims::default() };
+        for (worth, slot, _) in worthy {
             let holding = &table[slot as usize];
+            let garbage = size.saturating_sub(holding.live_bytes as usize);
+            let is_unpaced = worth >= BARGAIN || self.site.space.is_tight(holding.segment.member);
+            let mut allowance = victims.allowance;
+            if !allowance.spend(garbage as f32 / size as f32) && !is_unpaced {
+                continue;
+            }
             match room.checked_sub(holding.live_bytes as usize).filter(|_| holding.segment.member == member) {
                 Some(left) => {
-                    room = left;
+                    (room, victims.allowance) = (left, allowance);
                     victims.slots.push(slot);
-                    victims.garbage_bytes += size.saturating_sub(holding.live_bytes as usize);
+                    victims.garbage_bytes += garbage;
                 }
                 None => victims.cut_short = true,
             }
+        }
+        if !victims.cut_short {
+            victims.allowance = victims.allowance.without_savings();
         }
         victims
     }
@@ -82,8 +106,12 @@ impl Partition {
     /// The share of the victims that is garbage, if cleaning alone would pay for rewriting the index.
     pub(super) fn worthwhile_garbage(&self) -> Option<f32> {
         let (checkpoint, log) = (self.index.borrow().checkpoint.clone(), self.log.borrow());
-        let victims =
-            self.choose_victims(&checkpoint.manifest.table, log.chain.open_slot(), Some(log.cursor.segment));
+        let victims = self.choose_victims(
+            &checkpoint.manifest.table,
+            log.chain.open_slot(),
+            Some(log.cursor.segment),
+            0,
+        );
         let size = self.segments().geometry.segment_bytes;
         let pays = victims.cut_short || victims.garbage_bytes >= size * 3 / 2 + checkpoint.page_bytes();
         pays.then(|| victims.garbage_bytes as f32 / (victims.slots.len() * size) as f32)
