@@ -10,12 +10,17 @@ use tenure_pool::{Lane, Lease, MemberId, Pool};
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
+use crate::ticker::BEAT;
 use crate::{Holder, PartitionId, Rate, Report};
 
 const PERIOD: Duration = Duration::from_millis(200);
 const NO_REPLY: Duration = Duration::from_millis(500);
-/// The weight of the newest sample in a running mean.
-const SMOOTHING: f32 = 0.3;
+/// The weight of the newest sample in a running mean. There is one for each beat.
+const SMOOTHING: f32 = 0.16;
+/// A partition's load has surged if it has doubled, and grown by this share of its worker's...
+const SURGE_SHARE: f32 = 0.15;
+/// ...and by more requests a second than chance would bring.
+const LEAST_SURGE: f32 = 500.0;
 
 #[derive(Clone, Copy)]
 struct Gauge {
@@ -42,6 +47,16 @@ impl Gauge {
             per_second: self.per_second + weight * (rate - self.per_second),
         }
     }
+
+    /// A mean would take a second to show a key that has turned popular. The surge began within this sample, so
+    /// the next replaces it too.
+    fn unless_surging(self, worker_per_second: f32) -> Gauge {
+        let least_rise = self.per_second.max(SURGE_SHARE * worker_per_second).max(LEAST_SURGE);
+        match self.latest_per_second - self.per_second > least_rise {
+            true => Gauge { samples: 0, per_second: self.latest_per_second, ..self },
+            false => self,
+        }
+    }
 }
 
 pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
@@ -49,12 +64,15 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
     let (mut sampled_at, mut traffic) = (now(), Gauge::new(pool_bytes()));
     let mut gauges: Vec<(PartitionId, Gauge)> = Vec::new();
     while !shared.heartbeat.is_retired() {
-        shared.ticker.next(PERIOD).await;
-        let seconds = std::mem::replace(&mut sampled_at, now()).elapsed().max(PERIOD / 2).as_secs_f32();
+        shared.ticker.next(BEAT).await;
+        let seconds = std::mem::replace(&mut sampled_at, now()).elapsed().max(BEAT / 2).as_secs_f32();
+        let usual = gauges.iter().map(|(_, gauge)| gauge.per_second).sum();
         let mut held = holder.held();
         held.sort_unstable();
         let sample = |partition| match gauges.binary_search_by_key(&partition, |(partition, _)| *partition) {
-            Ok(index) => (partition, gauges[index].1.sample(holder.requests(partition), seconds)),
+            Ok(index) => {
+                (partition, gauges[index].1.sample(holder.requests(partition), seconds).unless_surging(usual))
+            }
             Err(_) => (partition, Gauge::new(holder.requests(partition))),
         };
         gauges = held.into_iter().map(sample).collect();
@@ -156,6 +174,18 @@ mod tests {
         let gauge = Gauge::new(1000).sample(1200, 0.2);
         assert_eq!(gauge.per_second, 1000.0);
         assert_eq!(gauge.sample(200, 0.2).per_second, 1000.0);
+    }
+
+    #[test]
+    fn a_gauge_follows_a_surge_at_once_and_a_ripple_slowly() {
+        let after = |counts: &[u64]| {
+            let steady = [100; 20].iter().chain(counts);
+            let add = |gauge: Gauge, more| gauge.sample(gauge.count + more, 0.1).unless_surging(16_000.0);
+            steady.fold(Gauge::new(0), add).per_second.round()
+        };
+        assert_eq!(after(&[500]), 5000.0);
+        assert_eq!(after(&[500, 900]), 9000.0);
+        assert_eq!(after(&[200]), 1160.0);
     }
 
     #[test]

@@ -34,6 +34,10 @@ use roll_call::RollCall;
 use survey::Survey;
 
 const BALANCE_PERIOD: Duration = Duration::from_millis(200);
+/// The balancer does not wait for its period when the busiest worker's load has grown by this factor, and is
+/// enough to be measured in one beat.
+const SURGE: f64 = 1.15;
+const LEAST_SURGING_LOAD: u32 = 5000;
 const STEPS_A_TURN: usize = 8;
 /// While no partition has an owner, the planner waits for this long a gap between arrivals, or five times as
 /// long in all, because placing a partition is far cheaper than moving it.
@@ -81,6 +85,8 @@ struct Planner {
     fleet: Fleet,
     fleet_changed_at: Instant,
     balanced_at: Option<Instant>,
+    /// The busiest worker's load at that time.
+    balanced_peak: u32,
     ticked_at: Instant,
     had_suspects: bool,
 }
@@ -102,6 +108,7 @@ impl Planner {
             fleet: Fleet::new(&view.plan.workers, BTreeSet::new()),
             fleet_changed_at: now(),
             balanced_at: None,
+            balanced_peak: 0,
             ticked_at: Instant::default(),
             had_suspects: false,
             news,
@@ -142,7 +149,10 @@ impl Planner {
         if self.roll_call.take_change() || due {
             workers = self.review_fleet(workers, &mut urgent);
         }
-        if urgent || due {
+        let peak = self.roll_call.census().reports().map(|(_, report)| report.requests_per_second).max();
+        let peak = peak.unwrap_or(0).max(LEAST_SURGING_LOAD);
+        if urgent || due || f64::from(peak) > SURGE * f64::from(self.balanced_peak) {
+            self.balanced_peak = peak;
             self.balance(&workers).await;
         } else if self.ledger.is_settled() && Rc::ptr_eq(&workers, &view.plan.workers) {
             return;

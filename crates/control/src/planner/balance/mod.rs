@@ -26,6 +26,8 @@ const BADLY_OVERLOADED: f64 = 1.2;
 const TIDY_BAND: Range<f64> = 0.82..1.1;
 /// The least that is worth a new run.
 const SMALLEST_CHUNK: f64 = 0.1;
+/// The least that a move must take off the greater of two loads: reported rates are rounded to half of this.
+const LEAST_GAIN: f64 = 0.08;
 
 /// A dead worker's partitions are cut into this many chunks, so that they are recovered in parallel.
 const HEIRS: usize = 12;
@@ -63,6 +65,8 @@ struct Homeless {
 pub struct Balancer {
     spread: Spread,
     share: f64,
+    /// By how much two loads that are really equal may seem to differ.
+    noise: f64,
     homeless: VecDeque<Homeless>,
     moods: Vec<Mood>,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
@@ -86,6 +90,7 @@ impl Balancer {
         });
         Balancer {
             share: spread.fair_share(),
+            noise: 0.0,
             homeless: homeless.collect(),
             moods: vec![Mood::Content; bins],
             forced: BTreeSet::new(),
@@ -93,6 +98,10 @@ impl Balancer {
             tidying_steps_left: bins.div_ceil(4),
             spread,
         }
+    }
+
+    pub fn with_noise(self, noise: f64) -> Balancer {
+        Balancer { noise, ..self }
     }
 
     /// Places one chunk. False once the pass is over.
@@ -180,7 +189,7 @@ impl Balancer {
                 let smallest = SMALLEST_CHUNK * self.share;
                 let amount = (-self.room(giver)).max(smallest).min(self.room(receiver).max(smallest));
                 // Anything near the whole gap would only swap the two loads.
-                let limit = 0.8 * gap;
+                let limit = (0.8 * gap).min(gap - self.noise.max(LEAST_GAIN * self.share));
                 let movable = |partition: &usize| {
                     spread.weight(*partition..partition + 1) <= limit && !self.forced.contains(partition)
                 };

@@ -31,9 +31,12 @@ const PRECEDENCE: Duration = Duration::from_secs(1);
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
 /// balanced by count, and a trickle of requests moves nothing.
 const IDLE_LOAD: f64 = 300.0;
+/// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
+/// several times a second, and must not be misled by this many standard deviations of their difference.
+const DEVIATIONS: f64 = 4.0;
 /// A worker gives or receives an eighth of a fair share of partitions at a time, or a thousandth of all of
 /// them, or an eighth of what it has yet to give, whichever is most, within these bounds.
-const WINDOW: Range<usize> = 4..256;
+const WINDOW: Range<usize> = 8..256;
 /// Moves under way in the whole fleet. Both ends of a move poll the pool quickly, so too many slow one another
 /// until none finishes in time. The limit falls with each move that is [`SLOW`], and rises with each other.
 const FLEET_WINDOW: Range<usize> = 32..512;
@@ -202,11 +205,14 @@ impl Ledger {
         };
         let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
         (!receivers.is_empty()).then(|| {
+            let mean =
+                self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
             Balancer::new(
                 self.lines.iter().map(spot).collect(),
                 self.lines.iter().map(|line| f64::from(line.load) + idle).collect(),
                 receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
             )
+            .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
         })
     }
 

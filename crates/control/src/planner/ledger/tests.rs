@@ -1,6 +1,10 @@
 use std::rc::Rc;
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
+use crate::Rate;
 use crate::State::{self, Active, Dead, Joining, Leaving};
 use crate::worker::tests::worker;
 
@@ -155,4 +159,20 @@ fn the_root_overrules_the_plan() {
 #[test]
 fn nothing_is_ordered_when_everyone_is_leaving() {
     assert_eq!(Bench::new(2).plan(&[Leaving, Leaving]), []);
+}
+
+#[test]
+fn an_even_load_that_cannot_be_divided_evenly_moves_nothing() {
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    for (workers, rate) in [(20, 30.0), (20, 600.0), (27, 100.0), (14, 20_000.0)] {
+        let (mut bench, states) = (Bench::new(workers), vec![Active; workers]);
+        for _ in 0..500 {
+            for line in &mut bench.ledger.lines {
+                // As wide as the error of a second's count.
+                let error = random.random_range(-1.7..1.7) * f32::sqrt(rate);
+                line.load = Rate::new(rate + error).per_second();
+            }
+            assert_eq!(bench.plan(&states), [], "{workers} workers at {rate}");
+        }
+    }
 }
