@@ -58,7 +58,7 @@ enum CachePolicy {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    // Part-used huge pages would add about 10 MiB to what the cache's budget allows.
+    // Part-used huge pages would add to what the cache's budget allows.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "huge pages stay on");
     }
