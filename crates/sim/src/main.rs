@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tenure_sim::{Recipe, Run, hook_names, run_seeds};
+use tenure_sim::{Recipe, Run, hook_names, run_seeds, with_cover};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,11 +32,12 @@ enum Command {
         /// [default: the one for the sabotage, or else the seed chooses]
         #[arg(long)]
         recipe: Option<Recipe>,
-        /// Breaks this safety rule
+        /// Breaks this safety rule, or several joined by `+`
         #[arg(long)]
         sabotage: Option<String>,
     },
     /// Breaks each safety rule in turn, and looks for a seed that notices
+    #[command(mut_arg("count", |count| count.default_value("10000")))]
     Sabotage {
         #[command(flatten)]
         seeds: Seeds,
@@ -140,7 +141,9 @@ fn sabotage(seeds: &Seeds, mut rules: Vec<String>) -> io::Result<bool> {
             if caught.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         match &caught {
-            Some((seed, failure)) => println!("{rule}: caught by seed {seed}: {}", first_line(failure)),
+            Some((seed, failure)) => {
+                println!("{}: caught by seed {seed}: {}", with_cover(rule), first_line(failure))
+            }
             None => println!("{rule}: NOT CAUGHT in {runs} seeds"),
         }
         all_caught &= caught.is_some();

@@ -10,11 +10,14 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 18] = [
+const SABOTAGES: [&str; 25] = [
     "S1.mismatch",
     "S2",
     "S3.append",
+    "S4.lease",
     "S4.refused",
+    "S5.place",
+    "S5.root",
     "S5.resolve",
     "S6.load",
     "S7.pointer",
@@ -24,8 +27,12 @@ const SABOTAGES: [&str; 18] = [
     "S11",
     "S12.final",
     "S13",
+    "S13.from_reply",
     "S14.wait",
+    "S14.handed",
     "S15",
+    "S15.giver",
+    "S15.heir",
     "S16",
     "S16.order",
     "S16.resend",

@@ -91,7 +91,8 @@ impl Partition {
                 // The root may hold a checkpoint whose commit this owner has not heard of, and a successor
                 // sweeps what that no longer needs while this owner's lease is still valid.
                 Err(Error::Damaged { .. })
-                    if Box::pin(self.segments().read_root(self.id)).await?.stamp != stamp =>
+                    if Box::pin(self.segments().read_root(self.id)).await?.stamp != stamp
+                        && !tenure_host::hooks::sabotaged("S5.root") =>
                 {
                     return Err(Error::TimedOut("a change of checkpoint or owner"));
                 }

@@ -108,7 +108,7 @@ impl Cluster {
     }
 
     /// Its clock runs as fast or slow as the stated bound allows, more often than not.
-    fn new_process(&self, role: &str, machine: MachineId) -> Rc<Process> {
+    pub fn new_process(&self, role: &str, machine: MachineId) -> Rc<Process> {
         let (dice, bound) = (&self.world.dice, i64::from(CLOCK_RATE_TOLERANCE_PPM));
         let clock = Clock {
             origin_ns: dice.magnitude(1..=1 << 50),

@@ -7,9 +7,9 @@ use tenure_host::sleep;
 use tenure_partition::{accept_loss, format_member};
 use tenure_pool::{AdminError, MemberId};
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, MemoryNode};
 use super::setup::Theme;
-use crate::world::{Death, MachineId};
+use crate::world::{Death, MachineId, Platters};
 
 /// A rollback shows only once another memory node has a note of a later point, which takes this long.
 const WITNESS_DELAY: Duration = Duration::from_millis(2500);
@@ -26,14 +26,14 @@ impl Cluster {
         let is_recent = self.setup.theme == Theme::OldDisk && (self.setup.spills || dice.one_in(2));
         sleep(if is_recent { dice.millis(2..=500) } else { WITNESS_DELAY }).await;
         world.note(format_args!("FAULT {:?} (memory{})", self.setup.theme, node.machine.0));
-        node.kill(world, Death::Kill);
-        node.drive.lose_power();
-        self.workload.damaged.set(true);
         let in_journal = self.setup.theme == Theme::FlippedBits && dice.one_in(5);
         match self.setup.theme {
-            Theme::OldDisk => drop(node.drive.platters.replace(old_copy)),
-            Theme::EmptyDisk => drop(node.drive.platters.replace(self.blank_platters())),
-            _ => self.flip_bits(&mut node.drive.platters.borrow_mut()[usize::from(!in_journal)]),
+            Theme::OldDisk => self.replace_disk(&node, old_copy),
+            Theme::EmptyDisk => self.replace_disk(&node, self.blank_platters()),
+            _ => {
+                self.stop_for_damage(&node);
+                self.flip_bits(&mut node.drive.platters.borrow_mut()[usize::from(!in_journal)]);
+            }
         }
         // Only running workers can have witnessed a short rollback. A damaged last batch is one: it looks torn.
         if !in_journal && !is_recent && dice.one_in(2) {
@@ -48,6 +48,17 @@ impl Cluster {
         } else {
             sleep(AFTERMATH).await;
         }
+    }
+
+    pub fn replace_disk(&self, node: &MemoryNode, platters: Platters) {
+        self.stop_for_damage(node);
+        node.drive.platters.replace(platters);
+    }
+
+    fn stop_for_damage(&self, node: &MemoryNode) {
+        node.kill(&self.world, Death::Kill);
+        node.drive.lose_power();
+        self.workload.damaged.set(true);
     }
 
     /// A node that saw nothing joins and is given partitions, while those that saw the lost writes are slow to

@@ -24,6 +24,10 @@ pub enum Fault {
     DieAtStep,
     DelayVerb,
     DelayRootSwap,
+    /// The root changes at once, and the worker that changed it hears late.
+    DelayRootReply,
+    /// A claim or a revocation.
+    DelayLeaseSwap,
     DelayRead,
     /// The verb arrives at once, and its connection breaks.
     LoseReply,
@@ -37,7 +41,7 @@ pub enum Fault {
 }
 
 /// With repeats for weight.
-pub const FAULTS: [Fault; 30] = {
+pub const FAULTS: [Fault; 31] = {
     use Fault::*;
     [
         Join,
@@ -61,6 +65,7 @@ pub const FAULTS: [Fault; 30] = {
         DelayVerb,
         DelayVerb,
         DelayRootSwap,
+        DelayLeaseSwap,
         DelayRead,
         LoseReply,
         KillMemory,
@@ -135,6 +140,10 @@ impl Cluster {
             Fault::DieAtStep => self.arm(fleet_machines(), any_step(), Effect::Die(death)),
             Fault::DelayVerb => self.arm(fleet_machines(), dice.pick(&VERB_STEPS), delay()),
             Fault::DelayRootSwap => self.arm(fleet_machines(), Step::SendRootSwap, delay()),
+            Fault::DelayRootReply => {
+                self.arm(fleet_machines(), Step::SendRootSwap, Effect::DelayReply(span / 8))
+            }
+            Fault::DelayLeaseSwap => self.arm(fleet_machines(), Step::SendLeaseSwap, delay()),
             Fault::DelayRead => self.arm(
                 fleet_machines(),
                 Step::SendSegmentRead,
@@ -168,7 +177,7 @@ impl Cluster {
 
     fn arm(&self, machines: Vec<MachineId>, step: Step, effect: Effect) {
         let most_spared = match step {
-            Step::SendWipe | Step::SendRootSwap | Step::RareBranch => 4,
+            Step::SendWipe | Step::SendLeaseSwap | Step::SendRootSwap | Step::RareBranch => 4,
             _ => 200,
         };
         self.world.arm(Trap { machines, step, spared: self.world.dice.magnitude(0..=most_spared), effect });

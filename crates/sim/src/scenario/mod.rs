@@ -2,6 +2,7 @@
 
 mod cluster;
 mod damage;
+mod drills;
 mod faults;
 mod promises;
 mod raw_verbs;
@@ -13,7 +14,6 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use clap::ValueEnum;
 use tenure_host::{sleep, spawn};
 use tenure_pool::MemberId;
 use tenure_verbs::Secrets;
@@ -36,7 +36,7 @@ pub struct Run<'a> {
     pub seed: u64,
     /// `None` leaves it to the seed.
     pub recipe: Option<Recipe>,
-    /// The safety rule to break.
+    /// The safety rules to break, joined by `+`.
     pub sabotage: Option<&'a str>,
     /// Whether to print the run's story.
     pub trace: bool,
@@ -62,8 +62,9 @@ impl Run<'_> {
 
     /// The failure that the sabotage causes, if any. A seed that fails anyway shows nothing about the rule.
     pub fn expose(seed: u64, rule: &str) -> Option<String> {
-        let run = Run { recipe: Some(Recipe::exposing(rule)), ..Run::new(seed) };
-        Run { sabotage: Some(rule), ..run }
+        let (cover, broken) = (cover_of(rule), with_cover(rule));
+        let run = Run { recipe: Some(Recipe::exposing(rule)), sabotage: cover, ..Run::new(seed) };
+        Run { sabotage: Some(&broken), ..run }
             .simulate()
             .verdict
             .err()
@@ -73,7 +74,7 @@ impl Run<'_> {
     pub fn simulate(self) -> Report {
         let dice = Dice::new(self.seed);
         let mut setup = Setup::draw(&dice);
-        let drawn = if dice.one_in(4) { Recipe::Mixed } else { dice.pick(Recipe::value_variants()) };
+        let drawn = if dice.one_in(4) { Recipe::Mixed } else { dice.pick(&Recipe::of_whole_clusters()) };
         let recipe = self.recipe.unwrap_or(drawn);
         recipe.apply(&mut setup);
         let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);
@@ -105,6 +106,16 @@ impl Run<'_> {
     }
 }
 
+/// A second guard, under which breaking this rule does no harm.
+fn cover_of(rule: &str) -> Option<&'static str> {
+    (rule == "S7.victim").then_some("S8.replay")
+}
+
+/// All that must be broken to expose the rule.
+pub fn with_cover(rule: &str) -> String {
+    cover_of(rule).map_or_else(|| rule.to_owned(), |cover| format!("{rule}+{cover}"))
+}
+
 /// Lets the operator stop the clients, and wait until each has recorded its last request.
 type Shift = Rc<Cell<bool>>;
 
@@ -112,6 +123,9 @@ impl Cluster {
     async fn direct(self: &Rc<Self>) -> Result<(), String> {
         self.world.set_calm(true);
         self.start().await?;
+        if let Some(drill) = self.setup.drill {
+            return drill.play(self).await;
+        }
         self.load().await?;
         let shift = Rc::new(Cell::new(true));
         (0..self.setup.clients).for_each(|_| self.start_client(shift.clone()));
@@ -173,8 +187,8 @@ impl Cluster {
         let habits = Habits {
             patience: dice.millis(200..=4000),
             longest_pipeline: dice.pick(&[1, 4, 16]),
-            pause: dice.millis(4..=40),
-            reads_percent: dice.pick(&[20, 50, 50, 95]),
+            pause: dice.millis(self.setup.pause_ms.clone()),
+            reads_percent: dice.pick(self.setup.reads_percents),
             stubborn: dice.one_in(self.setup.stubborn_odds),
             any_key: dice.one_in(self.setup.any_key_odds),
         };

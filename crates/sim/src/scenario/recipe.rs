@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
+
+use super::drills::Drill;
 use super::faults::Fault::*;
 use super::setup::{MIXED_CACHE, Setup, Theme};
 
@@ -11,7 +14,7 @@ const SHARED_READS: &str = "compute: share a read of a cool key";
 const EARLY_CYCLES: &str = "cycle: early";
 const ANY_VICTIM: &str = "cycle: any victim";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Recipe {
     /// Any faults
     Mixed,
@@ -23,6 +26,8 @@ pub enum Recipe {
     Isolation,
     /// Workers take partitions from live owners, while verbs are late
     Rivals,
+    /// Owners change while every node has readers, and writes are too few to fence an old owner
+    Readers,
     /// Verbs arrive late, or lose their replies
     LateVerbs,
     /// One group takes most requests, through relays
@@ -43,9 +48,27 @@ pub enum Recipe {
     FlippedBits,
     OldDisk,
     EmptyDisk,
+    /// A drill: an owner follows a pointer into space that its successor has swept
+    SweptCheckpoint,
+    /// A drill: a receiver's own takeover lands late
+    LateTakeover,
+    /// A drill: a renewal's reply arrives long after the lease was revoked
+    LateRenewal,
+    /// A drill: a busy owner is deposed, and not yet fenced
+    DeposedWriter,
+    /// A drill: a log is handed over just after a rollback
+    ShortLog,
 }
 
 impl Recipe {
+    pub(super) fn of_whole_clusters() -> Vec<Recipe> {
+        Recipe::value_variants()
+            .iter()
+            .copied()
+            .take_while(|&recipe| recipe != Recipe::SweptCheckpoint)
+            .collect()
+    }
+
     pub(super) fn apply(self, setup: &mut Setup) {
         let mut press = |faults: &[_], gap_ms, provoked: &[_]| {
             (setup.faults, setup.provoked) = (faults.to_vec(), provoked.to_vec());
@@ -69,6 +92,13 @@ impl Recipe {
             Recipe::Rivals => {
                 press(&[DelayRootSwap, DelayVerb, PauseAtStep, ResetConnections, Join], 200, &[RIVALS]);
                 setup.stubborn_odds = 2;
+            }
+            Recipe::Readers => {
+                let faults = [[Join, Leave, DelayRootSwap, DelayLeaseSwap], [DelayRootReply; 4]];
+                press(faults.as_flattened(), 80, &[RIVALS]);
+                (setup.any_key_odds, setup.reads_percents) = (1, &[50, 95, 100, 100, 100]);
+                (setup.pause_ms, setup.trouble, setup.hot_percent) = (1..=8, Duration::from_secs(4), 70);
+                (setup.busy_groups, setup.clients, setup.cache_bytes) = (4, 7, 512 << 10);
             }
             Recipe::LateVerbs => {
                 press(&[DelayVerb, DelayVerb, LoseReply, LoseReply, Join], 100, &[EARLY_CYCLES])
@@ -111,6 +141,11 @@ impl Recipe {
                 // A lone member has no other to witness its history.
                 setup.members = setup.members.max(2);
             }
+            Recipe::SweptCheckpoint => Drill::SweptCheckpoint.apply(setup),
+            Recipe::LateTakeover => Drill::LateTakeover.apply(setup),
+            Recipe::LateRenewal => Drill::LateRenewal.apply(setup),
+            Recipe::DeposedWriter => Drill::DeposedWriter.apply(setup),
+            Recipe::ShortLog => Drill::ShortLog.apply(setup),
         }
     }
 
@@ -119,10 +154,15 @@ impl Recipe {
         match rule {
             "S1" | "S1.mismatch" => Recipe::PowerLoss,
             "S10" => Recipe::FullPool,
-            "S15" | "S15.heir" => Recipe::OldDisk,
-            "S15.giver" => Recipe::SpilledOldDisk,
+            "S15" => Recipe::OldDisk,
+            "S15.giver" | "S15.heir" => Recipe::ShortLog,
+            "S13.from_reply" => Recipe::LateRenewal,
+            "S5.place" | "S5.root" => Recipe::SweptCheckpoint,
+            "S14.handed" => Recipe::LateTakeover,
+            "S4.lease" => Recipe::DeposedWriter,
+            "S3.word" | "S14.giver" => Recipe::Readers,
             "S5.absent" => Recipe::FlippedBits,
-            "S11" | "S14.giver" | "S6.checkpoint" => Recipe::Moves,
+            "S11" | "S6.checkpoint" => Recipe::Moves,
             "S12.final" | "S13" | "S14.revoke" | "S14.wait" => Recipe::Isolation,
             "S3.append" | "S7.order" | "S9.boot" => Recipe::LateVerbs,
             _ if rule.starts_with("S16") => Recipe::HotKey,

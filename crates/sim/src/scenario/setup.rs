@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tenure_store::Policy::{self, Adaptive, ShortcutsOnly, ValuesOnly};
 
+use super::drills::Drill;
 use super::faults::{FAULTS, Fault};
 use crate::dice::Dice;
 use crate::workload::{Family, Group};
@@ -15,7 +16,7 @@ pub const STILL_PREFIX: &str = "still:";
 pub const MIXED_CACHE: Policy = Policy::Fixed { pages: 0.01, shortcuts: 0.9 };
 const STILL_GROUPS: usize = 16;
 /// Room for everything on a member but its segments.
-const FIXED_BYTES: u64 = (64 << 10) + SPARE_BYTES;
+pub const FIXED_BYTES: u64 = (64 << 10) + SPARE_BYTES;
 /// Too few for a segment, so the pool leaves them alone.
 const SPARE_BYTES: u64 = 512;
 
@@ -32,6 +33,8 @@ pub enum Theme {
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub theme: Theme,
+    /// Played in place of the clients and the faults.
+    pub drill: Option<Drill>,
     /// Only some kinds, so that the others do not drown out what these would find.
     pub faults: Vec<Fault>,
     /// Provocations that are surely on.
@@ -40,6 +43,10 @@ pub struct Setup {
     pub outage_ms: RangeInclusive<u64>,
     pub stubborn_odds: usize,
     pub any_key_odds: usize,
+    /// Between a client's requests.
+    pub pause_ms: RangeInclusive<u64>,
+    /// Each client has one of these.
+    pub reads_percents: &'static [usize],
     pub weather: Weather,
     pub pool: tenure_pool::Options,
     pub members: usize,
@@ -73,6 +80,7 @@ impl Setup {
         let segments = 64 + u64::from(partitions) * dice.between(16..=48) / members;
         Setup {
             theme: Theme::Plain,
+            drill: None,
             faults: FAULTS
                 .into_iter()
                 .filter(|_| dice.one_in(fault_odds))
@@ -82,6 +90,8 @@ impl Setup {
             outage_ms: 1..=2500,
             stubborn_odds: 3,
             any_key_odds: 6,
+            pause_ms: 4..=40,
+            reads_percents: &[20, 50, 50, 95],
             weather: Weather {
                 latency_ns: dice.magnitude(20_000..=2_000_000),
                 wake_ns: dice.magnitude(2000..=300_000),

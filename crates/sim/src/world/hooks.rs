@@ -51,7 +51,7 @@ impl Observer for Watcher {
     }
 
     fn sabotaged(&self, rule: &'static str) -> bool {
-        self.0.hooks.sabotage.as_deref() == Some(rule)
+        self.0.hooks.sabotage.as_deref().is_some_and(|rules| rules.split('+').any(|broken| broken == rule))
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tenure_host::{Event, SocketId};
+use tenure_pool::STAMP_BYTES;
 use tenure_verbs::wire::{Request, Verb};
 use zerocopy::FromBytes;
 
@@ -258,6 +259,7 @@ impl Network {
                 (Verb::Cas, address) if address >= segments => Some(Step::SendSegmentSwap),
                 (Verb::Read, address) if address >= segments => Some(Step::SendSegmentRead),
                 (Verb::Cas, address) if address >= roots => Some(Step::SendRootSwap),
+                (Verb::Cas, _) if request.length.get() == STAMP_BYTES => Some(Step::SendLeaseSwap),
                 _ => None,
             });
             bytes = bytes.get(request.message_bytes()..).unwrap_or_default();

@@ -19,6 +19,7 @@ pub enum Step {
     /// Any write to a socket. The kinds below say what the bytes hold.
     Send,
     SendWipe,
+    SendLeaseSwap,
     SendRootSwap,
     SendSegmentSwap,
     SendSegmentRead,
@@ -49,6 +50,12 @@ pub struct Trap {
 impl World {
     pub fn arm(&self, trap: Trap) {
         self.traps.borrow_mut().push(trap);
+    }
+
+    pub async fn until_sprung(&self) {
+        while self.is_armed() {
+            tenure_host::sleep(Duration::from_micros(10)).await;
+        }
     }
 
     pub(super) fn is_armed(&self) -> bool {

@@ -1,0 +1,110 @@
+//! A worker that follows a script. It has the partition crate and no store or control plane above it.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::error::Error;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_host::sleep;
+use tenure_partition::{Partition, Site, Value, Write};
+use tenure_pool::{Leases, PartitionId};
+
+use crate::scenario::cluster::Cluster;
+use crate::world::{Effect, MachineId, Step, Trap};
+
+const POLL: Duration = Duration::from_millis(1);
+
+pub type Outcome<T = ()> = Result<T, Box<dyn Error>>;
+
+/// How the actors of a drill tell each other how far they have come.
+#[derive(Clone, Default)]
+pub struct Cues(Rc<RefCell<BTreeSet<&'static str>>>);
+
+impl Cues {
+    pub fn give(&self, cue: &'static str) {
+        self.0.borrow_mut().insert(cue);
+    }
+
+    pub async fn wait(&self, cue: &'static str) {
+        while !self.0.borrow().contains(cue) {
+            sleep(POLL).await;
+        }
+    }
+}
+
+pub struct Actor {
+    pub cluster: Rc<Cluster>,
+    pub cues: Cues,
+    pub machine: MachineId,
+    pub site: Rc<Site>,
+}
+
+impl Cluster {
+    /// Runs `script` on a machine of its own, whose number is also its lease word.
+    pub(super) async fn cast(
+        self: &Rc<Self>,
+        cues: &Cues,
+        script: impl AsyncFnOnce(Actor) -> Outcome + 'static,
+    ) -> Result<(), String> {
+        let (cluster, cues, machine) = (self.clone(), cues.clone(), self.new_machine());
+        let play = async move {
+            let pool = cluster.open_pool().await?;
+            let leases = Leases::new(pool.clone());
+            leases.set_cell(machine.0.into());
+            script(Actor { cluster, cues, machine, site: Site::new(pool, leases) }).await
+        };
+        let verdict = Rc::new(RefCell::new(None));
+        let reported = verdict.clone();
+        self.new_process("actor", machine)
+            .spawn_thread(&self.world, async move { drop(reported.replace(Some(play.await))) });
+        loop {
+            match verdict.take() {
+                Some(verdict) => return verdict.map_err(|failure| failure.to_string()),
+                None => sleep(POLL).await,
+            }
+        }
+    }
+}
+
+impl Actor {
+    pub async fn take_over(&self, id: PartitionId) -> Outcome<Rc<Partition>> {
+        Ok(self.site.take_over(id, u32::MAX).await?.settle().await?)
+    }
+
+    /// One batch. The records have equal lengths if the values do.
+    pub async fn put(
+        &self,
+        partition: &Rc<Partition>,
+        keys: impl IntoIterator<Item = u32>,
+        value: &[u8],
+    ) -> Result<(), tenure_partition::Error> {
+        let value = Value { kind: 0, deadline_ms: None, bytes: Bytes::copy_from_slice(value) };
+        let write = |key: [u8; 4]| Write {
+            key: key[..].into(),
+            hash: self.site.hash(&key),
+            value: Some(value.clone()),
+        };
+        let writes: Vec<_> = keys.into_iter().map(u32::to_le_bytes).map(write).collect();
+        partition.append(&writes, |_| false).await
+    }
+
+    pub async fn get(
+        &self,
+        partition: &Partition,
+        key: u32,
+    ) -> Result<Option<Bytes>, tenure_partition::Error> {
+        let key = key.to_le_bytes();
+        Ok(partition.get(&key, self.site.hash(&key)).await?.value.map(|value| value.bytes))
+    }
+
+    /// Strikes this actor's steps of a kind, after the first `spared`.
+    pub fn arm(&self, step: Step, spared: u64, effect: Effect) {
+        self.cluster.world.arm(Trap { machines: vec![self.machine], step, spared, effect });
+    }
+
+    pub fn memory_machine(&self, member: usize) -> MachineId {
+        self.cluster.memory_nodes()[member].machine
+    }
+}

@@ -1,0 +1,214 @@
+//! Hazards that need several faults at exact steps, which chance seldom lines up. A script places the faults,
+//! and the seed still chooses the timing.
+
+mod actor;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::try_join;
+use tenure_host::{now, sleep, timeout};
+use tenure_partition::{Error, Partition};
+
+use super::cluster::Cluster;
+use super::setup::{FIXED_BYTES, Setup};
+use crate::world::{Effect, Step};
+use actor::{Actor, Cues, Outcome};
+
+const SEGMENT_BYTES: u32 = 4 << 10;
+const SEGMENTS: u32 = 48;
+const LEASE: Duration = Duration::from_secs(1);
+/// Long enough for the rest of a drill, and too short for a link to be given up.
+const LATE: Duration = Duration::from_millis(1500);
+const KEY: u32 = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drill {
+    SweptCheckpoint,
+    LateTakeover,
+    LateRenewal,
+    DeposedWriter,
+    ShortLog,
+}
+
+impl Drill {
+    pub(super) fn apply(self, setup: &mut Setup) {
+        (setup.drill, setup.compute_nodes) = (Some(self), 0);
+        setup.members = if self == Drill::ShortLog { 2 } else { 1 };
+        setup.member_bytes = FIXED_BYTES + u64::from(SEGMENTS * SEGMENT_BYTES);
+        setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
+        (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
+    }
+
+    pub(super) async fn play(self, cluster: &Rc<Cluster>) -> Result<(), String> {
+        match self {
+            Drill::SweptCheckpoint => duet(cluster, commit_unawares, sweep_and_reuse).await,
+            Drill::LateTakeover => duet(cluster, own_quietly, receive_from_own_takeover).await,
+            Drill::LateRenewal => duet(cluster, hear_late, take_over_at_once).await,
+            Drill::DeposedWriter => duet(cluster, write_until_refused, take_over_slowly).await,
+            Drill::ShortLog => duet(cluster, give_after_a_rollback, receive_a_short_log).await,
+        }
+    }
+}
+
+async fn duet(
+    cluster: &Rc<Cluster>,
+    owner: impl AsyncFnOnce(Actor) -> Outcome + 'static,
+    successor: impl AsyncFnOnce(Actor) -> Outcome + 'static,
+) -> Result<(), String> {
+    let cues = Cues::default();
+    try_join(cluster.cast(&cues, owner), cluster.cast(&cues, successor)).await.map(drop)
+}
+
+/// S5: an owner never learns that its checkpoint was committed, and so follows a pointer into space that its
+/// successor has swept. What it finds there is neither damage nor the key's absence.
+async fn commit_unawares(owner: Actor) -> Outcome {
+    let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
+    // The key is left alone in its segment, so the cycle moves it.
+    owner.put(&partition, [KEY], b"kept").await?;
+    for _ in 0..200 {
+        owner.put(&partition, [KEY + 1], b"dead").await?;
+    }
+    owner.arm(Step::SendRootSwap, 0, Effect::Strand(Duration::ZERO));
+    let read = async {
+        world.until_sprung().await;
+        world.network.cut(world, owner.memory_machine(0), owner.machine, LATE);
+        sleep(LATE / 10).await;
+        owner.cues.give("committed");
+        owner.cues.wait("reused").await;
+        owner.get(&partition, KEY).await
+    };
+    match futures_util::future::join(partition.cycle(), read).await.1 {
+        Ok(value) if value.as_deref() != Some(b"kept") => {
+            Err(format!("a stale pointer gave {value:?}").into())
+        }
+        Err(damage @ Error::Damaged { .. }) => Err(format!("an error with no cause: {damage}").into()),
+        _ => Ok(()),
+    }
+}
+
+async fn sweep_and_reuse(successor: Actor) -> Outcome {
+    const BATCH: u32 = 40;
+    let other = successor.take_over(1).await?;
+    successor.cues.wait("committed").await;
+    let _arrival = successor.site.take_over(0, u32::MAX).await?;
+    sleep(LEASE / 4).await;
+    for first in (KEY + 2..).step_by(BATCH as usize) {
+        if successor.put(&other, first..first + BATCH, b"else").await.is_err() {
+            break;
+        }
+        if other.tail_urgency().is_due() && other.cycle().await.is_err() {
+            break;
+        }
+    }
+    successor.cues.give("reused");
+    Ok(())
+}
+
+/// S14: a takeover that was given up lands while the same worker waits for a handover. The root is then the
+/// one that it asked for, but the owner has not stopped answering.
+async fn own_quietly(owner: Actor) -> Outcome {
+    let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
+    world.network.cut(world, owner.machine, owner.memory_machine(0), LATE);
+    owner.cues.give("owned");
+    yields_in_time(&owner, &partition).await
+}
+
+async fn yields_in_time(owner: &Actor, partition: &Partition) -> Outcome {
+    match timeout(LATE, owner.cues.wait("serving")).await {
+        Some(()) if partition.lease().is_valid() => Err("two workers may answer for one partition".into()),
+        _ => Ok(()),
+    }
+}
+
+async fn receive_from_own_takeover(successor: Actor) -> Outcome {
+    let site = &successor.site;
+    successor.cues.wait("owned").await;
+    let offering = site.prepare_offer(0, |bytes| bytes).await?;
+    successor.arm(Step::SendRootSwap, 0, Effect::Delay(LEASE / 4));
+    // The steward never drops a takeover, which is the first guard against this.
+    timeout(LEASE / 8, site.take_over(0, u32::MAX)).await;
+    if offering.receive(now() + LEASE).await.is_ok() {
+        successor.cues.give("serving");
+    }
+    Ok(())
+}
+
+/// S13: a renewal is served just before the revocation, and its reply arrives long after.
+async fn hear_late(owner: Actor) -> Outcome {
+    let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
+    world.network.cut(world, owner.memory_machine(0), owner.machine, LEASE);
+    sleep(LEASE / 3).await;
+    world.network.cut(world, owner.machine, owner.memory_machine(0), LATE);
+    owner.cues.give("renewing");
+    yields_in_time(&owner, &partition).await
+}
+
+async fn take_over_at_once(successor: Actor) -> Outcome {
+    successor.cues.wait("renewing").await;
+    successor.take_over(0).await?;
+    successor.cues.give("serving");
+    Ok(())
+}
+
+/// S4: an owner that is deposed while it is busy stops by itself, so its successor need not win a race.
+async fn write_until_refused(owner: Actor) -> Outcome {
+    let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
+    owner.cues.give("owned");
+    owner.cues.wait("taking").await;
+    let deadline = world.now() + LATE;
+    while owner.put(&partition, [KEY], b"busy").await.is_ok() {
+        if world.now() > deadline {
+            return Err("a deposed owner went on appending after its lease had ended".into());
+        }
+        sleep(LEASE / 20).await;
+    }
+    Ok(())
+}
+
+async fn take_over_slowly(successor: Actor) -> Outcome {
+    successor.cues.wait("owned").await;
+    successor.arm(Step::SendSegmentSwap, 0, Effect::Delay(2 * LATE));
+    successor.cues.give("taking");
+    successor.take_over(0).await.map(drop)
+}
+
+/// S15: a log ends on a memory node that is rolled back. Its owner cannot reach that node to object, but can
+/// reach the home, and hands over to a worker that has admitted the old copy.
+async fn give_after_a_rollback(giver: Actor) -> Outcome {
+    const VALUE: [u8; 900] = [7; 900];
+    let (cluster, world, partition) = (&giver.cluster, &giver.cluster.world, giver.take_over(0).await?);
+    for key in 1..=SEGMENTS * SEGMENT_BYTES / VALUE.len() as u32 {
+        giver.put(&partition, [key], &VALUE).await?;
+        if partition.tail_urgency().is_due() {
+            partition.cycle().await?;
+        }
+    }
+    giver.put(&partition, [KEY], b"old").await?;
+    let node = cluster.memory_nodes().swap_remove(1);
+    let old_copy = node.drive.platters.borrow().clone();
+    giver.put(&partition, [KEY], b"new").await?;
+    world.network.cut(world, giver.machine, node.machine, LATE);
+    cluster.replace_disk(&node, old_copy);
+    giver.cues.give("rolled back");
+    if let Ok(receiver) = partition.await_offer(now() + LATE).await {
+        _ = partition.hand_over(Some(receiver)).await;
+    }
+    Ok(())
+}
+
+async fn receive_a_short_log(receiver: Actor) -> Outcome {
+    receiver.cues.wait("rolled back").await;
+    let read = async || {
+        let offering = receiver.site.prepare_offer(0, |bytes| bytes).await?;
+        receiver.get(&*offering.receive(now() + LATE).await?, KEY).await
+    };
+    // The memory node takes a moment to start.
+    sleep(LEASE / 20).await;
+    match read().await {
+        Ok(value) if value.as_deref() != Some(b"new") => {
+            Err(format!("a rolled-back log gave {value:?}").into())
+        }
+        _ => Ok(()),
+    }
+}
