@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Audits a cluster whose nodes each have a network namespace, while links drop packets in one direction.
+# Audits a cluster whose nodes each have a network namespace, while links drop packets, one way or both.
 # Needs `ip`, and either root or user namespaces. It touches none of the machine's own network.
 #
 #   scripts/audit-links.sh DIRECTORY_WITH_BINARIES [CUTS]
@@ -8,8 +8,9 @@ if [ $$ != 1 ]; then
     # As the first process of its own PID namespace, this script takes every node with it when it ends.
     exec unshare --map-root-user --net --mount --pid --fork --kill-child "$0" "$@"
 fi
-binaries=$1 cuts=${2:-12} work=$(mktemp -d)
-net=192.0.2 memory=(1 2 3) compute=(11 12 13 14)
+binaries=$1 cuts=${2:-11} work=$(mktemp -d)
+net=192.0.2 founders=(1 2 3) added=4 compute=(11 12 13 14)
+memory=("${founders[@]}" "$added")
 # Longer than the promised 5 s, so that the cluster must work round a cut and cannot sit it out.
 cut_seconds=7 calm_seconds=3
 
@@ -47,11 +48,34 @@ drop() {
     done
 }
 
+sever() {
+    drop "$1" "$2"
+    drop "$2" "$1"
+}
+
+mend() {
+    for host in "${memory[@]}" "${compute[@]}"; do
+        ip -n "host$host" neighbour flush dev wire nud permanent
+    done
+}
+
+# Breaks a link for about a lease at a time, so that packets come late and verdicts are borderline.
+flap() {
+    local end=$((SECONDS + cut_seconds))
+    while ((SECONDS < end)); do
+        sever "$1" "$2"
+        sleep "0.$((RANDOM % 6))"
+        mend
+        sleep "0.$((RANDOM % 6))"
+    done
+}
+
 head -c 24 /dev/urandom | base64 >"$work/secret"
 export TENURE_SECRET_FILE=$work/secret
-pool=$(addresses 7100 "${memory[@]}")
+pool=$(addresses 7100 "${founders[@]}")
 for host in "${memory[@]}"; do
-    start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" --size 128MiB
+    start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" \
+        --size $((host == added ? 384 : 48))MiB
 done
 "$binaries/tenure" init --pool "$pool"
 for host in "${compute[@]}"; do
@@ -59,25 +83,34 @@ for host in "${compute[@]}"; do
         --no-password --cache 2MiB --threads $((host % 2 + 1))
 done
 sleep $calm_seconds
+# More than the founders hold, so that partitions also depend on a memory node that is not their home.
+"$binaries/tenure" add-memory --pool "$pool" --address "$net.$added:7100"
+sleep $calm_seconds
+"$binaries/tenure" bench load --address "$net.${compute[0]}:7000" --keys 180k --out "$work/load" >"$work/load.log"
 
 "$binaries/tenure-audit" run --nodes "$(addresses 7000 "${compute[@]}")" --out "$work/record.json" \
     --any-key "$(addresses 7001 "${compute[@]}")" --duration $((cuts * (cut_seconds + calm_seconds) + 5))s &
 audit=$!
 for ((cut = 0; cut < cuts; cut++)); do
     sleep $calm_seconds
-    node=${compute[RANDOM % 4]} member=${memory[RANDOM % 3]}
-    case $((cut % 6)) in
+    index=$((RANDOM % 4))
+    node=${compute[index]} peer=${compute[(index + 1) % 4]} member=${founders[RANDOM % 3]}
+    sleep $cut_seconds &
+    case $((cut % 11)) in
         0) drop "$node" "${memory[*]}" ;;
         1) drop "${memory[*]}" "$node" ;;
         2) drop "$node" "$member" ;;
         3) drop "$member" "$node" ;;
         4) drop "$node" "${compute[*]}" ;;
         5) drop "${memory[*]} ${compute[*]}" "$node" ;;
+        6) sever "$node" "$added" ;;
+        7) sever "$node $peer" "${memory[*]}" ;;
+        8) sever "$node" "$peer" ;;
+        9) flap "$node" "${memory[*]}" ;;
+        10) flap "$node" "$member" ;;
     esac
-    sleep $cut_seconds
-    for host in "${memory[@]}" "${compute[@]}"; do
-        ip -n "host$host" neighbour flush dev wire nud permanent
-    done
+    wait $!
+    mend
 done
 if ! wait $audit || ! "$binaries/tenure" check --pool "$pool"; then
     echo "kept $work" >&2

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# The whole outside check of docs/promises.md, on this machine, with fresh seeds.
+# The outside check of docs/promises.md, on this machine, with fresh seeds. audit-power.sh, which needs
+# root, is the rest of it.
 #
 #   scripts/audit.sh [ROUNDS]     each test repeats its faults this many times; 3 by default
 set -euo pipefail
@@ -9,4 +10,4 @@ export AUDIT_ROUNDS=${1:-3}
 cargo test --release -p tenure-audit
 cargo test --release -p tenure --test audit -- --nocapture
 cargo build --release -p tenure -p tenure-audit
-scripts/audit-links.sh "${CARGO_TARGET_DIR:-target}/release" $((AUDIT_ROUNDS * 6))
+scripts/audit-links.sh "${CARGO_TARGET_DIR:-target}/release" $((AUDIT_ROUNDS * 11))
