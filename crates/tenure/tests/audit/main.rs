@@ -7,6 +7,7 @@ mod clocks;
 mod disks;
 mod faults;
 mod gateways;
+mod handovers;
 mod members;
 mod overload;
 mod owners;

@@ -1,12 +1,11 @@
 //! Compute nodes that freeze, die, or lose the pool while they own keys.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tenure_audit::{Operation, Outcome, Reply, Role, slot, tag};
-use tenure_fleet::NodeId::{self, Compute};
+use tenure_fleet::NodeId::Compute;
 
 use crate::faults::Fault;
 use crate::trial::*;
@@ -48,62 +47,9 @@ fn an_owner_woken_after_its_keys_moved_and_their_space_was_reused_does_no_harm()
     trial.judge(recording);
 }
 
-/// The pool is slow, so that moves last long enough to be hit.
-fn kill_in_mid_handover(victims: fn(NodeId, NodeId) -> Vec<NodeId>) {
-    let mut trial = Trial::start(2, |config| {
-        config.memory_flags = vec!["--delay".into(), "2ms".into()];
-        config.init_flags = vec!["--partitions".into(), "64".into()];
-    });
-    let mut recording = trial.record(|_| ());
-    let (giver, receiver) = (Compute(0), Compute(1));
-    for round in rounds(4) {
-        trial.settle();
-        let received = if round % 2 == 0 {
-            let received = trial.reading(receiver, "moves_in");
-            trial.fleet.terminate(giver).unwrap();
-            received
-        } else {
-            trial.fleet.kill(receiver).unwrap();
-            trial.settle();
-            await_service(&recording);
-            trial.fleet.restart(receiver).unwrap();
-            0
-        };
-        until("a first partition arrives", || trial.reading(receiver, "moves_in") > received);
-        let began = recording.now();
-        victims(giver, receiver).into_iter().for_each(|node| trial.fleet.kill(node).unwrap());
-        if trial.fleet.compute_addresses().is_empty() {
-            trial.fleet.restart(receiver).unwrap();
-            recording.note_outage(began);
-        }
-        await_service(&recording);
-        let running = trial.fleet.running();
-        for node in [giver, receiver].into_iter().filter(|node| !running.contains(node)) {
-            trial.fleet.restart(node).unwrap();
-        }
-    }
-    trial.judge(recording);
-}
-
-#[test]
-fn the_giver_is_killed_in_mid_handover() {
-    kill_in_mid_handover(|giver, _| vec![giver]);
-}
-
-#[test]
-fn the_receiver_is_killed_in_mid_handover() {
-    kill_in_mid_handover(|_, receiver| vec![receiver]);
-}
-
-#[test]
-fn both_are_killed_in_mid_handover() {
-    kill_in_mid_handover(|giver, receiver| vec![giver, receiver]);
-}
-
 /// The partitions that the nodes' logs say were taken from `owner`.
 fn taken_from(trial: &Trial, owner: SocketAddr) -> Vec<u16> {
-    let read = |node| fs::read_to_string(trial.fleet.log_path(node)).unwrap();
-    let logs: String = trial.compute_nodes().into_iter().map(read).collect();
+    let logs = trial.compute_logs();
     let lines = logs.lines().filter(|line| line.contains(&format!("from=\"{owner}\"")));
     let entries = lines.filter_map(|line| line.split_once("took over a partition partition="));
     entries.map(|(_, entry)| entry.split(' ').next().unwrap().parse().unwrap()).collect()

@@ -103,6 +103,11 @@ impl Trial {
         fields.ok().and_then(|fields| fields.get(name)?.parse().ok()).unwrap_or(0)
     }
 
+    pub fn compute_logs(&self) -> String {
+        let read = |node| std::fs::read_to_string(self.fleet.log_path(node)).unwrap();
+        self.compute_nodes().into_iter().map(read).collect()
+    }
+
     pub fn connect(&self, node: NodeId) -> Connection {
         Connection::open(self.address(node), None, PATIENCE).unwrap()
     }
