@@ -264,6 +264,11 @@ impl<'a> Search<'a> {
         kept.into_iter().chain(expired.filter(|_| expired != kept))
     }
 
+    /// Values that nobody read are all alike, so the order of their writes makes no new states.
+    fn content_of(&self, token: Token) -> Content {
+        Content(if self.places.contains_key(&token) { token } else { GHOST_TOKEN }, 1)
+    }
+
     fn apply(
         &self,
         mut cells: Cells,
@@ -287,11 +292,11 @@ impl<'a> Search<'a> {
                     held
                 }
                 Step::Saw(_) | Step::SawLength(_) => return None,
-                Step::Put(token, deadline) => Some(Held { content: Content(token, 1), deadline }),
+                Step::Put(token, deadline) => Some(Held { content: self.content_of(token), deadline }),
                 Step::PutIfAbsent(token) if held.is_some() && !(may_expire && expiring) => {
                     Some(held.filter(|_| !self.places.contains_key(&token))?)
                 }
-                Step::PutIfAbsent(token) => changed(Content(token, 1)),
+                Step::PutIfAbsent(token) => changed(self.content_of(token)),
                 Step::Delete => None,
                 Step::Increment => changed(Content(content.unwrap_or_default().0 + 1, 0)),
                 Step::Append(token) => {
