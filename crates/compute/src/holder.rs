@@ -42,8 +42,13 @@ impl Holder for StoreHolder {
         self.store.take_over(partition, seen_epoch).await
     }
 
-    async fn receive(&self, partition: PartitionId, patience: Duration) -> Result<u64, MoveError> {
-        self.store.receive(partition, patience).await
+    async fn receive(
+        &self,
+        partition: PartitionId,
+        patience: Duration,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<u64, MoveError> {
+        self.store.receive(partition, patience, is_wanted).await
     }
 
     async fn hand_over(&self, partition: PartitionId, patience: Duration) -> Result<(), MoveError> {

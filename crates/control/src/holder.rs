@@ -33,11 +33,13 @@ pub trait Holder: 'static {
         seen_epoch: u32,
     ) -> impl Future<Output = Result<(), Self::Error>>;
 
-    /// Offers to take the partition from its live owner. Returns the pool bytes that this read.
+    /// Offers to take the partition from its live owner, for as long as it `is_wanted`. Returns the pool bytes
+    /// that this read.
     fn receive(
         &self,
         partition: PartitionId,
         patience: Duration,
+        is_wanted: impl Fn() -> bool,
     ) -> impl Future<Output = Result<u64, Self::Error>>;
 
     /// Gives the partition to the worker that offers to take it.

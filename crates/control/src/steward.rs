@@ -116,7 +116,10 @@ impl<H: Holder> Steward<H> {
             }
             let unplanned =
                 |partition: &&PartitionId| duties.binary_search_by_key(*partition, |duty| duty.0).is_err();
-            shared.disputed.borrow_mut().extend(held.iter().filter(unplanned));
+            for &partition in held.iter().filter(unplanned) {
+                shared.disputed.borrow_mut().insert(partition);
+                self.let_go_if_replaced(partition);
+            }
             shared.wanted.take().into_iter().filter(|_| !leaving).for_each(|partition| self.watch(partition));
             // No answer may depend on the plan, so any worker may take any partition at any time.
             if !leaving && hooks::provoke("control: a rival takes a partition") {
@@ -127,6 +130,17 @@ impl<H: Holder> Steward<H> {
         let running = self.attempts.borrow().values().filter(|attempt| attempt.ended.is_none()).count();
         shared.unfinished.set(held.len() + running);
         shared.refresh_report();
+    }
+
+    /// A worker that is cut off from a home cannot see its lease revoked there. It would hold its clients'
+    /// requests for as long as the cut lasts, when it could send them to the heir.
+    fn let_go_if_replaced(&self, partition: PartitionId) {
+        let (shared, view) = (&self.shared, self.shared.log.view());
+        let (owner, home) = (view.plan.placements[usize::from(partition)].owner, shared.pool.home(partition));
+        let is_replaced = owner.zip(shared.me_in(&view)).is_some_and(|(owner, me)| owner != me.seat.cell);
+        if is_replaced && shared.heartbeat.report.borrow().unreachable.contains(&(home.0, home.0)) {
+            shared.leases.give_up_if_lapsed(home);
+        }
     }
 
     fn watch(self: &Rc<Self>, partition: PartitionId) {
@@ -207,8 +221,13 @@ impl<H: Holder> Steward<H> {
                 None => self.holder.take_over(partition, 0).await?,
             },
             Duty::Receive => {
-                let bytes =
-                    u32::try_from(self.holder.receive(partition, PATIENCE).await?).unwrap_or(u32::MAX);
+                // Once the giver is given up, this worker may be the only heir that there is.
+                let is_wanted = || {
+                    let transfer = shared.log.view().plan.placements[usize::from(partition)].transfer;
+                    !matches!(transfer, Some(Transfer::Takeover { .. }))
+                };
+                let bytes = self.holder.receive(partition, PATIENCE, is_wanted).await?;
+                let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
                 let mean = &mut shared.heartbeat.report.borrow_mut().bytes_per_move;
                 *mean = if *mean == 0 { bytes } else { *mean - *mean / 8 + bytes / 8 };
                 shared.count(|stats| Stats { moves_in: stats.moves_in + 1, ..stats });

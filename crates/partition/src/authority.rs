@@ -244,15 +244,19 @@ impl Offering {
             + size / 2
     }
 
-    /// Posts the offer, and waits for the owner to accept it.
-    pub async fn receive(self, deadline: Instant) -> Result<Rc<Partition>, Error> {
+    /// Posts the offer, and waits for the owner to accept it, for as long as it `is_wanted`.
+    pub async fn receive(
+        self,
+        deadline: Instant,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Rc<Partition>, Error> {
         let Offering { site, lease, recovery } = self;
         let (segments, id) = (&site.segments, recovery.id);
         let wanted = Claim { epoch: recovery.root.claim.epoch + 1, owner: Some(lease.id()) };
         let offer = segments.write_offer(id, &segments.read_offer(id).await?, wanted).await?;
         let offered_at = now();
         loop {
-            let (last_look, root) = (now() >= deadline, segments.read_root(id).await?);
+            let (last_look, root) = (now() >= deadline || !is_wanted(), segments.read_root(id).await?);
             // Only a giver's root spares the wait: a takeover of this worker's own may have landed late.
             if root.claim == wanted && (root.handed_over || hooks::sabotaged("S14.handed")) {
                 let partition = Recovery::finish(Some(recovery), &site, id, root, lease).await?;

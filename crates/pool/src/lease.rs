@@ -113,6 +113,15 @@ impl Leases {
         held.filter(|lease| lease.id.word != cell).for_each(|lease| lease.mark_revoked());
     }
 
+    /// For a lease that is thought to be revoked, on a member that cannot be asked.
+    pub fn give_up_if_lapsed(&self, member: MemberId) {
+        let held = self.0.tenancies.borrow().get(&member).and_then(|tenancy| tenancy.unrevoked());
+        if let Some(lease) = held.filter(|lease| !lease.is_valid()) {
+            hooks::probe("lease: given up by an owner that was cut off");
+            lease.mark_revoked();
+        }
+    }
+
     pub fn cell(&self) -> Option<u32> {
         self.0.cell.get()
     }

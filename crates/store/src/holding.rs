@@ -2,8 +2,9 @@
 //! away. Most clients take a refusal badly, so jobs are held, but only for a bounded time.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use tenure_host::{hooks, next_turn, spawn, timeout};
+use tenure_host::{hooks, next_turn, now, spawn, timeout};
 use tenure_partition::Error;
 
 use crate::job::Job;
@@ -15,6 +16,8 @@ use crate::{Operation, Outcome, Refusal, Standing};
 const UNSENT_PATIENCE: u32 = 20;
 /// How long a job may wait for the outcome of its append.
 const SENT_PATIENCE: u32 = 42;
+/// An append that is cut off from its memory node can take seconds to end, while the heir serves.
+const DEPARTURE_PATIENCE: Duration = Duration::from_millis(500);
 const STUCK_AFTER: u32 = 2;
 const JOBS_PER_TURN: usize = 1024;
 
@@ -79,11 +82,15 @@ impl<O: Operation> Tenancy<O> {
     /// Gives up on jobs that have waited too long. All unsent ones are refused together, so that a retried
     /// command cannot be overtaken by one that was behind it.
     pub fn refuse_overdue(self: &Rc<Self>) {
+        self.refuse_overdue_by(SENT_PATIENCE);
+    }
+
+    fn refuse_overdue_by(self: &Rc<Self>, sent_patience: u32) {
         let tick = self.shared.tick.get();
         let age = |job: &Job<O>| tick.wrapping_sub(job.submitted_tick);
         let (mut in_doubt, mut refused) = (Finished::new(), Finished::new());
         let sent_too_long =
-            self.book.borrow().flying.jobs.first().is_some_and(|job| age(job) > SENT_PATIENCE);
+            self.book.borrow().flying.jobs.first().is_some_and(|job| age(job) > sent_patience);
         if sent_too_long {
             hooks::probe("store: an append's outcome was not known in time");
             self.take_sent(&mut in_doubt);
@@ -122,7 +129,7 @@ impl<O: Operation> Tenancy<O> {
     }
 
     /// For a partition that has been lost. Held jobs are sent elsewhere only after the batch in flight has
-    /// its outcome, or they could overtake it.
+    /// its outcome, or they could overtake it. If that takes too long, they are refused.
     pub fn depart_soon(self: &Rc<Self>) {
         if self.standing.get() != Standing::Serving {
             return;
@@ -131,7 +138,10 @@ impl<O: Operation> Tenancy<O> {
         self.pause();
         let tenancy = self.clone();
         spawn(async move {
-            tenancy.progressed.until(|| !tenancy.committing.get()).await;
+            if !tenancy.reaches(now() + DEPARTURE_PATIENCE, || !tenancy.committing.get()).await {
+                hooks::probe("store: a lost partition left its append behind");
+                tenancy.refuse_overdue_by(0);
+            }
             tenancy.depart();
         });
     }

@@ -39,12 +39,17 @@ impl<O: Operation> Store<O> {
 
     /// Takes the partition from a live owner that calls [`Store::hand_over`]. Returns about how many bytes
     /// that read from the pool.
-    pub async fn receive(&self, id: PartitionId, patience: Duration) -> Result<u64, MoveError> {
+    pub async fn receive(
+        &self,
+        id: PartitionId,
+        patience: Duration,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<u64, MoveError> {
         let shared = &self.0.shared;
         let offering =
             shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
         let (tenancy, bytes_read) = (self.expect(id)?, offering.bytes_read());
-        self.welcome(&tenancy, offering.receive(now() + patience).await)?;
+        self.welcome(&tenancy, offering.receive(now() + patience, is_wanted).await)?;
         Ok(bytes_read as u64)
     }
 

@@ -106,6 +106,14 @@ async fn read_roots(
     let adjacent = |a: &PartitionId, b: &PartitionId| {
         pool.root_address(*a) + u64::from(ROOT_BYTES) == pool.root_address(*b)
     };
+    // A link that is up shows a cut much sooner than a new one fails.
+    if pool.live_link(member, Lane::Control).is_none()
+        && let Some(link) = pool.live_link(member, Lane::Request)
+    {
+        home.unanswered_since.update(|since| since.or(Some(now())));
+        link.read(0, 1).await.map_err(|lost| pool.unreachable(member, lost))?;
+        home.unanswered_since.set(None);
+    }
     // With no roots to read, one empty batch still shows whether the member answers.
     for batch in partitions.chunks(ROOTS_A_READ).chain(partitions.is_empty().then_some(partitions)) {
         // A new planner must link to every member, and under load that is slow. So only a failure counts.

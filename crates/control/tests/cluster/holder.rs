@@ -64,10 +64,10 @@ impl Holder for Shelf {
         Ok(())
     }
 
-    async fn receive(&self, id: u16, patience: Duration) -> Result<u64, Error> {
+    async fn receive(&self, id: u16, patience: Duration, is_wanted: impl Fn() -> bool) -> Result<u64, Error> {
         let offering = self.site.prepare_offer(id, |bytes| bytes).await?;
         let bytes = offering.bytes_read() as u64;
-        let partition = offering.receive(now() + patience).await?;
+        let partition = offering.receive(now() + patience, is_wanted).await?;
         self.held.borrow_mut().insert(id, (partition, now()));
         Ok(bytes)
     }

@@ -135,7 +135,7 @@ impl Cluster {
         self.make_trouble(self.setup.trouble).await;
         self.calm();
         self.serves_again().await?;
-        if self.setup.theme == Theme::Plain && (self.world.dice.one_in(2) || self.setup.spills) {
+        if self.setup.theme == Theme::Plain && self.world.dice.one_in(self.setup.lasting_fault_odds) {
             self.inflict_lasting_fault();
             self.serves_again().await?;
             self.calm();

@@ -24,6 +24,8 @@ pub enum Recipe {
     Moves,
     /// Owners with long leases lose the pool and keep their clients
     Isolation,
+    /// A lasting fault strikes a small fleet with long leases, which has only just recovered
+    Aftershock,
     /// Workers take partitions from live owners, while verbs are late
     Rivals,
     /// Owners change while every node has readers, and writes are too few to fence an old owner
@@ -89,6 +91,12 @@ impl Recipe {
                 (setup.pool.lease, setup.stubborn_odds) = (Duration::from_secs(1), 2);
                 (setup.busy_groups, setup.clients) = (setup.busy_groups.min(8), 7);
             }
+            Recipe::Aftershock => {
+                press(&[CutFromPool, CutOneWay, FreezeCompute, KillFleet, KillMemory, Join, Leave], 700, &[]);
+                (setup.pool.lease, setup.lasting_fault_odds) = (Duration::from_secs(1), 1);
+                (setup.compute_nodes, setup.clients, setup.trouble) = (2, 2, setup.trouble / 2);
+                (setup.busy_groups, setup.pause_ms) = (setup.busy_groups.min(16), 20..=200);
+            }
             Recipe::Rivals => {
                 press(&[DelayRootSwap, DelayVerb, PauseAtStep, ResetConnections, Join], 200, &[RIVALS]);
                 setup.stubborn_odds = 2;
@@ -126,6 +134,7 @@ impl Recipe {
                 press(&[AddMember], 100, &[]);
                 (setup.fill_percent, setup.busy_groups) = (88, 400);
                 (setup.members, setup.damaged_member, setup.spills) = (1, 0, true);
+                setup.lasting_fault_odds = 1;
             }
             Recipe::SpilledOldDisk => {
                 Recipe::Spilled.apply(setup);

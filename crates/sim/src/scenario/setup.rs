@@ -66,6 +66,7 @@ pub struct Setup {
     pub mean_gap: Duration,
     /// Groups are numbered: busy ones, then still ones, then the ballast that fills the pool.
     pub busy_groups: usize,
+    pub lasting_fault_odds: usize,
     /// Logs spill on to a new memory node, and the run's last fault strikes that one.
     pub spills: bool,
     pub fill_percent: u64,
@@ -123,6 +124,7 @@ impl Setup {
             trouble: Duration::from_millis(dice.between(3000..=9000)),
             mean_gap: dice.millis(100..=1500),
             busy_groups: dice.magnitude(4..=300) as usize,
+            lasting_fault_odds: 2,
             spills: false,
             fill_percent: dice.between(5..=40),
         }

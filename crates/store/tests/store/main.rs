@@ -102,7 +102,7 @@ fn it_answers_like_a_map_through_takeovers_and_handovers() {
                 for partition in 0..rig.partitions {
                     let patience = Duration::from_secs(20);
                     let moved = join(
-                        next.store.receive(partition, patience),
+                        next.store.receive(partition, patience, || true),
                         owner.store.hand_over(partition, patience),
                     );
                     let (received, given) = moved.await;

@@ -128,7 +128,7 @@ async fn receive_from_own_takeover(successor: Actor) -> Outcome {
     successor.arm(Step::SendRootSwap, 0, Effect::Delay(LEASE / 4));
     // The steward never drops a takeover, which is the first guard against this.
     timeout(LEASE / 8, site.take_over(0, u32::MAX)).await;
-    if offering.receive(now() + LEASE).await.is_ok() {
+    if offering.receive(now() + LEASE, || true).await.is_ok() {
         successor.cues.give("serving");
     }
     Ok(())
@@ -201,7 +201,7 @@ async fn receive_a_short_log(receiver: Actor) -> Outcome {
     receiver.cues.wait("rolled back").await;
     let read = async || {
         let offering = receiver.site.prepare_offer(0, |bytes| bytes).await?;
-        receiver.get(&*offering.receive(now() + LATE).await?, KEY).await
+        receiver.get(&*offering.receive(now() + LATE, || true).await?, KEY).await
     };
     // The memory node takes a moment to start.
     sleep(LEASE / 20).await;
