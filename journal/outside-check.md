@@ -20,9 +20,12 @@ takes 0.6 s. Giving up counts as a failure.
 **Some clients stay loyal to one node.** Clients that follow the slot map abandon a frozen owner, so they never ask it the
 question that it could answer wrongly.
 
+**Power loss is a file system on a file system.** A memory node writes with `O_DIRECT`, so dropping one page cache loses
+nothing, even if it never syncs. So its disk is a file whose own page cache plays a drive's volatile cache, and that is dropped.
+
 ## Results
 
-One 32-core virtual machine, of which the audit had 24 cores, shared with other work: the load average was 40 to 170.
+One 32-core virtual machine, of which the audit had 16 to 24 cores, shared with other work: the load average was 40 to 170.
 
 | Run | Commit | Result |
 |---|---|---|
@@ -33,12 +36,37 @@ One 32-core virtual machine, of which the audit had 24 cores, shared with other 
 | The same with 42 GB written, the disks in RAM, and segments of 64 KiB, not 128 | b196ff6 | 300,000 answers, all explained. 0.55% was stranded. Syncs cost nothing there, so this does not show that a real disk meets the target. |
 | `cargo test`, on two shared cores | 3b68deb | All 19 scenarios pass, in 155 s. |
 | The same, with 43.6 GB written, after the default segment was halved | aa49bb8 | 295,000 answers, all explained. Longest wait 1.35 s. 0.54% stranded. The expected share is the rate of frees times the time of a commit, so it depends on the load. |
-| `scripts/audit.sh`, while 1,000 other processes starved the machine | aa49bb8 | **2 of 19 failed, and neither was traced.** In the full-pool test a `SET` that was not answered `OK` was then read back; the test resends after a 2 s time-out, so an earlier copy may have been applied, but it keeps no record of that. In the other, no handover began within the test's patience. |
+| `scripts/audit.sh`, while 1,000 other processes starved the machine | aa49bb8 | **2 of 19 failed.** [Both tests were wrong.](#two-tests-that-were-wrong) |
+| The scenarios, now 24 and with wider traffic, on 16 cores | 6ef2447 | 6.3 million answers and 8,082 unknown writes, all explained. Longest wait 3.2 s. **Overload caused a takeover.** |
+| 33 cuts of 7 s: one-way, two-way and flapping | 6ef2447 | 3.2 million answers, all explained. Longest wait 4.2 s. |
+| 40 power cuts, and 8 disk stalls of 2 s | 6ef2447 | 3.1 million answers, all explained. Longest wait 2.1 s, outages aside. |
+| Three power cuts, on disks that ignore syncs | 43b4c19 | Fails, as it must: the disks came back empty, and were refused. |
 
 The waits nearest the limit, 3 to 4.2 s, come when a compute node loses its link to just one memory node.
 
-The audit found one fault in an answer. A compute node that was waiting for its pool said `LOADING`, which is not among
-the documented retry hints. It now says `CLUSTERDOWN`.
+## Faults that it found
+
+None was a wrong value or a lost write.
+
+| Fault | Evidence | Now |
+|---|---|---|
+| A compute node that was waiting for its pool said `LOADING`. | It is not among the documented retry hints. | It says `CLUSTERDOWN`. |
+| Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | Open |
+| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | Open |
+
+## Two tests that were wrong
+
+**The full pool.** A `SET` that got `OOM` was then read back. Beside 40 busy loops on two cores that happened in 3 of 21 runs,
+each time after the test had timed out and sent it again. With a number in each copy, the one key found present held the first
+copy, whose outcome was unknown, and the fifth had been refused. The other 540 refused keys were absent. The test now sends
+each put once, and checks 200 refused keys, before and after a takeover, where it had checked one.
+
+**The killed giver.** No handover began. Busy loops did not reproduce it, but the failed run's logs had been kept. The giver
+had just been restarted, and its dead predecessor still owned one partition, so the slot map named its address. The test took
+that as proof that it had something to give, and told it to leave. Pausing nodes at random for up to 0.9 s showed a second way, in 3
+of 6 runs: a node is judged dead, and its partitions change hands without a handover. The test now asks the giver what it holds,
+and stages a round again if a logged conviction spoiled it. Every round still ends with a kill in mid-handover. With the
+same pauses it passed 21 runs of 21.
 
 ## False alarms
 
@@ -51,15 +79,21 @@ Each was traced in its record or logs before the check was changed.
 | A client waited 7.5 s. | It drew the frozen node five times running when it fetched the map. It now asks nodes in turn, as applications should. |
 | A healthy owner refused a key, or closed a connection, in 3 of about 20 runs. | In the two that had debug logs, the balancer was giving that owner's keys to the victim as it failed. The test now takes the victim's keys from the log of takeovers. |
 
-That last change was reviewed by someone who did not write it. It also excuses requests that share a pipeline with a write of
-unknown outcome, which S3 requires; the promises page now says so.
+A second model, which had not written those changes, reviewed them. The first and the third were as strict as before. The
+other two were not, and have been tightened:
+
+- A refused disk, and `OOM` too, passed in every scenario. Now a scenario must name the errors that it causes.
+- Any takeover excused its keys, even one from a healthy node, and any of the victim's keys excused its whole pipeline. Now
+  only takeovers from the victim count, and only a write of unknown outcome excuses its neighbours, which S3 requires.
+
+It also found that a wait ended at the first answered read, so writes could have failed for ever. A wait now ends at a write.
 
 ## What it has not seen
 
-- **Separate machines.** None could be had. Network namespaces on one kernel stand in for them.
-- **Real power loss.** A kill leaves the disk's own cache alone. Only the simulator and the memory node's storage tests lose
-  and tear unsynced writes.
+- **Separate virtual machines.** None could be had. Network namespaces on one kernel stand in for them.
+- **A real disk losing power.** `scripts/audit-power.sh` drops a simulated disk cache under ext4, just after killing the node.
+  Only the simulator and the memory node's storage tests tear writes.
+- **Random loss, delay and reordering.** This kernel has no `netem`. Links that flap stand in for them.
 - **Clocks that run at different rates.** The audit only offsets wall clocks, by ten minutes each way.
 - **The latency of unaffected keys.** The tests allow them no error, but assert nothing about speed. `tenure bench` measures it.
-- **A lasting cut from a memory node that holds a partition's data but is not its home.** Only the simulator does that.
-- **TLS.**
+- **TLS, RESP3 and the rotation of credentials.**
