@@ -1,16 +1,17 @@
 //! Measures what a worker reports: its load, and the memory nodes that it cannot reach.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use tenure_host::{now, spawn, timeout};
 use tenure_pool::{Lane, Lease, MemberId, Pool};
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
-use crate::ticker::BEAT;
+use crate::ticker::{BEAT, TICK};
 use crate::{Holder, PartitionId, Rate, Report};
 
 const PERIOD: Duration = Duration::from_millis(200);
@@ -21,6 +22,12 @@ const SMOOTHING: f32 = 0.16;
 const SURGE_SHARE: f32 = 0.15;
 /// ...and by more requests a second than chance would bring.
 const LEAST_SURGE: f32 = 500.0;
+/// Below this many requests a second for one slot, any node copes alone.
+pub const LEAST_HOT_RATE: f64 = 30_000.0;
+/// A slot has flared up if it reaches that within one tick, and this many times its reported rate.
+const FLARE: u32 = 4;
+/// A worker with fewer requests a second than this does not wake each tick to look.
+const LEAST_WATCHFUL_LOAD: u32 = 1000;
 
 #[derive(Clone, Copy)]
 struct Gauge {
@@ -64,7 +71,7 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
     let (mut sampled_at, mut traffic) = (now(), Gauge::new(pool_bytes()));
     let mut gauges: Vec<(PartitionId, Gauge)> = Vec::new();
     while !shared.heartbeat.is_retired() {
-        shared.ticker.next(BEAT).await;
+        let slots = watch_slots(&shared, &*holder).await;
         let seconds = std::mem::replace(&mut sampled_at, now()).elapsed().max(BEAT / 2).as_secs_f32();
         let usual = gauges.iter().map(|(_, gauge)| gauge.per_second).sum();
         let mut held = holder.held();
@@ -77,8 +84,6 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         };
         gauges = held.into_iter().map(sample).collect();
         traffic = traffic.sample(pool_bytes(), seconds);
-        let mut slots = holder.take_slot_requests();
-        slots.sort_unstable_by_key(|&(slot, requests)| (std::cmp::Reverse(requests), slot));
 
         let report = &mut *shared.heartbeat.report.borrow_mut();
         summarise(gauges.iter().map(|(partition, gauge)| (*partition, gauge.per_second)).collect(), report);
@@ -86,9 +91,50 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         report.requests_per_second =
             gauges.iter().map(|(_, gauge)| gauge.latest_per_second).sum::<f32>() as u32;
         report.pool_bytes_per_second = traffic.per_second as u64;
-        let rates = slots.into_iter().map(|(slot, requests)| (slot, (requests as f32 / seconds) as u32));
-        report.busy_slots = rates.take(LIST_LIMIT).collect();
+        report.busy_slots = busiest(slots, seconds);
     }
+}
+
+/// Returns each slot's requests at the next beat. A flare is reported at once: until the slot has relays, every
+/// millisecond adds several to a backlog.
+async fn watch_slots(shared: &Shared, holder: &impl Holder) -> BTreeMap<u16, u32> {
+    let is_watchful = shared.heartbeat.report.borrow().requests_per_second >= LEAST_WATCHFUL_LOAD;
+    let (mut beat, mut slots, mut looked_at) = (shared.ticker.next(BEAT), BTreeMap::new(), now());
+    loop {
+        let tick = shared.ticker.next(if is_watchful { TICK } else { BEAT });
+        let is_beat = matches!(select(&mut beat, tick).await, Either::Left(_));
+        let latest = holder.take_slot_requests();
+        latest.iter().for_each(|&(slot, requests)| *slots.entry(slot).or_default() += requests);
+        if is_beat {
+            return slots;
+        }
+        let seconds = std::mem::replace(&mut looked_at, now()).elapsed().max(TICK).as_secs_f32();
+        if note_flare(busiest(latest, seconds), &mut shared.heartbeat.report.borrow_mut()) {
+            shared.heartbeat.beat_now();
+        }
+    }
+}
+
+/// `rates` are those of one tick. False, and no change, unless the busiest slot has flared up.
+fn note_flare(rates: Vec<(u16, u32)>, report: &mut Report) -> bool {
+    let Some(&(slot, rate)) = rates.first() else { return false };
+    let reported = report.busy_slots.iter().find(|busy| busy.0 == slot).map_or(0, |busy| busy.1);
+    let has_flared = f64::from(rate) >= LEAST_HOT_RATE && rate / FLARE >= reported;
+    if has_flared {
+        report.requests_per_second = report.requests_per_second.saturating_add(rate - reported);
+        report.busy_slots = rates;
+    }
+    has_flared
+}
+
+fn busiest(requests: impl IntoIterator<Item = (u16, u32)>, seconds: f32) -> Vec<(u16, u32)> {
+    let mut slots = Vec::from_iter(requests);
+    slots.sort_unstable_by_key(|&(slot, requests)| (std::cmp::Reverse(requests), slot));
+    slots
+        .iter()
+        .take(LIST_LIMIT)
+        .map(|&(slot, requests)| (slot, (requests as f32 / seconds) as u32))
+        .collect()
 }
 
 fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
@@ -186,6 +232,15 @@ mod tests {
         assert_eq!(after(&[500]), 5000.0);
         assert_eq!(after(&[500, 900]), 9000.0);
         assert_eq!(after(&[200]), 1160.0);
+    }
+
+    #[test]
+    fn a_flare_is_reported_once() {
+        let mut report = Report::new(worker(0, State::Active).identity);
+        (report.requests_per_second, report.busy_slots) = (20_000, vec![(5, 12_000)]);
+        assert!(!note_flare(vec![(5, 40_000)], &mut report) && !note_flare(vec![(6, 20_000)], &mut report));
+        assert!(note_flare(vec![(6, 40_000)], &mut report) && !note_flare(vec![(6, 90_000)], &mut report));
+        assert_eq!((report.requests_per_second, report.busy_slots), (60_000, vec![(6, 40_000)]));
     }
 
     #[test]

@@ -225,19 +225,20 @@ impl Planner {
     async fn balance(&mut self, workers: &Workers) {
         self.balanced_at = Some(now());
         let layout = *self.shared.pool.layout();
-        let base_loads = {
+        {
             let census = self.roll_call.census();
             self.ledger.note_loads(census.reports(), now());
             self.pace.note_traffic(census.reports().map(|(_, report)| report));
             let owner = |slot| self.ledger.owner(layout.partition_of(slot));
             self.hot_slots.revise(census.reports(), workers, owner, now());
-            self.hot_slots.relayed_loads(census.reports(), owner)
-        };
+        }
         for (slot, rate) in self.hot_slots.rates() {
             self.ledger.raise_load(layout.partition_of(slot), rate);
         }
         next_turn().await;
-        let Some(mut balancer) = self.ledger.balancer(&self.fleet, &base_loads) else { return };
+        let Some(mut balancer) = self.ledger.balancer(&self.fleet, self.hot_slots.relayed_loads()) else {
+            return;
+        };
         while (0..STEPS_A_TURN).all(|_| balancer.step()) {
             next_turn().await;
         }

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
 
+use crate::meter::LEAST_HOT_RATE;
 use crate::plan::{Relays, Workers};
 use crate::{CellId, NodeId, Report, State};
 
-/// Below this many requests a second, any node copes alone.
-const LEAST_HOT_RATE: f64 = 30_000.0;
 /// A slot is hot when it alone would unbalance the fleet: this many times a node's mean load.
 const HOT: f64 = 1.25;
-/// It must stay so for [`WARMING`], unless it is this many times hotter still.
+/// It must stay so for [`WARMING`], unless it is this many times further above the mean still.
 const PLAINLY_HOT: f64 = 1.5;
 const WARMING: Duration = Duration::from_millis(350);
 /// It has cooled when it has stayed under this fraction of that for [`COOLING`].
@@ -20,6 +19,9 @@ const COOL: f64 = 0.8;
 const COOLING: Duration = Duration::from_secs(2);
 /// What each relay should bear, as a fraction of the rate that makes a slot hot.
 const RELAY_SHARE: f64 = 0.4;
+/// The weight of the newest sample in a relay's load. Samples are noisy, and a backlog after a takeover
+/// multiplies one, so a sample counts for at most twice the mean.
+const SMOOTHING: f64 = 0.3;
 const SMALL_FLEET: usize = 3;
 const MOST_RELAYS: usize = 16;
 const MOST_HOT_SLOTS: usize = 16;
@@ -32,18 +34,21 @@ struct HotSlot {
     hot_at: Instant,
 }
 
-pub struct HotSlots(BTreeMap<u16, HotSlot>);
+pub struct HotSlots {
+    slots: BTreeMap<u16, HotSlot>,
+    relayed_loads: BTreeMap<CellId, f64>,
+}
 
 impl HotSlots {
     pub fn new(relays: &Relays, now: Instant) -> HotSlots {
         let slots = relays
             .iter()
             .map(|(&slot, relays)| (slot, HotSlot { relays: relays.clone(), rate: 0.0, hot_at: now }));
-        HotSlots(slots.collect())
+        HotSlots { slots: slots.collect(), relayed_loads: BTreeMap::new() }
     }
 
     pub fn relays(&self) -> Relays {
-        self.0
+        self.slots
             .iter()
             .filter(|(_, hot)| !hot.relays.is_empty())
             .map(|(&slot, hot)| (slot, hot.relays.clone()))
@@ -52,21 +57,33 @@ impl HotSlots {
 
     /// Requests a second from all clients.
     pub fn rates(&self) -> impl Iterator<Item = (u16, f64)> {
-        self.0.iter().map(|(&slot, hot)| (slot, hot.rate))
+        self.slots.iter().map(|(&slot, hot)| (slot, hot.rate))
     }
 
     /// The requests a second that each worker takes for hot slots that it does not own.
-    pub fn relayed_loads<'a>(
+    pub fn relayed_loads(&self) -> &BTreeMap<CellId, f64> {
+        &self.relayed_loads
+    }
+
+    fn smooth_relayed_loads(&mut self, mut latest: BTreeMap<CellId, f64>) {
+        for (cell, load) in &mut latest {
+            let mean = self.relayed_loads.get(cell).copied().unwrap_or(0.0);
+            *load = mean + SMOOTHING * (load.min((2.0 * mean).max(LEAST_HOT_RATE)) - mean);
+        }
+        self.relayed_loads = latest;
+    }
+
+    fn sample_relayed_loads<'a>(
         &self,
         reports: impl Iterator<Item = (CellId, &'a Report)>,
         owner: impl Fn(u16) -> Option<CellId>,
     ) -> BTreeMap<CellId, f64> {
         let mut loads = BTreeMap::new();
-        for (cell, report) in reports.filter(|_| !self.0.is_empty()) {
+        for (cell, report) in reports.filter(|_| !self.slots.is_empty()) {
             let relayed = report
                 .busy_slots
                 .iter()
-                .filter(|(slot, _)| self.0.contains_key(slot) && owner(*slot) != Some(cell));
+                .filter(|(slot, _)| self.slots.contains_key(slot) && owner(*slot) != Some(cell));
             loads.insert(cell, relayed.map(|&(_, rate)| f64::from(rate)).sum());
         }
         loads
@@ -79,7 +96,10 @@ impl HotSlots {
         owner: impl Fn(u16) -> Option<CellId>,
         now: Instant,
     ) {
-        let mut rates: BTreeMap<u16, f64> = self.0.keys().map(|&slot| (slot, 0.0)).collect();
+        let relayed_loads = self.sample_relayed_loads(reports.clone(), &owner);
+        let relayed: f64 = relayed_loads.values().sum();
+        self.smooth_relayed_loads(relayed_loads);
+        let mut rates: BTreeMap<u16, f64> = self.slots.keys().map(|&slot| (slot, 0.0)).collect();
         for &(slot, rate) in reports.clone().flat_map(|(_, report)| &report.busy_slots) {
             *rates.entry(slot).or_default() += f64::from(rate);
         }
@@ -88,7 +108,7 @@ impl HotSlots {
         {
             *rate = rate.max(PLAINLY_HOT * LEAST_HOT_RATE);
         }
-        rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.0.contains_key(slot));
+        rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.slots.contains_key(slot));
         if rates.is_empty() {
             return;
         }
@@ -100,17 +120,16 @@ impl HotSlots {
             *loads.entry(report.identity.node).or_default() += f64::from(report.requests_per_second);
         }
         // Owners do not count the reads that relays answer.
-        let relayed: f64 = self.relayed_loads(reports, &owner).values().sum();
         let mean = (loads.values().sum::<f64>() + relayed) / loads.len().max(1) as f64;
         let hot_rate = (HOT * mean).max(LEAST_HOT_RATE);
 
         for (slot, rate) in rates {
-            if rate >= hot_rate && self.0.len() < MOST_HOT_SLOTS && loads.len() > 1 {
-                self.0.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
+            if rate >= hot_rate && self.slots.len() < MOST_HOT_SLOTS && loads.len() > 1 {
+                self.slots.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
             }
-            let Some(hot) = self.0.get_mut(&slot) else { continue };
+            let Some(hot) = self.slots.get_mut(&slot) else { continue };
             if hot.relays.is_empty()
-                && (hot_rate..PLAINLY_HOT * hot_rate).contains(&rate)
+                && (hot_rate..PLAINLY_HOT * HOT * mean).contains(&rate)
                 && now - hot.hot_at < WARMING
             {
                 continue;
@@ -135,7 +154,7 @@ impl HotSlots {
                 );
             }
             if hot.relays.is_empty() {
-                self.0.remove(&slot);
+                self.slots.remove(&slot);
             }
         }
     }
@@ -232,6 +251,17 @@ mod tests {
             assert_eq!(relays_after(&mut hot, &nodes, rate, ms), []);
         }
         assert_eq!(relays_after(&mut hot, &nodes, 45_000, 1000).len(), 8);
+    }
+
+    #[test]
+    fn a_relays_load_follows_its_clients_but_not_a_backlog() {
+        let mut hot = none();
+        let mut load_after = |samples: &[f64]| {
+            samples.iter().for_each(|&sample| hot.smooth_relayed_loads([(1, sample)].into()));
+            hot.relayed_loads()[&1]
+        };
+        assert!(load_after(&[50_000.0; 12]) > 48_000.0);
+        assert!(load_after(&[600_000.0]) < 66_000.0);
     }
 
     #[test]
