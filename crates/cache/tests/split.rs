@@ -56,6 +56,15 @@ fn a_scan_changes_neither_the_split_nor_the_cost_after_it() {
 }
 
 #[test]
+fn a_new_hot_set_is_met_with_pages_while_shortcuts_are_of_no_use() {
+    let workload = Workload { workers: 16, budget_percent: 0.5, skew: 1.2, value_bytes: 32, ..STEADY };
+    let mut worker = warmed(workload, Policy::Adaptive);
+    let before = worker.shares.pages;
+    worker.run(&workload.trace(2, 1, 1));
+    assert!(worker.shares.pages > before, "{:?}", worker.shares);
+}
+
+#[test]
 fn follows_a_lasting_change_of_skew() {
     let skewed = Workload { budget_percent: 0.25, skew: 1.2, ..STEADY };
     let mut worker = warmed(skewed, Policy::Adaptive);

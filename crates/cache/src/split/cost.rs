@@ -1,8 +1,8 @@
 //! Prices a division of the budget in pool verbs per read.
 
-use super::Shares;
 use super::curve::{Curve, Popularity, read_once, read_twice};
 use super::reuse::Reuse;
+use super::{Demand, Shares};
 use crate::Shortcuts;
 use crate::values::entry_bytes;
 
@@ -12,7 +12,7 @@ const SHORTCUT_CREDIT: f64 = 0.95;
 /// For the same reason, an uncached read without its page is charged this many verbs extra.
 const UNPAGED_RISK: f64 = 0.1;
 /// Divisions are priced for the time when the traffic will have lasted this many times as long as it has.
-const OUTLOOK: f64 = 4.0;
+const OUTLOOK: f64 = 2.0;
 /// Of the values' bytes, what is left for entries after ghosts and part-filled segments.
 const USABLE_SHARE: f64 = 15.0 / 16.0;
 /// Of the entries that fill new room, the share that would soon have saved a verb.
@@ -57,13 +57,15 @@ pub(super) struct CostModel {
 }
 
 impl CostModel {
-    pub fn new(popularity: &Popularity, reuse: &Reuse, reads: &Reads, keys: u64, index_bytes: usize) -> Self {
+    /// The same keys have been popular for `age` reads.
+    pub fn new(popularity: &Popularity, reuse: &Reuse, reads: &Reads, age: u64, demand: Demand) -> Self {
+        let Demand { keys, index_bytes, .. } = demand;
         let mean_bytes = ratio(reads.found_bytes, reads.found);
         let curve = |holds| popularity.curve(holds, &reuse.octaves, keys.max(1) as f64, mean_bytes);
         Self {
             by_frequency: curve(read_twice),
             by_recency: curve(read_once),
-            unseen: popularity.unseen_within(reuse.now as f64 * OUTLOOK),
+            unseen: popularity.unseen_within(age as f64 * OUTLOOK),
             entry_bytes: entry_bytes(mean_bytes),
             index_bytes,
             reads: (reads.found + reads.absent) as f64,

@@ -28,6 +28,8 @@ const WORTHWHILE_SHARE: f64 = 0.02;
 const HORIZON_READS_PER_KEY: u64 = 32;
 /// A hit ratio under this share of the usual one means that the traffic has been disturbed.
 const COLLAPSE: f64 = 0.6;
+/// A miss ratio over this many times the usual one, short of a collapse, means that other keys have become popular.
+const SHIFT: f64 = 1.5;
 const HIT_RATIO_NOISE: f64 = 0.02;
 
 /// What told the store where a read's answer was.
@@ -108,6 +110,8 @@ pub struct Split {
     usual_hit_ratio: Option<f64>,
     /// Reads since the hit ratio collapsed.
     disturbed_reads: u64,
+    /// When the popular keys last changed, by `reuse`'s count of reads.
+    shifted_at: u64,
 }
 
 impl Split {
@@ -132,6 +136,7 @@ impl Split {
             regret: 0.0,
             usual_hit_ratio: None,
             disturbed_reads: 0,
+            shifted_at: 0,
         }
     }
 
@@ -185,9 +190,13 @@ impl Split {
         let measured = reads.found > reads.absent / 4;
         let collapsed = measured && hit_ratio < usual * COLLAPSE - HIT_RATIO_NOISE;
         let surged = measured && usual < hit_ratio * COLLAPSE - HIT_RATIO_NOISE;
+        let shifted = measured && 1.0 - hit_ratio > (1.0 - usual) * SHIFT + HIT_RATIO_NOISE;
+        if shifted && !collapsed && self.disturbed_reads == 0 {
+            self.shifted_at = self.reuse.now;
+        }
         self.disturbed_reads = if collapsed { self.disturbed_reads + reads.found } else { 0 };
         if surged || self.disturbed_reads > demand.keys + demand.keys / 8 {
-            (self.reuse, self.usual_hit_ratio) = (Reuse::new(self.watches), None);
+            (self.reuse, self.usual_hit_ratio, self.shifted_at) = (Reuse::new(self.watches), None, 0);
             return None;
         }
         if collapsed {
@@ -198,7 +207,8 @@ impl Split {
         let horizon = demand.keys.max(1).saturating_mul(HORIZON_READS_PER_KEY);
         self.reuse.settle(horizon);
         self.popularity.fit(&self.reuse.octaves, horizon);
-        Some(CostModel::new(&self.popularity, &self.reuse, &reads, demand.keys, demand.index_bytes))
+        let age = self.reuse.now - self.shifted_at + reads.found;
+        Some(CostModel::new(&self.popularity, &self.reuse, &reads, age, demand))
     }
 
     fn reconsider(&mut self, model: &CostModel, page_steps: u32, shares: impl Fn(Division) -> Shares) {
