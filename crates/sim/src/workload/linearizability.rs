@@ -71,6 +71,8 @@ struct Search<'a> {
     /// A hash of the set of operations done.
     done: u64,
     readers_left: FxHashMap<(usize, Content), usize>,
+    /// When the last of those readers was called.
+    last_read: FxHashMap<(usize, Content), Duration>,
     /// Where reads found each token, and how far they saw each list. They spare the search wrong orders.
     places: FxHashMap<Token, u64>,
     known_lengths: [u64; CELLS],
@@ -118,6 +120,13 @@ fn report(problem: &str, history: &[Operation], stuck: &Answered<'_>) -> String 
     })
 }
 
+fn sightings(operation: &Operation) -> impl Iterator<Item = ((usize, Content), Duration)> {
+    operation.steps.iter().filter_map(|&(cell, step)| match step {
+        Step::Saw(content) => Some(((cell, content?), operation.called)),
+        _ => None,
+    })
+}
+
 impl<'a> Search<'a> {
     fn new(history: &'a [Operation], skew_ms: u64, haunting: Haunting) -> Result<Search<'a>, String> {
         let tokens = |operation: &'a Operation| operation.steps.iter().filter_map(|(_, step)| step.token());
@@ -139,6 +148,7 @@ impl<'a> Search<'a> {
             ghosts_used: Vec::new(),
             done: 0,
             readers_left: FxHashMap::default(),
+            last_read: history.iter().flat_map(sightings).collect(),
             places: history.iter().flat_map(|operation| operation.revealed.iter().copied()).collect(),
             known_lengths: [0; CELLS],
             visited: FxHashMap::default(),
@@ -230,7 +240,9 @@ impl<'a> Search<'a> {
                 if next == cells && operation.steps.iter().all(|(_, step)| step.is_read()) {
                     return vec![(Move::Answered(index), next)];
                 }
-                moves.push((*returned, Move::Answered(index), next));
+                if !self.is_premature(index, first_undone, cells, next) {
+                    moves.push((*returned, Move::Answered(index), next));
+                }
             }
             stuck.extend((moves.len() == before).then_some(answered));
         }
@@ -251,6 +263,21 @@ impl<'a> Search<'a> {
         }
         moves.sort_by_key(|&(returned, ..)| returned);
         moves.into_iter().rev().map(|(_, next, cells)| (next, cells)).collect()
+    }
+
+    /// Whether the operation writes something that another must overwrite before its last reader comes.
+    fn is_premature(&self, index: usize, first_undone: usize, before: Cells, after: Cells) -> bool {
+        (0..CELLS).filter(|&cell| before[cell] != after[cell]).any(|cell| {
+            let last_read = after[cell].and_then(|held| self.last_read.get(&(cell, held.content)));
+            let Some(&last_read) = last_read else { return false };
+            let overwrites =
+                |&(at, step): &(usize, Step)| at == cell && matches!(step, Step::Put(..) | Step::Delete);
+            let rivals = (first_undone..).zip(&self.answered[first_undone..]);
+            rivals
+                .take_while(|(_, rival)| rival.operation.called < last_read)
+                .filter(|&(other, rival)| other != index && !rival.done && rival.returned < last_read)
+                .any(|(_, rival)| rival.operation.steps.iter().any(overwrites))
+        })
     }
 
     /// The states that the steps can lead to. A conditional put may or may not find that a value has expired.
@@ -321,78 +348,4 @@ impl<'a> Search<'a> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn saw(token: Token) -> Step {
-        Step::Saw(Some(Content(token, 1)))
-    }
-
-    fn put(token: Token) -> Step {
-        Step::Put(token, None)
-    }
-
-    /// Each row: connection, call and return in milliseconds (0 for no reply), and a step for each cell.
-    fn passes(rows: &[(u64, u64, u64, &[Step])]) -> bool {
-        let operation = |&(connection, called, returned, steps): &(u64, u64, u64, &[Step])| Operation {
-            text: String::new(),
-            steps: steps.iter().copied().enumerate().collect(),
-            revealed: steps
-                .iter()
-                .filter_map(|step| {
-                    if let Step::Saw(Some(Content(token, 1))) = step { Some((*token, 1)) } else { None }
-                })
-                .collect(),
-            connection,
-            called: Duration::from_millis(called),
-            returned: (returned > 0).then(|| Duration::from_millis(returned)),
-        };
-        check(&rows.iter().map(operation).collect::<Vec<_>>(), 5).is_ok()
-    }
-
-    #[test]
-    fn a_read_may_be_old_only_while_the_write_is_under_way() {
-        assert!(passes(&[(1, 1, 2, &[put(1)]), (1, 3, 6, &[put(2)]), (2, 4, 5, &[saw(1)])]));
-        assert!(!passes(&[(1, 1, 2, &[put(1)]), (1, 3, 4, &[put(2)]), (2, 5, 6, &[saw(1)])]));
-        assert!(!passes(&[
-            (1, 1, 2, &[put(1)]),
-            (1, 3, 9, &[put(2)]),
-            (2, 4, 5, &[saw(2)]),
-            (3, 6, 7, &[saw(1)])
-        ]));
-    }
-
-    #[test]
-    fn a_connection_keeps_its_order() {
-        assert!(passes(&[(1, 1, 5, &[put(1)]), (2, 1, 5, &[put(2)]), (3, 6, 7, &[saw(1)])]));
-        assert!(!passes(&[(1, 1, 5, &[put(1)]), (1, 1, 5, &[put(2)]), (3, 6, 7, &[saw(1)])]));
-    }
-
-    #[test]
-    fn an_unanswered_write_happens_at_most_once() {
-        let (delete, absent) = (&[Step::Delete][..], &[Step::Saw(None)][..]);
-        let once = [(1, 1, 0, delete), (2, 2, 3, &[put(1)]), (2, 4, 5, absent)];
-        assert!(passes(&once));
-        assert!(!passes(&[&once[..], &[(2, 6, 7, &[put(2)]), (2, 8, 9, absent)]].concat()));
-        assert!(passes(&[(1, 1, 0, &[put(1)]), (2, 2, 3, absent), (2, 4, 5, &[saw(1)])]));
-    }
-
-    #[test]
-    fn a_refused_write_is_never_read() {
-        assert!(!passes(&[(1, 1, 2, &[saw(1)])]));
-    }
-
-    #[test]
-    fn several_cells_change_together() {
-        assert!(!passes(&[(1, 1, 9, &[put(1), put(2)]), (2, 2, 3, &[saw(1), Step::Saw(None)])]));
-    }
-
-    #[test]
-    fn a_value_expires_near_its_deadline_and_for_good() {
-        let (expiring, absent) = (&[Step::Put(1, Some(WALL_ORIGIN_MS + 50))][..], &[Step::Saw(None)][..]);
-        assert!(passes(&[(1, 1, 2, expiring), (1, 46, 47, absent)]));
-        assert!(!passes(&[(1, 1, 2, expiring), (1, 40, 41, absent)]));
-        assert!(!passes(&[(1, 1, 2, expiring), (1, 60, 61, &[saw(1)])]));
-        assert!(!passes(&[(1, 1, 2, expiring), (1, 46, 47, absent), (2, 48, 49, &[saw(1)])]));
-    }
-}
+mod tests;
