@@ -92,7 +92,7 @@ impl Run<'_> {
         );
         let verdict = world.run();
         // A run that was cut short has requests outstanding, so its history is incomplete.
-        let verdict = verdict.and_then(|()| workload.check(skew_ms));
+        let verdict = verdict.and_then(|()| workload.check(skew_ms, self.sabotage.is_none()));
         Report {
             seed: self.seed,
             verdict,

@@ -8,7 +8,7 @@
 //! so one whose token was revealed is treated as answered by then, and the rest, *ghosts*, lose their tokens,
 //! which makes ghosts with equal steps interchangeable.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -17,7 +17,8 @@ use super::history::{CELLS, Content, Operation, Step, Token};
 use crate::world::WALL_ORIGIN_MS;
 
 const GHOST_TOKEN: Token = 0;
-const MOST_VISITS: usize = 3_000_000;
+const SHORT_SEARCH: usize = 3_000_000;
+const LONG_SEARCH: usize = 150_000_000;
 const OPERATIONS_REPORTED: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,19 +77,34 @@ struct Search<'a> {
     /// Where reads found each token, and how far they saw each list. They spare the search wrong orders.
     places: FxHashMap<Token, u64>,
     known_lengths: [u64; CELLS],
-    visited: FxHashMap<(u64, Cells), Vec<Vec<u16>>>,
+    /// By a hash of the state. A collision could hide an order, but never invent one.
+    visited: FxHashMap<u64, Vec<Vec<u16>>>,
 }
 
-/// `history` is in call order. No wall clock was ever further than `skew_ms` from the truth.
-pub fn check(history: &[Operation], skew_ms: u64) -> Result<(), String> {
+/// What a history is judged by.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// No wall clock was ever further than this from the truth.
+    pub skew_ms: u64,
+    /// The cells are fields of one key, so a connection's order holds across them.
+    pub is_one_key: bool,
+    /// A long search follows if short ones find no order. Overlapping pipelines now and then need that.
+    pub is_thorough: bool,
+}
+
+/// `history` is in call order.
+pub fn check(history: &[Operation], terms: Terms) -> Result<(), String> {
     use Haunting::*;
-    search(history, skew_ms, Never)
-        .or_else(|_| search(history, skew_ms, WhenNeeded))
-        .or_else(|_| search(history, skew_ms, Freely))
+    let within = |most_visits| {
+        search(history, terms, Never, most_visits)
+            .or_else(|_| search(history, terms, WhenNeeded, most_visits))
+            .or_else(|_| search(history, terms, Freely, most_visits))
+    };
+    within(SHORT_SEARCH).or_else(|failure| if terms.is_thorough { within(LONG_SEARCH) } else { Err(failure) })
 }
 
-fn search(history: &[Operation], skew_ms: u64, haunting: Haunting) -> Result<(), String> {
-    let mut search = Search::new(history, skew_ms, haunting)?;
+fn search(history: &[Operation], terms: Terms, haunting: Haunting, most_visits: usize) -> Result<(), String> {
+    let mut search = Search::new(history, terms, haunting)?;
     let mut stack = vec![search.frame(None, 0, Cells::default())];
     let (mut furthest, mut visits) = (0, 0);
     while let Some(frame) = stack.last_mut() {
@@ -97,7 +113,7 @@ fn search(history: &[Operation], skew_ms: u64, haunting: Haunting) -> Result<(),
         }
         furthest = furthest.max(frame.first_undone);
         visits += 1;
-        if visits > MOST_VISITS {
+        if visits > most_visits {
             return Err(report("the search for an order gave up", history, &search.answered[furthest]));
         }
         if let Some((next, cells)) = frame.untried.pop() {
@@ -120,6 +136,10 @@ fn report(problem: &str, history: &[Operation], stuck: &Answered<'_>) -> String 
     })
 }
 
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
 fn sightings(operation: &Operation) -> impl Iterator<Item = ((usize, Content), Duration)> {
     operation.steps.iter().filter_map(|&(cell, step)| match step {
         Step::Saw(content) => Some(((cell, content?), operation.called)),
@@ -128,7 +148,7 @@ fn sightings(operation: &Operation) -> impl Iterator<Item = ((usize, Content), D
 }
 
 impl<'a> Search<'a> {
-    fn new(history: &'a [Operation], skew_ms: u64, haunting: Haunting) -> Result<Search<'a>, String> {
+    fn new(history: &'a [Operation], terms: Terms, haunting: Haunting) -> Result<Search<'a>, String> {
         let tokens = |operation: &'a Operation| operation.steps.iter().filter_map(|(_, step)| step.token());
         let mut revealed_by: FxHashMap<Token, Option<Duration>> =
             history.iter().flat_map(tokens).map(|token| (token, None)).collect();
@@ -141,7 +161,7 @@ impl<'a> Search<'a> {
             }
         }
         let mut search = Search {
-            skew_ms,
+            skew_ms: terms.skew_ms,
             haunting,
             answered: Vec::new(),
             ghosts: Vec::new(),
@@ -161,7 +181,10 @@ impl<'a> Search<'a> {
                 continue;
             };
             let index = search.answered.len();
-            let cells = operation.steps.iter().map(|&(cell, _)| (operation.connection, cell));
+            let cells = operation
+                .steps
+                .iter()
+                .map(|&(cell, _)| (operation.connection, if terms.is_one_key { 0 } else { cell }));
             let after =
                 cells.filter_map(|cell| previous.insert(cell, index)).filter(|&at| at != index).collect();
             search.answered.push(Answered { operation, returned, after, done: false });
@@ -203,7 +226,7 @@ impl<'a> Search<'a> {
             Move::Ghost(class) => self.ghosts_used[class] = self.ghosts_used[class].strict_add_signed(change),
             Move::Answered(index) => {
                 self.answered[index].done = done;
-                self.done ^= BuildHasherDefault::<DefaultHasher>::new().hash_one(index);
+                self.done ^= hash(index);
                 self.count_readers(index, -isize::from(change));
             }
         }
@@ -211,7 +234,7 @@ impl<'a> Search<'a> {
 
     fn frame(&mut self, made_by: Option<Move>, from: usize, cells: Cells) -> Frame {
         let first_undone = from + self.answered[from..].iter().take_while(|answered| answered.done).count();
-        let tried = self.visited.entry((self.done, cells)).or_default();
+        let tried = self.visited.entry(hash((self.done, cells))).or_default();
         // Having spent more ghosts to reach the same place cannot help.
         if tried.iter().any(|used| used.iter().zip(&self.ghosts_used).all(|(then, now)| then <= now)) {
             return Frame { made_by, first_undone, untried: Vec::new() };

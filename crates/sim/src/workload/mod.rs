@@ -14,6 +14,7 @@ pub use client::{Client, Habits};
 
 use crate::world::World;
 use history::{Operation, Token};
+use linearizability::Terms;
 
 pub struct Workload {
     pub world: Rc<World>,
@@ -59,7 +60,10 @@ impl Workload {
         self.histories.borrow().iter().map(Vec::len).sum()
     }
 
-    pub fn check(&self, skew_ms: u64) -> Result<(), String> {
-        self.histories.borrow().iter().try_for_each(|history| linearizability::check(history, skew_ms))
+    pub fn check(&self, skew_ms: u64, is_thorough: bool) -> Result<(), String> {
+        self.histories.borrow().iter().zip(self.groups.iter().cycle()).try_for_each(|(history, group)| {
+            let is_one_key = group.family == Family::Fields;
+            linearizability::check(history, Terms { skew_ms, is_one_key, is_thorough })
+        })
     }
 }

@@ -24,7 +24,11 @@ fn passes(rows: &[(u64, u64, u64, &[Step])]) -> bool {
             called: Duration::from_millis(called),
             returned: (returned > 0).then(|| Duration::from_millis(returned)),
         };
-    check(&rows.iter().map(operation).collect::<Vec<_>>(), 5).is_ok()
+    check(
+        &rows.iter().map(operation).collect::<Vec<_>>(),
+        Terms { skew_ms: 5, is_one_key: false, is_thorough: true },
+    )
+    .is_ok()
 }
 
 #[test]
