@@ -59,6 +59,10 @@ impl Arena {
             free = Some(self.chunks.len());
             self.chunks.push(BytesMut::with_capacity(CHUNK_BYTES));
         }
+        // What a burst has left behind goes, a chunk at a time.
+        if free.is_some_and(|free| free + 1 < self.chunks.len() / 2) {
+            self.chunks.pop_if(|chunk| chunk.try_reclaim(CHUNK_BYTES));
+        }
         let free = free.filter(|_| !hooks::provoke("compute: find no free chunk"));
         self.exhausted = free.is_none();
         self.current = match free {
@@ -85,6 +89,15 @@ mod tests {
         let mut arena = Arena::new(8 * CHUNK_BYTES);
         (0..1000).for_each(|_| drop(piece(&mut arena, 1, 1000)));
         assert_eq!(arena.chunks.len(), 1);
+    }
+
+    #[test]
+    fn the_chunks_of_a_burst_are_given_back() {
+        let mut arena = Arena::new(16 * CHUNK_BYTES);
+        drop(Vec::from_iter((0..2000).map(|_| piece(&mut arena, 1, 1000))));
+        assert_eq!(arena.chunks.len(), 16);
+        (0..2000).for_each(|_| drop(piece(&mut arena, 1, 1000)));
+        assert_eq!(arena.chunks.len(), 3);
     }
 
     #[test]

@@ -14,6 +14,7 @@ const LARGEST_INBOX: usize = 256 << 10;
 const SHARED_PAYLOAD_BYTES: usize = 2 << 10;
 const PIECES_PER_WRITE: usize = 256;
 const LARGEST_IDLE_OUTBOX: usize = 1 << 20;
+const LARGEST_UNTRIMMED: usize = 16 << 10;
 
 /// Received bytes. A slice split off it keeps its whole allocation alive, so allocations are sized to the
 /// recent reads: a quiet connection's slices pin little.
@@ -36,6 +37,17 @@ impl Inbox {
         };
         self.appetite = (self.appetite - self.appetite / 64).max(2 * count).min(LARGEST_INBOX);
         Ok(count)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.bytes.len() < self.bytes.capacity()
+    }
+
+    /// Gives the allocation back if it holds nothing.
+    pub fn trim(&mut self) {
+        if self.bytes.is_empty() && self.allocated > LARGEST_UNTRIMMED {
+            (self.bytes, self.allocated) = (BytesMut::new(), 0);
+        }
     }
 
     fn make_room(&mut self, message_bytes: usize) {
@@ -88,6 +100,13 @@ impl Outbox {
             self.pieces.push_back(self.tail.split().freeze());
         }
         self.pieces.push_back(bytes);
+    }
+
+    /// Gives the allocation back if it holds nothing.
+    pub fn trim(&mut self) {
+        if self.is_empty() && self.tail.capacity() > LARGEST_UNTRIMMED {
+            self.tail = BytesMut::new();
+        }
     }
 
     /// Writes at most `limit` bytes in one system call. Returns the count, zero if the socket is full.

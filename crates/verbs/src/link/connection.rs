@@ -43,6 +43,7 @@ pub struct Connection {
     pub traffic: Rc<Traffic>,
     pub synced_count: Cell<u64>,
     slots: RefCell<Slab<Slot>>,
+    inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
     unanswered: Cell<usize>,
     heard: Cell<bool>,
@@ -175,14 +176,15 @@ impl Connection {
     }
 
     async fn receive(&self, stream: &Stream) -> Result<Infallible, LinkLost> {
-        let (mut inbox, mut message_bytes, mut in_a_row) = (Inbox::default(), 0, 0);
+        let (mut message_bytes, mut in_a_row) = (0, 0);
         loop {
             poll_fn(|context| stream.poll_readable(context)).await;
-            let received = inbox.fill(stream, message_bytes).map_err(|_| LinkLost::Closed)?;
+            let received =
+                self.inbox.borrow_mut().fill(stream, message_bytes).map_err(|_| LinkLost::Closed)?;
             self.traffic.bytes_in.update(|count| count + received as u64);
             self.heard.update(|heard| heard || received > 0);
-            let drained = inbox.bytes.len() < inbox.bytes.capacity();
-            message_bytes = self.deliver_all(&mut inbox.bytes)?;
+            let drained = self.inbox.borrow().has_room();
+            message_bytes = self.deliver_all(&mut self.inbox.borrow_mut().bytes)?;
             in_a_row = if drained { 0 } else { in_a_row + received };
             if in_a_row >= RECEIVE_QUANTUM {
                 in_a_row = 0;
@@ -234,9 +236,17 @@ impl Connection {
             self.queued.until(|| self.unanswered.get() > 0).await;
             tenure_host::sleep(TICK).await;
             silent_ticks = if self.heard.take() { 0 } else { silent_ticks + 1 };
+            self.trim();
         }
         hooks::probe("link: lost to silence");
         Err(LinkLost::Silent)
+    }
+
+    /// A worker has many links, and each would otherwise keep the memory of its greatest burst.
+    fn trim(&self) {
+        self.slots.borrow_mut().shrink_to_fit();
+        self.inbox.borrow_mut().trim();
+        self.outbox.borrow_mut().trim();
     }
 }
 
