@@ -16,9 +16,9 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Memory that a burst has used goes back to the system in a fifth of a second, where the default is ten.
+/// Memory that a burst has used goes back to the system within a second, where the default is ten.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &u8 = &c"dirty_decay_ms:200".to_bytes_with_nul()[0];
+static ALLOCATOR_OPTIONS: &u8 = &c"dirty_decay_ms:1000".to_bytes_with_nul()[0];
 
 /// A durable, elastic key-value store over remote memory that speaks Redis Cluster.
 #[derive(Parser)]
