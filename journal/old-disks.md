@@ -46,3 +46,27 @@ notes checks again, and closes the links if one contradicts them.
 **Accepting a loss raises an incarnation number; it does not erase notes.** Running workers remember the lost
 history too, and would write it back. With a number, their memory is simply outranked, and the disk that was
 given up is refused in its turn if it ever reappears.
+
+## A witness that nobody asked
+
+Notes lag, so after a short rollback some workers admit the disk that others refuse. The first answer was an
+objection on the disk, which workers that saw the restart polled for. That left three ways to a wrong answer:
+
+1. A log can end on a member that is not its home. Its owner could hand it over through the healthy home without
+   touching the old disk, and the receiver would read a shorter log that validates.
+2. A worker that started just after the restart never polled. It could take over from a witness at any later time.
+3. A rollback to before a revocation revived the lease of an owner that had seen nothing.
+
+The `short-log` drill shows the first with the giver's note turned off. The simulator showed the second once a new
+node joined while the witnesses were slow to reconnect, with the heir's check turned off. The third is from reading.
+
+| Option | Why not, or why |
+|---|---|
+| Wait before admitting any new start | It slows every honest restart, and a slow witness still loses. |
+| Put the log's end in the giver's root | It changes a released format, and a short log would look like damage to one partition, not an old disk. |
+| The giver checks each member before it changes the root | The rollback can come between that check and the receiver's read. |
+| The giver leaves a note on the home, and new owners read it | **Chosen.** Every member already has room for notes. A log that is all at home needs none. |
+
+None of the others was built. A handover is now safe whatever the timing: a receiver that sees the giver's root sees
+the note, which was written before it. A takeover cannot be, since its point is that the owner is silent. The heir
+looks for an objection as late as it can, after its wait, which costs it one round trip.

@@ -22,6 +22,11 @@ and hundreds of unanswered writes on one key. Early versions gave up on about on
 thousand. Reads of an appended list now fix each token's place, and the search tries first without
 unanswered writes, then with those that help at once, then with all. A search that gives up counts as a failure.
 
+It gave up once more, on five pipelines that overlapped on one hash. Treating unread values as alike found an order
+in 2.9 million steps, and not placing a write ahead of one that would hide it made that 2.7. Restarts with the
+connections shuffled were built, did not solve that history, and were dropped. Holding a hash's fields to one order,
+as the product does, took it under 50,000. A search fifty times as long is the last resort.
+
 ## Sabotage showed the simulator's blind spots
 
 The first few hundred seeds found nothing wrong with the product, which proved little. Breaking each rule in turn
@@ -30,12 +35,31 @@ things that the simulator never did. Only requests were ever late, never replies
 connections did not overtake each other; and the cache seldom used shortcuts. With those mended, five more were
 caught within 150 seeds.
 
+Six breaks still went unnoticed:
+
+| Break | Why | What catches it now |
+|---|---|---|
+| `S3.word`, `S14.giver` | Any write to the old owner fenced it before it could give a stale read, and no fault aimed at revocations. | Recipe `readers`. `S14.giver` takes a few hundred seeds. |
+| `S4.lease` | The store drops a revoked partition by itself, so the break only slows a successor. | Drill `deposed-writer` |
+| `S5.place` | A stale read must land on the start of another record. | Drill `swept-checkpoint` |
+| `S14.handed` | A second guard: the steward runs one move of a partition at a time, and a takeover ends only when its CAS is settled. So none can land during a handover. | Drill `late-takeover`, which drops a takeover and so breaks that guard too |
+| `S7.victim` | A second guard, below. | Breaking `S8.replay` too |
+
+`S7.victim` lets the cleaner choose the segment that holds the replay point. Its survivors are copies of records
+from before that point, which is right for any victim. The only harm would be to free it, and the list of dead
+segments leaves out the replay point's whatever the checkpoint says (`S8.replay`). Later records in it are found
+through the log's chain, not the segment table. So the break wastes a copy and no more. `S8.replay` does harm alone
+too, so the pair counts only on a seed that `S8.replay` alone passes, which is weaker evidence than the others have.
+
+Drills are weaker in another way: they have no store above them, so they show that one layer keeps its rule, not that
+a client would suffer.
+
 A second blind spot was that every fault was healed before service was checked. Leaving one in place, and asking
 that errors name the damage, found bugs 5 to 9 within minutes.
 
 ## Bugs found
 
-A seed means nothing after the code changes, so three are kept as tests. The rest have only the recipe that
+A seed means nothing after the code changes, so some are kept as tests. The rest have only the recipe that
 reaches them, and some took a thousand seeds or more, which the quick set does not run.
 
 | | What happened | Cause | Kept as |
@@ -55,25 +79,37 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 13 | **Values moved between memory nodes** | A change to the cleaner filled its open segment wherever that was. It lived for four minutes | recipe `full-pool` |
 | 14 | With a 1 s lease, one run in a hundred took over 5 s after a cut from one home | The worker began to test the link only once its lease had lapsed, then waited 1 s, and the planner another | the lasting fault |
 | 15 | A cut from a memory node that held a partition's log, but was not its home, never healed | Workers reported only homes. Now a stuck partition makes its owner test every memory node | recipe `spilled` |
+| 16 | A read got "damaged" although nothing was | The owner had not heard that its checkpoint was committed, and its successor swept the old one | drill `swept-checkpoint` |
+| 17 | **A memory node lost both copies of its superblock** | After a kill, a start trusted a copy that had never been synced, and overwrote the other | `two_kills_and_a_power_cut_leave_a_superblock` |
+| 18 | Over 5 s to serve again, with a 1 s lease | The planner evicted a worker, but its one CAS on the cell never landed. It ignored that live worker for 2 s, and so did not resign when it was cut off itself | `an_evicted_worker_that_beats_on_is_a_squatter_until_its_cell_is_free`, recipe `aftershock` |
+| 19 | **A worker that had admitted an old disk could be given its partitions** | See [old-disks.md](old-disks.md#a-witness-that-nobody-asked) | drill `short-log`, two tests in `old_disks.rs` |
+| 20 | Clients of a refused home were sent to a dead node for ever | The plan changes owner only when it can read the root. The check had passed by luck: its clients never fetched the map first | recipes `flipped-bits`, `empty-disk` |
+| 21 | `accept-loss` failed in a crowded pool | Its cycles met at the reserve, and the loser gave up | recipe `spilled-old-disk` |
+| 22 | An append to a refused disk away from home hid the cause | It went on trying to settle under a healthy lease | recipe `spilled-old-disk` |
+| 23 | A planner that was cut off took 3 s to resign | A change for large fleets counted only a failed link, which takes 2 s. It lived for half an hour | recipe `spilled` |
 
 Bug 14 was at first answered by giving those runs 6.5 s. That was the wrong fix, and hid how common it was: with the limit
 back at 5 s, 38 of 4,521 seeds failed.
 
 Bug 9 is a hole in S15 as designed: notes on other memory nodes lag, and a surviving witness had no way to tell
-anyone. It now writes an objection on the disk itself. A handover in the 50 ms before the others next look could
-still read the rolled-back log; no seed has shown that.
+anyone. It now writes an objection on the disk itself. Bug 19 was what remained of that hole.
+
+## Near misses
+
+A limit that one seed in 27,000 breaks is hard to test a fix against. So `run` names the seeds that took longest to
+serve again, and a recipe (`aftershock`) does nothing but strike a small fleet with a 1 s lease just after it has
+recovered. The slowest runs showed that the real limit was about 4.1 s. A client that asked the old owner just
+before the map changed lost a whole time-out, because an owner that is cut off from its home cannot see its lease
+revoked, and held the request.
+
+| Change | Slowest `aftershock` run |
+|---|---|
+| The owner lets go once the plan names its heir; a receiver stops waiting when a takeover is ordered | 4.30 s of 1,147 |
+| And a lost partition waits at most 0.5 s for its append | 3.89 s of 1,080 |
 
 ## What was run
 
-About 60,000 seeds in all, on a changing tree and a busy machine. The longest run was 27,385 fresh seeds at e19b724, which
-took 2.7 core-hours and reached all 78 probes. The long set of 20 core-hours has not been run. Three seeds failed at that
-commit:
-
-| Seed | Failure | State |
-|---|---|---|
-| 7026099 | A read got "partition 0 is damaged" although nothing was. We think the owner had not heard that its checkpoint was committed, and its successor swept the old one while the lease was still valid. | Damage is now believed only if the root is unchanged. That seed passes with this change alone. |
-| 7007118 | **A memory node lost both copies of its superblock**, after two kills and a power cut in a row. By our reading, a start trusted a copy that had never been synced, and overwrote the other. | A start now syncs first. That changes the seed's run, so it cannot confirm the fix, and there is no directed test. |
-| 7015965 | With a 1 s lease, a takeover followed by a cut took over 5 s to serve again. | Open |
+WHATRUN
 
 ## The model check
 
