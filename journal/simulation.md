@@ -87,6 +87,10 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 21 | `accept-loss` failed in a crowded pool | Its cycles met at the reserve, and the loser gave up | recipe `spilled-old-disk` |
 | 22 | An append to a refused disk away from home hid the cause | It went on trying to settle under a healthy lease | recipe `spilled-old-disk` |
 | 23 | A planner that was cut off took 3 s to resign | A change for large fleets counted only a failed link, which takes 2 s. It lived for half an hour | recipe `spilled` |
+| 24 | **A key read as absent after a rollback** | Its record had been copied to the rolled-back disk. The marker that it had replaced was valid there, and passed for another key's record | `the_marker_that_a_record_replaced_does_not_pass_for_it`, recipe `spilled-old-disk` |
+
+Reading the merge for bug 24 showed one more, which no seed has reached and no test covers. An unreadable record
+stands in for older ones with its hash, and overwriting its own key could drop it, leaving the others absent.
 
 Bug 14 was at first answered by giving those runs 6.5 s. That was the wrong fix, and hid how common it was: with the limit
 back at 5 s, 38 of 4,521 seeds failed.
@@ -109,7 +113,7 @@ revoked, and held the request.
 
 ## What was run
 
-WHATRUN
+About 60,000 seeds found bugs 1 to 18, on a changing tree and a busy machine.
 
 ## The model check
 

@@ -198,7 +198,7 @@ async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Veri
         for (&(location, hash, paged), bytes) in
             records.iter().zip(segments.read_many(&locations, Lane::Bulk).await?.0)
         {
-            let record = Record::decode(&bytes, location.place(id))
+            let record = Record::decode_indexed(&bytes, location.place(id))
                 .filter(|record| {
                     record.value().is_some() && segments.geometry.hash(record.head.key).filed == hash
                 })

@@ -51,6 +51,8 @@ pub(crate) struct Cleaner {
     /// The last cycle had more victims than it could take.
     left_victims: bool,
     sat_out: bool,
+    /// A record's key could not be read, so its entry may now stand for other keys with the same hash.
+    met_unreadable: bool,
 }
 
 impl Default for Cleaner {
@@ -63,6 +65,7 @@ impl Default for Cleaner {
             failure: None,
             left_victims: false,
             sat_out: false,
+            met_unreadable: false,
         }
     }
 }
@@ -162,6 +165,7 @@ impl Partition {
         let outcome = async {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
+            self.cleaner.borrow_mut().met_unreadable |= draft.unreadable;
             if let Some(lost) = lost {
                 self.drop_losses(&mut draft, lost).await?;
             }

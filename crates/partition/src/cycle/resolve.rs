@@ -67,6 +67,10 @@ impl Partition {
         let manifest = &snapshot.checkpoint.manifest;
         let old = snapshot.checkpoint.entries(self.segments(), 0..manifest.pages.len()).await?;
         let mut tail: Vec<_> = snapshot.tail.iter().collect();
+        if self.cleaner.borrow().met_unreadable {
+            // S5: such an entry must outlive its own key, or the others would read as absent.
+            tail.iter_mut().for_each(|newest| newest.had_value = false);
+        }
         tail.sort_unstable_by_key(|newest| newest.hash);
         let groups = group_by_hash(&tail, snapshot.inherited.all(), &old);
 
@@ -177,7 +181,8 @@ impl<'a> Merge<'a> {
         // or a read would return one of them instead of an error.
         let mut shadowed = false;
         for (position, (location, bytes)) in heads.take(group.inherited.len() + group.old.len()).enumerate() {
-            let head = Record::decode(bytes, location.place(self.partition.id)).map(|record| record.head);
+            let head =
+                Record::decode_indexed(bytes, location.place(self.partition.id)).map(|record| record.head);
             let newest = head.is_none_or(|head| {
                 let version = head.fragment.map(|fragment| fragment.version);
                 let earlier = met.iter().find(|(key, _)| *key == head.key).map(|&(_, version)| version);

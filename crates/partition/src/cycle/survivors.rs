@@ -76,7 +76,8 @@ impl Partition {
             let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
             for ((&(_, _, position), location), bytes) in batch.iter().zip(locations).zip(records) {
                 let place = location.place(self.id);
-                match Record::decode(&bytes, place).and_then(|record| Some((record, record.bytes()?))) {
+                match Record::decode_indexed(&bytes, place).and_then(|record| Some((record, record.bytes()?)))
+                {
                     Some((record, bytes)) => {
                         survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
                         add(&self.segments().counters.survivor_bytes, bytes.len());

@@ -166,6 +166,14 @@ impl<'a> Record<'a> {
         })
     }
 
+    /// What an index entry points at: a value or a tombstone. S5: an old copy of a disk may show the marker
+    /// that the record replaced, which is valid there and must not pass for another key's record.
+    #[inline]
+    pub fn decode_indexed(bytes: &'a [u8], place: Place) -> Option<Record<'a>> {
+        Record::decode(bytes, place)
+            .filter(|record| matches!(record.head.kind, Kind::Value | Kind::Tombstone))
+    }
+
     /// A whole, valid record of this kind, as its key and value.
     pub fn decode_as(kind: Kind, bytes: &'a [u8], place: Place) -> Option<(&'a [u8], &'a [u8])> {
         let record = Record::decode(bytes, place).filter(|record| record.head.kind == kind)?;
@@ -283,6 +291,14 @@ mod tests {
             assert!(Record::decode_as(Kind::Value, &damaged, Place(41)).is_none(), "bit {bit}");
         }
         assert!((0..used).all(|cut| Record::decode_as(Kind::Value, &bytes[..cut], Place(41)).is_none()));
+    }
+
+    #[test]
+    fn the_marker_that_a_record_replaced_does_not_pass_for_it() {
+        let mut marker = BytesMut::new();
+        Marker { epoch: 1, stamp: 2 }.encode(Place(41), &mut marker);
+        assert!(Record::decode_indexed(&marker, Place(41)).is_none());
+        assert!(Record::decode_indexed(&sample().1, Place(41)).is_some());
     }
 
     #[test]

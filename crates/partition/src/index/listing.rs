@@ -26,7 +26,8 @@ impl Partition {
                 for (location, bytes) in heads.by_ref().take(same_hash.len()) {
                     let invalid =
                         || Error::damaged(self.id, format_args!("its record at {location} is invalid"));
-                    let head = Record::decode(&bytes, location.place(self.id)).ok_or_else(invalid)?.head;
+                    let head =
+                        Record::decode_indexed(&bytes, location.place(self.id)).ok_or_else(invalid)?.head;
                     if !seen.iter().any(|key| key == head.key) {
                         let key = Bytes::copy_from_slice(head.key);
                         seen.push(key.clone());

@@ -180,7 +180,7 @@ impl Partition {
         records: &[Bytes],
         order: Order,
     ) -> Verdict {
-        let decode = |which: usize| Record::decode(&records[which], locations[which].place(self.id));
+        let decode = |which: usize| Record::decode_indexed(&records[which], locations[which].place(self.id));
         let mut verdict = Verdict::Silent;
         for (which, &location) in locations.iter().enumerate() {
             let Some(record) = decode(which) else {
