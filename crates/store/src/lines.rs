@@ -13,7 +13,7 @@ use std::rc::Rc;
 use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::SmallVec;
-use tenure_host::hooks;
+use tenure_host::{hooks, next_turn, spawn};
 use tenure_partition::{Error, Key, KeyHash, Partition, Value, Write};
 
 use crate::execute::Missing;
@@ -32,6 +32,17 @@ struct Line {
     jobs: SmallVec<[u32; 4]>,
     /// The jobs before this one have left.
     first: usize,
+}
+
+impl Line {
+    /// What the next job may copy, if the value has already served another.
+    #[inline]
+    fn shared_bytes(&self) -> usize {
+        match &self.loaded {
+            Some(Ok(Some(value))) if self.first > 0 => value.bytes.len(),
+            _ => 0,
+        }
+    }
 }
 
 struct Waiting<O> {
@@ -210,6 +221,11 @@ impl<O: Operation> Tenancy<O> {
                 book.lines.crowded_out.push_back(line);
                 continue;
             }
+            if !self.shared.may_copy(book.lines.lines[line as usize].shared_bytes()) {
+                hooks::probe("store: a line of large replies waited for the next turn");
+                self.advance_next_turn(partition, line as usize);
+                continue;
+            }
             let Waiting { mut job, lines } = book.lines.waiting.remove(position);
             match self.execute(book, &mut job) {
                 Ok(dependency) => {
@@ -226,6 +242,17 @@ impl<O: Operation> Tenancy<O> {
                 }
             }
         }
+    }
+
+    #[cold]
+    fn advance_next_turn(self: &Rc<Self>, partition: &Rc<Partition>, line: usize) {
+        let (tenancy, partition) = (self.clone(), partition.clone());
+        spawn(async move {
+            next_turn().await;
+            let mut finished = Finished::new();
+            tenancy.advance(&partition, &mut tenancy.book.borrow_mut(), line, &mut finished);
+            finished.tell(&Outcome::Done);
+        });
     }
 
     fn start_loads(self: &Rc<Self>, lines: &mut Lines<O>, position: usize, missing: &Missing) {

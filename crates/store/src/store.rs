@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
-use tenure_host::{Signal, spawn};
+use tenure_host::{Signal, hooks, next_turn, spawn};
 use tenure_partition::{Claim, Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
@@ -16,6 +16,8 @@ use crate::stats::{Counters, count};
 use crate::tenancy::Tenancy;
 use crate::versions::Versions;
 use crate::{Operation, Outcome};
+
+const COPIED_BYTES_PER_TURN: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -50,6 +52,28 @@ pub(crate) struct Shared {
     pub tick: Cell<u32>,
     pub running_cycles: Cell<usize>,
     pub cycle_ended: Signal,
+    copied_bytes: Cell<usize>,
+}
+
+impl Shared {
+    /// One load can have thousands of readers. Copying a large value for all of them at once would keep the
+    /// worker from its leases and its heartbeat, and load alone must never cause a takeover.
+    #[inline]
+    pub fn may_copy(self: &Rc<Self>, bytes: usize) -> bool {
+        if bytes == 0 || self.copied_bytes.get() >= COPIED_BYTES_PER_TURN {
+            return bytes == 0;
+        }
+        let bytes = if hooks::provoke("store: copy much") { COPIED_BYTES_PER_TURN } else { bytes };
+        self.copied_bytes.update(|copied| copied + bytes);
+        if self.copied_bytes.get() >= COPIED_BYTES_PER_TURN {
+            let shared = self.clone();
+            spawn(async move {
+                next_turn().await;
+                shared.copied_bytes.set(0);
+            });
+        }
+        true
+    }
 }
 
 pub(crate) struct Inner<O> {
@@ -84,6 +108,7 @@ impl<O: Operation> Store<O> {
             tick: Cell::new(0),
             running_cycles: Cell::new(0),
             cycle_ended: Signal::default(),
+            copied_bytes: Cell::new(0),
         };
         let store = Store(Rc::new(Inner {
             shared: Rc::new(shared),
