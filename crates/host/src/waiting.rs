@@ -2,7 +2,10 @@
 //!
 //! Waking a sleeping core costs its waker several microseconds, and on a virtual machine the sleeper can take
 //! a millisecond to run again. So a thread whose events have lately come close together keeps polling for a
-//! moment before it sleeps. A lightly loaded thread never does, and one that polls gives way to any other.
+//! moment before it sleeps. A lightly loaded thread never does.
+//!
+//! A busy thread always finds events, and the kernel would let it keep a shared core for milliseconds. So one
+//! that polls gives way to any other thread after every turn.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -15,6 +18,8 @@ use crate::Instant;
 
 /// The longest that a thread polls, and the longest wait that counts as short.
 const BRIEF: Duration = Duration::from_micros(250);
+/// A thread that keeps the core for longer does not take turns, and giving way to it again would only starve this one.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// One short wait earns one point and one long wait costs this many; a thread polls while it has half the most.
 const LONG_WAIT_PENALTY: u32 = 4;
 const MOST_POINTS: u32 = 64;
@@ -25,6 +30,10 @@ pub(crate) struct Waiter {
 }
 
 impl Waiter {
+    fn is_busy(&self) -> bool {
+        self.points >= MOST_POINTS / 2
+    }
+
     /// Returns when `ready` has events or `due` has come.
     pub fn wait(
         &mut self,
@@ -33,10 +42,17 @@ impl Waiter {
         due: Option<Instant>,
         now: impl Fn() -> Instant,
     ) -> io::Result<()> {
-        let began = now();
+        let mut began = now();
+        if self.is_busy() {
+            std::thread::yield_now();
+            let yielded_at = std::mem::replace(&mut began, now());
+            if began - yielded_at > LONGEST_TURN {
+                self.points = 0;
+            }
+        }
         loop {
             let moment = now();
-            let polls = self.points >= MOST_POINTS / 2 && moment - began < BRIEF;
+            let polls = self.is_busy() && moment - began < BRIEF;
             // mio's own wait rounds time-outs up to a millisecond.
             let patience = if polls { Some(Duration::ZERO) } else { due.map(|due| due - moment) };
             let patience = patience.and_then(|patience| Timespec::try_from(patience).ok());
