@@ -35,6 +35,15 @@ struct Line {
 }
 
 impl Line {
+    /// A hot key's line may never empty, so those that have left are forgotten now and then.
+    #[inline]
+    fn let_first_go(&mut self) {
+        if self.first > self.jobs.len() / 2 + 32 {
+            self.jobs.drain(..std::mem::take(&mut self.first));
+        }
+        self.first += 1;
+    }
+
     /// What the next job may copy, if the value has already served another.
     #[inline]
     fn shared_bytes(&self) -> usize {
@@ -230,7 +239,7 @@ impl<O: Operation> Tenancy<O> {
             match self.execute(book, &mut job) {
                 Ok(dependency) => {
                     for &line in &lines {
-                        book.lines.lines[line as usize].first += 1;
+                        book.lines.lines[line as usize].let_first_go();
                         stirred.extend(next.replace(line));
                     }
                     self.dispatch(partition, book, job, dependency, finished);
