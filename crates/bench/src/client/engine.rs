@@ -26,6 +26,8 @@ const RECONNECT_PAUSE: Micros = 20 * MILLISECOND;
 const SUSPICIOUS_SILENCE: Micros = 100 * MILLISECOND;
 /// A shorter wait is spent polling, because waking from sleep takes about as long.
 const SHORTEST_SLEEP: Micros = 20;
+/// On one machine the server that replies pays for waking the generator, which a real client would not cost it.
+const POLLING: Micros = 100;
 /// A generator that has fallen behind still reads its replies this often.
 const REQUESTS_PER_TURN: usize = 1024;
 
@@ -235,6 +237,14 @@ impl<S: Source> Engine<'_, S> {
     }
 
     fn wait(&mut self, events: &mut Events, until: Micros) -> io::Result<()> {
+        let stop_polling = until.min(self.context.clock.now() + POLLING);
+        while self.exchange.outstanding > 0 && self.context.clock.now() < stop_polling {
+            self.look(events, Some(Duration::ZERO))?;
+            if !events.is_empty() {
+                return Ok(());
+            }
+            std::thread::yield_now();
+        }
         let sleep = until.saturating_sub(self.context.clock.now());
         // The poll's own time-out counts in milliseconds.
         if sleep >= SHORTEST_SLEEP && until != self.timer_set_for {
@@ -244,7 +254,11 @@ impl<S: Source> Engine<'_, S> {
             rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
             self.timer_set_for = until;
         }
-        match self.poll.poll(events, (sleep < SHORTEST_SLEEP).then_some(Duration::ZERO)) {
+        self.look(events, (sleep < SHORTEST_SLEEP).then_some(Duration::ZERO))
+    }
+
+    fn look(&mut self, events: &mut Events, patience: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(events, patience) {
             Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
             result => result,
         }
