@@ -14,12 +14,14 @@
 //! ```
 
 mod client;
+mod config;
 mod fleet;
 mod port;
 mod process;
 mod proxy;
 
 pub use client::{Client, ClientOptions, Reply, SLOTS, SlotRange};
-pub use fleet::{Config, Fleet, NodeId};
+pub use config::Config;
+pub use fleet::{Fleet, NodeId};
 pub use port::Port;
 pub use process::{State, Usage};
