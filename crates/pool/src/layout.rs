@@ -15,7 +15,7 @@ pub const STAMP_BYTES: u32 = 16;
 pub const ROOT_BYTES: u32 = 192;
 pub const RESERVE_BYTES: u32 = 8192;
 pub const CELL_BYTES: u32 = 256;
-pub const PLANNER_BYTES: u32 = 256;
+const PLANNER_BYTES: u32 = 256;
 const ALIGNMENT: u64 = 4096;
 /// A run of partitions is spread over at most this many homes: enough links to carry a node's traffic, and
 /// few enough that its frames fill.

@@ -154,7 +154,7 @@ impl Leases {
             .unwrap_or_else(|| Err(self.0.pool.unreachable(member, LinkLost::Silent)))
     }
 
-    /// Success means that the lease is revoked for good, by this call or an earlier one.
+    /// S14, step 1. Success means that the lease is revoked for good, by this call or an earlier one.
     pub async fn revoke(&self, member: MemberId, id: LeaseId) -> Result<(), PoolError> {
         let pool = &self.0.pool;
         let words = pool.layout().lease_words();

@@ -25,10 +25,10 @@ mod testimony;
 
 pub use error::{AdminError, PoolError, Refusal};
 pub use init::init;
-pub use layout::{CELL_BYTES, Layout, PLANNER_BYTES, RESERVE_BYTES, ROOT_BYTES, SLOTS, STAMP_BYTES};
+pub use layout::{CELL_BYTES, Layout, RESERVE_BYTES, ROOT_BYTES, SLOTS, STAMP_BYTES};
 pub use lease::{CLOCK_RATE_TOLERANCE_PPM, Lease, LeaseId, Leases};
 pub use membership::{accept_loss, add_member, set_address};
-pub use options::{MIN_SEGMENTS_PER_MEMBER, Options};
+pub use options::Options;
 pub use pool::{Lane, Pool};
 pub use records::{FORMAT_VERSION, checksum, checksum_of, fresh_stamp};
 pub use swap::Swapped;

@@ -8,7 +8,7 @@ use tenure_verbs::MAX_VERB_BYTES;
 use crate::{AdminError, Layout, SLOTS};
 
 /// Room for a member's reserve and some data beside it.
-pub const MIN_SEGMENTS_PER_MEMBER: u32 = 32;
+const MIN_SEGMENTS_PER_MEMBER: u32 = 32;
 const MIN_SEGMENTS_PER_PARTITION: u64 = 8;
 const BYTES_PER_PARTITION: u64 = 10_000_000;
 /// A small pool gets smaller partitions, so that several nodes can share it.

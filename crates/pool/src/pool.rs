@@ -146,10 +146,6 @@ impl Pool {
         self.0.layout.board().at(cell)
     }
 
-    pub fn planner_address(&self) -> u64 {
-        self.board_address(self.0.layout.cells)
-    }
-
     /// Its address and length.
     pub fn plan_area(&self) -> (u64, u32) {
         self.0.layout.plan_area()

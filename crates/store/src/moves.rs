@@ -84,7 +84,7 @@ impl<O: Operation> Store<O> {
         arrived: Result<Rc<Partition>, Error>,
     ) -> Result<(), MoveError> {
         match &arrived {
-            Ok(partition) => _ = self.0.claims.borrow_mut().insert(tenancy.id, partition.claim()),
+            Ok(_) => {}
             // It stays, so that its keys get an error that names the cause.
             Err(damage @ Error::Damaged { .. }) => tracing::error!("{damage}"),
             Err(error) => {
@@ -128,6 +128,7 @@ impl<O: Operation> Store<O> {
             return Err(Error::TimedOut("a checkpoint to end").into());
         }
         tenancy.serving().ok_or(MoveError::NotServing)?;
+        // S14: the receiver will not wait, so this worker stops answering before it changes the root.
         if !hooks::sabotaged("S14.giver") {
             tenancy.pause();
         }
@@ -139,7 +140,6 @@ impl<O: Operation> Store<O> {
         }
         // S3: from here on this worker stays silent, whatever becomes of the CAS.
         let claim = partition.hand_over(receiver).await;
-        self.0.claims.borrow_mut().extend(claim.iter().map(|&claim| (tenancy.id, claim)));
         tenancy.depart();
         Ok(claim?)
     }

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
 use tenure_host::{Signal, hooks, next_turn, spawn};
-use tenure_partition::{Claim, Limits, Site};
+use tenure_partition::{Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::budget::Cache;
@@ -81,7 +81,6 @@ pub(crate) struct Inner<O> {
     pub loads: Weak<Loads<O>>,
     /// One that has departed stays until the next round of upkeep.
     pub tenancies: RefCell<FxHashMap<PartitionId, Rc<Tenancy<O>>>>,
-    pub claims: RefCell<FxHashMap<PartitionId, Claim>>,
     pub arrivals: Cell<u32>,
     submissions: Cell<u64>,
 }
@@ -114,7 +113,6 @@ impl<O: Operation> Store<O> {
             shared: Rc::new(shared),
             loads: Loads::start(),
             tenancies: RefCell::default(),
-            claims: RefCell::default(),
             arrivals: Cell::new(0),
             submissions: Cell::new(0),
         }));
@@ -160,11 +158,6 @@ impl<O: Operation> Store<O> {
     /// The partitions that seem to be waiting for a memory node.
     pub fn stuck(&self) -> Vec<PartitionId> {
         self.tenancies().iter().filter(|tenancy| tenancy.is_stuck()).map(|tenancy| tenancy.id).collect()
-    }
-
-    /// The newest claim that this worker wrote or received.
-    pub fn last_claim(&self, partition: PartitionId) -> Option<Claim> {
-        self.0.claims.borrow().get(&partition).copied()
     }
 
     /// Since the partition arrived.

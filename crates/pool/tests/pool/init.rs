@@ -30,8 +30,8 @@ fn every_board_word_has_its_own_stamp() {
     run(async {
         let nodes = initialised(2).await;
         let (pool, mut stamps) = (open(&nodes).await, BTreeSet::new());
-        let cells = (0..8).map(|cell| pool.board_address(cell));
-        for address in cells.chain([pool.planner_address(), pool.plan_area().0]) {
+        let cells = (0..=pool.layout().cells).map(|cell| pool.board_address(cell));
+        for address in cells.chain([pool.plan_area().0]) {
             for member in pool.board_members() {
                 let word = pool.read(member, Lane::Control, address, CELL_BYTES).await.unwrap();
                 assert!(word[..16] != [0; 16] && word[16..] == [0; 240] && stamps.insert(word));
