@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+use tenure_pool::{Lane, PartitionId, Pool};
 
 use crate::Error;
 use crate::authority::Recovery;
@@ -14,6 +14,7 @@ use crate::format::place::{Location, Segment};
 use crate::format::record::{Kind, Record};
 use crate::format::root::Root;
 use crate::segments::Segments;
+use crate::space::all_headers;
 
 const PARTITIONS_AT_ONCE: usize = 8;
 const READS_AT_ONCE: usize = 1024;
@@ -118,26 +119,6 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     Ok(report)
 }
 
-pub(crate) async fn all_headers(segments: &Segments, member: MemberId) -> Result<Vec<Option<Header>>, Error> {
-    segments.pool.link(member, Lane::Bulk).await?;
-    read_headers(segments, member, 0..segments.pool.segment_count(member)).await
-}
-
-async fn read_headers(
-    segments: &Segments,
-    member: MemberId,
-    indices: impl Iterator<Item = u32>,
-) -> Result<Vec<Option<Header>>, Error> {
-    let locations: Vec<_> =
-        indices.map(|index| Segment { member, index, generation: 0 }.at(0, HEADER_BYTES)).collect();
-    let mut headers = Vec::with_capacity(locations.len());
-    for locations in locations.chunks(READS_AT_ONCE) {
-        let read = locations.iter().zip(segments.read_many(locations, Lane::Bulk).await?.0);
-        headers.extend(read.map(|(location, bytes)| Header::decode(&bytes, member, location.segment.index)));
-    }
-    Ok(headers)
-}
-
 async fn verify_live(segments: &Segments, id: PartitionId) -> Result<Verified, Error> {
     for _ in 0..ATTEMPTS {
         let root = segments.read_root(id).await?;
@@ -214,15 +195,4 @@ async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Veri
         ));
     }
     Ok(Verified { epoch: root.claim.epoch, logged_records: logged.all().len(), recovery })
-}
-
-/// An estimate, from up to a thousand headers, of the segments that are neither free nor reserved.
-pub async fn used_segments(pool: &Pool, member: MemberId) -> Result<u32, Error> {
-    pool.link(member, Lane::Bulk).await?;
-    let total = pool.segment_count(member);
-    let indices = (0..total).step_by((total as usize).div_ceil(READS_AT_ONCE));
-    let headers = read_headers(&Segments::new(pool.clone()), member, indices).await?;
-    let unused = |header: &Header| matches!(header.state, State::Free | State::Reserved);
-    let used = headers.len() - headers.iter().flatten().filter(|header| unused(header)).count();
-    Ok((used as u64 * u64::from(total) / headers.len() as u64) as u32)
 }

@@ -30,7 +30,7 @@ mod segments;
 mod space;
 
 pub use authority::{Arrival, Offering};
-pub use check::{Report, SpaceReport, check, used_segments};
+pub use check::{Report, SpaceReport, check};
 pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::Review;
@@ -42,3 +42,4 @@ pub use partition::{Partition, Site, Value};
 pub use prepare::format_member;
 pub use salvage::accept_loss;
 pub use segments::Counters;
+pub use space::used_segments;

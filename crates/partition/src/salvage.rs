@@ -14,7 +14,6 @@ use tenure_host::{now, sleep};
 use tenure_pool::{Lane, Leases, MemberId, PartitionId, Pool};
 
 use crate::authority::Recovery;
-use crate::check::all_headers;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::manifest::Manifest;
 use crate::format::root::Root;
@@ -22,6 +21,7 @@ use crate::index::Checkpoint;
 use crate::log::Replay;
 use crate::segments::{Cursor, RETRY_PAUSE};
 use crate::space::Claimant;
+use crate::space::all_headers;
 use crate::{Error, Site};
 
 /// The lost disk may have seen epochs that no segment header records.

@@ -32,10 +32,6 @@ pub struct Counters {
     pub segments_freed: Cell<u64>,
 }
 
-pub(crate) fn add(counter: &Cell<u64>, amount: usize) {
-    counter.set(counter.get() + amount as u64);
-}
-
 /// The end of what has been written to a segment.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Cursor {
@@ -46,6 +42,7 @@ pub(crate) struct Cursor {
 
 impl Cursor {
     /// Ends `bytes`, which are to be written here, with a new marker, and returns the cursor after that.
+    /// S2: its stamp is fresh, so a CAS that expects any earlier marker fails, however late it arrives.
     pub fn advance(self, partition: PartitionId, epoch: u32, bytes: &mut BytesMut) -> Cursor {
         let stamp = if hooks::sabotaged("S2") { self.marker.stamp } else { tenure_host::random() };
         let epoch = if hooks::sabotaged("S2") { self.marker.epoch } else { epoch };
@@ -225,7 +222,7 @@ impl Segments {
         piece: &Piece,
         link: &Link,
     ) -> impl Future<Output = Result<bool, tenure_verbs::LinkLost>> + use<> {
-        add(&self.counters.bytes_written, piece.bytes.len());
+        self.counters.bytes_written.update(|total| total + piece.bytes.len() as u64);
         let address = self.address(piece.at.segment, piece.at.offset);
         link.cas(address, piece.bytes.len() as u32, &piece.at.marker_bytes(partition), piece.bytes.clone())
     }

@@ -19,7 +19,7 @@ use crate::format::place::{Location, Place, Pointer, Segment, StoredLocation, UN
 use crate::format::record::{Head, Kind};
 use crate::format::root::Root;
 use crate::index::Checkpoint;
-use crate::segments::{Cursor, add};
+use crate::segments::Cursor;
 use crate::space::Claimed;
 use crate::{Error, Partition};
 
@@ -137,7 +137,7 @@ impl Partition {
             self.site.space.note_gain(dead.len() - written.len());
         }
         self.site.space.free(dead);
-        add(&self.segments().counters.checkpoints, 1);
+        self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
     }
 
@@ -247,6 +247,7 @@ impl Partition {
         log.chain.forget_before(snapshot.chain.open_slot());
         log.records -= snapshot.records;
 
+        // S6: a shortcut counts only for its own checkpoint, so each one follows its record or is dropped.
         if index.shortcuts.bytes() > 0 {
             let moves: FxHashMap<_, _> = moves.collect();
             index.shortcuts.retarget(|packed| {

@@ -9,7 +9,6 @@ use super::spool::Spool;
 use crate::format::manifest::Holding;
 use crate::format::place::{Place, Pointer, Segment};
 use crate::format::record::{self, Record};
-use crate::segments::add;
 use crate::{Error, Partition};
 
 // Bound the buffers on both sides, and the time for which one read holds up requests.
@@ -80,7 +79,7 @@ impl Partition {
                 {
                     Some((record, bytes)) => {
                         survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
-                        add(&self.segments().counters.survivor_bytes, bytes.len());
+                        self.segments().counters.survivor_bytes.update(|total| total + bytes.len() as u64);
                     }
                     // It stays, and keeps its segment, so that reading it goes on giving an error.
                     None => hooks::probe("cycle: a victim's record was unreadable"),

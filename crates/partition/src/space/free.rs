@@ -11,7 +11,7 @@ use tenure_verbs::{Link, LinkLost};
 use super::Space;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::Segment;
-use crate::segments::{RETRY_PAUSE, add};
+use crate::segments::RETRY_PAUSE;
 
 /// A crash strands the segments that are condemned but whose write is unsent, so these are capped. They
 /// stay so for one commit, and a lower cap would make freeing the limit on writes when commits are slow.
@@ -98,7 +98,7 @@ impl Space {
         if won? {
             let header = Header::fresh(state);
             link.write(address, self.segments.geometry.segment_bytes as u32, encoded(header)).await?;
-            add(&self.segments.counters.segments_freed, 1);
+            self.segments.counters.segments_freed.update(|total| total + 1);
             if state == State::Free {
                 self.note_free(member, index, header);
             }

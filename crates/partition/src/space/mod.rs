@@ -5,6 +5,7 @@
 //! full each memory node is, and sweeps up what crashes have left behind.
 
 mod free;
+mod headers;
 mod reserve;
 mod survey;
 mod throttle;
@@ -20,6 +21,8 @@ use futures_util::future::join_all;
 use tenure_host::{Signal, hooks, now, spawn, timeout};
 use tenure_pool::{Lane, MemberId, PartitionId, Swapped};
 
+pub(crate) use self::headers::all_headers;
+pub use self::headers::used_segments;
 pub(crate) use self::reserve::quota;
 use self::survey::Knowledge;
 use self::throttle::Throttle;

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks, random_below, sleep, spawn};
 use tenure_pool::{Lane, MemberId};
-use tenure_verbs::Link;
 
 use super::Space;
 use crate::Partition;
-use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::header::{Header, State};
 use crate::format::place::Segment;
 
 /// The estimates rest on about this many of the latest headers.
@@ -119,23 +118,6 @@ impl Space {
         }
         let space = self.clone();
         spawn(async move { _ = space.survey(member, owed.min(WINDOW)).await });
-    }
-
-    /// Reads these headers on one link. An invalid one comes back as `None`.
-    pub(super) async fn read_headers(
-        &self,
-        member: MemberId,
-        indices: &[u32],
-    ) -> Option<(Link, Vec<Option<Header>>)> {
-        let pool = &self.segments.pool;
-        let link = pool.link(member, Lane::Request).await.ok()?;
-        let read = |&index: &u32| link.read(pool.segment_address(member, index), HEADER_BYTES as u32);
-        let reads: Vec<_> = indices.iter().map(read).collect();
-        let mut headers = Vec::with_capacity(indices.len());
-        for (&index, read) in indices.iter().zip(reads) {
-            headers.push(Header::decode(&read.await.ok()?, member, index));
-        }
-        Some((link, headers))
     }
 
     /// Reads the next `count` headers and acts on them. `None` if the node cannot be reached.

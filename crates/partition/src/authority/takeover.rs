@@ -1,0 +1,70 @@
+//! S14: taking a partition from an owner that is dead or silent, and may still be answering.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Instant, hooks, now, sleep_until, timeout};
+use tenure_pool::PartitionId;
+
+use super::Recovery;
+use crate::format::root::Root;
+use crate::{Error, Partition, Site};
+
+const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A partition that has been taken over. It must neither serve nor be handed on until it has [settled].
+///
+/// [settled]: Arrival::settle
+pub struct Arrival {
+    pub partition: Rc<Partition>,
+    serve_from: Instant,
+}
+
+impl Arrival {
+    pub async fn settle(self) -> Result<Rc<Partition>, Error> {
+        // S14, step 4: until then the previous owner may still be answering.
+        sleep_until(self.serve_from).await;
+        // S15: it may also have been silent because it refuses a disk, and has had this long to say so.
+        let heeded = timeout(WITNESS_PATIENCE, self.partition.heed_witnesses()).await;
+        heeded.ok_or(Error::TimedOut("the notes on a memory node"))?.map(|()| self.partition)
+    }
+}
+
+impl Site {
+    /// Takes the partition, unless its epoch is past `seen_epoch`.
+    pub async fn take_over(self: &Rc<Self>, id: PartitionId, seen_epoch: u32) -> Result<Arrival, Error> {
+        let (segments, home) = (&self.segments, self.segments.pool.home(id));
+        let lease = self.leases.hold(home).await?;
+        loop {
+            let old = segments.read_root(id).await?;
+            if old.claim.epoch > seen_epoch {
+                return Err(Error::Deposed);
+            }
+            let root = old.passed_to(Some(lease.id()), false);
+            match self.seize(id, &old, &root).await {
+                Err(Error::Deposed) => hooks::probe("authority: the root changed during a takeover"),
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    // A root that names this very lease may come from a takeover whose wait never ended.
+                    let must_wait = old.claim.owner.is_some() && !hooks::sabotaged("S14.wait");
+                    let serve_from =
+                        now() + if must_wait { self.leases.takeover_wait() } else { Duration::ZERO };
+                    return Ok(Arrival {
+                        partition: Recovery::finish(None, self, id, root, lease).await?,
+                        serve_from,
+                    });
+                }
+            }
+        }
+    }
+
+    /// S14, steps 1 and 2: revokes the lease that `old` names, and replaces exactly that root.
+    pub(crate) async fn seize(&self, id: PartitionId, old: &Root, new: &Root) -> Result<(), Error> {
+        if let Some(owner) = old.claim.owner.filter(|&owner| Some(owner) != new.claim.owner)
+            && !hooks::sabotaged("S14.revoke")
+        {
+            self.leases.revoke(self.segments.pool.home(id), owner).await?;
+        }
+        self.segments.swap_root(id, old, new).await
+    }
+}

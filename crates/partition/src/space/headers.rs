@@ -1,0 +1,63 @@
+//! Reading segment headers. An invalid one comes back as `None`.
+
+use tenure_pool::{Lane, MemberId, Pool};
+use tenure_verbs::Link;
+
+use super::Space;
+use crate::Error;
+use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::place::Segment;
+use crate::segments::Segments;
+
+const HEADERS_AT_ONCE: usize = 1024;
+
+impl Space {
+    /// Also returns the one link that they were read on, since a free must go on over that link (S9).
+    pub(super) async fn read_headers(
+        &self,
+        member: MemberId,
+        indices: &[u32],
+    ) -> Option<(Link, Vec<Option<Header>>)> {
+        let pool = &self.segments.pool;
+        let link = pool.link(member, Lane::Request).await.ok()?;
+        let read = |&index: &u32| link.read(pool.segment_address(member, index), HEADER_BYTES as u32);
+        let reads: Vec<_> = indices.iter().map(read).collect();
+        let mut headers = Vec::with_capacity(indices.len());
+        for (&index, read) in indices.iter().zip(reads) {
+            headers.push(Header::decode(&read.await.ok()?, member, index));
+        }
+        Some((link, headers))
+    }
+}
+
+/// An estimate, from up to a thousand headers, of the segments that are neither free nor reserved.
+pub async fn used_segments(pool: &Pool, member: MemberId) -> Result<u32, Error> {
+    pool.link(member, Lane::Bulk).await?;
+    let total = pool.segment_count(member);
+    let indices = (0..total).step_by((total as usize).div_ceil(HEADERS_AT_ONCE));
+    let headers = read_in_bulk(&Segments::new(pool.clone()), member, indices).await?;
+    let unused = |header: &Header| matches!(header.state, State::Free | State::Reserved);
+    let used = headers.len() - headers.iter().flatten().filter(|header| unused(header)).count();
+    Ok((used as u64 * u64::from(total) / headers.len() as u64) as u32)
+}
+
+pub(crate) async fn all_headers(segments: &Segments, member: MemberId) -> Result<Vec<Option<Header>>, Error> {
+    segments.pool.link(member, Lane::Bulk).await?;
+    read_in_bulk(segments, member, 0..segments.pool.segment_count(member)).await
+}
+
+/// For an operator's commands: out of the way of requests, and over as many connections as it takes.
+async fn read_in_bulk(
+    segments: &Segments,
+    member: MemberId,
+    indices: impl Iterator<Item = u32>,
+) -> Result<Vec<Option<Header>>, Error> {
+    let locations: Vec<_> =
+        indices.map(|index| Segment { member, index, generation: 0 }.at(0, HEADER_BYTES)).collect();
+    let mut headers = Vec::with_capacity(locations.len());
+    for locations in locations.chunks(HEADERS_AT_ONCE) {
+        let read = locations.iter().zip(segments.read_many(locations, Lane::Bulk).await?.0);
+        headers.extend(read.map(|(location, bytes)| Header::decode(&bytes, member, location.segment.index)));
+    }
+    Ok(headers)
+}
