@@ -99,6 +99,8 @@ pub struct SecondFigures<'a> {
     pub failed: u64,
     pub get: Percentiles,
     pub set: Percentiles,
+    /// Without the hot keys, if there are any.
+    pub ordinary_get_p99_ms: Wait,
     pub excused_get_p99_ms: Wait,
     pub excused_set_p99_ms: Wait,
     pub nodes: usize,
@@ -234,7 +236,7 @@ fn mean(loads: &[NodeLoad], nodes: usize) -> f64 {
 }
 
 fn second_figures(measurement: &Measurement, index: usize) -> SecondFigures<'_> {
-    let Second { answered, all, judged, .. } = &measurement.timing.seconds[index];
+    let Second { answered, all, ordinary, judged, .. } = &measurement.timing.seconds[index];
     let loads = measurement.timing.loads_in(index * TICKS_PER_SECOND, TICKS_PER_SECOND);
     let busiest = loads.iter().map(|load| load.answers as f64).reduce(f64::max);
     SecondFigures {
@@ -242,6 +244,7 @@ fn second_figures(measurement: &Measurement, index: usize) -> SecondFigures<'_> 
         failed: failures(all),
         get: Percentiles::of(&all.reads),
         set: Percentiles::of(&all.writes),
+        ordinary_get_p99_ms: Wait(ordinary.reads.quantile(0.99)),
         excused_get_p99_ms: Wait(judged.reads.quantile(0.99)),
         excused_set_p99_ms: Wait(judged.writes.quantile(0.99)),
         nodes: loads.len(),
