@@ -41,8 +41,29 @@ One 32-core virtual machine, of which the audit had 16 to 24 cores, shared with 
 | 33 cuts of 7 s: one-way, two-way and flapping | 6ef2447 | 3.2 million answers, all explained. Longest wait 4.2 s. |
 | 40 power cuts, and 8 disk stalls of 2 s | 6ef2447 | 3.1 million answers, all explained. Longest wait 2.1 s, outages aside. |
 | Three power cuts, on disks that ignore syncs | 43b4c19 | Fails, as it must: the disks came back empty, and were refused. |
+| 44 more cuts, 26 of them flapping | 2ba9eb4 | 4.4 million answers, all explained. Longest wait 4.3 s. |
+| The scenarios, once each | 3db1b48 | All 24 pass. 2.5 million answers. Longest wait 3.05 s, in the full pool. |
 
-The waits nearest the limit, 3 to 4.2 s, come when a compute node loses its link to just one memory node.
+The waits nearest the limit, 3 to 4.3 s, come when a compute node loses its link to just one memory node, or its links flap.
+
+### On separate virtual machines
+
+Commit 2ba9eb4, on three memory nodes, four compute nodes of one core, and a machine for the clients, about 2 ms apart. Each
+row is one run of about two minutes, beside 10,000 requests a second from `tenure bench`, which saw no wrong answer either.
+`tenure check` found the pool sound after each.
+
+| Faults | Answers, all explained | Unknown writes | Longest wait, outages aside |
+|---|---|---|---|
+| Power loss of one memory node, all of them, one compute node, all of them, and everything; a pause | 681,000 | 578 | 2.1 s |
+| Partitions, one-way and two-way; up to 5% loss, with delay and reordering | 758,000 | 695 | 2.7 s |
+| A disk held to 100 operations a second; a full disk; wall clocks 8 s fast and slow | 861,000 | 102 | 1.1 s |
+
+**During the partitions the benchmark's longest wait was 6.5 s, and that was not traced.** Its client leaves a silent node only
+when the slot map drops that node, so it lacks the reply time-out that the 5 s assume. It also gave up on 2,063 requests in the
+first run, where everything was down for 9.4 s.
+
+The skew took effect: judged as if the clocks agreed, the third record has 624 violations. Power loss on these machines
+keeps `O_DIRECT` writes, so it tests less of a memory node than `scripts/audit-power.sh` does.
 
 ## Faults that it found
 
@@ -51,8 +72,8 @@ None was a wrong value or a lost write.
 | Fault | Evidence | Now |
 |---|---|---|
 | A compute node that was waiting for its pool said `LOADING`. | It is not among the documented retry hints. | It says `CLUSTERDOWN`. |
-| Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | Open |
-| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | Open |
+| Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | A turn copies a bounded amount. It spent at most 0.09 s in 12 runs. |
+| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | Open at 3db1b48. |
 
 ## Two tests that were wrong
 
@@ -90,10 +111,8 @@ It also found that a wait ended at the first answered read, so writes could have
 
 ## What it has not seen
 
-- **Separate virtual machines.** None could be had. Network namespaces on one kernel stand in for them.
 - **A real disk losing power.** `scripts/audit-power.sh` drops a simulated disk cache under ext4, just after killing the node.
   Only the simulator and the memory node's storage tests tear writes.
-- **Random loss, delay and reordering.** This kernel has no `netem`. Links that flap stand in for them.
-- **Clocks that run at different rates.** The audit only offsets wall clocks, by ten minutes each way.
+- **Clocks that run at different rates.** The audit only offsets wall clocks, by up to ten minutes each way.
 - **The latency of unaffected keys.** The tests allow them no error, but assert nothing about speed. `tenure bench` measures it.
 - **TLS, RESP3 and the rotation of credentials.**
