@@ -24,8 +24,10 @@ const ABSTENTION: Duration = Duration::from_secs(1);
 const ALERT: Duration = Duration::from_millis(500);
 
 /// Polls that the whole fleet may send in a tick. Three memory nodes answer them all, so in a larger fleet
-/// each worker polls less often, down to once a beat, when the poll travels in the beat's frame.
+/// each worker polls less often, down to once a beat.
 const FLEET_POLLS_A_TICK: usize = 128;
+/// With more workers than this, each beat goes to one of those memory nodes, not to all.
+const LARGE_FLEET: usize = 256;
 
 /// Once the planner has been silent this long, the other workers of its node are listened to as well. Any
 /// that is then as long silent falls with it, since a process usually freezes whole.
@@ -73,6 +75,9 @@ pub async fn follow(shared: Rc<Shared>) {
             .is_some_and(|planner| view.watched_by(shared.node).any(|node| node.id == planner.identity.node));
         let alert = changed_at.elapsed() < ALERT;
         let period = if watchful { TICK } else { poll_period(view.plan.workers.len(), alert) };
+        // Each follower reads one copy of the planner's cell, so the planner beats on all.
+        let is_large = view.plan.workers.len() > LARGE_FLEET || hooks::provoke("control: beat in turns");
+        shared.heartbeat.takes_turns.set(is_large && !shared.is_planner());
         drop(view);
         shared.ticker.next(period).await;
     }
@@ -221,7 +226,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_larger_fleet_polls_less_often_until_polls_ride_on_beats() {
+    fn a_larger_fleet_polls_less_often_down_to_once_a_beat() {
         let periods =
             |alert| [24, 128, 256, 384, 16_384].map(|workers| poll_period(workers, alert).as_millis());
         assert_eq!(periods(true), [25, 25, 50, 100, 100]);

@@ -1,7 +1,7 @@
-//! This worker's cell: claiming one, beating it on every member, and giving it up.
+//! This worker's cell: claiming one, beating it, and giving it up.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,6 +30,10 @@ pub struct Heartbeat {
     /// What the next beat will say.
     pub report: RefCell<Report>,
     beat: Cell<u32>,
+    /// The members that are owed no beat, longest waiting first.
+    resting: RefCell<VecDeque<MemberId>>,
+    /// Whether a routine beat goes to only one member. Whoever judges this worker must then read them all.
+    pub takes_turns: Cell<bool>,
     retired: Cell<bool>,
     clock: Cell<BeatClock>,
     landings: RefCell<BTreeMap<MemberId, Landing>>,
@@ -45,6 +49,8 @@ impl Heartbeat {
             seat: Cell::new(None),
             report: RefCell::new(report),
             beat: Cell::new(0),
+            resting: RefCell::default(),
+            takes_turns: Cell::new(false),
             retired: Cell::new(false),
             clock: Cell::default(),
             landings: RefCell::default(),
@@ -78,7 +84,19 @@ impl Heartbeat {
         self.landed_at.get().is_some_and(|then| then.elapsed() < FATAL_SILENCE)
     }
 
+    /// On every member.
     pub fn beat_now(&self) {
+        self.resting.borrow_mut().clear();
+        self.next_beat();
+    }
+
+    /// A member that is slow or down is not resting, so its turns go to the others.
+    fn beat_in_turn(&self) {
+        self.resting.borrow_mut().pop_front();
+        self.next_beat();
+    }
+
+    fn next_beat(&self) {
         self.beat.set(self.beat.get().wrapping_add(1));
         self.progress.notify();
     }
@@ -112,8 +130,12 @@ impl Heartbeat {
         while !self.retired.get() {
             if self.seat.get().is_none() {
                 self.join(&leases).await;
+                self.beat_now();
+            } else if self.takes_turns.get() {
+                self.beat_in_turn();
+            } else {
+                self.beat_now();
             }
-            self.beat_now();
             ticker.next(BEAT).await;
         }
     }
@@ -141,12 +163,15 @@ impl Heartbeat {
 
     /// Each member has a task of its own, so that a slow one delays no beat to the others.
     async fn beat_on(self: Rc<Self>, member: MemberId) {
-        let (mut sent, mut written, mut failed) = (0, None, false);
+        let (mut written, mut failed) = (None, false);
         loop {
-            self.progress.until(|| self.beat.get() != sent).await;
+            self.progress.until(|| !self.resting.borrow().contains(&member)).await;
             let beat = self.beat.get();
             match self.send(member, beat, &mut written, failed).await {
-                Ok(true) => (sent, failed) = (beat, false),
+                Ok(true) => {
+                    failed = false;
+                    self.resting.borrow_mut().extend((self.beat.get() == beat).then_some(member));
+                }
                 Ok(false) => {}
                 Err(_) => {
                     failed = true;
