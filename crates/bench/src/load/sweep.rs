@@ -11,15 +11,19 @@ use crate::history::{History, Kind, Micros, Outcome, Record, WriteId};
 struct Pass {
     positions: StepBy<Range<u64>>,
     window: usize,
+    is_filling: bool,
 }
 
 impl Pass {
     fn new(length: u64, thread: usize, threads: usize, window: usize) -> Self {
-        Self { positions: (thread as u64..length).step_by(threads), window }
+        Self { positions: (thread as u64..length).step_by(threads), window, is_filling: true }
     }
 
     fn next(&mut self, now: Micros, outstanding: usize, kind: Kind, key: impl Fn(u64) -> u32) -> Next {
-        if outstanding >= self.window {
+        // Sending one request for each reply would give every request a packet of its own in a large cluster.
+        self.is_filling =
+            if self.is_filling { outstanding < self.window } else { outstanding <= self.window / 2 };
+        if !self.is_filling {
             return Next::WaitUntil(Micros::MAX);
         }
         self.positions.next().map_or(Next::Finished, |position| Next::Request {
