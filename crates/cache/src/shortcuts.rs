@@ -63,16 +63,6 @@ impl Shortcuts {
         set.0[way] = tag << PAYLOAD_BITS | payload;
     }
 
-    pub fn remove(&mut self, hash: u32) {
-        let tag = tag_of(hash);
-        if let Some(set) = self.set_of(tag)
-            && let Some(way) = set.way_of(tag)
-        {
-            set.0.copy_within(way + 1.., way);
-            set.0[WAYS - 1] = EMPTY;
-        }
-    }
-
     /// Takes the largest size within `bytes` that the allocator does not round up, and keeps the most
     /// valued shortcuts that fit.
     pub fn resize(&mut self, bytes: usize) {

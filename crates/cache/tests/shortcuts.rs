@@ -36,13 +36,7 @@ fn returns_only_the_latest_payload() {
                 shortcuts.resize(bytes);
                 assert!(shortcuts.bytes() <= bytes);
             }
-            1..10 => {
-                shortcuts.remove(hash(key as u64));
-                latest[key] = None;
-            }
-            10..50 => {
-                shortcuts.insert(hash(key as u64), *latest[key].insert(random.random_range(0..1 << 40)))
-            }
+            1..50 => shortcuts.insert(hash(key as u64), *latest[key].insert(random.random_range(0..1 << 40))),
             _ => {
                 let payload = shortcuts.get(hash(key as u64));
                 assert!(payload.is_none() || payload == latest[key]);

@@ -28,7 +28,7 @@ pub struct HotKey {
 }
 
 impl HotKey {
-    pub fn requests(&self) -> u32 {
+    fn requests(&self) -> u32 {
         self.reads + self.writes
     }
 

@@ -52,7 +52,7 @@ impl Holder for StoreHolder {
     }
 
     async fn hand_over(&self, partition: PartitionId, patience: Duration) -> Result<(), MoveError> {
-        self.store.hand_over(partition, patience).await.map(drop)
+        self.store.hand_over(partition, patience).await
     }
 
     async fn release(&self, partition: PartitionId) -> Result<(), MoveError> {

@@ -10,7 +10,7 @@
 //!    `routing::placement` either redirects the client or admits it, as an `Operation`.
 //! 3. `routing::lanes` gives the operation to this worker's store, or to a `forward` channel that leads to a
 //!    sibling thread or another node, or holds it until someone serves its partition.
-//! 4. The store executes it, which encodes the reply. `client` writes the turn's replies in one system call.
+//! 4. `tenure_store` executes it, which encodes the reply. `client` writes the turn's replies in one system call.
 
 mod arena;
 mod client;

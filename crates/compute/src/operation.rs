@@ -91,7 +91,7 @@ impl Operation {
         })
     }
 
-    pub fn is_abandoned(&self) -> bool {
+    fn is_abandoned(&self) -> bool {
         matches!(&self.origin, Origin::Client(connection, _) if connection.is_closed())
     }
 

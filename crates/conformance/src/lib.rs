@@ -1,6 +1,6 @@
 //! Test support: does Tenure answer as Valkey does?
 //!
-//! A [`Script`] draws commands, valid and not, from a seed. [`compare`] sends them to two [`Server`]s: a real
+//! A [`Script`] draws commands, valid and not, from a seed. [`compare()`] sends them to two [`Server`]s: a real
 //! [`Valkey`], and either a [`Model`] (the command crate over a map) or a [`Connection`] to a real cluster.
 //! Everything here panics on failure.
 

@@ -10,8 +10,8 @@
 //!                                                     image file
 //! ```
 //!
-//! [`run`] is the whole process. [`serve`] is the same node over any [`Disk`], which is how the simulator
-//! runs it.
+//! [`start`] is the node on the real machine. [`serve`] is the same node over any [`Disk`], which is how the
+//! simulator runs it.
 
 mod disk;
 mod error;

@@ -5,11 +5,11 @@
 //!   └────> replay point ──> log segment ──> log segment ──> open segment ... tail marker
 //! ```
 //!
-//! - [`log`] appends batches by CAS on the tail marker, and replays them for a new owner.
-//! - [`index`] finds a key: the owner's tail first, then what it inherited, then the checkpoint's pages.
-//! - [`cycle`] cleans segments and writes the next checkpoint.
-//! - [`space`] claims and frees segments, and sweeps up orphans.
-//! - [`authority`] changes owners.
+//! - `log` appends batches by CAS on the tail marker, and replays them for a new owner.
+//! - `index` finds a key: the owner's tail first, then what it inherited, then the checkpoint's pages.
+//! - `cycle` cleans segments and writes the next checkpoint.
+//! - `space` claims and frees segments, and sweeps up orphans.
+//! - `authority` changes owners.
 //!
 //! This crate does not order requests or cache values; `tenure-store` does. Its caller runs at most one
 //! append at a time on a partition, and at most one cycle or handover.

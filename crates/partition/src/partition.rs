@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tenure_pool::{Lease, Leases, PartitionId, Pool};
 
 use crate::cycle::Cleaner;
-use crate::format::root::{Claim, Root};
+use crate::format::root::Root;
 use crate::index::Index;
 use crate::log::Log;
 use crate::segments::Segments;
@@ -78,10 +78,6 @@ pub struct Partition {
 }
 
 impl Partition {
-    pub fn claim(&self) -> Claim {
-        self.root.get().claim
-    }
-
     /// The only lease that covers this partition (S12).
     pub fn lease(&self) -> &Lease {
         &self.lease
@@ -93,7 +89,7 @@ impl Partition {
     }
 
     pub(crate) fn epoch(&self) -> u32 {
-        self.claim().epoch
+        self.root.get().claim.epoch
     }
 
     pub(crate) fn segments(&self) -> &Segments {

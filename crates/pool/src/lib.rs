@@ -1,6 +1,6 @@
 //! The memory nodes as one pool.
 //!
-//! [`init`] lays the pool out ([`Layout`]). A [`Pool`] is one thread's handle on it: it finds the members,
+//! [`init()`] lays the pool out ([`Layout`]). A [`Pool`] is one thread's handle on it: it finds the members,
 //! keeps links to them, and refuses any whose disk has lost what the cluster saw there (S15). [`Leases`]
 //! are the authority that roots name (S12, S13). [`Pool::swap`] settles a CAS of unknown outcome (S3).
 

@@ -1,6 +1,7 @@
 //! The partitions that one worker owns, as a linearizable store. It knows nothing of any client protocol.
 //!
-//! An [`Operation`] goes through these steps, of which a cached read needs only the second:
+//! An [`Operation`] goes through these steps, of which a cached read needs only the second. The first and the
+//! last reach the pool through `tenure_partition`.
 //!
 //! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`, `loads`).
 //! 2. It is executed against the newest state of those keys, pending writes included (`execute`).
@@ -35,4 +36,4 @@ pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use stats::Stats;
 pub use store::{Options, Standing, Store};
 pub use tenure_cache::Policy;
-pub use tenure_partition::{Claim, Limits};
+pub use tenure_partition::Limits;

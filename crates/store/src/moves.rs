@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now, timeout};
-use tenure_partition::{Claim, Error, Partition};
+use tenure_partition::{Error, Partition};
 use tenure_pool::{LeaseId, PartitionId};
 
 use crate::tenancy::Tenancy;
@@ -54,7 +54,7 @@ impl<O: Operation> Store<O> {
     }
 
     /// Gives the partition to the worker that offers to receive it.
-    pub async fn hand_over(&self, id: PartitionId, patience: Duration) -> Result<Claim, MoveError> {
+    pub async fn hand_over(&self, id: PartitionId, patience: Duration) -> Result<(), MoveError> {
         let (tenancy, partition) = self.to_give(id)?;
         let receiver = partition.await_offer(now() + patience).await?;
         self.give(&tenancy, &partition, Some(receiver)).await
@@ -63,7 +63,7 @@ impl<O: Operation> Store<O> {
     /// Leaves the partition unowned, so that the next owner need not wait.
     pub async fn release(&self, id: PartitionId) -> Result<(), MoveError> {
         let (tenancy, partition) = self.to_give(id)?;
-        self.give(&tenancy, &partition, None).await.map(drop)
+        self.give(&tenancy, &partition, None).await
     }
 
     fn expect(&self, id: PartitionId) -> Result<Rc<Tenancy<O>>, MoveError> {
@@ -118,7 +118,7 @@ impl<O: Operation> Store<O> {
         tenancy: &Rc<Tenancy<O>>,
         partition: &Partition,
         receiver: Option<LeaseId>,
-    ) -> Result<Claim, MoveError> {
+    ) -> Result<(), MoveError> {
         let deadline = now() + SETTLING_PATIENCE;
         // The keys go on being served until the running cycle has ended.
         tenancy.cycles_barred.set(true);
@@ -139,9 +139,9 @@ impl<O: Operation> Store<O> {
             return Err(Error::TimedOut("an append to end").into());
         }
         // S3: from here on this worker stays silent, whatever becomes of the CAS.
-        let claim = partition.hand_over(receiver).await;
+        let handed = partition.hand_over(receiver).await;
         tenancy.depart();
-        Ok(claim?)
+        Ok(handed?)
     }
 }
 

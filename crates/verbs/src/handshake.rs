@@ -17,7 +17,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::{Greeting, Proof, Secrets};
 
-pub const VERSION: u32 = 1;
+const VERSION: u32 = 1;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 const MAGIC: [u8; 8] = *b"TNRverbs";

@@ -44,7 +44,7 @@ pub enum Pace {
 pub struct Profile(pub Vec<(Micros, f64)>);
 
 impl Profile {
-    pub fn share_at(&self, time: Micros) -> f64 {
+    fn share_at(&self, time: Micros) -> f64 {
         let (before, after) = self.0.split_at(self.0.partition_point(|point| point.0 <= time));
         match (before.last(), after.first()) {
             (Some(from), Some(to)) => {

@@ -76,12 +76,12 @@ impl Holder for Shelf {
         let (partition, _) = self.get(id)?;
         let receiver = partition.await_offer(now() + patience).await?;
         self.held.borrow_mut().remove(&id);
-        partition.hand_over(Some(receiver)).await.map(drop)
+        partition.hand_over(Some(receiver)).await
     }
 
     async fn release(&self, id: u16) -> Result<(), Error> {
         let (partition, _) = self.get(id)?;
         self.held.borrow_mut().remove(&id);
-        partition.hand_over(None).await.map(drop)
+        partition.hand_over(None).await
     }
 }

@@ -117,12 +117,11 @@ impl Partition {
 
     /// Passes the partition to `receiver`, or to nobody. The caller has stopped answering for good and has no
     /// append or cycle running: whatever this returns, the root may have changed (S3).
-    pub async fn hand_over(&self, receiver: Option<LeaseId>) -> Result<Claim, Error> {
+    pub async fn hand_over(&self, receiver: Option<LeaseId>) -> Result<(), Error> {
         let root = self.root.get().passed_to(receiver, true);
         self.deposed.set(true);
         self.testify().await?;
-        self.segments().swap_root(self.id, &self.root.get(), &root).await?;
-        Ok(root.claim)
+        self.segments().swap_root(self.id, &self.root.get(), &root).await
     }
 }
 

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use super::place::{Place, Pointer, Segment, StoredSegment, UNIT};
 use super::record::{HEADER_BYTES, Head, Kind, Record};
 
-pub const HINT_BYTES: usize = 4;
+const HINT_BYTES: usize = 4;
 
 const TOMBSTONE: u8 = 1;
 const STARTS_VALUE: u8 = 2;

@@ -106,7 +106,7 @@ fn it_answers_like_a_map_through_takeovers_and_handovers() {
                         owner.store.hand_over(partition, patience),
                     );
                     let (received, given) = moved.await;
-                    assert_eq!((received.map(drop), given.map(drop)), (Ok(()), Ok(())));
+                    assert_eq!((received.map(drop), given), (Ok(()), Ok(())));
                 }
                 next
             };
