@@ -78,9 +78,11 @@ impl Pace {
     }
 
     pub fn finish(&self, verb: &str) {
+        // Finishing a bar moves it to its end, which is only the number of keys that were expected.
+        let keys = HumanCount(self.bar.position());
         self.bar.finish_and_clear();
         let (bytes, seconds) = (self.bytes.load(Relaxed), self.bar.elapsed().as_secs_f64());
-        let (keys, rate) = (HumanCount(self.bar.position()), DecimalBytes((bytes as f64 / seconds) as u64));
+        let rate = DecimalBytes((bytes as f64 / seconds) as u64);
         eprintln!("{verb} {keys} keys, {} in {seconds:.1} s ({rate}/s)", DecimalBytes(bytes));
     }
 }

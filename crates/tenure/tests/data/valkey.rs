@@ -46,6 +46,7 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
 
     fs::write(cluster.directory.path().join("password"), "sesame\n").unwrap();
     let output = cluster.run(&["import", "--from", &from, "--from-password-file", "password"]);
+    assert_ends(&output, 1, "Imported 3 keys");
     assert_ends(&output, 1, "5 keys were left out");
     let named = String::from_utf8(output.stdout).unwrap();
     let mut named: Vec<_> = named.lines().map(|line| line.split_once('\t').unwrap().0).collect();
