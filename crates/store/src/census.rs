@@ -1,9 +1,10 @@
 //! Counting and listing keys.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use tenure_host::{now, timeout, wall_ms};
 use tenure_partition::{Error, Partition};
 use tenure_pool::PartitionId;
@@ -67,7 +68,12 @@ impl<O: Operation> Store<O> {
             false => Err(Error::TimedOut("the partition to move")),
         };
         let partition = settled().await?;
-        let (answer, lease) = (look(&partition).await, partition.lease());
+        // A look can wait seconds for a memory node, and requests for the next owner queue behind it.
+        let departure = tenancy.progressed.until(|| tenancy.standing.get() == Standing::Absent);
+        let Either::Left((answer, _)) = select(pin!(look(&partition)), pin!(departure)).await else {
+            return Err(Error::Deposed);
+        };
+        let lease = partition.lease();
         let is_decided = || lease.is_valid() || lease.is_revoked();
         timeout(PATIENCE, lease.changed().until(is_decided)).await.ok_or(Error::TimedOut("the lease"))?;
         settled().await?;
