@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use tenure_commands::Call;
-use tenure_host::Stream;
+use tenure_host::{Instant, Stream};
 use tenure_resp::Limits;
 
 use super::input::Input;
@@ -49,6 +49,8 @@ pub struct Connection {
     pub(super) paused: Cell<bool>,
     pub(super) awaits_visit: Cell<bool>,
     pub(super) awaits_write: Cell<bool>,
+    /// When the replies that are ready stop waiting for the rest of their burst.
+    pub(super) lingers_until: Cell<Option<Instant>>,
     pub(super) charged: Cell<usize>,
     /// Of the task that passes on this socket's events.
     pub(super) waker: RefCell<Waker>,
@@ -79,6 +81,7 @@ impl Connection {
             paused: Cell::new(false),
             awaits_visit: Cell::new(false),
             awaits_write: Cell::new(false),
+            lingers_until: Cell::new(None),
             charged: Cell::new(0),
             waker: RefCell::new(Waker::noop().clone()),
         };

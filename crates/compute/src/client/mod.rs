@@ -9,6 +9,7 @@ mod input;
 mod output;
 mod pauses;
 mod refusals;
+mod writing;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -21,7 +22,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::{Listener, Signal, Stream, end_of_turn, hooks, next_turn, sleep, spawn};
+use tenure_host::{Listener, Signal, Stream, hooks, next_turn, sleep, spawn};
 
 pub use connection::{Connection, Port};
 pub use output::Ticket;
@@ -229,7 +230,7 @@ async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
 
 pub fn start(worker: &Rc<Worker>) {
     spawn(read_requests(worker.clone()));
-    spawn(write_replies(worker.clone()));
+    spawn(writing::write_replies(worker.clone()));
     let worker = worker.clone();
     spawn(async move { worker.clients.pauses.keep_ticking().await });
 }
@@ -247,6 +248,9 @@ async fn read_requests(worker: Rc<Worker>) {
         connection.awaits_visit.set(false);
         let before = connection.charged.get();
         let requests = visit(&worker, &connection);
+        if requests > 0 {
+            connection.output.borrow_mut().end_burst();
+        }
         charge(&worker, &connection, connection.bytes());
         effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
         if effort >= REQUESTS_PER_TURN {
@@ -305,29 +309,4 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>) -> usize {
     }
     clients.want_visit(connection);
     taken
-}
-
-async fn write_replies(worker: Rc<Worker>) {
-    let clients = &worker.clients;
-    let mut batch = VecDeque::new();
-    loop {
-        clients.write_wanted.until(|| !clients.to_write.borrow().is_empty()).await;
-        end_of_turn().await;
-        std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
-        for connection in batch.drain(..) {
-            connection.awaits_write.set(false);
-            if connection.write().is_err() || connection.is_finished() {
-                clients.close(&connection);
-                continue;
-            }
-            charge(&worker, &connection, connection.bytes());
-            if connection.output.borrow().socket_is_full() && connection.is_writable() {
-                clients.want_write(&connection);
-            }
-            if connection.paused.get() && (connection.takes_requests() || connection.should_read_ahead()) {
-                connection.paused.set(false);
-                clients.want_visit(&connection);
-            }
-        }
-    }
 }

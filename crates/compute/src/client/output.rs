@@ -18,6 +18,8 @@ const WINDOW_UNSIZED_REPLIES: usize = 192;
 /// Until replies show otherwise, they are expected to be large.
 const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
 const PIECES_PER_WRITE: usize = 256;
+/// A write of this much gains little from being larger.
+const AMPLE_WRITE_BYTES: usize = 64 << 10;
 
 /// The place of one reply in its connection's order.
 pub type Ticket = u64;
@@ -31,6 +33,11 @@ pub struct Output {
     places: VecDeque<Place>,
     /// The ticket of the first place.
     first: Ticket,
+    /// The replies before this ticket are all ready, and have this many bytes unsent.
+    ready_until: Ticket,
+    ready_bytes: usize,
+    /// The ticket after each run of requests that were read together.
+    burst_ends: VecDeque<Ticket>,
     /// Awaited replies that could be large.
     unsized_replies: usize,
     /// Unanswered requests and unsent replies.
@@ -47,6 +54,9 @@ impl Default for Output {
         Output {
             places: VecDeque::new(),
             first: 0,
+            ready_until: 0,
+            ready_bytes: 0,
+            burst_ends: VecDeque::new(),
             unsized_replies: 0,
             bytes: 0,
             estimate_bytes: FIRST_ESTIMATE_BYTES,
@@ -92,7 +102,7 @@ impl Output {
         self.next_ticket() - 1
     }
 
-    /// Returns whether there is now something to write.
+    /// Returns whether there is now more to write.
     #[inline]
     pub fn fill(&mut self, ticket: Ticket, reply: Bytes) -> bool {
         self.bytes += reply.len();
@@ -104,12 +114,28 @@ impl Output {
             }
             Place::Ready(_) => unreachable!("a request is answered once"),
         }
-        matches!(self.places[0], Place::Ready(_))
+        let was_ready_until = self.ready_until;
+        while let Some(Place::Ready(reply)) = self.places.get((self.ready_until - self.first) as usize) {
+            self.ready_bytes += reply.len();
+            self.ready_until += 1;
+        }
+        self.ready_until > was_ready_until
+    }
+
+    pub fn end_burst(&mut self) {
+        self.burst_ends.push_back(self.next_ticket());
+    }
+
+    /// Whether some replies are ready, but only a few, and others of their burst are not.
+    pub fn has_only_part_of_a_burst(&self) -> bool {
+        (1..AMPLE_WRITE_BYTES).contains(&self.ready_bytes)
+            && self.burst_ends.front().is_some_and(|&end| end > self.ready_until)
     }
 
     /// Writes the replies that are next in order, until they run out or the socket is full.
     pub fn write_to(&mut self, stream: &Stream) -> io::Result<()> {
         self.socket_is_full = false;
+        while self.burst_ends.pop_front_if(|end| *end <= self.ready_until).is_some() {}
         while let Some(Place::Ready(_)) = self.places.front() {
             // Filled in place: collecting would move all its 4 KiB, even for one reply.
             let written = {
@@ -134,6 +160,7 @@ impl Output {
 
     fn discard(&mut self, mut count: usize) {
         self.bytes -= count;
+        self.ready_bytes -= count;
         while let Some(Place::Ready(reply)) = self.places.front_mut() {
             if count < reply.len() {
                 return reply.advance(count);

@@ -1,0 +1,68 @@
+//! Sending replies, at the end of each turn.
+//!
+//! A write costs as much as several requests do. So replies to requests that came together leave together, unless
+//! one of them is slow. A request that came alone waits for nothing.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+use tenure_host::{Instant, end_of_turn, now, sleep_until};
+
+use super::{Connection, charge};
+use crate::worker::Worker;
+
+/// About a read from the pool under load.
+const LINGER: Duration = Duration::from_micros(500);
+
+pub(super) async fn write_replies(worker: Rc<Worker>) {
+    let clients = &worker.clients;
+    let (mut batch, mut lingering) = (VecDeque::new(), VecDeque::<(Instant, Rc<Connection>)>::new());
+    loop {
+        let wanted = clients.write_wanted.until(|| !clients.to_write.borrow().is_empty());
+        match lingering.front() {
+            Some(&(deadline, _)) => drop(select(pin!(wanted), sleep_until(deadline)).await),
+            None => wanted.await,
+        }
+        end_of_turn().await;
+        let now = now();
+        std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
+        for connection in batch.drain(..) {
+            connection.awaits_write.set(false);
+            if !connection.output.borrow().has_only_part_of_a_burst() {
+                write(&worker, &connection);
+            } else if connection.lingers_until.get().is_none() {
+                connection.lingers_until.set(Some(now + LINGER));
+                lingering.push_back((now + LINGER, connection));
+            }
+        }
+        while let Some((deadline, connection)) = lingering.front() {
+            if connection.lingers_until.get() == Some(*deadline) {
+                if now < *deadline {
+                    break;
+                }
+                write(&worker, connection);
+            }
+            lingering.pop_front();
+        }
+    }
+}
+
+fn write(worker: &Worker, connection: &Rc<Connection>) {
+    let clients = &worker.clients;
+    connection.lingers_until.set(None);
+    if connection.write().is_err() || connection.is_finished() {
+        clients.close(connection);
+        return;
+    }
+    charge(worker, connection, connection.bytes());
+    if connection.output.borrow().socket_is_full() && connection.is_writable() {
+        clients.want_write(connection);
+    }
+    if connection.paused.get() && (connection.takes_requests() || connection.should_read_ahead()) {
+        connection.paused.set(false);
+        clients.want_visit(connection);
+    }
+}
