@@ -3,18 +3,19 @@
 
 const SMALLEST_STEP: usize = 16;
 
+/// A power of two, so rounding needs no division.
 fn step(bytes: usize) -> usize {
     (1 << bytes.max(1).ilog2() >> 2).max(SMALLEST_STEP)
 }
 
 /// The memory that a request for `bytes` takes from the allocator.
 pub fn allocated(bytes: usize) -> usize {
-    bytes.next_multiple_of(step(bytes))
+    (bytes + step(bytes) - 1) & !(step(bytes) - 1)
 }
 
 /// The largest request that takes no more than `bytes`.
 pub fn affordable(bytes: usize) -> usize {
-    bytes - bytes % step(bytes)
+    bytes & !(step(bytes) - 1)
 }
 
 #[cfg(test)]
