@@ -183,3 +183,34 @@ impl Output {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn burst<const REQUESTS: usize>(output: &mut Output) -> [Ticket; REQUESTS] {
+        let tickets = [(); REQUESTS].map(|()| output.reserve(20, true));
+        output.end_burst();
+        tickets
+    }
+
+    fn reply(length: usize) -> Bytes {
+        vec![0; length].into()
+    }
+
+    #[test]
+    fn a_reply_waits_only_for_its_own_burst() {
+        let mut output = Output::default();
+        let ([first, second], [later, _]) = (burst(&mut output), burst(&mut output));
+        assert!(!output.fill(later, reply(5)));
+        assert!(output.fill(first, reply(5)) && output.has_only_part_of_a_burst());
+        assert!(output.fill(second, reply(5)) && !output.has_only_part_of_a_burst());
+    }
+
+    #[test]
+    fn a_large_reply_does_not_wait() {
+        let mut output = Output::default();
+        let [first, _] = burst(&mut output);
+        assert!(output.fill(first, reply(AMPLE_WRITE_BYTES)) && !output.has_only_part_of_a_burst());
+    }
+}
