@@ -8,7 +8,7 @@ All times here were taken on a machine that was busy with other work, and are go
 
 ## Which values to keep
 
-The design proposed S3-FIFO. `examples/policies.rs` gives each policy 9 MiB and 2 million keys. The others are charged
+The first plan was S3-FIFO. `examples/policies.rs` gives each policy 9 MiB and 2 million keys. The others are charged
 their allocation as mimalloc rounds it plus 48 bytes, and are spared comparing keys and finding a partition's table.
 CLOCK stands for LRU. Each cell is the miss ratio, and the time for a read with the copy of what it admits.
 

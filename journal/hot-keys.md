@@ -72,7 +72,7 @@ the second second.
 Pipelined, we also tried counting a relayed request as a quarter of an ordinary one when balancing. Other keys' p99 was 0.72
 and 2.02 ms, against 0.92, so we left the weights equal.
 
-## Two things that the design left open
+## Two things that the first plan left open
 
 **Sharing breaks a pipeline's order.** The store orders a key's operations within a session, and a question for several
 connections belongs to none of theirs. A `SET` behind a shared `GET` could overtake it on a cache miss. One session for the

@@ -121,6 +121,6 @@ The first model had explicit lease renewals, and did not finish in a minute. Ass
 lease was renewed just before it was revoked, brought it to 2.7 million states and about 7 s on two threads. Two
 larger bounds were checked once: two faults (23 million states), and four epochs (27 million), each with one write.
 
-It showed one thing that the design left unsaid. A receiver must not accept just any root that names its lease:
+It showed one thing that the safety rules had left unsaid. A receiver must not accept just any root that names its lease:
 its own earlier takeover may land late, and it would then serve with no wait. Roots now say whether a giver wrote
 them.
