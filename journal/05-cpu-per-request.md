@@ -48,10 +48,55 @@ io_uring had little to win: entering the kernel is under 2% of the profile, and 
 also needs a second path wherever it is blocked, as in Docker's defaults. Multishot receives and registered buffers were not
 tried.
 
+## Counting instructions
+
+We had read the flat profile as cache misses, and that was our second wrong guess. The same binary on the same core took 1.9 µs a
+request in one run and 3.3 in the next, and eight cores answered 1.47 and 2.43 million a second within one minute. We think that the
+virtual cores are hardware threads whose siblings come and go; if so, instructions are what is scarce. Timing here cannot show a
+gain of 5%, but Callgrind can. It had crashed on every node, because `rustix` looked for the vDSO where Valgrind has none; its
+`use-libc-auxv` feature cures that.
+
+One saturated node ran **9,400 instructions a request**, about three times what we would have said.
+
+| change | instructions a request |
+|---|---|
+| Before | 9,400, of which 780 in `memcpy`, mostly moving a 200-byte operation from hand to hand |
+| Box the operation; look a key up in the cache once; no `collect` for one key; one task for all of a worker's loads; short RESP headers by pattern (8073524) | 7,400 |
+| Fat LTO and one codegen unit | 7,400, for three times the build time. Not kept |
+
+What remains is flat again: executing a job 460, checksums 440 (fewer with AVX-512, which Valgrind lacks), admitting 250, the index
+330, the slot 310, re-encoding index pages 350. With half the requests writes, re-encoding pages is a tenth of all.
+
+## The whole machine
+
+A closed loop piles its requests up at the slowest node: the median `GET` takes 4 ms and the p99 90. So the slowest core sets the
+rate. Each figure is one run of 5 s on 16 cores of an idle machine, 12 for compute nodes unless it says otherwise.
+
+| change | requests a second | kept |
+|---|---|---|
+| After the changes above | 2.71 million; 2.18 while the host was short of cores | |
+| Count a miss double when balancing | 2.29 and 2.44 million, and the busiest node had 1.2 times the requests | no |
+| No polling | 2.86 million pipelined, but 428,000 unpipelined | no |
+| `PAUSE` between polls, to spare the sibling | 2.29 million | no |
+| Two nodes for each core, so that the kernel balances (eight cores of a busy machine) | 0.98 and 0.89 million, against 1.47 and 2.43 | no |
+| Replies to a burst wait up to 0.5 ms for each other | 2.50 to 2.85 million; with 13 compute cores, 3.09 to 3.32. At a moderate rate it sends 5% to 11% fewer packets | yes |
+
+**The generator was part of the unpipelined figure.** A quarter of a saturated node's time went on the interrupt that wakes a
+sleeping generator thread, which is why Valkey with no persistence had measured no faster than Tenure. With a generator that polls
+for 100 µs, 464,000 became 548,000 and 657,000. Valkey is measured with the same generator.
+
+## More nodes than cores
+
+At 500,000 requests a second, six nodes on six cores had a `GET` p99 of 0.95 ms, and eight nodes 3.1 ms. A busy node always finds
+events, so it never slept, and kept a shared core until the scheduler's tick. It now yields after every turn. A trace of context
+switches then shows two nodes alternating every 30 to 200 µs, and no wait over 0.7 ms. In four runs side by side, p99 was 1.3, 1.9,
+2.2 and 9.7 ms, against 2.7, 2.8, 5.9 and 113. A short scheduler slice added nothing. A node stops yielding if its neighbour keeps the
+core for 2 ms, since yielding to one that does not take turns would starve it.
+
 ## What is left
 
-- A miss costs a task and several table entries that belong to its partition, and so are cold. One set of tables for the
-  worker would stay in the cache; the profile puts that at about 3%.
-- A pipelined connection is written to once for the hits at its head, and again when its misses are back. Holding the first
-  write would save sends, at the price of latency.
-- Threads that share partitions under locks were not built.
+- Twice durable Valkey is about 3.2 µs a request for all 16 cores. The kernel's TCP alone takes about two thirds of that, since
+  each miss crosses two sockets. Only a transport without the kernel, such as RDMA, would change it.
+- A memory node copies each read once more than it must, and each write once more for write-back: 10% to 18% of its time. Waking
+  its disk threads is another 11% to 13%.
+- Sixteen nodes that share twelve cores cannot use them evenly. [Threads](threads.md) have their own entry.
