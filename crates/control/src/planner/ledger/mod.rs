@@ -39,6 +39,7 @@ const DEVIATIONS: f64 = 4.0;
 const WINDOW: Range<usize> = 8..256;
 /// Moves under way in the whole fleet. Both ends of a move poll the pool quickly, so too many slow one another
 /// until none finishes in time. The limit falls with each move that is [`SLOW`], and rises with each other.
+/// A large fleet may always have one for each worker, or a slow network would hold it to a small fleet's pace.
 const FLEET_WINDOW: Range<usize> = 32..512;
 const SLOW: Duration = Duration::from_millis(400);
 
@@ -299,7 +300,7 @@ impl Ledger {
         };
         runs.rotate_left(turn % runs.len());
         let mut moves = busy.values().sum::<usize>() / 2;
-        while let Some(mut run) = runs.pop_front().filter(|_| moves < self.fleet_window) {
+        while let Some(mut run) = runs.pop_front().filter(|_| moves < self.fleet_window.max(fleet.len())) {
             let ready = |&index: &usize| {
                 reachable(self.lines[index].home) && !self.lines[index].arrived_within(REST, now)
             };
