@@ -15,6 +15,8 @@ use crate::{CellId, NodeId, PartitionId, Report, Seat, State, Worker};
 /// A dead worker keeps its cell this long, so that one that was only paused can carry on in it.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// After a verdict that a broken connection hastened, beats that appear this soon were sent before the end.
+const LAST_BEATS: Duration = Duration::from_millis(400);
 /// While this many nodes are strained, the others are presumed to be, since they share the cause.
 const STRAINED_NODES: usize = 3;
 
@@ -34,12 +36,13 @@ struct Entry {
     complaints: Vec<Complaint>,
     /// Its cell has been freed.
     vacated: bool,
+    revivable_from: BeatTime,
 }
 
 impl Entry {
     fn new(worker: Rc<Worker>, time: BeatTime) -> Entry {
         let hearing = Hearing::new(Mark { generation: worker.seat.generation, beat: 0 }, time);
-        Entry { worker, hearing, report: None, complaints: Vec::new(), vacated: false }
+        Entry { worker, hearing, report: None, complaints: Vec::new(), vacated: false, revivable_from: time }
     }
 
     fn set_state(&mut self, state: State) -> bool {
@@ -103,7 +106,8 @@ impl Census {
         entry.complaints = report.unreachable.iter().map(complaint).collect();
         let state = report.state;
         // The first sight of an inherited worker's cell shows its last beat, not a new one.
-        if entry.report.replace(report).is_none() && !entry.worker.is_alive() {
+        let is_first_sight = entry.report.replace(report).is_none();
+        if !entry.worker.is_alive() && (is_first_sight || time < entry.revivable_from) {
             return false;
         }
         if !entry.worker.is_alive() {
@@ -151,12 +155,16 @@ impl Census {
         for &cell in &dead {
             let entry = self.entries.get_mut(&cell).expect("it is overdue");
             let identity = &entry.worker.identity;
+            let connection_broke = suspected.contains(&identity.node);
+            if connection_broke {
+                entry.revivable_from = BeatTime(witnessed.0 + LAST_BEATS);
+            }
             tracing::warn!(
                 cell,
                 node = %identity.node,
                 address = identity.address,
                 silent_ms = entry.hearing.silence_until(witnessed).as_millis() as u64,
-                connection_broke = suspected.contains(&identity.node),
+                connection_broke,
                 "a worker is dead; its partitions will be taken over"
             );
             entry.set_state(State::Dead);
@@ -286,6 +294,15 @@ mod tests {
         assert_eq!(verdict_ms(2, 4, 1000), Some(1500));
         assert_eq!(verdict_ms(3, 4, 0), Some(1500));
         assert_eq!(verdict_ms(3, 4, 4000), Some(4500));
+    }
+
+    #[test]
+    fn a_killed_workers_last_beat_does_not_revive_it() {
+        let mut census = pair();
+        beat(&mut census, 0, 100, &[1]);
+        assert!(census.judge(at(125)));
+        assert!(!beat(&mut census, 1, 200, &[]));
+        assert!(beat(&mut census, 1, 600, &[]));
     }
 
     #[test]
