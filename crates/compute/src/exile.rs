@@ -42,8 +42,8 @@ async fn consider(worker: Rc<Worker>, plan_version: u64) {
     if !is_news || timeout(CATCH_UP, worker.control.changed().notified()).await.is_some() {
         return;
     }
-    // Its plan is late, but the pool hears it, so the planner will too.
-    if worker.control.is_beating() {
+    // Its plan is late, but it is still joining, or the pool hears it and so the planner will too.
+    if !worker.control.has_fallen_silent() {
         return;
     }
     if !worker.is_exiled() {

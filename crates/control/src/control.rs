@@ -158,9 +158,9 @@ impl Control {
         self.0.heartbeat.seat().map(|seat| seat.cell)
     }
 
-    /// Whether a beat has landed lately enough to keep this worker alive.
-    pub fn is_beating(&self) -> bool {
-        self.0.heartbeat.is_landing()
+    /// Whether this worker has joined, but no beat has landed lately enough to keep it alive.
+    pub fn has_fallen_silent(&self) -> bool {
+        self.0.heartbeat.has_stopped_landing()
     }
 
     pub fn stats(&self) -> Stats {

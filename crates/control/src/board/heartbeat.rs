@@ -80,8 +80,8 @@ impl Heartbeat {
         self.clock.get().at(now())
     }
 
-    pub fn is_landing(&self) -> bool {
-        self.landed_at.get().is_some_and(|then| then.elapsed() < FATAL_SILENCE)
+    pub fn has_stopped_landing(&self) -> bool {
+        self.landed_at.get().is_some_and(|then| then.elapsed() >= FATAL_SILENCE)
     }
 
     /// On every member.
