@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::register::{NEVER, Register, Span};
 use super::{Findings, explain};
-use crate::history::{Micros, WriteId};
+use crate::history::{MILLISECOND, Micros, WriteId};
 
 /// Of each of the three sorts.
 const SPANS_KEPT: usize = 20_000;
@@ -77,7 +77,8 @@ pub fn check_across_parts(parts: &[&Evidence], clock_skew: Micros) -> Findings {
         let mut register =
             Register { spans: spans.into_values().map(widen).collect(), ..Register::default() };
         if let Err(violation) = register.check() {
-            findings.add_wrong_answer(key, format!("across generators, {}", explain(&violation)));
+            let premise = format!("if their clocks were within {} ms", clock_skew / MILLISECOND);
+            findings.add_wrong_answer(key, format!("across generators, {premise}, {}", explain(&violation)));
         }
     }
     findings

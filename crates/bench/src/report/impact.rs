@@ -18,8 +18,10 @@ const SHORTEST_WATCH: Micros = 2 * SECOND;
 const EXCUSE: Micros = SECOND;
 /// How far the fetched map may be behind.
 const MAP_LAG: Micros = 500 * MILLISECOND;
-/// A request that waits longer than this is part of an outage.
+/// A request that waits longer than this is part of an outage...
 const STALL: Micros = 50 * MILLISECOND;
+/// ...if that is also this many times the p99 of a second shortly before the event.
+const STALL_OVER_P99: Micros = 3;
 const OUTAGE_STEP: Micros = 10 * MILLISECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +37,7 @@ pub struct Watch {
     event: Event,
     period: Range<Micros>,
     fates: Vec<Fate>,
+    stall: Micros,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,6 +68,9 @@ impl Watch {
             let next = next.map(|at| at - STALL);
             let period = event.at..next.unwrap_or(end).min(event.at + LONGEST_WATCH).max(event.at);
             let mut watch = Self::new(*event, victims.as_deref(), period, context);
+            if event.action.is_fault() {
+                watch.allow_for_usual_latency(histories);
+            }
             if victims.is_none() && event.action.is_fault() {
                 watch.start_at_first_stall(histories);
             }
@@ -116,13 +122,25 @@ impl Watch {
                 }
             }
         }
-        Self { event, period, fates }
+        Self { event, period, fates, stall: STALL }
+    }
+
+    fn allow_for_usual_latency(&mut self, histories: &[History]) {
+        let end = self.period.start.saturating_sub(SECOND / 2);
+        let (second, mut usual) = (end.saturating_sub(SECOND)..end, Latencies::default());
+        for record in histories.iter().flat_map(History::iter) {
+            if record.timed && second.contains(&record.ended.into()) && self.fate(record) == Fate::Struck {
+                usual.record(latency(record), 1);
+            }
+        }
+        // A takeover lasts longer than the upper bound, so none is hidden.
+        self.stall = (STALL_OVER_P99 * usual.quantile(0.99)).clamp(STALL, 4 * STALL);
     }
 
     fn start_at_first_stall(&mut self, histories: &[History]) {
         let period = self.period.start.saturating_sub(SHORTEST_WATCH)..self.period.end;
         let stalled = histories.iter().flat_map(History::iter).filter(|record| {
-            record.timed && latency(record) > 4 * STALL && self.fate(record) == Fate::Struck
+            record.timed && latency(record) > 3 * STALL + self.stall && self.fate(record) == Fate::Struck
         });
         if let Some(first) = stalled.map(|record| record.due.into()).filter(|due| period.contains(due)).min()
         {
@@ -170,7 +188,7 @@ impl Watch {
             Fate::Unmoved if record.kind.is_read() => impact.unmoved_reads.record(latency, 1),
             Fate::Unmoved => impact.unmoved_writes.record(latency, 1),
             Fate::Moved => impact.moved.record(latency, 1),
-            Fate::Struck if latency > STALL => {
+            Fate::Struck if latency > self.stall => {
                 let step = (due.saturating_sub(self.period.start) / OUTAGE_STEP) as usize;
                 if let Some(end) = impact.stall_ends.get_mut(step) {
                     *end = Micros::max(*end, record.ended.into());
@@ -208,7 +226,12 @@ mod tests {
 
     fn kill_at_ten_seconds() -> Watch {
         let event = Event::new(10 * SECOND, Action::Kill, 1);
-        Watch { event, period: 10 * SECOND..20 * SECOND, fates: vec![Fate::Struck, Fate::Unmoved] }
+        Watch {
+            event,
+            period: 10 * SECOND..20 * SECOND,
+            fates: vec![Fate::Struck, Fate::Unmoved],
+            stall: STALL,
+        }
     }
 
     fn read(slot: u16, due_milliseconds: u32, ended_milliseconds: u32) -> Record {

@@ -14,7 +14,7 @@ use crate::history::SECOND;
 use crate::plan::Plan;
 
 const TIMEOUT: Duration = Duration::from_millis(200);
-const ASKING_THREADS: usize = 16;
+const ASKING_THREADS: usize = 256;
 const COUNTERS: [&str; 14] = [
     "pool_round_trips",
     "pool_verbs",
@@ -101,7 +101,7 @@ pub fn sample_each_second(plan: &Plan, cluster: &Cluster, context: Context<'_>) 
             .iter_mut()
             .filter(|(address, node)| node.client.is_some() || present.contains(address))
             .collect();
-        let share = asked.len().div_ceil(ASKING_THREADS).max(1);
+        let share = asked.len().div_ceil(ASKING_THREADS).max(2);
         thread::scope(|scope| {
             for nodes in asked.chunks_mut(share) {
                 scope.spawn(|| nodes.iter_mut().for_each(|(address, node)| node.ask(**address, &options)));
