@@ -3,11 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::try_join;
 use tenure_host::{Instant, hooks, now, sleep_until, timeout};
-use tenure_pool::PartitionId;
+use tenure_pool::{Lease, PartitionId};
 
 use super::Recovery;
 use crate::format::root::Root;
+use crate::salvage::if_readable;
 use crate::{Error, Partition, Site};
 
 const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
@@ -33,6 +36,23 @@ impl Arrival {
 impl Site {
     /// Takes the partition, unless its epoch is past `seen_epoch`.
     pub async fn take_over(self: &Rc<Self>, id: PartitionId, seen_epoch: u32) -> Result<Arrival, Error> {
+        let segments = &self.segments;
+        // The log is a chain, so reading it takes a round trip a segment. As in a handover, it is read ahead.
+        let preload = async {
+            let mut recovery = Recovery::begin(segments, id, segments.read_root(id).await?).await?;
+            recovery.replay.advance(segments).await?;
+            Ok(recovery)
+        };
+        // S3: only the reads are ever abandoned, never the CAS on the root.
+        let ((root, lease, serve_from), loaded) =
+            try_join(self.take_root(id, seen_epoch), preload.map(Ok)).await?;
+        // The old owner's cleaner may have overtaken the preload.
+        let partition = Recovery::finish(if_readable(loaded)?, self, id, root, lease).await?;
+        Ok(Arrival { partition, serve_from })
+    }
+
+    /// Returns the new root, the lease that it names, and when the old owner's lease has surely ended.
+    async fn take_root(&self, id: PartitionId, seen_epoch: u32) -> Result<(Root, Rc<Lease>, Instant), Error> {
         let (segments, home) = (&self.segments, self.segments.pool.home(id));
         let lease = self.leases.hold(home).await?;
         loop {
@@ -49,10 +69,7 @@ impl Site {
                     let must_wait = old.claim.owner.is_some() && !hooks::sabotaged("S14.wait");
                     let serve_from =
                         now() + if must_wait { self.leases.takeover_wait() } else { Duration::ZERO };
-                    return Ok(Arrival {
-                        partition: Recovery::finish(None, self, id, root, lease).await?,
-                        serve_from,
-                    });
+                    return Ok((root, lease, serve_from));
                 }
             }
         }
