@@ -8,6 +8,7 @@ mod value;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 pub use action::{Action, Family, Group};
 pub use client::{Client, Habits};
@@ -15,6 +16,9 @@ pub use client::{Client, Habits};
 use crate::world::World;
 use history::{Operation, Token};
 use linearizability::Terms;
+
+/// A request may wait in its lane, and then in the store.
+const LONGEST_HOLD: Duration = Duration::from_secs(8);
 
 pub struct Workload {
     pub world: Rc<World>,
@@ -51,9 +55,14 @@ impl Workload {
     }
 
     /// After a loss has been accepted, keys may hold anything until they are written again. The histories so
-    /// far are kept, to be checked on their own.
+    /// far are kept, to be checked on their own. A node may still be holding a write that was never answered.
     pub fn begin_new_histories(&self) {
-        self.histories.borrow_mut().splice(0..0, vec![Vec::new(); self.groups.len()]);
+        let since = self.world.now().saturating_sub(LONGEST_HOLD);
+        let may_be_held = |operation: &&Operation| operation.returned.is_none() && operation.called >= since;
+        let histories = &mut *self.histories.borrow_mut();
+        let held = |history: &Vec<Operation>| history.iter().filter(may_be_held).cloned().collect();
+        let fresh: Vec<Vec<Operation>> = histories[..self.groups.len()].iter().map(held).collect();
+        histories.splice(0..0, fresh);
     }
 
     pub fn operations(&self) -> usize {
