@@ -57,8 +57,8 @@ objection on the disk, which workers that saw the restart polled for. That left 
 2. A worker that started just after the restart never polled. It could take over from a witness at any later time.
 3. A rollback to before a revocation revived the lease of an owner that had seen nothing.
 
-The `short-log` drill shows the first with the giver's note turned off. The simulator showed the second once a new
-node joined while the witnesses were slow to reconnect, with the heir's check turned off. The third is from reading.
+The `short-log` drill shows the first with the giver's note turned off. With the heir's check turned off, the simulator
+gave a wrong answer once a new node joined while the witnesses were slow to reconnect, as in the second. The third is from reading.
 
 | Option | Why not, or why |
 |---|---|

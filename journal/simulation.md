@@ -109,11 +109,32 @@ revoked, and held the request.
 | Change | Slowest `aftershock` run |
 |---|---|
 | The owner lets go once the plan names its heir; a receiver stops waiting when a takeover is ordered | 4.30 s of 1,147 |
-| And a lost partition waits at most 0.5 s for its append | 3.89 s of 1,080 |
+| And a lost partition waits at most 0.5 s for its append | 3.89 s of 1,080, and later 4.37 s of 8,598 |
+| And a `SCAN` or `DBSIZE` that waits for the pool no longer holds up a lost partition's requests | 3.87 s of 3,737 |
+
+What is left is a chain of timers, when the node that is cut off is the planner: about 1.8 s to resign, 0.85 s for the
+next planner to believe the cut, and the lease.
 
 ## What was run
 
-About 60,000 seeds found bugs 1 to 18, on a changing tree and a busy machine.
+About 60,000 seeds found bugs 1 to 18, on a changing tree and a busy machine. These runs of fresh seeds followed, ten
+minutes each:
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 405c0c5 | 8,110 | Bug 20 |
+| d60c679 | 6,596 | Bug 23 |
+| 9016ef4 | 6,118 | Bug 23 twice, and the search that gave up |
+| 21b0d58 | 4,806 | None |
+| 2ba9eb4 | stopped early | Bug 24 |
+| ddb06c5 | 10,667 | None |
+| bc5d567 | 9,464 | One, which was the checker's fault |
+
+The checker began new histories after `accept-loss` and forgot the writes that were still unanswered. A node had held
+one, and ran it after the new history's first write, as it may. Unanswered writes of the last 8 s are now carried over.
+
+Beside those, 36,680 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. One failed,
+by bug 24.
 
 ## The model check
 
