@@ -68,14 +68,35 @@ The worst ratio to the best fixed split, over 60 workloads:
 | Move when regret exceeds the cost of moving; a smoothed fit | 1.11 | 1.21 | 1.22 |
 | Pages favoured in a near tie; large values counted whole | 1.05 | 1.14 | 1.09 |
 | Under half as many reads watched, to save memory | 1.25 | 1.13 | 1.08 |
-| Most of those watches restored (today's) | 1.06 | 1.19 | 1.08 |
+| Most of those watches restored | 1.06 | 1.19 | 1.08 |
 
 The first version treated a scan as uniform traffic, correctly gave the values' bytes to pages, and then had nothing
 when the scan ended. The second kept moving between divisions of nearly equal cost, and lost its shortcuts each time.
 
-One workload still misses: 32 B values, 0.5%, Zipf 1.2, after a change of hot set. Shortcuts and pages nearly tie there
+One workload still missed: 32 B values, 0.5%, Zipf 1.2, after a change of hot set. Shortcuts and pages nearly tie there
 when settled, and the split picks shortcuts, which the change makes useless for a while. Eighteen settings of the cost
-model's constants left it between 1.13 and 1.24. The constants were chosen on this same grid, with one seed.
+model's constants left it between 1.13 and 1.24, so the model lacked something (`experiments/split-new-hot-set.patch`):
+
+| Idea | Settled | New hot set | Scan |
+|---|---|---|---|
+| Price the present division by the shortcuts that it really finds | 1.08 | 1.13 | 1.08 |
+| Scale the credit of all shortcuts by that | 1.18 | 1.18 | 1.10 |
+| Forget all history when misses rise by half | 1.06 | 1.15 | 1.48 |
+| Keep the history, and restart only the traffic's age | 1.07 | 1.06 | 1.22 |
+| That, looking ahead twice the age instead of four times (today's) | 1.08 | 1.05 | 1.08 |
+
+The age sets the share of reads that are a key's first, which only pages can serve. A new hot set has the old one's shape,
+so the curve is still right, but every key is new again.
+
+The constants were chosen on this same grid, with one seed. As a check I ran it for other fleets (`split WORKERS`):
+
+| Workers | Before | Today |
+|---|---|---|
+| 8 | 1.06, 1.15, 1.10 | 1.09, 1.03, 1.10 |
+| 12 | 1.09, 1.09, 1.13 | 1.07, 1.05, 1.09 |
+| 32 | 1.10, 1.17, 1.12 | 1.10, 1.04, 1.12 |
+
+The 1.12 is for 64 KiB values in a cache that holds two of them.
 
 ## On real nodes
 

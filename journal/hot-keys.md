@@ -56,8 +56,14 @@ change below, so we cannot credit the change alone.
 Relays were first added in proportion to the slot's measured rate. Unpipelined, on 14 nodes, the log showed 5 relays, then
 6, then 13: a saturated node reports what it answers, not what is asked. The backlog from that climb was never cleared, and
 p99 stayed over 2 s. Now a slot that turns hot gets every relay at once, and loses the surplus later. A relay too many costs
-some redirects, and one too few costs a queue. A backlog still forms before the first report: unpipelined, it lasts into
-the second second.
+some redirects, and one too few costs a queue.
+
+A backlog still forms until the relays are named. Unpipelined, the owner answers about a quarter of the demand, so each
+millisecond adds three. And a saturated owner reported a rate that was only barely hot, so the planner waited 350 ms more
+to be sure. Now a busy worker looks at its slots every 25 ms and beats at once if one has flared, and "barely" is judged
+against the fleet's mean alone. With 13 nodes, 200,000 hot requests a second and a steady 100,000, `GET` p99 in the first
+three seconds went from 647, 173 and 2.6 ms to 297, 1.5 and 1.6 ms. About 100 ms of what remains is the wait before
+redirecting, which keeps a client from being sent to a relay that does not yet know that it is one.
 
 ## What did not cure the unpipelined case
 
@@ -71,6 +77,23 @@ the second second.
 
 Pipelined, we also tried counting a relayed request as a quarter of an ordinary one when balancing. Other keys' p99 was 0.72
 and 2.02 ms, against 0.92, so we left the weights equal.
+
+## A frozen owner holds up a relay's other keys
+
+Replies are in order, so a request that a relay has sent to a frozen owner delays all that its client pipelined behind it,
+until the owner is declared dead. `experiments/doubted-owner.patch` refuses such reads after 100 ms of silence. A write
+cannot be refused, since it may have happened, and nor can a read that a write might overtake.
+
+The worst second's p99 of the keys that are not excused, with 8 nodes and 16 sources. One run each:
+
+| Client's connections | Waiting | Refusing reads |
+|---|---|---|
+| Reads and writes apart | `GET` 344 ms, `SET` 375 ms | `GET` 59 ms, `SET` 383 ms |
+| Shared, as most clients have them | 371 ms | 295 ms |
+
+It helps only connections that never write the hot key, and turns every pause of 100 ms into errors, which most clients
+handle badly. We left it out. A separate address for relayed slots would give them connections of their own, and cure
+this wholly; it was not built.
 
 ## Two things that the first plan left open
 

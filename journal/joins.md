@@ -31,8 +31,10 @@ that when the environment is cleared and the program is found by `PATH`. I lost 
 with `strace`.
 
 **Scheduling.** At the peak 19 processes share 16 cores. Slices of 100 to 500 µs (`sched_setattr`) in place of 2.8 ms,
-and a lower priority for compute nodes, gave no gain that stood out from the runs' noise, and were dropped. Without
-polling before sleep, the peak's seconds were 4 to 17 ms, against 2 to 5 ms with it.
+and a lower priority for compute nodes, gave no gain that stood out from the runs' noise, and were dropped. A second
+trial (`experiments/scheduler-slice.patch`; 16 nodes, 700,000 requests a second) agreed: GET p99 was 3.8 and 3.9 ms by
+default, and 4.4 and 3.9 ms with 100 µs.
+Without polling before sleep, the peak's seconds were 4 to 17 ms, against 2 to 5 ms with it.
 
 **Larger client batches** did not rescue higher rates. Before memory nodes had their own cores, 15 nodes at a million
 requests a second had seconds of 41 to 778 ms with the default client, and 5 to 22 ms with four threads and 400 µs.
@@ -68,10 +70,47 @@ might decide otherwise; that was not measured.
 second, a cold, unpaced join had a second of 8.0 ms and moved keys waited up to 20 ms. Paced and preloaded, those were
 1.8 ms and 8 ms.
 
-## What still misses
+## Cleaning in bursts
 
-- The first seconds to break as the rate rises are those after a frozen node's takeover. Its backlog lands on a few
-  heirs at the peak, and most late reads are theirs.
-- With links capped at 1.3 times their mean traffic, the limits are missed before any join. The likely cause is that
-  cleaning comes in bursts and shares the link with reads; traffic by the second varies by up to 1.4 times with no event.
-  Pacing the cleaner's bytes was not tried.
+Pool traffic rose to 1.5 times in a join, and with links capped at 1.3 times the mean, GET p99 was hundreds of
+milliseconds before any join. I expected the moves' reads. But by the second, through an evening at 200,000 requests a
+second, the bytes followed the count of segments cleaned: 70 to 1,660, where 400 to 500 would do.
+
+A worker's bar for victims follows its own estimate of free space, from 512 sampled headers. An error of one deviation
+moves the bar by 9% of a segment, which makes many segments worth cleaning at once. A partition that moves meets a new
+estimate, so a join draws that lottery for half of all partitions.
+
+Now a partition reclaims at most 1.2 times what it has logged, unless space is tight or a victim is three times better
+than the bar. That needs no history, so it holds across a move. A worker also runs one cycle at a time unless it falls
+behind. On a busy machine, one evening each:
+
+| Pool traffic, over the seconds before | 4 join | 8 join | One freezes | Written for each byte put |
+|---|---|---|---|---|
+| Unpaced | 1.55 | 1.93 | 1.53 | 1.96 |
+| Paced | 1.03 | 1.20 | 1.08 | 1.85 |
+
+Cleaning still swings between nothing and its full allowance as the estimate wanders, so a join that follows a lull can
+show more than 1.25. A larger sample was not tried.
+
+**The cap itself** gave each busy connection an equal share. Requests need about 60% of such a link, so they starved
+whenever bulk connections were as many. It now serves the shortest backlog first. The two changes were measured only
+together, on a quiet machine (500,000 keys, 200,000 requests a second, 240 Mbit/s, 8 nodes join 8):
+
+| | Mean traffic, Mbit/s | Late seconds of 10 | Worst second's GET p99 |
+|---|---|---|---|
+| Before | 183 | 8 | 1,180 ms |
+| After | 177 | 0 | 1.0 ms |
+
+## Following a new hot set
+
+With 16 nodes, the most popular key is a whole node's share. When it changes, its new owner has twice the mean until it
+has given everything else away, and a second averages 1.25 only if that takes a quarter of a second. The worst second was 1.63.
+
+Loads were a running mean over a second, sampled and balanced every 200 ms, and a worker gave four partitions at a time.
+Now a partition whose rate doubles is reported at its new rate at the next 100 ms beat, the planner balances at once, and
+eight move at a time. Seconds above 1.25 fell from 10 in 30 to 3, one for each change of that key, and the worst to 1.43.
+Moving load faster than 20% a second would shorten the rest, but cost latency in joins (above).
+
+**The balancer never rested** when an even load could not be divided evenly, as with 16 partitions on 5 nodes: 5 moves in
+8 s at 2,000 requests a second. The node with four is always over its limit, and sampling error made some move look like a
+gain. A move must now gain more than four deviations of that error, and more than the reports' rounding.
