@@ -117,8 +117,8 @@ next planner to believe the cut, and the lease.
 
 ## What was run
 
-About 60,000 seeds found bugs 1 to 18, on a changing tree and a busy machine. These runs of fresh seeds followed, ten
-minutes each:
+About 60,000 seeds found bugs 1 to 18, on a changing tree and a busy machine. These runs of fresh seeds followed, about
+ten minutes each:
 
 | Commit | Seeds | Failures |
 |---|---|---|
@@ -129,11 +129,12 @@ minutes each:
 | 2ba9eb4 | stopped early | Bug 24 |
 | ddb06c5 | 10,667 | None |
 | bc5d567 | 9,464 | One, which was the checker's fault |
+| d63a45d | 11,041 | None |
 
 The checker began new histories after `accept-loss` and forgot the writes that were still unanswered. A node had held
 one, and ran it after the new history's first write, as it may. Unanswered writes of the last 8 s are now carried over.
 
-Beside those, 36,680 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. One failed,
+Beside those, over 43,000 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. One failed,
 by bug 24.
 
 ## The model check
