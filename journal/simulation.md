@@ -88,6 +88,7 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 22 | An append to a refused disk away from home hid the cause | It went on trying to settle under a healthy lease | recipe `spilled-old-disk` |
 | 23 | A planner that was cut off took 3 s to resign | A change for large fleets counted only a failed link, which takes 2 s. It lived for half an hour | recipe `spilled` |
 | 24 | **A key read as absent after a rollback** | Its record had been copied to the rolled-back disk. The marker that it had replaced was valid there, and passed for another key's record | `the_marker_that_a_record_replaced_does_not_pass_for_it`, recipe `spilled-old-disk` |
+| 25 | Two nodes sent clients to each other for ever | The fix for bug 20 also completed moves, in a plan that could not be published because the only memory node was refused | recipe `flipped-bits` |
 
 Reading the merge for bug 24 showed one more, which no seed has reached and no test covers. An unreadable record
 stands in for older ones with its hash, and overwriting its own key could drop it, leaving the others absent.
@@ -134,8 +135,8 @@ ten minutes each:
 The checker began new histories after `accept-loss` and forgot the writes that were still unanswered. A node had held
 one, and ran it after the new history's first write, as it may. Unanswered writes of the last 8 s are now carried over.
 
-Beside those, over 43,000 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. One failed,
-by bug 24.
+Beside those, over 48,000 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. Two failed,
+by bugs 24 and 25.
 
 ## The model check
 

@@ -142,7 +142,12 @@ impl Planner {
     async fn plan(&mut self) {
         let (view, mut urgent) = (self.shared.log.view(), false);
         for (partition, root) in self.survey.take_findings() {
-            urgent |= self.ledger.note_root(partition, root, now());
+            // A refused home may be the only place for plans. If a live owner lost its partition in one that
+            // nobody else could read, it and the receiver would send clients to each other for ever.
+            let is_refused = || self.shared.pool.failure(self.shared.pool.home(partition)).is_some();
+            if root.is_some() || !is_refused() || self.ledger.has_heir(partition) {
+                urgent |= self.ledger.note_root(partition, root, now());
+            }
         }
         let due = self.balanced_at.is_none_or(|then| then.elapsed() >= BALANCE_PERIOD);
         let mut workers = view.plan.workers.clone();

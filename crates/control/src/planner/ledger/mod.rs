@@ -114,6 +114,10 @@ impl Ledger {
         self.lines[usize::from(partition)].placement.owner
     }
 
+    pub fn has_heir(&self, partition: PartitionId) -> bool {
+        matches!(self.lines[usize::from(partition)].placement.transfer, Some(Transfer::Takeover { .. }))
+    }
+
     /// For each cell, whether a root names it.
     pub fn owners(&self, cells: u32) -> Vec<bool> {
         let mut named = vec![false; cells as usize];
