@@ -173,7 +173,9 @@ impl Ledger {
         let mut other_rates = Vec::new();
         for (cell, report) in reports.clone() {
             other_rates.resize(other_rates.len().max(cell as usize + 1), None);
-            other_rates[cell as usize] = Some(report.other_rate.per_second());
+            // A report shows any rate under one as zero. Believing that would make a worker's load jump by its
+            // count of partitions as their mean crossed one, and partitions would move back and forth for ever.
+            other_rates[cell as usize] = Some(report.other_rate.per_second().max(1.0));
         }
         for line in self.lines.iter_mut().filter(|line| !line.arrived_within(UNMEASURED, now)) {
             let rate = line.placement.owner.and_then(|owner| *other_rates.get(owner as usize)?);
