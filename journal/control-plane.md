@@ -58,7 +58,7 @@ for a second is unreachable. One run each:
 It was still slow there: 10.8 s to join, 12.8 s to leave, 0.9 s for a kill and 1.8 s for a freeze. At a load average
 of 54 the same fleet took 8.8 s, 3.3 s, 0.38 s and 1.4 s. Another run joined in 2.7 s and then ended in an exception of
 the script at its first freeze; its message and logs were not kept, so a stall there is not ruled out. That machine
-cannot say how much of this is the design's. 1,000 processes have not been run.
+cannot say how much of this is the design's. [Separate machines](scale.md) later ran 1,000 processes.
 
 **A rising load looked like a hot slot.** Slots' rates were instantaneous and the mean was smoothed, so the head of an
 ordinary Zipf load got relays as traffic began. Both are now instantaneous, and a marginal slot must stay hot for
