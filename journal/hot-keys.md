@@ -43,7 +43,8 @@ with four relays, and twice a durable Valkey shard's.
 
 On the shared machine, four nodes gave 1.9 to 2.6 times one node pipelined and 2.1 to 3.3 unpipelined. But four nodes are
 only three relays. With five on a quieter machine, the worst run over one node's best is 3.5 pipelined and 4.6 unpipelined.
-Against Valkey with six I/O threads it is 6.1 pipelined, and 1.4 unpipelined, which misses the aim.
+Against Valkey with six I/O threads it is 6.1 pipelined, and 1.4 unpipelined, which misses the aim. Unpipelined, each relay
+adds about 50,000 requests a second, nearly all of it system calls, so it takes more relays: eleven gave 2.9.
 
 Our first runs on that machine were worse: 928,000 pipelined with four nodes, and 128,000 unpipelined with five. No node
 was fully busy, commits were few, and the host was withholding CPU. At the same time, with 16 sources and caches of 1%,
@@ -67,7 +68,8 @@ redirecting, which keeps a client from being sent to a relay that does not yet k
 
 ## What did not cure the unpipelined case
 
-400,000 unpipelined requests a second on 17 cores miss the limits, though they are all served.
+400,000 unpipelined requests a second on 17 cores missed the limits, though they were all served. One node of 13 threads
+holds them now, after the work in `05-cpu-per-request.md` and paced cleaning; relays still do not. Before that:
 
 | tried | `GET` p99 | verdict |
 |---|---|---|

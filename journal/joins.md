@@ -74,7 +74,7 @@ second, a cold, unpaced join had a second of 8.0 ms and moved keys waited up to 
 
 Pool traffic rose to 1.5 times in a join, and with links capped at 1.3 times the mean, GET p99 was hundreds of
 milliseconds before any join. I expected the moves' reads. But by the second, through an evening at 200,000 requests a
-second, the bytes followed the count of segments cleaned: 70 to 1,660, where 400 to 500 would do.
+second, the bytes followed the count of segments cleaned: 70 to 1,660, around a mean of about 600 at the peak.
 
 A worker's bar for victims follows its own estimate of free space, from 512 sampled headers. An error of one deviation
 moves the bar by 9% of a segment, which makes many segments worth cleaning at once. A partition that moves meets a new
@@ -101,6 +101,9 @@ together, on a quiet machine (500,000 keys, 200,000 requests a second, 240 Mbit/
 | Before | 183 | 8 | 1,180 ms |
 | After | 177 | 0 | 1.0 ms |
 
+With 2 million keys the join held too, but the seconds just after the benchmark's overwriting did not. My first cap for that
+run, 355 Mbit/s, came from a higher rate's traffic and was only 1.2 times the mean.
+
 ## Following a new hot set
 
 With 16 nodes, the most popular key is a whole node's share. When it changes, its new owner has twice the mean until it
@@ -108,9 +111,26 @@ has given everything else away, and a second averages 1.25 only if that takes a 
 
 Loads were a running mean over a second, sampled and balanced every 200 ms, and a worker gave four partitions at a time.
 Now a partition whose rate doubles is reported at its new rate at the next 100 ms beat, the planner balances at once, and
-eight move at a time. Seconds above 1.25 fell from 10 in 30 to 3, one for each change of that key, and the worst to 1.43.
+eight move at a time. Seconds above 1.25 fell from 10 in 30 (on a busy machine) to 3 and 4, and the worst to 1.43.
 Moving load faster than 20% a second would shorten the rest, but cost latency in joins (above).
 
 **The balancer never rested** when an even load could not be divided evenly, as with 16 partitions on 5 nodes: 5 moves in
 8 s at 2,000 requests a second. The node with four is always over its limit, and sampling error made some move look like a
 gain. A move must now gain more than four deviations of that error, and more than the reports' rounding.
+The same run then made 3 moves in its first second, and none in the next 11.
+
+## Keys that did not move
+
+Their p99 was 1.35 times a quiet run's in a join, 1.6 in a leave, and 14 when half the fleet was killed. It is now 1.03 to
+1.18, 1.16 to 1.57, and 1.33 to 1.43. Not all of that is the product's: cleaning is paced and busy nodes take short turns on
+a core, but the runs also have a core for each node, and compare a shrunken fleet with a quiet one of its new size.
+
+After a leave I looked for long steps on the survivors, by timing each poll of each task in CPU time. None reached 0.9 ms,
+and those of cycles stayed under 0.5 ms. What is left after a mass kill is the backlog, which clients pipeline on the same
+connections as the other keys. Nothing was tried against that.
+
+## Thousands of clients fetching the map
+
+`experiments/map_storm.py bench-results/node-logs` had 5,000 clients fetch the map together once a second, from 16 nodes at
+200,000 requests a second. A round took the script 150 to 190 ms, and GET p99 stayed at 0.7 to 0.8 ms. That was on 0.1.0
+with the short scheduler slice, and has not been repeated without it.
