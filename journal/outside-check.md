@@ -58,12 +58,39 @@ row is one run of about two minutes, beside 10,000 requests a second from `tenur
 | Partitions, one-way and two-way; up to 5% loss, with delay and reordering | 758,000 | 695 | 2.7 s |
 | A disk held to 100 operations a second; a full disk; wall clocks 8 s fast and slow | 861,000 | 102 | 1.1 s |
 
-**During the partitions the benchmark's longest wait was 6.5 s, and that was not traced.** Its client leaves a silent node only
-when the slot map drops that node, so it lacks the reply time-out that the 5 s assume. It also gave up on 2,063 requests in the
+**During the partitions the benchmark's longest wait was 6.5 s, and its cause is not proved.** It fell in a one-way cut between
+one compute node and one memory node. The logs show five partitions taken over after about 2 s, and the audit's clients were
+served within 2.7 s. The benchmark's client leaves a silent node only when the slot map drops that node, and this one kept its
+other partitions. So that client lacks the reply time-out that the 5 s assume. It also gave up on 2,063 requests in the
 first run, where everything was down for 9.4 s.
 
 The skew took effect: judged as if the clocks agreed, the third record has 624 violations. Power loss on these machines
 keeps `O_DIRECT` writes, so it tests less of a memory node than `scripts/audit-power.sh` does.
+
+### The last check
+
+Another model, which wrote none of the tests and did not read the implementation, repeated the check on commit 3b95897. Each
+part ran once, with fresh seeds, and passed. [The figures](../docs/promises.md#results) include 17,000 unknown writes. The one
+machine's load average was 25 to 42. The separate virtual machines had the same roles and faults as before, with one core for
+each memory node, and one or two for each compute node. `tenure check` found the pool sound after each run on them.
+
+The audit's busy keys miss about a fifth of 64 partitions at any moment, so a stuck one might have explained the benchmark's
+6.5 s. This time each partition also had a client of its own, with a 1 s time-out, which incremented a counter five times a second.
+
+- The long wait did not recur. In the same cut those clients waited 3.2 s at most, and so did the benchmark.
+- While one memory node of three was down, only 21 or 22 partitions waited over 1 s, as many as had their home there.
+- The benchmark saw no wrong answer among 3.9 million. It gave up on 7,446 requests in the first run, where everything was down
+  for 10 s.
+
+It also reviewed every change to a fault test since 405c0c5. No limit, time-out or lease was eased, and the two replaced tests
+below are as strict as the old ones. The changes to the simulator's search can hide an order, but cannot invent one. Three
+changes do excuse more:
+
+| Change | What it excuses | Judgement |
+|---|---|---|
+| After `accept-loss`, the simulator carries over the unanswered writes of the last 8 s. | Any of them may apply in the new history, even one that had applied in the old. | Kept. A write of unknown outcome may apply late, and only the few requests after `accept-loss` are affected. |
+| `tenure-audit --memory` counts a connection that takes 0.5 s as an outage. | A lost packet excuses 0.6 s, eight times in each run with partitions. | No wait of over 2 s overlapped one, so the figures stand. |
+| Under sabotage the search is short, and its control run's is long. | A search that gives up would count as a caught break. | The run at 516baea had no such catch. |
 
 ## Faults that it found
 
@@ -73,7 +100,7 @@ None was a wrong value or a lost write.
 |---|---|---|
 | A compute node that was waiting for its pool said `LOADING`. | It is not among the documented retry hints. | It says `CLUSTERDOWN`. |
 | Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | A turn copies a bounded amount. It spent at most 0.09 s in 12 runs. |
-| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | Open at 3db1b48. |
+| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | Not fixed, and documented as a limit. An earlier `OOM` would also hit a pool whose cleaner is merely slow. |
 
 ## Two tests that were wrong
 
@@ -115,4 +142,5 @@ It also found that a wait ended at the first answered read, so writes could have
   Only the simulator and the memory node's storage tests tear writes.
 - **Clocks that run at different rates.** The audit only offsets wall clocks, by up to ten minutes each way.
 - **The latency of unaffected keys.** The tests allow them no error, but assert nothing about speed. `tenure bench` measures it.
+- **Other partitions' service while one memory node is down.** An outage excuses every wait. Only the last check looked.
 - **TLS, RESP3 and the rotation of credentials.**
