@@ -85,6 +85,11 @@ rate. Each figure is one run of 5 s on 16 cores of an idle machine, 12 for compu
 sleeping generator thread, which is why Valkey with no persistence had measured no faster than Tenure. With a generator that polls
 for 100 µs, 464,000 became 548,000 and 657,000. Valkey is measured with the same generator.
 
+**These gains mostly did not show in the final comparison.** It ran for 10 s after the pool had turned over, with 16 generator
+threads, on a host that withheld 1% to 4% of the CPU time; the runs above had 5 s, less cleaning, often 8 threads, and a quiet
+host. There it was 2.16 million against `baseline`'s 1.99, with ranges that touch, and 13 compute cores were no better than 12
+(1.96, 2.05 and 2.22 million). We did not find out which of those differences matters.
+
 ## More nodes than cores
 
 At 500,000 requests a second, six nodes on six cores had a `GET` p99 of 0.95 ms, and eight nodes 3.1 ms. A busy node always finds
