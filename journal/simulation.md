@@ -89,6 +89,8 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 23 | A planner that was cut off took 3 s to resign | A change for large fleets counted only a failed link, which takes 2 s. It lived for half an hour | recipe `spilled` |
 | 24 | **A key read as absent after a rollback** | Its record had been copied to the rolled-back disk. The marker that it had replaced was valid there, and passed for another key's record | `the_marker_that_a_record_replaced_does_not_pass_for_it`, recipe `spilled-old-disk` |
 | 25 | Two nodes sent clients to each other for ever | The fix for bug 20 also completed moves, in a plan that could not be published because the only memory node was refused | recipe `flipped-bits` |
+| 26 | No planner was ever elected | A flipped bit blanked the dead planner's cell. Its next occupant had a lesser generation, and followers took its beats for the planner's | seed 71601297 at `3b95897` |
+| 27 | Nobody planned for over 5 s | An election landed on a stalled memory node just as its winner was cut off from that node. The old planner stood down, and the winner never learned that it had won | seed 71704657 at `3b95897` |
 
 Reading the merge for bug 24 showed one more, which no seed has reached and no test covers. An unreadable record
 stands in for older ones with its hash, and overwriting its own key could drop it, leaving the others absent.
