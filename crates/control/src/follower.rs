@@ -144,7 +144,10 @@ impl Follower {
             return Ok(Some(Vacancy::Departed));
         }
         let mut hearing = latest();
-        hearing.observe(mark, heartbeat.time());
+        // A damaged cell counts its occupants afresh, so a lesser generation may be a newcomer's, and beating.
+        if mark.generation == planner.generation {
+            hearing.observe(mark, heartbeat.time());
+        }
         self.hearing.set(Some((planner, ballot, hearing)));
         if hearing.silence_until(heartbeat.time()) < SIBLING_SILENCE {
             self.siblings.borrow_mut().clear();
