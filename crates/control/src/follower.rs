@@ -33,6 +33,11 @@ const LARGE_FLEET: usize = 256;
 /// that is then as long silent falls with it, since a process usually freezes whole.
 const SIBLING_SILENCE: Duration = Duration::from_millis(200);
 
+/// A planner that knows of its election has long since published it everywhere.
+const SPREAD_AFTER: Duration = Duration::from_millis(500);
+/// About this many workers try in one round of polls, however large the fleet.
+const SPREADERS: u64 = 4;
+
 /// Why the post is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Vacancy {
@@ -51,6 +56,8 @@ struct Follower {
     /// The other workers of the planner's node, while the planner is late.
     siblings: RefCell<BTreeMap<CellId, Hearing>>,
     last_in_office: Cell<Option<Instant>>,
+    /// And since when this worker has known of it.
+    latest_term: Cell<(u32, Instant)>,
     standing: Cell<bool>,
 }
 
@@ -59,8 +66,15 @@ pub async fn follow(shared: Rc<Shared>) {
     // One member's copy may be old, and nobody should stand for election on the strength of it.
     join_all(members.iter().map(|&member| timeout(RESPITE, shared.log.catch_up(member)))).await;
     suspect_predecessors(&shared);
-    let (hearing, siblings, last_in_office, standing) = Default::default();
-    let follower = Rc::new(Follower { shared: shared.clone(), hearing, siblings, last_in_office, standing });
+    let (hearing, siblings, last_in_office, latest_term, standing) = Default::default();
+    let follower = Rc::new(Follower {
+        shared: shared.clone(),
+        hearing,
+        siblings,
+        last_in_office,
+        latest_term,
+        standing,
+    });
     let mut rota = Rota::new(members);
     let (mut version, mut changed_at) = (0, now());
     // A worker that has left goes on redirecting clients for a while, and needs the plan for that.
@@ -103,8 +117,11 @@ impl Follower {
     async fn visit(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
         let judged = self.shared.log.view().plan.version;
         let (cursor, vacancy) = join(self.shared.log.catch_up(member), self.listen(member)).await;
-        cursor?;
-        let view = self.shared.log.view();
+        let (cursor, view) = (cursor?, self.shared.log.view());
+        if self.should_spread(&view.plan, cursor.version) {
+            hooks::probe("control: a follower passed on an election");
+            self.shared.log.extend(member, cursor, &view.plan).await?;
+        }
         if let (Some(vacancy), Some(seat)) = (vacancy?, self.shared.heartbeat.seat())
             && view.plan.version == judged
             && !self.standing.replace(true)
@@ -117,6 +134,19 @@ impl Follower {
             self.standing.set(false);
         }
         Ok(())
+    }
+
+    /// An election may land on one member after its winner has lost sight of that member. The winner then beats
+    /// but never plans, until somebody copies the result to a member that it does read.
+    fn should_spread(&self, plan: &Plan, copy: Version) -> bool {
+        let (term, known_since) = self.latest_term.get();
+        if term != plan.version.term {
+            self.latest_term.set((plan.version.term, now()));
+            return false;
+        }
+        copy.term < term
+            && known_since.elapsed() > SPREAD_AFTER
+            && random_below(plan.workers.len().max(1) as u64) < SPREADERS
     }
 
     async fn listen(&self, member: MemberId) -> Result<Option<Vacancy>, PoolError> {
