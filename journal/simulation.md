@@ -91,7 +91,7 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 25 | Two nodes sent clients to each other for ever | The fix for bug 20 also completed moves, in a plan that could not be published because the only memory node was refused | recipe `flipped-bits` |
 | 26 | No planner was ever elected | A flipped bit blanked the dead planner's cell. Its next occupant had a lesser generation, and followers took its beats for the planner's | seed 71601297 at `3b95897` |
 | 27 | Nobody planned for over 5 s | An election landed on a stalled memory node just as its winner was cut off from that node. The old planner stood down, and the winner never learned that it had won | seed 71704657 at `3b95897` |
-| 28 | **Open: an old value was read after a rollback** | Both witnesses were cut from the disk for 516 ms, and a new node's takeover ended half a millisecond after they objected. It refused the disk only 1 s later. The other memory node's note had not stopped it; we do not yet know why | seed 73006135 at `3b95897` |
+| 28 | **Open: an old value was read after a rollback** | Both witnesses were cut from the disk for 516 ms, and a new node's takeover ended half a millisecond after they objected. It refused the disk only 1 s later. The witnesses could reach the other memory node all along, but an heir reads no keeper's note before it serves, and a lost link does not make notes urgent. Those two are the likely cure | seed 73006135 at `3b95897` |
 | 29 | **Open:** a partition stayed damaged after `accept-loss` | Its log broke off on the rolled-back disk, which was not its home. Not traced | seed 70106384 at `3b95897` |
 
 Reading the merge for bug 24 showed one more, which no seed has reached and no test covers. An unreadable record
