@@ -93,6 +93,8 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 27 | Nobody planned for over 5 s | An election landed on a stalled memory node just as its winner was cut off from that node. The old planner stood down, and the winner never learned that it had won | seed 71704657 at `3b95897` |
 | 28 | **Open: an old value was read after a rollback** | Both witnesses were cut from the disk for 516 ms, and a new node's takeover ended half a millisecond after they objected. It refused the disk only 1 s later. The witnesses could reach the other memory node all along, but an heir reads no keeper's note before it serves, and a lost link does not make notes urgent. Those two are the likely cure | seed 73006135 at `3b95897` |
 | 29 | **Open:** a partition stayed damaged after `accept-loss` | Its log broke off on the rolled-back disk, which was not its home. Not traced | seed 70106384 at `3b95897` |
+| 30 | **Open:** after an old disk and `accept-loss`, a segment in use had been freed | Not traced | seed 70210364 at `3b95897` |
+| 31 | **Open:** no error named flipped bits | Not traced. It may be bug 26 | seeds 70107722 and 72708442 at `3b95897` |
 
 Reading the merge for bug 24 showed one more, which no seed has reached and no test covers. An unreadable record
 stands in for older ones with its hash, and overwriting its own key could drop it, leaving the others absent.
