@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, now, timeout};
+use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
 use tenure_partition::{Error, Partition};
 use tenure_pool::{LeaseId, PartitionId};
 
@@ -12,6 +12,7 @@ use crate::{Operation, Standing, Store};
 
 /// How long a giver waits for its running cycle and its last append.
 const SETTLING_PATIENCE: Duration = Duration::from_secs(1);
+const DAMAGE_POLL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MoveError {
@@ -86,7 +87,10 @@ impl<O: Operation> Store<O> {
         match &arrived {
             Ok(_) => {}
             // It stays, so that its keys get an error that names the cause.
-            Err(damage @ Error::Damaged { .. }) => tracing::error!("{damage}"),
+            Err(damage @ Error::Damaged { .. }) => {
+                tracing::error!("{damage}");
+                spawn(tenancy.clone().depart_once_mended());
+            }
             Err(error) => {
                 tenancy.depart();
                 return Err(error.clone().into());
@@ -146,6 +150,18 @@ impl<O: Operation> Store<O> {
 }
 
 impl<O: Operation> Tenancy<O> {
+    /// A damaged partition is held under no lease, so nothing else tells this worker that `accept-loss` has taken
+    /// it, or that the right disk is back.
+    async fn depart_once_mended(self: Rc<Self>) {
+        while self.standing.get() != Standing::Absent {
+            sleep(DAMAGE_POLL).await;
+            if self.shared.site.can_recover(self.id).await {
+                hooks::probe("store: a damaged partition was mended");
+                self.depart();
+            }
+        }
+    }
+
     pub(crate) async fn reaches(&self, deadline: Instant, condition: impl FnMut() -> bool) -> bool {
         timeout(deadline - now(), self.progressed.until(condition)).await.is_some()
     }

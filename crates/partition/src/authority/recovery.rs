@@ -21,7 +21,21 @@ pub(crate) struct Recovery {
     pub replay: Replay,
 }
 
+impl Site {
+    /// Whether a takeover would now find the partition's root, manifest and log whole.
+    pub async fn can_recover(&self, id: PartitionId) -> bool {
+        Recovery::read_ahead(&self.segments, id).await.is_ok()
+    }
+}
+
 impl Recovery {
+    /// Reads from the present root to the log's end, and changes nothing.
+    pub(super) async fn read_ahead(segments: &Segments, id: PartitionId) -> Result<Recovery, Error> {
+        let mut recovery = Recovery::begin(segments, id, segments.read_root(id).await?).await?;
+        recovery.replay.advance(segments).await?;
+        Ok(recovery)
+    }
+
     pub async fn begin(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
         let checkpoint = Checkpoint::load(segments, id, &root).await?;
         let replay = Replay::new(id, root.replay, checkpoint.manifest.clock);

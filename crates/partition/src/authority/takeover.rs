@@ -38,11 +38,7 @@ impl Site {
     pub async fn take_over(self: &Rc<Self>, id: PartitionId, seen_epoch: u32) -> Result<Arrival, Error> {
         let segments = &self.segments;
         // The log is a chain, so reading it takes a round trip a segment. As in a handover, it is read ahead.
-        let preload = async {
-            let mut recovery = Recovery::begin(segments, id, segments.read_root(id).await?).await?;
-            recovery.replay.advance(segments).await?;
-            Ok(recovery)
-        };
+        let preload = Recovery::read_ahead(segments, id);
         // S3: only the reads are ever abandoned, never the CAS on the root.
         let ((root, lease, serve_from), loaded) =
             try_join(self.take_root(id, seen_epoch), preload.map(Ok)).await?;

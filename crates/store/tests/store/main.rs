@@ -10,6 +10,7 @@ use futures_util::future::{join, join_all};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rig::{SEGMENT_BYTES, Worker, eventually, with_pool};
+use tenure_pool::Lane;
 use tenure_store::{Access, Outcome, Refusal};
 
 type Model = BTreeMap<u32, Vec<u8>>;
@@ -247,5 +248,27 @@ fn more_writes_at_once_than_there_is_free_space_all_succeed() {
             }
         }
         assert_holds(&owner, &(0..keys).map(|key| (key, value(2))).collect(), keys).await;
+    });
+}
+
+#[test]
+fn a_damaged_partition_is_let_go_once_it_is_mended() {
+    with_pool(64, 1, async |rig| {
+        let owner = rig.owner(0, 0).await;
+        owner.set(0, Some(b"kept".to_vec())).await.unwrap();
+        owner.store.release(0).await.unwrap();
+        // The log begins in its home's first segment, just after the header.
+        let pool = rig.pool().await;
+        let (home, record) = (pool.home(0), pool.segment_address(pool.home(0), 0) + 48);
+        let link = pool.link(home, Lane::Request).await.unwrap();
+        let whole = link.read(record, 8).await.unwrap();
+        link.write(record, 8, b"scribble"[..].into()).await.unwrap();
+        let heir = rig.owner(1, 0).await;
+        assert!(matches!(heir.get(0).await, Err(Outcome::Refused(Refusal::Broken(_)))));
+
+        link.write(record, 8, whole).await.unwrap();
+        eventually("letting go", async || heir.store.held().is_empty()).await;
+        heir.store.take_over(0, u32::MAX).await.unwrap();
+        assert_eq!(heir.get(0).await, Ok(vec![Some(b"kept".to_vec())]));
     });
 }
