@@ -1,11 +1,11 @@
 //! Verifying a pool's structures and accounting for its space. It only reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tenure_pool::{Lane, PartitionId, Pool};
+use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 
 use crate::Error;
 use crate::authority::Recovery;
@@ -51,6 +51,8 @@ pub struct Report {
     pub logged_records: u64,
     /// Empty if the pool is sound.
     pub problems: Vec<String>,
+    /// The memory nodes that lack something which a partition points at.
+    pub damaged_members: BTreeSet<u16>,
 }
 
 struct Verified {
@@ -82,7 +84,10 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                 report.checkpointed_keys += checkpoint.manifest.keys;
                 report.logged_records += logged_records as u64;
             }
-            Err(damage @ Error::Damaged { .. }) => report.problems.push(damage.to_string()),
+            Err(damage @ Error::Damaged { member, .. }) => {
+                report.problems.push(damage.to_string());
+                report.damaged_members.extend(member.map(|member| member.0));
+            }
             Err(error) => return Err(error),
         }
     }
@@ -119,6 +124,11 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     Ok(report)
 }
 
+/// Whether the member lacks something that a partition points at.
+pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
+    Ok(check(pool).await?.damaged_members.contains(&member.0))
+}
+
 async fn verify_live(segments: &Segments, id: PartitionId) -> Result<Verified, Error> {
     for _ in 0..ATTEMPTS {
         let root = segments.read_root(id).await?;
@@ -145,9 +155,10 @@ async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Veri
     {
         let Segment { member, index, generation } = *segment;
         if Header::decode(&bytes, member, index).is_some_and(|header| header.generation() != generation) {
-            return Err(Error::damaged(
+            return Err(Error::damaged_on(
+                member,
                 id,
-                format_args!("segment {index} on memory node {member} was freed while in use"),
+                format_args!("segment {index} on memory node {member} is in use, but not claimed"),
             ));
         }
     }
@@ -184,7 +195,13 @@ async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Veri
                     record.value().is_some() && segments.geometry.hash(record.head.key).filed == hash
                 })
                 .filter(|record| record.head.kind == Kind::Value || !paged)
-                .ok_or_else(|| Error::damaged(id, format_args!("its record at {location} is invalid")))?;
+                .ok_or_else(|| {
+                    Error::damaged_on(
+                        location.segment.member,
+                        id,
+                        format_args!("its record at {location} is invalid"),
+                    )
+                })?;
             keys += u64::from(paged && record.head.starts_value());
         }
     }

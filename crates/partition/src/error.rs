@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use tenure_pool::{PartitionId, PoolError};
+use tenure_pool::{MemberId, PartitionId, PoolError};
 
 /// Every error but [`Error::InDoubt`] means that the work had no effect on any key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,7 +13,12 @@ pub enum Error {
     /// Bytes failed validation. For the rightful owner that means damage; anyone else may simply be
     /// following pointers into space that has been reused (S5).
     #[error("partition {partition} is damaged: {what}")]
-    Damaged { partition: PartitionId, what: Arc<str> },
+    Damaged {
+        partition: PartitionId,
+        what: Arc<str>,
+        /// Where the missing or invalid bytes should be, if a pointer led to them.
+        member: Option<MemberId>,
+    },
     #[error("the pool is full")]
     Full,
     #[error("the partition has another owner")]
@@ -26,6 +31,10 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn damaged(partition: PartitionId, what: impl Display) -> Error {
-        Error::Damaged { partition, what: what.to_string().into() }
+        Error::Damaged { partition, what: what.to_string().into(), member: None }
+    }
+
+    pub(crate) fn damaged_on(member: MemberId, partition: PartitionId, what: impl Display) -> Error {
+        Error::Damaged { partition, what: what.to_string().into(), member: Some(member) }
     }
 }

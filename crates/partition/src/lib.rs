@@ -30,7 +30,7 @@ mod segments;
 mod space;
 
 pub use authority::{Arrival, Offering};
-pub use check::{Report, SpaceReport, check};
+pub use check::{Report, SpaceReport, check, lacks_data};
 pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::Review;

@@ -59,11 +59,11 @@ pub async fn init<Failure: Display>(
     if won { Ok(layout) } else { Err(AdminError::AlreadyInitialised) }
 }
 
-pub(crate) async fn prepare<Failure: Display>(
+pub(crate) async fn prepare<T, Failure: Display>(
     pool: &Pool,
     member: MemberId,
-    step: &impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
-) -> Result<(), AdminError> {
+    step: &impl AsyncFn(&Pool, MemberId) -> Result<T, Failure>,
+) -> Result<T, AdminError> {
     step(pool, member).await.map_err(|failure| AdminError::Preparing { member, cause: failure.to_string() })
 }
 

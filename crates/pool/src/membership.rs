@@ -11,7 +11,7 @@ use crate::init::prepare;
 use crate::lease::outlasting;
 use crate::line::REFUSAL_LIFE;
 use crate::options::check_member_size;
-use crate::records::{ENTRY_BYTES, Entry};
+use crate::records::{ENTRY_BYTES, Entry, NOTE_BYTES, Point};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
@@ -60,12 +60,16 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
 
 /// S15's way forward: takes a refused member's old or empty disk as the truth, and begins a new history.
 ///
+/// A rollback that outlived every witness is not refused, but may leave pointers to what the disk has lost.
+/// `lacks_data` says whether it did.
+///
 /// `address` is where the disk is, if not where the member was. `format_member` runs first and fills in
 /// whatever is blank; `restamp` then gives every root, tail and free header there a new stamp.
 pub async fn accept_loss<Failure: Display>(
     pool: &Pool,
     id: MemberId,
     address: Option<&str>,
+    lacks_data: impl AsyncFn(&Pool, MemberId) -> Result<bool, Failure>,
     format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
     restamp: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
 ) -> Result<(), AdminError> {
@@ -73,12 +77,20 @@ pub async fn accept_loss<Failure: Display>(
     pool.look_up(&[id]).await;
     let member = pool.member(id)?;
     let nothing_lost =
-        || AdminError::Invalid(format!("memory node {id} is not refused, so there is no loss to accept"));
-    for address in [member.address()].into_iter().chain(address.map(Into::into)) {
-        member.address.replace(address);
+        |why| AdminError::Invalid(format!("memory node {id} {why}, so there is no loss to accept"));
+    let wanted = address.map_or_else(|| member.address(), Into::into);
+    let mut addresses = vec![member.address(), wanted.clone()];
+    addresses.dedup();
+    for address in addresses {
+        member.address.replace(address.clone());
         // A lone member has no notes, so running workers may refuse it for a reason that cannot be seen here.
         if pool.link(id, Lane::Request).await.is_ok() && pool.members().len() > 1 {
-            return Err(nothing_lost());
+            if address != wanted {
+                return Err(nothing_lost(format!("is not refused at {address}")));
+            }
+            if !prepare(pool, id, &lacks_data).await? {
+                return Err(nothing_lost("is not refused, and lacks nothing that is in use".into()));
+            }
         }
     }
     if let Some(error @ PoolError::Unreachable { .. }) = pool.failure(id) {
@@ -98,6 +110,7 @@ pub async fn accept_loss<Failure: Display>(
     }
     disk.claim_exactly(layout, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
+    object(pool, &disk, id, entry.incarnation).await.map_err(|lost| disk.unreachable(lost))?;
     disk.restamp_leases_and_board(&layout).await?;
     sleep(outlasting(layout.lease)).await;
     let excusing = excusing(pool, id, &disk)?;
@@ -111,6 +124,19 @@ pub async fn accept_loss<Failure: Display>(
     disk.mark_ready().await?;
     // Success should mean that no worker refuses the member any more.
     sleep(REFUSAL_LIFE).await;
+    Ok(())
+}
+
+/// Leaves an objection that only a later incarnation meets. A worker that had admitted the disk then admits it
+/// afresh. Otherwise it would go on witnessing for the old incarnation, whose witnesses count for nothing.
+async fn object(pool: &Pool, disk: &Disk, id: MemberId, incarnation: u32) -> Result<(), LinkLost> {
+    let (address, point) =
+        (pool.note_address(id), Point { incarnation, boot: tenure_host::random(), count: 0 });
+    while !disk
+        .link
+        .cas(address, NOTE_BYTES, &disk.link.read(address, NOTE_BYTES).await?, point.encode())
+        .await?
+    {}
     Ok(())
 }
 

@@ -57,7 +57,11 @@ impl Checkpoint {
             let (link, part) = Record::decode_as(Kind::Manifest, &bytes, location.place(partition))
                 .and_then(|(link, part)| Some((StoredLocation::read_from_bytes(link).ok()?, part)))
                 .ok_or_else(|| {
-                    Error::damaged(partition, format_args!("its manifest at {location} is invalid"))
+                    Error::damaged_on(
+                        location.segment.member,
+                        partition,
+                        format_args!("its manifest at {location} is invalid"),
+                    )
                 })?;
             encoded.extend_from_slice(part);
             manifest_segments.push(location.segment);
@@ -192,7 +196,11 @@ impl Checkpoint {
         Record::decode_as(Kind::Page, record, location.place(self.partition))
             .and_then(|(_, bytes)| Some((bytes, Page::new(bytes, page.first_hash)?)))
             .ok_or_else(|| {
-                Error::damaged(self.partition, format_args!("its index page at {location} is invalid"))
+                Error::damaged_on(
+                    location.segment.member,
+                    self.partition,
+                    format_args!("its index page at {location} is invalid"),
+                )
             })
     }
 

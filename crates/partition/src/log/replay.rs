@@ -99,7 +99,11 @@ impl Replay {
             *review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
             self.offset = offset + record.length();
         }
-        Err(Error::damaged(partition, format_args!("its log breaks off at {}", segment.at(self.offset, 0))))
+        Err(Error::damaged_on(
+            segment.member,
+            partition,
+            format_args!("its log breaks off at {}", segment.at(self.offset, 0)),
+        ))
     }
 
     fn close(&mut self, footer: &Footer<'_>) {

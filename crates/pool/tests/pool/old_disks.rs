@@ -11,11 +11,15 @@ use crate::support::{
 const VICTIM: MemberId = MemberId(1);
 
 async fn accept(pool: &Pool) -> Result<(), AdminError> {
+    accept_with(pool, false).await
+}
+
+async fn accept_with(pool: &Pool, lacks_data: bool) -> Result<(), AdminError> {
     let restamp = async |pool: &Pool, member| {
         write(pool, member).await;
         Ok(())
     };
-    accept_loss(pool, VICTIM, None, format, restamp).await
+    accept_loss(pool, VICTIM, None, async |_, _| Ok(lacks_data), format, restamp).await
 }
 
 #[test]
@@ -137,6 +141,24 @@ fn accepting_a_loss_begins_a_new_history() {
     }
 }
 
+/// The worker's link is never lost, so only the objection can tell it of the new incarnation.
+#[test]
+fn a_worker_that_had_admitted_the_disk_is_a_witness_of_its_new_history() {
+    run(async {
+        let mut nodes = initialised(2).await;
+        let running = open(&nodes).await;
+        let link = running.link(VICTIM, Lane::Request).await.unwrap();
+        accept_with(&open(&nodes).await, true).await.unwrap();
+        eventually(async || link.is_lost().then_some(())).await;
+
+        eventually(async || word(&running, VICTIM).await.ok()).await;
+        let old = copy_disk(&mut nodes[1]);
+        write(&running, VICTIM).await;
+        replace_disk(&mut nodes[1], &old);
+        assert_eq!(verdict(&running, VICTIM).await, Some(Refusal::OldCopy));
+    });
+}
+
 #[test]
 fn a_damaged_superblock_or_entry_costs_no_data() {
     for address in [40, 2 * 256 + 40] {
@@ -149,7 +171,7 @@ fn a_damaged_superblock_or_entry_costs_no_data() {
 
             let pool = open(&nodes).await;
             assert_eq!(verdict(&pool, VICTIM).await, Some(Refusal::Damaged));
-            accept_loss(&pool, VICTIM, None, format, format).await.unwrap();
+            accept_loss(&pool, VICTIM, None, async |_, _| Ok(false), format, format).await.unwrap();
             assert_eq!(word(&open(&nodes).await, VICTIM).await.unwrap(), written);
         });
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::sleep;
-use tenure_partition::{accept_loss, format_member};
+use tenure_partition::{accept_loss, format_member, lacks_data};
 use tenure_pool::{AdminError, MemberId};
 
 use super::cluster::{Cluster, MemoryNode};
@@ -85,14 +85,19 @@ impl Cluster {
 
     /// The operator's way forward (S15), after which the pool must be sound and take every key again.
     pub async fn accept_the_loss(&self) -> Result<(), String> {
-        let (pool, member) = (self.open_pool().await?, MemberId(self.setup.damaged_member));
-        self.world.note(format_args!("ACCEPT LOSS"));
-        match tenure_pool::accept_loss(&pool, member, None, format_member, accept_loss).await {
-            // An old copy of a disk that was never written to since has lost nothing.
-            Ok(()) | Err(AdminError::Invalid(_)) => self.workload.begin_new_histories(),
-            Err(error) => return Err(format!("the loss could not be accepted: {error}")),
-        }
+        self.run_accept_loss(MemberId(self.setup.damaged_member)).await?;
+        self.workload.begin_new_histories();
         self.stores_afresh().await?;
         self.accounts_for_its_space(|space| space.orphaned).await
+    }
+
+    pub async fn run_accept_loss(&self, member: MemberId) -> Result<(), String> {
+        let pool = self.open_pool().await?;
+        self.world.note(format_args!("ACCEPT LOSS"));
+        match tenure_pool::accept_loss(&pool, member, None, lacks_data, format_member, accept_loss).await {
+            // An old copy of a disk that was never written to since has lost nothing.
+            Ok(()) | Err(AdminError::Invalid(_)) => Ok(()),
+            Err(error) => Err(format!("the loss could not be accepted: {error}")),
+        }
     }
 }

@@ -60,6 +60,8 @@ pub enum Recipe {
     DeposedWriter,
     /// A drill: a log is handed over just after a rollback
     ShortLog,
+    /// A drill: a rollback outlives its only witness, and its loss is accepted
+    UnseenRollback,
 }
 
 impl Recipe {
@@ -155,6 +157,7 @@ impl Recipe {
             Recipe::LateRenewal => Drill::LateRenewal.apply(setup),
             Recipe::DeposedWriter => Drill::DeposedWriter.apply(setup),
             Recipe::ShortLog => Drill::ShortLog.apply(setup),
+            Recipe::UnseenRollback => Drill::UnseenRollback.apply(setup),
         }
     }
 

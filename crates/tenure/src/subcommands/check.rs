@@ -37,12 +37,16 @@ fn describe(report: &Report) -> String {
     };
     let heading =
         "MEMORY\tSEGMENTS\tFREE\tRESERVED\tUSED\tPENDING\tORPHANED\tSTRANDED\tINVALID\tCHECKPOINTED";
+    let way_forward =
+        |member| format!("`tenure accept-loss --member {member}` gives up what that memory node lacks.");
+    let verdict: Vec<_> =
+        report.problems.iter().cloned().chain(report.damaged_members.iter().map(way_forward)).collect();
     format!(
         "{} keys in checkpoints, and {} records logged since. Segments are {}.\n{}\n{}",
         report.checkpointed_keys,
         report.logged_records,
         ByteSize(report.segment_bytes.into()),
         table(heading, report.space.iter().map(row)),
-        if report.problems.is_empty() { "The pool is sound.".into() } else { report.problems.join("\n") },
+        if verdict.is_empty() { "The pool is sound.".into() } else { verdict.join("\n") },
     )
 }

@@ -11,6 +11,7 @@ use tenure_host::sleep;
 use tenure_partition::{Partition, Site, Value, Write};
 use tenure_pool::{Leases, PartitionId};
 
+use super::{KEY, SEGMENT_BYTES, SEGMENTS};
 use crate::scenario::cluster::Cluster;
 use crate::world::{Effect, MachineId, Step, Trap};
 
@@ -88,6 +89,18 @@ impl Actor {
         };
         let writes: Vec<_> = keys.into_iter().map(u32::to_le_bytes).map(write).collect();
         partition.append(&writes, |_| false).await
+    }
+
+    /// Fills the home, so that the log goes on in another memory node.
+    pub async fn spill(&self, partition: &Rc<Partition>) -> Outcome {
+        const VALUE: [u8; 900] = [7; 900];
+        for key in KEY + 1..=SEGMENTS * SEGMENT_BYTES / VALUE.len() as u32 {
+            self.put(partition, [key], &VALUE).await?;
+            if partition.tail_urgency().is_due() {
+                partition.cycle().await?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn get(

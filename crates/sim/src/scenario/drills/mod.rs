@@ -2,6 +2,7 @@
 //! and the seed still chooses the timing.
 
 mod actor;
+mod losses;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,12 +30,13 @@ pub enum Drill {
     LateRenewal,
     DeposedWriter,
     ShortLog,
+    UnseenRollback,
 }
 
 impl Drill {
     pub(super) fn apply(self, setup: &mut Setup) {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
-        setup.members = if self == Drill::ShortLog { 2 } else { 1 };
+        setup.members = if matches!(self, Drill::ShortLog | Drill::UnseenRollback) { 2 } else { 1 };
         setup.member_bytes = FIXED_BYTES + u64::from(SEGMENTS * SEGMENT_BYTES);
         setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
         (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
@@ -47,6 +49,7 @@ impl Drill {
             Drill::LateRenewal => duet(cluster, hear_late, take_over_at_once).await,
             Drill::DeposedWriter => duet(cluster, write_until_refused, take_over_slowly).await,
             Drill::ShortLog => duet(cluster, give_after_a_rollback, receive_a_short_log).await,
+            Drill::UnseenRollback => losses::unseen_rollback(cluster).await,
         }
     }
 }
@@ -176,14 +179,8 @@ async fn take_over_slowly(successor: Actor) -> Outcome {
 /// S15: a log ends on a memory node that is rolled back. Its owner cannot reach that node to object, but can
 /// reach the home, and hands over to a worker that has admitted the old copy.
 async fn give_after_a_rollback(giver: Actor) -> Outcome {
-    const VALUE: [u8; 900] = [7; 900];
     let (cluster, world, partition) = (&giver.cluster, &giver.cluster.world, giver.take_over(0).await?);
-    for key in 1..=SEGMENTS * SEGMENT_BYTES / VALUE.len() as u32 {
-        giver.put(&partition, [key], &VALUE).await?;
-        if partition.tail_urgency().is_due() {
-            partition.cycle().await?;
-        }
-    }
+    giver.spill(&partition).await?;
     giver.put(&partition, [KEY], b"old").await?;
     let node = cluster.memory_nodes().swap_remove(1);
     let old_copy = node.drive.platters.borrow().clone();
