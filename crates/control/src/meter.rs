@@ -201,8 +201,15 @@ async fn watch(shared: &Shared, home: MemberId, member: MemberId) {
     }
 }
 
-/// Making a link takes many round trips to several members, so that is not held to [`NO_REPLY`].
+/// A member that is answering other verbs is merely busy, and would be as busy for an heir.
 async fn answers(pool: &Pool, member: MemberId) -> bool {
+    let asked_at = now();
+    answers_a_read(pool, member).await
+        || pool.answered_at(member).is_some_and(|then| then > asked_at && then.elapsed() < PERIOD)
+}
+
+/// Making a link takes many round trips to several members, so that is not held to [`NO_REPLY`].
+async fn answers_a_read(pool: &Pool, member: MemberId) -> bool {
     let lanes = [Lane::Lease, Lane::Request];
     let lane = lanes.into_iter().find(|&lane| pool.live_link(member, lane).is_some());
     let Ok(link) = pool.link(member, lane.unwrap_or(Lane::Lease)).await else { return false };
@@ -213,6 +220,7 @@ async fn answers(pool: &Pool, member: MemberId) -> bool {
 mod tests {
     use super::*;
     use crate::State;
+    use crate::testing::with_pool;
     use crate::worker::tests::worker;
 
     #[test]
@@ -232,6 +240,22 @@ mod tests {
         assert_eq!(after(&[500]), 5000.0);
         assert_eq!(after(&[500, 900]), 9000.0);
         assert_eq!(after(&[200]), 1160.0);
+    }
+
+    #[test]
+    fn a_member_is_within_reach_while_it_works_through_a_long_queue() {
+        with_pool(async |pool, nodes| {
+            let member = MemberId(0);
+            nodes[0].config.bandwidth_bits = Some(1_000_000);
+            nodes[0].restart();
+            // The first read may find the old connection closed.
+            pool.read(member, Lane::Request, 0, 1).await.unwrap();
+            let link = pool.link(member, Lane::Request).await.unwrap();
+            let _a_minute_of_reads = Vec::from_iter((0..8000).map(|_| link.read(0, 1000)));
+            assert!(answers(&pool, member).await && !answers_a_read(&pool, member).await);
+            nodes[0].stop();
+            assert!(!answers(&pool, member).await);
+        });
     }
 
     #[test]

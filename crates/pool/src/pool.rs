@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tenure_host::Signal;
+use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
 use crate::member::Member;
@@ -104,6 +104,12 @@ impl Pool {
         self.member(member).is_ok_and(|member| member.admitted.is_awaited())
     }
 
+    /// When the member last answered a verb, on any link that is still up.
+    pub fn answered_at(&self, member: MemberId) -> Option<Instant> {
+        let member = self.member(member).ok()?;
+        (0..LANES).filter_map(|lane| member.admitted.live(lane)).map(|link| link.answered_at()).max()
+    }
+
     pub fn partition_of(&self, slot: u16) -> PartitionId {
         self.0.layout.partition_of(slot)
     }
@@ -172,6 +178,17 @@ impl Pool {
         }
         let member = self.member(id)?;
         member.admitted.link(lane as usize, || self.clone().connect_and_admit(member.clone(), lane)).await
+    }
+
+    /// Every read for a client waits for this, so that a flood of them queues here and not in [`Lane::Request`].
+    pub async fn turn_to_read(&self, member: MemberId, began: Instant) -> Result<(), PoolError> {
+        loop {
+            let link = self.link(member, Lane::Request).await?;
+            link.turn_to_read(began).await;
+            if !link.is_lost() {
+                return Ok(());
+            }
+        }
     }
 
     /// Reads again, once, if the link is lost meanwhile.

@@ -1,17 +1,19 @@
 //! Loading the values that lines wait for.
 //!
 //! Nearly every load is one read. One task does all of those for the worker, and awaits each memory node's in
-//! the order sent. Any other load gets a task of its own.
+//! the order sent. Any other load gets a task of its own, and so does one that must wait its turn at a busy node.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
+use futures_util::future::select;
 use tenure_cache::Served;
-use tenure_host::spawn;
+use tenure_host::{Signal, spawn};
 use tenure_partition::{Found, Glance, Key, Nominee, Partition};
 use tenure_verbs::Read;
 
@@ -35,13 +37,13 @@ struct Reading<O> {
 
 pub(crate) struct Loads<O> {
     wanted: RefCell<Vec<Load<O>>>,
-    waker: RefCell<Waker>,
+    more_wanted: Signal,
 }
 
 impl<O: Operation> Loads<O> {
     /// The task holds the only lasting reference, since loads and tenancies refer to each other.
     pub fn start() -> Weak<Loads<O>> {
-        let loads = Rc::new(Loads { wanted: RefCell::default(), waker: Waker::noop().clone().into() });
+        let loads = Rc::new(Loads { wanted: RefCell::default(), more_wanted: Signal::default() });
         let handle = Rc::downgrade(&loads);
         spawn(loads.run());
         handle
@@ -49,8 +51,7 @@ impl<O: Operation> Loads<O> {
 
     async fn run(self: Rc<Self>) {
         let (mut wanted, mut by_member) = (Vec::new(), Vec::<VecDeque<Reading<O>>>::new());
-        poll_fn(|context| {
-            self.waker.borrow_mut().clone_from(context.waker());
+        loop {
             std::mem::swap(&mut wanted, &mut self.wanted.borrow_mut());
             for reading in wanted.drain(..).filter_map(Load::begin) {
                 let member = usize::from(reading.nominee.member().0);
@@ -59,10 +60,12 @@ impl<O: Operation> Loads<O> {
                 }
                 by_member[member].push_back(reading);
             }
-            by_member.iter_mut().for_each(|readings| take_answers(readings, context));
-            Poll::Pending
-        })
-        .await
+            let answering = poll_fn(|context| {
+                by_member.iter_mut().for_each(|readings| take_answers(readings, context));
+                Poll::<()>::Pending
+            });
+            select(self.more_wanted.until(|| !self.wanted.borrow().is_empty()), answering).await;
+        }
     }
 }
 
@@ -85,7 +88,7 @@ impl<O: Operation> Tenancy<O> {
         let Some(loads) = self.loads.upgrade() else { return };
         let mut wanted = loads.wanted.borrow_mut();
         if wanted.is_empty() {
-            loads.waker.borrow().wake_by_ref();
+            loads.more_wanted.notify();
         }
         wanted.push(Load { tenancy: self.clone(), line, for_client });
     }
@@ -119,19 +122,27 @@ impl<O: Operation> Load<O> {
             (Key::from_slice(key), hash)
         };
         let loaded = loop {
-            match self.partition().get(&key, hash).await {
-                Ok(found) => return self.end(found),
-                Err(error) if matches!(error.clone().into(), Refusal::Broken(_)) => break Some(Err(error)),
-                Err(error) => {
-                    let mut book = self.tenancy.book.borrow_mut();
-                    book.obstacle = Some(error);
-                    if !book.lines.is_awaited(self.line) {
-                        break None;
-                    }
+            match self.while_awaited(self.partition().get(&key, hash)).await {
+                Some(Ok(found)) => return self.end(found),
+                Some(Err(error)) if matches!(error.clone().into(), Refusal::Broken(_)) => {
+                    break Some(Err(error));
                 }
+                Some(Err(error)) => self.tenancy.book.borrow_mut().obstacle = Some(error),
+                None => break None,
             }
         };
         self.tenancy.end_load(self.partition(), self.line, loaded);
+    }
+
+    /// Looks for a waiting job only when `lookup` can go on. So a client that is refused and asks again keeps
+    /// its place in a memory node's queue, and nothing is read for one that does not.
+    async fn while_awaited<T>(&self, lookup: impl Future<Output = T>) -> Option<T> {
+        let mut lookup = pin!(lookup);
+        poll_fn(|context| {
+            let is_awaited = self.tenancy.book.borrow().lines.is_awaited(self.line);
+            if is_awaited { lookup.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
+        })
+        .await
     }
 
     fn end(&self, found: Found) {

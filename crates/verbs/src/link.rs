@@ -4,6 +4,7 @@
 //! watches a slot, so it allocates nothing, and dropping it does not withdraw the verb.
 
 mod connection;
+mod window;
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -12,7 +13,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use tenure_host::Stream;
+use tenure_host::{Instant, Stream};
 
 use self::connection::{Answer, Connection};
 use crate::wire::Verb;
@@ -102,6 +103,18 @@ impl Link {
         Read(self.issue(Verb::Read, address, length, &[], Bytes::new()))
     }
 
+    /// Whether one more read would leave the link's queue short, and overtake nobody who awaits a turn.
+    #[inline]
+    pub fn has_room_to_read(&self) -> bool {
+        self.0.connection.window.is_open()
+    }
+
+    /// For readers whose number has no bound. Resolves when there is room for a read, or the link is lost.
+    /// Turns go to whoever `began` first, so work that takes several reads waits only once.
+    pub async fn turn_to_read(&self, began: Instant) {
+        self.0.connection.window.turn(began).await;
+    }
+
     /// `bytes` counts as zero-extended to `length`.
     pub fn write(
         &self,
@@ -135,6 +148,11 @@ impl Link {
     /// Counts verbs whose callers have given up, too.
     pub fn is_owed_replies(&self) -> bool {
         self.0.connection.is_owed_replies()
+    }
+
+    /// When a verb was last answered. A heartbeat is no answer.
+    pub fn answered_at(&self) -> Instant {
+        self.0.connection.window.answered_at()
     }
 
     /// The newest count of synced mutations that the node has reported on this link.

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use tenure_host::Instant;
 use tenure_host::next_turn;
 use tenure_pool::{Lane, PartitionId};
 use zerocopy::FromBytes;
@@ -129,9 +130,18 @@ impl Checkpoint {
         Some(action(&Page::new(bytes, self.manifest.pages[page].first_hash)?))
     }
 
-    pub async fn find_in_pool(&self, segments: &Segments, page: usize, hash: u32) -> Result<Pointers, Error> {
+    /// For a lookup that `began` then.
+    pub async fn find_in_pool(
+        &self,
+        segments: &Segments,
+        page: usize,
+        hash: u32,
+        began: Instant,
+    ) -> Result<Pointers, Error> {
         let page = self.manifest.pages[page];
-        let bytes = segments.read(self.page_location(page), Lane::Request).await?;
+        let location = self.page_location(page);
+        segments.pool.turn_to_read(location.segment.member, began).await?;
+        let bytes = segments.read(location, Lane::Request).await?;
         Ok(self.validate(page, &bytes)?.1.find(hash).collect())
     }
 

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use tenure_cache::Served;
 use tenure_pool::{Lane, MemberId};
-use tenure_verbs::Read;
+use tenure_verbs::{Link, Read};
 
 use super::Found;
 use super::lookup::{Order, Verdict};
@@ -60,7 +60,8 @@ impl Partition {
             }
         };
         let segments = self.segments();
-        segments.pool.live_link(location.segment.member, Lane::Request).map_or(Glance::Unsure, |link| {
+        let link = segments.pool.live_link(location.segment.member, Lane::Request);
+        link.filter(Link::has_room_to_read).map_or(Glance::Unsure, |link| {
             Glance::Reading(Nominee { location, served }, segments.read_on(&link, location))
         })
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tenure_cache::Served;
-use tenure_host::hooks;
+use tenure_host::{Instant, hooks, now};
 use tenure_pool::Lane;
 
 use super::Checkpoint;
@@ -44,14 +44,16 @@ struct Lookup<'a> {
     partition: &'a Partition,
     key: &'a [u8],
     hash: u32,
+    began: Instant,
     verbs: usize,
 }
 
 impl Partition {
     /// The key's committed value as of some moment during the call.
     pub async fn get(&self, key: &[u8], hash: KeyHash) -> Result<Found, Error> {
+        let began = now();
         self.despite_cleaning(async || {
-            let mut lookup = Lookup { partition: self, key, hash: hash.filed, verbs: 0 };
+            let mut lookup = Lookup { partition: self, key, hash: hash.filed, began, verbs: 0 };
             let (verdict, served) = lookup.run().await?;
             let value = match verdict {
                 Verdict::Present(value) => Some(value),
@@ -135,7 +137,8 @@ impl Lookup<'_> {
             return Ok((verdict, Served::Shortcut));
         }
         self.verbs += 1;
-        let pointers = checkpoint.find_in_pool(self.partition.segments(), page, self.hash).await?;
+        let pointers =
+            checkpoint.find_in_pool(self.partition.segments(), page, self.hash, self.began).await?;
         if let [pointer] = pointers[..]
             && let Some(packed) = pointer.pack().filter(|_| is_current())
         {
@@ -155,8 +158,9 @@ impl Lookup<'_> {
 
     async fn examine(&mut self, locations: &[Location], order: Order) -> Result<Verdict, Error> {
         let segments = self.partition.segments();
+        let Some(first) = locations.first() else { return Ok(Verdict::Silent) };
+        segments.pool.turn_to_read(first.segment.member, self.began).await?;
         match locations {
-            [] => Ok(Verdict::Silent),
             &[location] => {
                 self.verbs += 1;
                 let record = segments.read(location, Lane::Request).await?;

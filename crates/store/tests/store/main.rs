@@ -1,5 +1,6 @@
 //! The store against real memory nodes.
 
+mod floods;
 mod rig;
 
 use std::collections::{BTreeMap, BTreeSet};

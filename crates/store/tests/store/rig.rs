@@ -88,6 +88,7 @@ impl Rig {
         let leases = Leases::new(pool.clone());
         leases.set_cell(cell);
         Worker {
+            pool: pool.clone(),
             store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
             partitions: self.partitions,
         }
@@ -119,6 +120,7 @@ pub async fn eventually(what: &str, condition: impl AsyncFn() -> bool) {
 }
 
 pub struct Worker {
+    pub pool: Pool,
     pub store: Store<Step>,
     partitions: PartitionId,
 }

@@ -89,6 +89,47 @@ fn endless_pipelines_starve_nobody_and_cause_no_takeover() {
 }
 
 #[test]
+fn a_flood_of_uncached_reads_at_a_slow_memory_node_stops_no_join_and_causes_no_takeover() {
+    const CONNECTIONS: usize = 16;
+    const KEYS_EACH: usize = 160;
+    let mut cluster = Cluster::start_with(|config| {
+        (config.memory_nodes, config.compute_nodes, config.cache_bytes) = (1, 1, 256 << 10);
+        // Reading every key takes four seconds.
+        config.memory_flags = ["--bandwidth", "40Mbit", "--delay", "2ms"].map(String::from).into();
+    });
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let keys = |connection| (0..KEYS_EACH).map(move |key| format!("{connection}:{key}"));
+    let value = "x".repeat(8000);
+    for connection in 0..CONNECTIONS {
+        let writes = Vec::from_iter(keys(connection).map(|key| format!("SET {key} {value}")));
+        assert!(Wire::connect(port).pipeline(&writes).unwrap().iter().all(|reply| *reply == ok()));
+    }
+    let (value, stop) = (bulk(value), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _stop = SetOnDrop(&stop);
+        for connection in 0..CONNECTIONS {
+            let reads = Vec::from_iter(keys(connection).map(|key| format!("GET {key}")));
+            let (mut wire, value, stop) = (Wire::connect(port), &value, &stop);
+            scope.spawn(move || {
+                while !stop.load(Relaxed) {
+                    let replies = wire.pipeline(&reads).unwrap();
+                    assert!(
+                        replies.iter().all(|reply| reply == value || error_code(reply) == Some("TRYAGAIN"))
+                    );
+                }
+            });
+        }
+        let mut wire = cluster.connect(0);
+        eventually("the flood has begun", || wire.counter("pool_read_verbs") > 300);
+        for _ in 0..3 {
+            cluster.fleet.add_compute().unwrap();
+        }
+        cluster.wait_until_all_have_slots();
+    });
+    assert_eq!((0..5).map(|node| cluster.connect(node).counter("takeovers")).sum::<u64>(), 0);
+}
+
+#[test]
 fn oversized_requests_cost_no_memory_and_change_nothing() {
     let mut cluster = Cluster::start(1, 1);
     let mut wire = cluster.connect(0);

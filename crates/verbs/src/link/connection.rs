@@ -14,6 +14,7 @@ use slab::Slab;
 use tenure_host::{Signal, Stream, hooks};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::window::Window;
 use super::{LinkLost, Traffic};
 use crate::buffers::{Inbox, Outbox};
 use crate::wire::{Reply, Request, Status, Verb};
@@ -34,7 +35,7 @@ pub struct Answer {
 /// A slot's index is its verb's tag, so it is not reused before the reply has come.
 enum Slot {
     Waiting { read_bytes: u32, waker: Option<Waker> },
-    Abandoned,
+    Abandoned { read_bytes: u32 },
     Answered(Result<Answer, LinkLost>),
 }
 
@@ -42,6 +43,7 @@ enum Slot {
 pub struct Connection {
     pub traffic: Rc<Traffic>,
     pub synced_count: Cell<u64>,
+    pub window: Window,
     slots: RefCell<Slab<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
@@ -103,6 +105,7 @@ impl Connection {
                 *slot = Slot::Answered(Err(loss));
             }
         }
+        self.window.open();
         self.ended.notify();
     }
 
@@ -126,7 +129,9 @@ impl Connection {
         if let Some(loss) = self.loss() {
             return slots.insert(Slot::Answered(Err(loss))) as u32;
         }
-        slots.insert(Slot::Waiting { read_bytes: if verb == Verb::Read { length } else { 0 }, waker: None });
+        let read_bytes = if verb == Verb::Read { length } else { 0 };
+        slots.insert(Slot::Waiting { read_bytes, waker: None });
+        self.window.note_asked(read_bytes);
         self.unanswered.update(|count| count + 1);
         self.traffic.verbs.update(|count| count + 1);
         let mut outbox = self.outbox.borrow_mut();
@@ -156,9 +161,9 @@ impl Connection {
 
     pub fn abandon(&self, tag: u32) {
         let mut slots = self.slots.borrow_mut();
-        match &mut slots[tag as usize] {
-            Slot::Answered(_) => drop(slots.remove(tag as usize)),
-            slot => *slot = Slot::Abandoned,
+        match slots[tag as usize] {
+            Slot::Waiting { read_bytes, .. } => slots[tag as usize] = Slot::Abandoned { read_bytes },
+            _ => drop(slots.remove(tag as usize)),
         }
     }
 
@@ -196,10 +201,12 @@ impl Connection {
     /// Delivers every whole reply in `bytes`, and returns the length of the next if it is known.
     fn deliver_all(&self, bytes: &mut BytesMut) -> Result<usize, LinkLost> {
         let mut slots = self.slots.borrow_mut();
-        while let Ok((reply, _)) = Reply::read_from_prefix(bytes) {
+        let (unanswered, mut answered_bytes) = (self.unanswered.get(), 0);
+        let next_bytes = loop {
+            let Ok((reply, _)) = Reply::read_from_prefix(bytes) else { break 0 };
             let status = reply.status().ok_or(LinkLost::Garbled)?;
             if bytes.len() < reply.message_bytes() {
-                return Ok(reply.message_bytes());
+                break reply.message_bytes();
             }
             bytes.advance(Reply::BYTES);
             self.synced_count.update(|count| count.max(reply.synced_count.get()));
@@ -209,6 +216,7 @@ impl Connection {
             let (tag, payload_bytes) = (reply.tag.get() as usize, reply.payload_bytes.get());
             match slots.get_mut(tag).ok_or(LinkLost::Garbled)? {
                 Slot::Waiting { read_bytes, waker } if payload_bytes <= *read_bytes => {
+                    answered_bytes += *read_bytes as usize;
                     waker.take().into_iter().for_each(Waker::wake);
                     slots[tag] = Slot::Answered(match status {
                         Status::OutOfRange => Err(LinkLost::OutOfRange),
@@ -218,15 +226,19 @@ impl Connection {
                         }),
                     });
                 }
-                Slot::Abandoned => {
+                Slot::Abandoned { read_bytes } => {
+                    answered_bytes += *read_bytes as usize;
                     slots.remove(tag);
                     bytes.advance(payload_bytes as usize);
                 }
                 _ => return Err(LinkLost::Garbled),
             }
             self.unanswered.update(|count| count - 1);
+        };
+        if self.unanswered.get() < unanswered {
+            self.window.note_answered(answered_bytes, tenure_host::now());
         }
-        Ok(0)
+        Ok(next_bytes)
     }
 
     /// A node that waits for its disk sends heartbeats, so silence means a dead node or a cut link.
