@@ -49,17 +49,16 @@ impl<O: Operation> Tenancy<O> {
                 if partition.is_deposed() {
                     tenancy.depart_soon();
                 } else if partition.lease().is_valid() {
-                    let mut finished = Finished::new();
-                    for _ in 0..JOBS_PER_TURN {
-                        let book = &mut *tenancy.book.borrow_mut();
-                        let Some(job) = book.held.pop_front() else { break };
-                        let behind = book.held.len();
-                        tenancy.enter(partition, book, job, &mut finished);
-                        if book.held.len() > behind {
-                            break;
+                    tenancy.run_jobs(|book, finished| {
+                        for _ in 0..JOBS_PER_TURN {
+                            let Some(job) = book.held.pop_front() else { break };
+                            let behind = book.held.len();
+                            tenancy.enter(partition, book, job, finished);
+                            if book.held.len() > behind {
+                                break;
+                            }
                         }
-                    }
-                    finished.tell(&Outcome::Done);
+                    });
                     next_turn().await;
                 } else {
                     timeout(TICK, partition.lease().changed().notified()).await;

@@ -19,7 +19,7 @@ use tenure_partition::{Error, Key, KeyHash, Partition, Value, Write};
 use crate::execute::Missing;
 use crate::job::Job;
 use crate::tenancy::{Book, Finished, Tenancy};
-use crate::{Access, Operation, Outcome};
+use crate::{Access, Operation};
 
 type Loaded = Result<Option<Value>, Error>;
 
@@ -200,18 +200,15 @@ impl<O: Operation> Tenancy<O> {
 
     /// Fills a fresh batch with the jobs that the last had no room for.
     pub fn admit_crowded_out(self: &Rc<Self>, partition: &Rc<Partition>) {
-        let mut finished = Finished::new();
-        {
-            let book = &mut *self.book.borrow_mut();
+        self.run_jobs(|book, finished| {
             book.batch_bytes = partition.batch_bytes();
             while book.staged.bytes < book.batch_bytes
                 && let Some(line) = book.lines.crowded_out.pop_front()
             {
                 hooks::probe("store: a write waited for room in a batch");
-                self.advance(partition, book, line as usize, &mut finished);
+                self.advance(partition, book, line as usize, finished);
             }
-        }
-        finished.tell(&Outcome::Done);
+        });
     }
 
     /// Runs every job that was waiting only for this line.
@@ -258,9 +255,7 @@ impl<O: Operation> Tenancy<O> {
         let (tenancy, partition) = (self.clone(), partition.clone());
         spawn(async move {
             next_turn().await;
-            let mut finished = Finished::new();
-            tenancy.advance(&partition, &mut tenancy.book.borrow_mut(), line, &mut finished);
-            finished.tell(&Outcome::Done);
+            tenancy.run_jobs(|book, finished| tenancy.advance(&partition, book, line, finished));
         });
     }
 
@@ -281,16 +276,13 @@ impl<O: Operation> Tenancy<O> {
     /// `None`: the load was given up, because no job waits for it any more.
     #[inline]
     pub fn end_load(self: &Rc<Self>, partition: &Rc<Partition>, line: usize, loaded: Option<Loaded>) {
-        let mut finished = Finished::new();
-        {
-            let book = &mut *self.book.borrow_mut();
+        self.run_jobs(|book, finished| {
             if loaded.is_some() {
                 book.obstacle = None;
             }
             let this = &mut book.lines.lines[line];
             (this.loading, this.loaded) = (false, loaded);
-            self.advance(partition, book, line, &mut finished);
-        }
-        finished.tell(&Outcome::Done);
+            self.advance(partition, book, line, finished);
+        });
     }
 }

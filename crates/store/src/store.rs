@@ -17,7 +17,7 @@ use crate::tenancy::Tenancy;
 use crate::versions::Versions;
 use crate::{Operation, Outcome};
 
-const COPIED_BYTES_PER_TURN: usize = 2 << 20;
+const COPIED_BYTES_BETWEEN_PAUSES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -57,15 +57,16 @@ pub(crate) struct Shared {
 
 impl Shared {
     /// One load can have thousands of readers. Copying a large value for all of them at once would keep the
-    /// worker from its leases and its heartbeat, and load alone must never cause a takeover.
+    /// worker from its leases and its heartbeat, and load alone must never cause a takeover. So after
+    /// each [`COPIED_BYTES_BETWEEN_PAUSES`], however many turns that took, copying stops until the next turn.
     #[inline]
     pub fn may_copy(self: &Rc<Self>, bytes: usize) -> bool {
-        if bytes == 0 || self.copied_bytes.get() >= COPIED_BYTES_PER_TURN {
+        if bytes == 0 || self.copied_bytes.get() >= COPIED_BYTES_BETWEEN_PAUSES {
             return bytes == 0;
         }
-        let bytes = if hooks::provoke("store: copy much") { COPIED_BYTES_PER_TURN } else { bytes };
+        let bytes = if hooks::provoke("store: copy much") { COPIED_BYTES_BETWEEN_PAUSES } else { bytes };
         self.copied_bytes.update(|copied| copied + bytes);
-        if self.copied_bytes.get() >= COPIED_BYTES_PER_TURN {
+        if self.copied_bytes.get() >= COPIED_BYTES_BETWEEN_PAUSES {
             let shared = self.clone();
             spawn(async move {
                 next_turn().await;

@@ -139,16 +139,19 @@ impl<O: Operation> Tenancy<O> {
         hash.full ^ u64::from(self.number)
     }
 
+    /// Lends the book to `action`, and then tells the jobs that it finished.
+    #[inline(always)]
+    pub fn run_jobs(&self, action: impl FnOnce(&mut Book<O>, &mut Finished<O>)) {
+        let mut finished = Finished::new();
+        action(&mut self.book.borrow_mut(), &mut finished);
+        finished.tell(&Outcome::Done);
+    }
+
     #[inline]
     pub fn submit(self: &Rc<Self>, job: Job<O>) {
-        let mut finished = Finished::new();
-        {
-            let book = &mut *self.book.borrow_mut();
-            match self.serving() {
-                Some(partition) if book.held.is_empty() => self.enter(partition, book, job, &mut finished),
-                _ => self.hold(book, job, &mut finished),
-            }
-        }
-        finished.tell(&Outcome::Done);
+        self.run_jobs(|book, finished| match self.serving() {
+            Some(partition) if book.held.is_empty() => self.enter(partition, book, job, finished),
+            _ => self.hold(book, job, finished),
+        });
     }
 }
