@@ -13,7 +13,7 @@ use tenure_pool::{Leases, PartitionId};
 
 use super::{KEY, SEGMENT_BYTES, SEGMENTS};
 use crate::scenario::cluster::Cluster;
-use crate::world::{Effect, MachineId, Step, Trap};
+use crate::world::{Effect, MachineId, Process, Step, Trap};
 
 const POLL: Duration = Duration::from_millis(1);
 
@@ -39,6 +39,7 @@ pub struct Actor {
     pub cluster: Rc<Cluster>,
     pub cues: Cues,
     pub machine: MachineId,
+    pub process: Rc<Process>,
     pub site: Rc<Site>,
 }
 
@@ -50,16 +51,17 @@ impl Cluster {
         script: impl AsyncFnOnce(Actor) -> Outcome + 'static,
     ) -> Result<(), String> {
         let (cluster, cues, machine) = (self.clone(), cues.clone(), self.new_machine());
+        let process = self.new_process("actor", machine);
+        let own = process.clone();
         let play = async move {
             let pool = cluster.open_pool().await?;
             let leases = Leases::new(pool.clone());
             leases.set_cell(machine.0.into());
-            script(Actor { cluster, cues, machine, site: Site::new(pool, leases) }).await
+            script(Actor { cluster, cues, machine, process: own, site: Site::new(pool, leases) }).await
         };
         let verdict = Rc::new(RefCell::new(None));
         let reported = verdict.clone();
-        self.new_process("actor", machine)
-            .spawn_thread(&self.world, async move { drop(reported.replace(Some(play.await))) });
+        process.spawn_thread(&self.world, async move { drop(reported.replace(Some(play.await))) });
         loop {
             match verdict.take() {
                 Some(verdict) => return verdict.map_err(|failure| failure.to_string()),

@@ -9,6 +9,7 @@ use tenure_pool::MemberId;
 use super::actor::{Actor, Cues, Outcome};
 use super::{KEY, SEGMENT_BYTES};
 use crate::scenario::cluster::Cluster;
+use crate::world::Death;
 
 /// Until the notes have caught up, and their writer has gone quiet.
 const QUIET: Duration = Duration::from_secs(2);
@@ -25,6 +26,7 @@ pub async fn unseen_rollback(cluster: &Rc<Cluster>) -> Result<(), String> {
         owner.put(&partition, [KEY], &[7; 2 * SEGMENT_BYTES as usize]).await?;
         partition.cycle().await?;
         owner.cluster.replace_disk(&node, old_copy);
+        owner.process.kill(&owner.cluster.world, Death::Kill);
         Ok(())
     };
     cluster.cast(&Cues::default(), write_and_end).await?;
