@@ -89,7 +89,7 @@ impl<O: Operation> Store<O> {
             // It stays, so that its keys get an error that names the cause.
             Err(damage @ Error::Damaged { .. }) => {
                 tracing::error!("{damage}");
-                spawn(tenancy.clone().depart_once_mended());
+                spawn(tenancy.clone().watch_damage());
             }
             Err(error) => {
                 tenancy.depart();
@@ -150,13 +150,13 @@ impl<O: Operation> Store<O> {
 }
 
 impl<O: Operation> Tenancy<O> {
-    /// A damaged partition is held under no lease, so nothing else tells this worker that `accept-loss` has taken
-    /// it, or that the right disk is back.
-    async fn depart_once_mended(self: Rc<Self>) {
+    /// A damaged partition is held under no lease, so nothing else tells this worker that another has taken it,
+    /// or that the right disk is back.
+    async fn watch_damage(self: Rc<Self>) {
         while self.standing.get() != Standing::Absent {
             sleep(DAMAGE_POLL).await;
-            if self.shared.site.can_recover(self.id).await {
-                hooks::probe("store: a damaged partition was mended");
+            if self.shared.site.is_mended_or_taken(self.id).await {
+                hooks::probe("store: a damaged partition was let go");
                 self.depart();
             }
         }

@@ -22,9 +22,11 @@ pub(crate) struct Recovery {
 }
 
 impl Site {
-    /// Whether a takeover would now find the partition's root, manifest and log whole.
-    pub async fn can_recover(&self, id: PartitionId) -> bool {
-        Recovery::read_ahead(&self.segments, id).await.is_ok()
+    /// Whether a partition that this worker found damaged has since been mended, or taken by another.
+    pub async fn is_mended_or_taken(&self, id: PartitionId) -> bool {
+        let is_taken = |root: Root| root.claim.owner.map(|lease| lease.word) != self.leases.cell();
+        self.segments.read_root(id).await.is_ok_and(is_taken)
+            || Recovery::read_ahead(&self.segments, id).await.is_ok()
     }
 }
 

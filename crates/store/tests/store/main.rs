@@ -253,7 +253,7 @@ fn more_writes_at_once_than_there_is_free_space_all_succeed() {
 }
 
 #[test]
-fn a_damaged_partition_is_let_go_once_it_is_mended() {
+fn a_damaged_partition_is_let_go_once_it_is_taken_or_mended() {
     with_pool(64, 1, async |rig| {
         let owner = rig.owner(0, 0).await;
         owner.set(0, Some(b"kept".to_vec())).await.unwrap();
@@ -264,7 +264,8 @@ fn a_damaged_partition_is_let_go_once_it_is_mended() {
         let link = pool.link(home, Lane::Request).await.unwrap();
         let whole = link.read(record, 8).await.unwrap();
         link.write(record, 8, b"scribble"[..].into()).await.unwrap();
-        let heir = rig.owner(1, 0).await;
+        let (first, heir) = (rig.owner(1, 0).await, rig.owner(2, 0).await);
+        eventually("yielding to a rival", async || first.store.held().is_empty()).await;
         assert!(matches!(heir.get(0).await, Err(Outcome::Refused(Refusal::Broken(_)))));
 
         link.write(record, 8, whole).await.unwrap();
