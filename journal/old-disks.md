@@ -70,3 +70,20 @@ gave a wrong answer once a new node joined while the witnesses were slow to reco
 None of the others was built. A handover is now safe whatever the timing: a receiver that sees the giver's root sees
 the note, which was written before it. A takeover cannot be, since its point is that the owner is silent. The heir
 looks for an objection as late as it can, after its wait, which costs it one round trip.
+
+## A witness that could not reach the disk
+
+One seed in 400,000 (73006135 at `3b95897`) gave a stale read. Both witnesses were cut from the old copy for 516 ms, and a new node's
+takeover ended half a millisecond after their objection was sent. We first thought that the heir need only read the keepers' notes
+too. The trace showed that this would have found nothing. The newcomer had at once replaced the note by one of the new start, and
+the witnesses, who could reach the keeper all along, may replace a note only by a later point of the same history.
+
+| Option | Why not, or why |
+|---|---|
+| A second slot in each note, for a dissent | It changes a released format, and a worker of the last release would erase it. |
+| Let a witness overwrite a note of a run that it never met | It breaks S15: after an honest restart the note would go backwards. |
+| No takeover for 1.5 s after a start | It needs no help from the owner, but every cold start would wait that long. |
+| Leave the old run's note for 1.5 s; an owner in trouble notes at once; the heir reads the notes after its wait | **Chosen.** It adds a round trip, and only just after a restart. Notes still trail by at most 1.5 s. |
+
+Only the last was built. Chance seldom finds the case: with cuts of up to 1.9 s, 5,984 seeds of the old code all passed. The
+`cut-witness` drill fails on its second seed with either the delay or the heir's reading turned off.

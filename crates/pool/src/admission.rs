@@ -96,11 +96,16 @@ impl Pool {
             hooks::probe("pool: refused an old disk");
             return Err(member.refused(Refusal::OldCopy));
         }
-        if notes.iter().flatten().all(|note| note.boot != history.greeting.boot) {
-            self.0.urgent_news.notify();
-        }
-        if member.witnessed().is_some_and(|before| before.greeting.boot != history.greeting.boot) {
-            self.listen_for_objections(member, link);
+        let boot = history.greeting.boot;
+        let boot_before = member.witnessed().map(|before| before.greeting.boot);
+        if boot_before != Some(boot) {
+            let is_unnoted = notes.iter().flatten().all(|note| note.boot != boot);
+            if is_unnoted {
+                self.begin_probation(member);
+            }
+            if is_unnoted || boot_before.is_some() {
+                self.listen_for_objections(member, link);
+            }
         }
         member.vouch(history);
         Ok(())

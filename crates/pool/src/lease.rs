@@ -9,6 +9,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -185,10 +186,11 @@ impl Leases {
                 self.claim(member).await.inspect(|lease| drop(tenancy.lease.replace(Some(lease.clone()))))
             }
         };
+        let mut has_testified = false;
         match held {
             Ok(lease) => loop {
                 let began = now();
-                let outcome = self.renew(member, &lease).await;
+                let outcome = self.renew_or_testify(member, &lease, &mut has_testified).await;
                 tenancy.report(outcome.clone().err());
                 if lease.is_revoked() {
                     break;
@@ -219,6 +221,31 @@ impl Leases {
                 let (valid_until, revoked, changed) = Default::default();
                 return Ok(Rc::new(Lease { id, valid_until, revoked, changed }));
             }
+        }
+    }
+
+    /// S15: an owner that is losing its lease notes what it has seen, in time for an heir to read that after
+    /// its wait. Once is enough until a renewal succeeds.
+    async fn renew_or_testify(
+        &self,
+        member: MemberId,
+        lease: &Lease,
+        has_testified: &mut bool,
+    ) -> Result<(), PoolError> {
+        let pool = &self.0.pool;
+        let mut renewal = pin!(self.renew(member, lease));
+        let prompt = timeout(pool.layout().lease / 3, &mut renewal).await;
+        let is_in_trouble = !matches!(prompt, Some(Ok(())));
+        if lease.is_revoked() {
+            // Its logs may end on any member.
+            pool.0.urgent_news.notify();
+        } else if is_in_trouble && !*has_testified {
+            pool.note_soon(member);
+        }
+        *has_testified = is_in_trouble;
+        match prompt {
+            Some(outcome) => outcome,
+            None => renewal.await,
         }
     }
 

@@ -5,9 +5,11 @@ use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tenure_host::{Instant, hooks, now};
 use tenure_verbs::{Greeting, Link};
 
 use crate::line::Line;
+use crate::notes::PROBATION;
 use crate::pool::KEEPERS;
 use crate::records::{Entry, Point};
 use crate::{MemberId, PoolError, Refusal};
@@ -28,6 +30,8 @@ pub(crate) struct Member {
     pub notes: [Cell<Option<Point>>; KEEPERS],
     /// A note from elsewhere that this worker has set against the member, as if it had seen that itself.
     pub hearsay: Cell<Option<Point>>,
+    /// When this worker admitted the member's present run, if the notes did not know of that run.
+    pub probation_began: Cell<Option<Instant>>,
     /// Set only inside `accept_loss`, which must reach the disk that everybody else refuses.
     pub excused: Cell<bool>,
 }
@@ -71,6 +75,7 @@ impl Member {
             vouched: Cell::default(),
             notes: Default::default(),
             hearsay: Cell::default(),
+            probation_began: Cell::default(),
             excused: Cell::default(),
         }
     }
@@ -95,6 +100,19 @@ impl Member {
     /// an old copy that was admitted for want of a witness. A fresh admission tells which.
     pub fn is_contradicted_by(&self, note: Point) -> bool {
         self.witnessed().is_some_and(|history| note.boot != history.greeting.boot && !history.covers(note))
+    }
+
+    /// Whether witnesses of the member's previous run may still be bringing its notes up to date.
+    pub fn is_on_probation(&self) -> bool {
+        self.probation_began.get().is_some_and(|since| now() < since + PROBATION)
+            && !hooks::sabotaged("S15.probation")
+    }
+
+    /// When its probation began, if that was lately and a keeper last showed a note of another run.
+    pub fn unnoted_start(&self) -> Option<Instant> {
+        let boot = self.witnessed()?.greeting.boot;
+        let is_unnoted = self.notes.iter().filter_map(Cell::get).any(|note| note.boot != boot);
+        self.probation_began.get().filter(|&since| is_unnoted && now() < since + PROBATION * 2)
     }
 
     pub fn vouch(&self, history: History) {

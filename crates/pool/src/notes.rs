@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tenure_host::{hooks, random_below, timeout};
+use tenure_host::{hooks, now, random_below, sleep, sleep_until, spawn, timeout};
 
 use crate::member::Member;
 use crate::pool::WeakPool;
@@ -23,6 +23,11 @@ const WRITER_INTERVAL: Duration = Duration::from_millis(100);
 const BYSTANDER_INTERVAL_MS: std::ops::Range<u64> = 250..750;
 /// A keeper that is slower than this counts as a lost witness, so that it cannot stop the others serving.
 const KEEPER_PATIENCE: Duration = Duration::from_secs(1);
+/// A note of a new run would shut out the witnesses of the old one, who cannot tell whether it follows from
+/// what they saw. So it waits as long as they may: two of a bystander's intervals.
+pub(crate) const PROBATION: Duration = Duration::from_millis(2 * BYSTANDER_INTERVAL_MS.end);
+/// How often a worker that must be heard tries again when others change the note first.
+const RACES: usize = 8;
 
 type Points = BTreeMap<MemberId, Point>;
 
@@ -31,11 +36,46 @@ impl Pool {
     /// True if every keeper now has it.
     pub async fn note_now(&self) -> bool {
         let seen = self.witnessed();
-        let note =
-            async |keeper| timeout(KEEPER_PATIENCE, self.update_notes(keeper, &seen, &Points::new())).await;
+        if self.note(&seen).await {
+            return true;
+        }
+        let starts = self.0.members.borrow().values().filter_map(|member| member.unnoted_start()).max();
+        let Some(start) = starts else { return false };
+        sleep_until(start + PROBATION).await;
+        self.note(&seen).await
+    }
+
+    /// For a worker whose partitions may be taken over while it cannot reach `member` to object.
+    pub(crate) fn note_soon(&self, member: MemberId) {
+        let (pool, mut seen) = (self.clone(), self.witnessed());
+        seen.retain(|&id, _| id == member);
+        spawn(async move { _ = pool.note(&seen).await });
+    }
+
+    /// Notes the member's new run as soon as it may be: at once where there is no note of an earlier one.
+    pub(crate) fn begin_probation(&self, member: &Member) {
+        member.probation_began.set(Some(now()));
+        let urgent = self.0.urgent_news.clone();
+        urgent.notify();
+        spawn(async move {
+            sleep(PROBATION).await;
+            urgent.notify();
+        });
+    }
+
+    async fn note(&self, seen: &Points) -> bool {
+        let persist = async |keeper: &Rc<Member>| {
+            for _ in 0..RACES {
+                if !self.has_news_for(keeper.id, seen) {
+                    return true;
+                }
+                self.update_notes(keeper, seen, &Points::new()).await;
+            }
+            false
+        };
         let keepers = self.keepers();
-        join_all(keepers.iter().map(note)).await;
-        !keepers.iter().any(|keeper| self.has_news_for(keeper.id, &seen))
+        let outcomes = join_all(keepers.iter().map(|keeper| timeout(KEEPER_PATIENCE, persist(keeper)))).await;
+        outcomes.into_iter().all(|outcome| outcome == Some(true))
     }
 
     /// Reads the keeper's notes on every member, if it answers in time.
@@ -82,7 +122,10 @@ impl Pool {
             let due = note.is_none_or(|note| {
                 // S15: a note is replaced only by a later point of the same history.
                 let replaceable = history.covers(note) && note != end;
+                let is_open_to_witnesses =
+                    note.incarnation == end.incarnation && note.boot != end.boot && member.is_on_probation();
                 replaceable
+                    && !is_open_to_witnesses
                     && (own.get(&member.id) == Some(&note)
                         || overdue.get(&member.id).is_some_and(|&seen| lacks(note, seen)))
             });

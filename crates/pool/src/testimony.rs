@@ -4,11 +4,19 @@
 //! The root vouches for its own home: a disk that shows the giver's root holds all that the giver saw there.
 //! For the rest of the log, the giver leaves notes on the home, and so they reach whoever sees that root.
 
-use tenure_host::hooks;
+use std::cell::Cell;
+use std::time::Duration;
 
+use futures_util::future::join_all;
+use tenure_host::{hooks, sleep_until, timeout};
+
+use crate::lease::outlasting;
 use crate::member::Member;
 use crate::records::{NOTE_BYTES, Point};
 use crate::{Lane, MemberId, Pool, PoolError};
+
+/// A keeper that is slower than this counts as a lost witness, so that it cannot stop a takeover.
+const KEEPER_PATIENCE: Duration = Duration::from_millis(400);
 
 impl Pool {
     /// Makes sure that `home` has a note of all that this worker has seen of `member`.
@@ -35,6 +43,22 @@ impl Pool {
         let record = self.read(holder, Lane::Request, self.note_address(member), NOTE_BYTES).await?;
         let Some(note) = Point::decode(&record) else { return Ok(()) };
         self.confront(&*self.member(member)?, note).await
+    }
+
+    /// Fails if `member` has lately started, and lacks what an owner that could not reach it has noted since.
+    /// Later than that, this worker has read the notes in order to replace them.
+    pub async fn heed_keepers(&self, member: MemberId) -> Result<(), PoolError> {
+        let member = self.member(member)?;
+        let Some(since) = member.unnoted_start() else { return Ok(()) };
+        // A root that the rollback left without an owner was taken with no wait.
+        sleep_until(since + outlasting(self.layout().lease)).await;
+        let keepers = self.keepers();
+        let others = keepers.iter().filter(|keeper| keeper.id != member.id);
+        timeout(KEEPER_PATIENCE, join_all(others.map(|keeper| self.consult(keeper)))).await;
+        for note in member.notes.iter().filter_map(Cell::get) {
+            self.confront(&member, note).await?;
+        }
+        Ok(())
     }
 
     /// Admits the member afresh if `note` contradicts it. A refusal leaves an objection for the others.

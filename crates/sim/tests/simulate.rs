@@ -10,7 +10,7 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 25] = [
+const SABOTAGES: [&str; 27] = [
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -33,6 +33,8 @@ const SABOTAGES: [&str; 25] = [
     "S15",
     "S15.giver",
     "S15.heir",
+    "S15.keepers",
+    "S15.probation",
     "S16",
     "S16.order",
     "S16.resend",

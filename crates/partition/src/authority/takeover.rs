@@ -28,6 +28,7 @@ impl Arrival {
         // S14, step 4: until then the previous owner may still be answering.
         sleep_until(self.serve_from).await;
         // S15: it may also have been silent because it refuses a disk, and has had this long to say so.
+        self.partition.heed_keepers().await?;
         let heeded = timeout(WITNESS_PATIENCE, self.partition.heed_witnesses()).await;
         heeded.ok_or(Error::TimedOut("the notes on a memory node"))?.map(|()| self.partition)
     }

@@ -30,6 +30,15 @@ impl Partition {
         Ok(())
     }
 
+    /// S15: an owner that is cut off from an old copy cannot object to it, but can tell the keepers.
+    pub(super) async fn heed_keepers(&self) -> Result<(), Error> {
+        let pool = &self.segments().pool;
+        let mut members = BTreeSet::from([pool.home(self.id), self.log_end_member()]);
+        members.retain(|_| !hooks::sabotaged("S15.keepers"));
+        try_join_all(members.into_iter().map(|member| pool.heed_keepers(member))).await?;
+        Ok(())
+    }
+
     pub(super) fn log_end_member(&self) -> MemberId {
         self.log.borrow().cursor.segment.member
     }

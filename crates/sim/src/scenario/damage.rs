@@ -62,10 +62,11 @@ impl Cluster {
     }
 
     /// A node that saw nothing joins and is given partitions, while those that saw the lost writes are slow to
-    /// reach the disk. They do reach it before they can be thought cut off.
+    /// reach the disk, often for longer than a takeover. They can reach the other memory nodes throughout.
     fn outrun_the_witnesses(&self, disk: MachineId) {
         let (world, witnesses) = (&self.world, self.staying_nodes());
-        let delay = Duration::from_millis(world.dice.between(20..=600));
+        let longest = if world.dice.one_in(2) { 600 } else { 1900 };
+        let delay = Duration::from_millis(world.dice.between(20..=longest));
         world.note(format_args!("FAULT: the witnesses are cut from the disk for {delay:?}"));
         witnesses.iter().for_each(|node| world.network.cut(world, node.process.machine, disk, delay));
         self.start_compute_node(None);

@@ -62,6 +62,8 @@ pub enum Recipe {
     ShortLog,
     /// A drill: a rollback outlives its only witness, and its loss is accepted
     UnseenRollback,
+    /// A drill: an owner is cut off from its rolled-back home throughout a takeover
+    CutWitness,
 }
 
 impl Recipe {
@@ -158,6 +160,7 @@ impl Recipe {
             Recipe::DeposedWriter => Drill::DeposedWriter.apply(setup),
             Recipe::ShortLog => Drill::ShortLog.apply(setup),
             Recipe::UnseenRollback => Drill::UnseenRollback.apply(setup),
+            Recipe::CutWitness => Drill::CutWitness.apply(setup),
         }
     }
 
@@ -168,6 +171,7 @@ impl Recipe {
             "S10" => Recipe::FullPool,
             "S15" => Recipe::OldDisk,
             "S15.giver" | "S15.heir" => Recipe::ShortLog,
+            "S15.keepers" | "S15.probation" => Recipe::CutWitness,
             "S13.from_reply" => Recipe::LateRenewal,
             "S5.place" | "S5.root" => Recipe::SweptCheckpoint,
             "S14.handed" => Recipe::LateTakeover,

@@ -31,15 +31,21 @@ pub enum Drill {
     DeposedWriter,
     ShortLog,
     UnseenRollback,
+    CutWitness,
 }
 
 impl Drill {
     pub(super) fn apply(self, setup: &mut Setup) {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
-        setup.members = if matches!(self, Drill::ShortLog | Drill::UnseenRollback) { 2 } else { 1 };
+        setup.members =
+            if matches!(self, Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness) { 2 } else { 1 };
         setup.member_bytes = FIXED_BYTES + u64::from(SEGMENTS * SEGMENT_BYTES);
         setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
         (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
+        if self == Drill::CutWitness {
+            // The takeover must be over before the heir would read the notes anyway.
+            setup.pool.lease = LEASE / 4;
+        }
     }
 
     pub(super) async fn play(self, cluster: &Rc<Cluster>) -> Result<(), String> {
@@ -50,6 +56,7 @@ impl Drill {
             Drill::DeposedWriter => duet(cluster, write_until_refused, take_over_slowly).await,
             Drill::ShortLog => duet(cluster, give_after_a_rollback, receive_a_short_log).await,
             Drill::UnseenRollback => losses::unseen_rollback(cluster).await,
+            Drill::CutWitness => duet(cluster, witness_from_afar, take_over_an_old_copy).await,
         }
     }
 }
@@ -206,6 +213,35 @@ async fn receive_a_short_log(receiver: Actor) -> Outcome {
         Ok(value) if value.as_deref() != Some(b"new") => {
             Err(format!("a rolled-back log gave {value:?}").into())
         }
+        _ => Ok(()),
+    }
+}
+
+/// S15: a home is rolled back, and its owner is cut off from it throughout a takeover. Only the keeper can
+/// carry the owner's word to the heir.
+async fn witness_from_afar(owner: Actor) -> Outcome {
+    let (cluster, world, partition) = (&owner.cluster, &owner.cluster.world, owner.take_over(0).await?);
+    owner.put(&partition, [KEY], b"old").await?;
+    sleep(world.dice.millis(2000..=3000)).await;
+    let home = cluster.memory_nodes().swap_remove(0);
+    let old_copy = home.drive.platters.borrow().clone();
+    owner.put(&partition, [KEY], b"new").await?;
+    world.network.cut(world, owner.machine, home.machine, 3 * LATE);
+    cluster.replace_disk(&home, old_copy);
+    owner.cues.give("rolled back");
+    owner.cues.wait("read").await;
+    Ok(())
+}
+
+async fn take_over_an_old_copy(heir: Actor) -> Outcome {
+    heir.cues.wait("rolled back").await;
+    sleep(LEASE / 20).await;
+    let read = async || Outcome::Ok(heir.get(&*heir.take_over(0).await?, KEY).await?);
+    // A takeover whose CAS is unsettled waits for the right disk.
+    let value = timeout(2 * LATE, read()).await;
+    heir.cues.give("read");
+    match value {
+        Some(Ok(value)) => Err(format!("a rolled-back home gave {value:?}").into()),
         _ => Ok(()),
     }
 }
