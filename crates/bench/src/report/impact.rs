@@ -20,8 +20,16 @@ const EXCUSE: Micros = SECOND;
 const MAP_LAG: Micros = 500 * MILLISECOND;
 /// A request that waits longer than this is part of an outage...
 const STALL: Micros = 50 * MILLISECOND;
-/// ...if that is also this many times the p99 of a second shortly before the event.
+/// ...if that is also this many times the least p99 of the [`USUAL_SECONDS`] before the event...
 const STALL_OVER_P99: Micros = 3;
+/// ...or if it is longer than this, as every takeover is with the default lease.
+const LONGEST_STALL: Micros = 200 * MILLISECOND;
+/// They reach back further than an event can be early.
+const USUAL_SECONDS: usize = 3;
+/// Stalls further apart than this are separate.
+const GAP: Micros = 200 * MILLISECOND;
+/// A node that is cut off answers from its cache until its lease ends, so an outage may begin this late.
+const ONSET: Micros = 300 * MILLISECOND;
 const OUTAGE_STEP: Micros = 10 * MILLISECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,7 +80,7 @@ impl Watch {
                 watch.allow_for_usual_latency(histories);
             }
             if victims.is_none() && event.action.is_fault() {
-                watch.start_at_first_stall(histories);
+                watch.start_at_longest_stall(histories);
             }
             watches.push(watch);
         }
@@ -125,26 +133,47 @@ impl Watch {
         Self { event, period, fates, stall: STALL }
     }
 
-    fn allow_for_usual_latency(&mut self, histories: &[History]) {
-        let end = self.period.start.saturating_sub(SECOND / 2);
-        let (second, mut usual) = (end.saturating_sub(SECOND)..end, Latencies::default());
-        for record in histories.iter().flat_map(History::iter) {
-            if record.timed && second.contains(&record.ended.into()) && self.fate(record) == Fate::Struck {
-                usual.record(latency(record), 1);
-            }
-        }
-        // A takeover lasts longer than the upper bound, so none is hidden.
-        self.stall = (STALL_OVER_P99 * usual.quantile(0.99)).clamp(STALL, 4 * STALL);
+    fn struck<'a>(&self, histories: &'a [History]) -> impl Iterator<Item = &'a Record> {
+        let records = histories.iter().flat_map(History::iter);
+        records.filter(|record| record.timed && self.fate(record) == Fate::Struck)
     }
 
-    fn start_at_first_stall(&mut self, histories: &[History]) {
-        let period = self.period.start.saturating_sub(SHORTEST_WATCH)..self.period.end;
-        let stalled = histories.iter().flat_map(History::iter).filter(|record| {
-            record.timed && latency(record) > 3 * STALL + self.stall && self.fate(record) == Fate::Struck
-        });
-        if let Some(first) = stalled.map(|record| record.due.into()).filter(|due| period.contains(due)).min()
-        {
-            (self.event.at, self.period.start) = (first, first);
+    /// Goes by the quietest second, since another may hold an earlier fault, or this one if it came early.
+    fn allow_for_usual_latency(&mut self, histories: &[History]) {
+        let end = self.period.start.saturating_sub(SECOND / 2);
+        let mut seconds: [Latencies; USUAL_SECONDS] = Default::default();
+        for record in self.struck(histories) {
+            let earlier = end.checked_sub(record.ended.into());
+            if let Some(second) = earlier.and_then(|earlier| seconds.get_mut((earlier / SECOND) as usize)) {
+                second.record(latency(record), 1);
+            }
+        }
+        let p99s = seconds.iter().filter(|second| second.count() > 0).map(|second| second.quantile(0.99));
+        self.stall = (STALL_OVER_P99 * p99s.min().unwrap_or(0)).clamp(STALL, LONGEST_STALL);
+    }
+
+    /// Of the runs of stalled requests near the event's time, the longest is taken to be the fault. Grave stalls
+    /// are tried first, because chance stalls just before a fault would make it start early.
+    fn start_at_longest_stall(&mut self, histories: &[History]) {
+        let near = self.period.start.saturating_sub(SHORTEST_WATCH)..self.period.end;
+        let longest_run = |least_latency| {
+            let stalled = self.struck(histories).filter(|record| latency(record) > least_latency);
+            let mut waits: Vec<Range<Micros>> = stalled
+                .map(|record| record.due.into()..record.ended.into())
+                .filter(|wait| near.contains(&wait.start))
+                .collect();
+            waits.sort_unstable_by_key(|wait| wait.start);
+            waits.dedup_by(|wait, run| {
+                let is_part = wait.start <= run.end + GAP;
+                run.end = if is_part { run.end.max(wait.end) } else { run.end };
+                is_part
+            });
+            waits
+                .into_iter()
+                .max_by_key(|run| (run.start <= self.period.start + SHORTEST_WATCH, run.end - run.start))
+        };
+        if let Some(run) = longest_run(3 * STALL + self.stall).or_else(|| longest_run(self.stall)) {
+            (self.event.at, self.period.start) = (run.start, run.start);
         }
     }
 
@@ -211,7 +240,7 @@ impl Impact {
     pub fn outage(&self) -> Micros {
         let mut back = self.event.at;
         for (step, &end) in self.stall_ends.iter().enumerate() {
-            if self.event.at + step as Micros * OUTAGE_STEP <= back + 4 * STALL {
+            if self.event.at + step as Micros * OUTAGE_STEP <= (back + GAP).max(self.event.at + ONSET) {
                 back = back.max(end);
             }
         }
@@ -263,5 +292,52 @@ mod tests {
             watch.observe(&record, latency(&record), &mut impact);
         }
         assert_eq!(impact.outage(), 450 * MILLISECOND);
+    }
+
+    /// A read every 10 ms for 20 s. Each takes `usual`, or until the end of the stall in which it is due.
+    fn reads(usual: u32, stalls: &[(u32, u32)]) -> [History; 1] {
+        let mut history = History::with_room_for(0);
+        for due in (0..20_000).step_by(10) {
+            let stall = stalls.iter().find(|&&(start, end)| (start..end).contains(&due));
+            history.push(read(0, due, stall.map_or(due + usual, |stall| stall.1)));
+        }
+        [history]
+    }
+
+    fn outage_milliseconds(histories: &[History], is_time_known: bool) -> Micros {
+        let mut watch = kill_at_ten_seconds();
+        watch.allow_for_usual_latency(histories);
+        if !is_time_known {
+            watch.start_at_longest_stall(histories);
+        }
+        let mut impact = watch.empty_impact();
+        histories[0].iter().for_each(|record| watch.observe(record, latency(record), &mut impact));
+        impact.outage() / MILLISECOND
+    }
+
+    #[test]
+    fn a_slow_clusters_usual_latency_is_no_outage() {
+        assert_eq!(outage_milliseconds(&reads(60, &[(10_000, 10_400)]), true), 400);
+    }
+
+    #[test]
+    fn an_earlier_fault_does_not_hide_a_short_outage() {
+        assert_eq!(outage_milliseconds(&reads(1, &[(8_600, 9_000), (10_000, 10_130)]), true), 130);
+    }
+
+    #[test]
+    fn an_outage_that_begins_when_a_lease_ends_is_seen() {
+        assert_eq!(outage_milliseconds(&reads(1, &[(10_240, 10_800)]), true), 800);
+    }
+
+    #[test]
+    fn a_fault_of_uncertain_time_is_found_whether_early_late_or_after_a_chance_stall() {
+        let outages = [
+            reads(1, &[(8_800, 9_130)]),
+            reads(70, &[(11_000, 11_330)]),
+            reads(1, &[(11_000, 11_130)]),
+            reads(1, &[(8_100, 8_350), (10_500, 11_400)]),
+        ];
+        assert_eq!(outages.map(|histories| outage_milliseconds(&histories, false)), [330, 330, 130, 900]);
     }
 }
