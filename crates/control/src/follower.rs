@@ -255,6 +255,9 @@ fn candidacy(old: &Plan, seat: Seat, has_fallen: impl Fn(&Worker) -> bool) -> Pl
 }
 
 #[cfg(test)]
+mod elections;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

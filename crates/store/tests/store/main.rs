@@ -1,5 +1,6 @@
 //! The store against real memory nodes.
 
+mod damage;
 mod floods;
 mod rig;
 
