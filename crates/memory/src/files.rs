@@ -3,17 +3,21 @@
 //! Both are opened for direct I/O. So the page cache holds no second copy, the kernel never throttles the
 //! node for dirty pages, and a commit changes no file-system metadata.
 
+mod scatter;
+mod threads;
+
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::{Arc, Mutex, mpsc};
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, OFlags};
-use tenure_host::Mailbox;
 
+use self::scatter::Scatterer;
+use self::threads::Worked;
 use crate::{Area, Disk, Error, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
@@ -46,11 +50,13 @@ impl Files {
         lock.sync_all()
             .and_then(|()| File::open(directory.join(".."))?.sync_all())
             .map_err(failed("sync", directory))?;
-        Ok(Files {
-            journal: Worked::open(&disk, "journal", 1)?,
-            image: Worked::open(&disk, "image", IMAGE_THREADS)?,
-            _lock: lock,
-        })
+        let open = |name, threads| {
+            let path = disk.join(name);
+            open_direct(&path, false)
+                .and_then(|file| Worked::start(file, name, threads))
+                .map_err(failed("open", &path))
+        };
+        Ok(Files { journal: open("journal", 1)?, image: open("image", IMAGE_THREADS)?, _lock: lock })
     }
 
     fn file(&self, area: Area) -> &Worked {
@@ -68,7 +74,7 @@ impl Disk for Files {
 
     async fn read(&self, area: Area, extents: &[Extent], mut buffer: Pages) -> io::Result<Pages> {
         let extents = extents.to_vec();
-        let job = move |file: &File| {
+        let job = move |file: &File, _: &mut Scatterer| {
             pieces(&extents)
                 .try_for_each(|(offset, place)| file.read_exact_at(&mut buffer[place], offset))?;
             Ok(buffer)
@@ -78,8 +84,9 @@ impl Disk for Files {
 
     async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let (extents, buffer) = (extents.to_vec(), buffer.clone());
-        let job = move |file: &File| {
-            pieces(&extents).try_for_each(|(offset, place)| file.write_all_at(&buffer[place], offset))?;
+        let job = move |file: &File, scatterer: &mut Scatterer| {
+            let pieces: Vec<_> = pieces(&extents).map(|(offset, place)| (offset, &buffer[place])).collect();
+            scatterer.write(file, &pieces)?;
             file.sync_data()
         };
         self.file(area).run(job).await
@@ -143,51 +150,4 @@ fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
         File::open(draft)?.sync_all()
     };
     build().map_err(failed("allocate the node's files in", draft))
-}
-
-type Job = Box<dyn FnOnce(&File) + Send>;
-
-/// A file, and the threads that work on it.
-struct Worked {
-    length: u64,
-    jobs: Option<mpsc::Sender<Job>>,
-    threads: Vec<JoinHandle<()>>,
-}
-
-impl Worked {
-    fn open(disk: &Path, name: &str, threads: usize) -> Result<Worked, Error> {
-        let path = disk.join(name);
-        let start = || {
-            let file = open_direct(&path, false)?;
-            let length = file.metadata()?.len();
-            let (jobs, queue) = mpsc::channel::<Job>();
-            let shared = Arc::new((file, Mutex::new(queue)));
-            let threads = (0..threads).map(|_| {
-                let shared = shared.clone();
-                thread::Builder::new().name(name.to_owned()).spawn(move || {
-                    let (file, queue) = &*shared;
-                    let next_job = || queue.lock().expect("no job runs under the lock").recv().ok();
-                    std::iter::from_fn(next_job).for_each(|job| job(file));
-                })
-            });
-            Ok(Worked { length, jobs: Some(jobs), threads: threads.collect::<io::Result<_>>()? })
-        };
-        start().map_err(failed("open", &path))
-    }
-
-    async fn run<T: Send + 'static>(&self, job: impl FnOnce(&File) -> T + Send + 'static) -> T {
-        let (mailbox, mut outcome) = (Mailbox::default(), Vec::new());
-        let postbox = mailbox.postbox();
-        let jobs = self.jobs.as_ref().expect("taken only when dropped");
-        jobs.send(Box::new(move |file| postbox.send([job(file)]))).expect("the threads outlive their queue");
-        mailbox.receive(&mut outcome).await;
-        outcome.remove(0)
-    }
-}
-
-impl Drop for Worked {
-    fn drop(&mut self) {
-        self.jobs = None;
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
-    }
 }

@@ -12,12 +12,13 @@ mod image;
 mod journal;
 mod load;
 mod recovery;
+mod spacing;
 mod superblock;
 #[cfg(test)]
 mod tests;
 mod write_back;
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
@@ -33,12 +34,16 @@ pub use self::image::Image;
 pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::recovery::recover;
-use self::superblock::Superblock;
+use self::spacing::Spacing;
+use self::superblock::{Checkpoint, Superblock};
 use crate::pages::is_zero;
 use crate::{BLOCK_BYTES, Disk, Error, Extent};
 
 /// The unit in which the image is loaded, and in which unsynced and dirty bytes are indexed.
 const CHUNK_BYTES: usize = 64 << 10;
+
+/// A slice is 64 to 256 KiB on a real disk, and a few mutations on the small ones that tests use.
+const SLICES_PER_JOURNAL: usize = 256;
 
 /// A bit for each block of a chunk.
 type BlockSet = u16;
@@ -85,12 +90,16 @@ pub struct Storage {
     loading: Loading,
     syncing: RefCell<Batch>,
     open: RefCell<Batch>,
-    /// Where the next batch goes. Everything before it is synced, and is in the image or waits for its chunk.
+    /// Where the next batch goes. Everything before it is synced.
     journal_end: Cell<u64>,
+    /// The end of the last batch that is wholly in the image, or waits for its chunks.
+    applied: Cell<Checkpoint>,
+    pub spacing: Spacing,
     synced_count: Cell<u64>,
     /// Where a `CAS` assembles the bytes that it compares.
     overlaid: RefCell<Vec<u8>>,
-    batch_opened: Signal,
+    /// Notified when the open batch gains its first verb, and when it is ample.
+    batch_grew: Signal,
     write_back_due: Signal,
     checkpointed: Signal,
     /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
@@ -120,8 +129,13 @@ impl Storage {
     }
 
     /// Only ranges that are loaded may be read.
-    pub fn image(&self) -> Ref<'_, Image> {
-        self.image.borrow()
+    pub fn image(&self) -> RefMut<'_, Image> {
+        self.image.borrow_mut()
+    }
+
+    /// How much is copied before reads get a turn: some tens of microseconds' worth.
+    fn slice_bytes(&self) -> usize {
+        self.journal_bytes as usize / SLICES_PER_JOURNAL
     }
 
     /// False only on a journal far smaller than any that `run` creates.
@@ -150,13 +164,13 @@ impl Storage {
             expected.is_none_or(|expected| self.holds(Mutation { bytes: expected, ..mutation.clone() }));
         let mut open = self.open.borrow_mut();
         if applies {
-            open.push(mutation, self.image.borrow_mut().work_to_apply(mutation));
+            open.push(mutation);
         } else if open.is_empty() && self.syncing.borrow().is_empty() || hooks::sabotaged("S1.mismatch") {
             asker.answer(tag, Status::Mismatch, self.synced_count());
             return true;
         }
-        if open.is_empty() {
-            self.batch_opened.notify();
+        if open.is_empty() || open.is_ample() {
+            self.batch_grew.notify();
         }
         open.answer_later(asker.clone(), tag, if applies { Status::Done } else { Status::Mismatch });
         true
@@ -164,14 +178,25 @@ impl Storage {
 
     /// Whether the array will hold `expected` once every accepted mutation is synced.
     fn holds(&self, expected: Mutation<'_>) -> bool {
-        let (image, syncing, open) = (self.image(), self.syncing.borrow(), self.open.borrow());
+        let (image, syncing, open) = (self.image.borrow(), self.syncing.borrow(), self.open.borrow());
         let mut overlaid = self.overlaid.borrow_mut();
         chunks(&expected.range).all(|chunk| {
             let part = expected.within(&chunk_range(chunk));
-            let newest_first = open.touching(&part.range).chain(syncing.touching(&part.range));
-            let actual = batch::overlay(image.bytes(&part.range), &part.range, newest_first, &mut overlaid);
-            let (front, rest) = actual.split_at(part.bytes.len());
-            front == part.bytes && is_zero(rest)
+            let pending =
+                batch::visible(&part.range, open.touching(&part.range).chain(syncing.touching(&part.range)));
+            // An append meets pending bytes only at its start, so that is all that has to be assembled.
+            let changed_end = pending.iter().map(|mutation| mutation.range.end).max().unwrap_or(0);
+            let end = changed_end.max(part.range.start + part.bytes.len());
+            overlaid.resize(end - part.range.start, 0);
+            image.copy_out(part.range.start, &mut overlaid);
+            for Mutation { range, bytes } in pending.iter().rev() {
+                let (front, rest) =
+                    overlaid[range.start - part.range.start..][..range.len()].split_at_mut(bytes.len());
+                front.copy_from_slice(bytes);
+                rest.fill(0);
+            }
+            let (front, rest) = overlaid.split_at(part.bytes.len());
+            front == part.bytes && is_zero(rest) && image.is_zero(&(end..part.range.end))
         })
     }
 }

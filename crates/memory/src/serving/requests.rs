@@ -167,8 +167,9 @@ impl Requests<'_> {
 
     /// S1: the copy is made at one instant, from an image that holds only whole, synced mutations.
     fn answer_read(&self, tag: u32, range: &Range<usize>) {
-        let image = self.storage.image();
-        let bytes = image.bytes(range);
+        self.storage.spacing.note_read(range.len());
+        let mut image = self.storage.image();
+        let bytes = image.read(range);
         let payload = if bytes.len() < SHORTEST_TRIMMED_READ { bytes } else { without_trailing_zeros(bytes) };
         self.replies.reply(tag, Status::Done, payload, self.storage.synced_count());
     }

@@ -14,9 +14,11 @@ use super::journal::{HEADER_BYTES, Header, MUTATION_HEADER_BYTES, Mutation};
 use super::{Asker, CHUNK_BYTES, chunks};
 use crate::{BLOCK_BYTES, Error, Pages};
 
-// These bound how long applying a batch keeps reads waiting, and how far a CAS searches.
+// These bound how far a CAS searches, and the size of the index that it searches.
 const MOST_VERBS: usize = 4096;
-const MOST_WORK_BYTES: usize = 8 << 20;
+const MOST_TOUCHES: usize = 2 * MOST_VERBS;
+/// A commit of this much costs little more for each byte than a larger one.
+const AMPLE_BYTES: usize = 512 << 10;
 
 /// A batch closes at an eighth of the journal, so with one more mutation it is still under half.
 pub fn longest_mutation(journal_bytes: u64) -> usize {
@@ -35,7 +37,6 @@ pub struct Batch {
     buffer: Arc<Pages>,
     filled: usize,
     full_at: usize,
-    work_bytes: usize,
     touches: Vec<Touch>,
     newest_touch: FxHashMap<usize, u32>,
     waiting: Vec<(Rc<dyn Asker>, u32, Status)>,
@@ -49,7 +50,6 @@ impl Batch {
             buffer: Arc::new(Pages::zeroed(capacity.next_multiple_of(BLOCK_BYTES))?),
             filled: HEADER_BYTES,
             full_at,
-            work_bytes: 0,
             touches: Vec::new(),
             newest_touch: FxHashMap::default(),
             waiting: Vec::new(),
@@ -61,18 +61,21 @@ impl Batch {
     }
 
     pub fn is_full(&self) -> bool {
-        self.filled >= self.full_at || self.waiting.len() >= MOST_VERBS || self.work_bytes >= MOST_WORK_BYTES
+        self.filled >= self.full_at || self.waiting.len() >= MOST_VERBS || self.touches.len() >= MOST_TOUCHES
+    }
+
+    pub fn is_ample(&self) -> bool {
+        self.filled >= AMPLE_BYTES || self.is_full()
     }
 
     pub fn has_mutations(&self) -> bool {
         self.filled > HEADER_BYTES
     }
 
-    pub fn push(&mut self, mutation: &Mutation<'_>, work_bytes: usize) {
+    pub fn push(&mut self, mutation: &Mutation<'_>) {
         let encoded_at = self.filled;
         mutation.encode(&mut self.buffer_mut()[encoded_at..]);
         self.filled += mutation.encoded_bytes();
-        self.work_bytes += work_bytes;
         for chunk in chunks(&mutation.range) {
             let earlier = self.newest_touch.insert(chunk, self.touches.len() as u32);
             self.touches.push(Touch {
@@ -96,9 +99,9 @@ impl Batch {
             .filter_map(|touch| Mutation::decode(&self.buffer[touch.encoded_at as usize..]))
     }
 
-    /// Oldest first.
-    pub fn mutations(&self) -> impl Iterator<Item = Mutation<'_>> {
-        let mut rest = &self.buffer[HEADER_BYTES..self.filled];
+    /// Oldest first, leaving out those that take up the first `skipped_bytes`.
+    pub fn mutations_from(&self, skipped_bytes: usize) -> impl Iterator<Item = Mutation<'_>> {
+        let mut rest = &self.buffer[HEADER_BYTES + skipped_bytes..self.filled];
         std::iter::from_fn(move || {
             Mutation::decode(rest).inspect(|mutation| rest = &rest[mutation.encoded_bytes()..])
         })
@@ -120,7 +123,6 @@ impl Batch {
 
     pub fn clear(&mut self) {
         self.filled = HEADER_BYTES;
-        self.work_bytes = 0;
         self.touches.clear();
         self.newest_touch.clear();
     }
@@ -130,14 +132,12 @@ impl Batch {
     }
 }
 
-/// The contents of `range`, now `synced`, after the mutations. Built in `scratch` only if there are any.
-pub fn overlay<'a, 'batch>(
-    synced: &'a [u8],
+/// Those of the mutations that decide the contents of `range`, cut to it, newest first.
+pub fn visible<'batch>(
     range: &Range<usize>,
     newest_first: impl Iterator<Item = Mutation<'batch>>,
-    scratch: &'a mut Vec<u8>,
-) -> &'a [u8] {
-    let mut visible = SmallVec::<[Mutation<'batch>; 8]>::new();
+) -> SmallVec<[Mutation<'batch>; 8]> {
+    let mut visible = SmallVec::new();
     for mutation in newest_first.map(|mutation| mutation.within(range)) {
         let hides_the_rest = mutation.range == *range;
         visible.push(mutation);
@@ -145,16 +145,5 @@ pub fn overlay<'a, 'batch>(
             break;
         }
     }
-    if visible.is_empty() {
-        return synced;
-    }
-    scratch.clear();
-    scratch.extend_from_slice(synced);
-    for mutation in visible.iter().rev() {
-        let target = &mut scratch[mutation.range.start - range.start..][..mutation.range.len()];
-        let (front, rest) = target.split_at_mut(mutation.bytes.len());
-        front.copy_from_slice(mutation.bytes);
-        rest.fill(0);
-    }
-    scratch
+    visible
 }

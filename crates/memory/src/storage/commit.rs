@@ -6,6 +6,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tenure_host::hooks;
 
+use super::superblock::Checkpoint;
 use super::{Storage, journal};
 use crate::{Area, Disk, Error, Extent};
 
@@ -17,13 +18,14 @@ impl Storage {
     pub(super) async fn commit_forever(&self, disk: &impl Disk) -> Result<Infallible, Error> {
         let mut sealed = true;
         loop {
-            let opened = self.batch_opened.until(|| !self.open.borrow().is_empty());
+            let opened = self.batch_grew.until(|| !self.open.borrow().is_empty());
             let idle = if sealed {
                 opened.await;
                 false
             } else {
                 tenure_host::timeout(SEAL_AFTER, opened).await.is_none()
             };
+            self.spacing.wait(&self.batch_grew, || self.open.borrow().is_ample()).await;
             tenure_host::end_of_turn().await;
             self.open.swap(&self.syncing);
             self.progress.notify();
@@ -35,7 +37,7 @@ impl Storage {
                 self.write_batch(disk).await?;
                 sealed = !has_mutations;
             }
-            self.publish();
+            self.publish().await;
         }
     }
 
@@ -56,16 +58,34 @@ impl Storage {
         Ok(())
     }
 
-    /// S1: a batch becomes visible, all at once, only after its sync; and is answered only then.
-    fn publish(&self) {
-        let (mut batch, mut image) = (self.syncing.borrow_mut(), self.image.borrow_mut());
-        let applied = batch.mutations().map(|mutation| image.apply(&mutation)).count();
-        drop(image);
-        self.synced_count.update(|count| count + applied as u64);
+    /// S1: a mutation becomes visible, all at once, only after its sync; and is answered only then. Reads go on
+    /// between the slices, and see a prefix of the batch.
+    async fn publish(&self) {
+        let mut applied_bytes = 0;
+        while !self.apply_slice(&mut applied_bytes) {
+            hooks::probe("memory: a batch was applied in slices");
+            tenure_host::next_turn().await;
+        }
+        self.applied.set(Checkpoint { position: self.journal_end.get(), count: self.synced_count() });
+        let mut batch = self.syncing.borrow_mut();
         batch.answer_all(self.synced_count());
         batch.clear();
         if self.is_write_back_due() {
             self.write_back_due.notify();
         }
+    }
+
+    /// True once the batch has all been applied.
+    fn apply_slice(&self, applied_bytes: &mut usize) -> bool {
+        let (batch, mut image, mut work_bytes) = (self.syncing.borrow(), self.image.borrow_mut(), 0);
+        batch.mutations_from(*applied_bytes).all(|mutation| {
+            if work_bytes >= self.slice_bytes() {
+                return false;
+            }
+            work_bytes += image.apply(&mutation);
+            *applied_bytes += mutation.encoded_bytes();
+            self.synced_count.update(|count| count + 1);
+            true
+        })
     }
 }

@@ -1,4 +1,7 @@
 //! The array's synced bytes, in memory, and which of its blocks the image file lacks.
+//!
+//! Most writes to the pool append to zeros, and every segment is zeroed between its uses. So zeroing only marks a
+//! block *blank*, and neither that nor the append's comparison with zeros touches its memory.
 
 use std::ops::Range;
 
@@ -10,11 +13,15 @@ const BLOCKS_PER_CHUNK: usize = CHUNK_BYTES / BLOCK_BYTES;
 const CACHE_LINE_BYTES: usize = 64;
 /// Past this, the processor's own prefetcher has taken over.
 const MOST_PREFETCHED_BYTES: usize = 2048;
+/// What changing a block's bits costs, as bytes copied.
+pub(super) const BLANKING_WORK_BYTES: usize = 64;
 
 pub struct Image {
     pages: Pages,
-    /// For each huge page, whether the kernel has been, or is about to be, made to provide it.
+    /// For each huge page, whether the kernel has been made to provide it.
     touched: Vec<bool>,
+    /// Blocks that stand for zeros, whatever their memory holds.
+    blank: Vec<BlockSet>,
     dirty: Vec<BlockSet>,
     /// Every chunk with a dirty block is here, or in the list that write-back is working through.
     dirty_chunks: Vec<usize>,
@@ -25,6 +32,7 @@ impl Image {
         Ok(Image {
             pages: Pages::zeroed(chunk_count * CHUNK_BYTES)?,
             touched: vec![false; chunk_count * CHUNK_BYTES / HUGE_PAGE_BYTES + 1],
+            blank: vec![BlockSet::MAX; chunk_count],
             dirty: vec![0; chunk_count],
             dirty_chunks: Vec::new(),
         })
@@ -34,8 +42,31 @@ impl Image {
         self.pages.populate_in_background(threads);
     }
 
-    pub fn bytes(&self, range: &Range<usize>) -> &[u8] {
+    #[inline]
+    pub fn read(&mut self, range: &Range<usize>) -> &[u8] {
+        for (block, part) in parts(range) {
+            // Memory that has never been written is left alone, so that reading it takes up none.
+            if self.is_blank(block) && !is_zero(&self.pages[part.clone()]) {
+                self.pages[part].fill(0);
+            }
+        }
         &self.pages[range.clone()]
+    }
+
+    pub(super) fn copy_out(&self, start: usize, output: &mut [u8]) {
+        for (block, part) in parts(&(start..start + output.len())) {
+            let output = &mut output[part.start - start..part.end - start];
+            if self.is_blank(block) { output.fill(0) } else { output.copy_from_slice(&self.pages[part]) }
+        }
+    }
+
+    pub(super) fn is_zero(&self, range: &Range<usize>) -> bool {
+        parts(range).all(|(block, part)| self.is_blank(block) || is_zero(&self.pages[part]))
+    }
+
+    #[inline]
+    fn is_blank(&self, block: usize) -> bool {
+        self.blank[block / BLOCKS_PER_CHUNK] & bit(block) != 0
     }
 
     /// Starts to bring the range into the processor's cache.
@@ -50,28 +81,34 @@ impl Image {
         }
     }
 
-    /// How many bytes the processor will go over. The first write to a huge page makes the kernel clear all of it.
-    pub(super) fn work_to_apply(&mut self, mutation: &Mutation<'_>) -> usize {
-        let is_first = !mutation.bytes.is_empty()
-            && !std::mem::replace(&mut self.touched[mutation.range.start / HUGE_PAGE_BYTES], true);
-        mutation.range.len() + if is_first { HUGE_PAGE_BYTES } else { 0 }
-    }
-
-    /// Zeros that replace zeros are left out, so they cost neither memory nor write-back.
-    pub(super) fn apply(&mut self, mutation: &Mutation<'_>) {
-        let (mut start, end) = (mutation.range.start, mutation.range.end);
-        let zeros_start = start + mutation.bytes.len();
-        self.pages[start..zeros_start].copy_from_slice(mutation.bytes);
-        while start < end {
-            let block = start / BLOCK_BYTES;
-            let block_end = end.min((block + 1) * BLOCK_BYTES);
-            let zeroed = &mut self.pages[zeros_start.clamp(start, block_end)..block_end];
-            if start < zeros_start || !is_zero(zeroed) {
-                zeroed.fill(0);
-                self.mark_dirty(block);
+    /// Returns the work done, as bytes copied. Zeros that replace zeros cost neither memory nor write-back.
+    pub(super) fn apply(&mut self, mutation: &Mutation<'_>) -> usize {
+        let stored = mutation.range.start..mutation.range.start + mutation.bytes.len();
+        let mut work_bytes = BLANKING_WORK_BYTES + stored.len();
+        for (block, part) in parts(&stored) {
+            if self.is_blank(block) {
+                self.pages[block * BLOCK_BYTES..part.start].fill(0);
+                self.pages[part.end..(block + 1) * BLOCK_BYTES].fill(0);
+                self.blank[block / BLOCKS_PER_CHUNK] &= !bit(block);
+                // The first write to a huge page makes the kernel clear all of it.
+                let was_touched = std::mem::replace(&mut self.touched[part.start / HUGE_PAGE_BYTES], true);
+                work_bytes += if was_touched { BLOCK_BYTES - part.len() } else { HUGE_PAGE_BYTES };
             }
-            start = block_end;
+            self.mark_dirty(block);
         }
+        self.pages[stored.clone()].copy_from_slice(mutation.bytes);
+        for (block, part) in parts(&(stored.end..mutation.range.end)) {
+            work_bytes += BLANKING_WORK_BYTES;
+            if self.is_blank(block) {
+                continue;
+            } else if part.len() == BLOCK_BYTES {
+                self.blank[block / BLOCKS_PER_CHUNK] |= bit(block);
+            } else {
+                self.pages[part].fill(0);
+            }
+            self.mark_dirty(block);
+        }
+        work_bytes
     }
 
     fn mark_dirty(&mut self, block: usize) {
@@ -79,12 +116,13 @@ impl Image {
         if self.dirty[chunk] == 0 {
             self.dirty_chunks.push(chunk);
         }
-        self.dirty[chunk] |= 1 << (block % BLOCKS_PER_CHUNK);
+        self.dirty[chunk] |= bit(block);
     }
 
     /// Fills a chunk that has never been written with those of the file's blocks that hold content.
     pub(super) fn install(&mut self, chunk: usize, file: &[u8], stored: BlockSet) {
         self.touched[chunk * CHUNK_BYTES / HUGE_PAGE_BYTES] |= stored != 0;
+        self.blank[chunk] = !stored;
         let pages = &mut self.pages[chunk_range(chunk)];
         blocks(stored).for_each(|(_, place)| pages[place.clone()].copy_from_slice(&file[place]));
     }
@@ -94,11 +132,25 @@ impl Image {
         std::mem::take(&mut self.dirty_chunks)
     }
 
-    /// Marks a chunk clean, and returns its blocks that were dirty, with their indices in it.
-    pub(super) fn clean(&mut self, chunk: usize) -> impl Iterator<Item = (usize, &[u8])> {
-        let pages = &self.pages[chunk_range(chunk)];
-        blocks(std::mem::take(&mut self.dirty[chunk])).map(|(index, place)| (index, &pages[place]))
+    /// Marks a chunk clean. Returns its blocks that were dirty: each one's index in it, and its bytes unless it is blank.
+    pub(super) fn clean(&mut self, chunk: usize) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
+        let (pages, blank) = (&self.pages[chunk_range(chunk)], self.blank[chunk]);
+        blocks(std::mem::take(&mut self.dirty[chunk]))
+            .map(move |(index, place)| (index, (blank & bit(index) == 0).then(|| &pages[place])))
     }
+}
+
+/// A block's bit in its chunk's sets.
+fn bit(block: usize) -> BlockSet {
+    1 << (block % BLOCKS_PER_CHUNK)
+}
+
+/// Each block that the range touches, with the part of the range that lies in it.
+#[inline]
+fn parts(range: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
+    let Range { start, end } = *range;
+    let blocks = if start < end { start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) } else { 0..0 };
+    blocks.map(move |block| (block, start.max(block * BLOCK_BYTES)..end.min((block + 1) * BLOCK_BYTES)))
 }
 
 /// Each block's index and place in its chunk.

@@ -38,7 +38,7 @@ async fn boot<T>(disk: &FaultyDisk, work: impl AsyncFnOnce(&Storage) -> T) -> Re
 
 async fn read(storage: &Storage, range: Range<usize>) -> Vec<u8> {
     storage.progress.until(|| storage.demand(&range)).await;
-    storage.image().bytes(&range).to_vec()
+    storage.image().read(&range).to_vec()
 }
 
 /// Every mutation that was accepted, and how much of that the outside has been told.

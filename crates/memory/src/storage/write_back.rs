@@ -11,7 +11,7 @@ use std::vec;
 use futures_util::future::try_join_all;
 use tenure_host::hooks;
 
-use super::superblock::Checkpoint;
+use super::image::BLANKING_WORK_BYTES;
 use super::{CHUNK_BYTES, Storage, add_block, chunk_offset};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
@@ -23,7 +23,7 @@ const WRITERS: usize = 6;
 
 impl Storage {
     fn journal_in_use(&self) -> u64 {
-        self.journal_end.get() - self.superblock.borrow().checkpoint.position
+        self.applied.get().position - self.superblock.borrow().checkpoint.position
     }
 
     pub(super) fn is_write_back_due(&self) -> bool {
@@ -37,7 +37,7 @@ impl Storage {
         self.progress.until(|| self.loading.has_replayed_all()).await;
         loop {
             self.write_back_due.until(|| self.is_write_back_due()).await;
-            let checkpoint = Checkpoint { position: self.journal_end.get(), count: self.synced_count() };
+            let checkpoint = self.applied.get();
             let mut chunks = self.image.borrow_mut().take_dirty_chunks();
             chunks.sort_unstable();
             let chunks = RefCell::new(chunks.into_iter());
@@ -72,36 +72,45 @@ impl Storage {
                 return Ok(());
             }
             let piece = Arc::get_mut(buffer).expect("the disk has finished with the last piece");
-            let extents = self.gather(&mut chunks.borrow_mut(), piece);
-            if extents.is_empty() {
+            let mut piece = Piece { buffer: piece, filled: 0, extents: Vec::new() };
+            while !is_done() && piece.filled + CHUNK_BYTES <= PIECE_BYTES {
+                self.gather(&mut chunks.borrow_mut(), &mut piece);
                 tenure_host::next_turn().await;
-            } else {
+            }
+            let extents = piece.extents;
+            if !extents.is_empty() {
                 disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
             }
         }
     }
 
-    /// Cleans a piece's worth of dirty blocks. Those with content are copied into `piece`; returns where they go.
-    fn gather(&self, chunks: &mut vec::IntoIter<usize>, piece: &mut [u8]) -> Vec<Extent> {
+    /// Cleans a slice's worth of dirty blocks. Those with content are copied into `piece`.
+    fn gather(&self, chunks: &mut vec::IntoIter<usize>, piece: &mut Piece<'_>) {
         let (mut image, mut block_map) = (self.image.borrow_mut(), self.block_map.borrow_mut());
-        let (mut extents, mut examined) = (Vec::new(), 0);
-        let mut vacant = piece.chunks_mut(BLOCK_BYTES);
-        while examined + CHUNK_BYTES <= PIECE_BYTES
+        let mut work_bytes = 0;
+        while work_bytes < self.slice_bytes()
+            && piece.filled + CHUNK_BYTES <= PIECE_BYTES
             && let Some(chunk) = chunks.next()
         {
             let mut stored = block_map.get(chunk);
             for (index, block) in image.clean(chunk) {
-                examined += BLOCK_BYTES;
-                if is_zero(block) {
-                    stored &= !(1 << index);
-                } else {
+                work_bytes += block.map_or(BLANKING_WORK_BYTES, <[u8]>::len);
+                stored &= !(1 << index);
+                if let Some(block) = block.filter(|block| !is_zero(block)) {
                     stored |= 1 << index;
-                    vacant.next().expect("a piece holds all that is examined").copy_from_slice(block);
-                    add_block(&mut extents, chunk_offset(chunk) + (index * BLOCK_BYTES) as u64);
+                    piece.buffer[piece.filled..][..BLOCK_BYTES].copy_from_slice(block);
+                    piece.filled += BLOCK_BYTES;
+                    add_block(&mut piece.extents, chunk_offset(chunk) + (index * BLOCK_BYTES) as u64);
                 }
             }
             block_map.set(chunk, stored);
         }
-        extents
     }
+}
+
+/// Blocks on their way to the image file.
+struct Piece<'a> {
+    buffer: &'a mut [u8],
+    filled: usize,
+    extents: Vec<Extent>,
 }

@@ -1,0 +1,164 @@
+//! Many writes to a file in one submission, by Linux's native asynchronous I/O.
+//!
+//! Write-back's extents are short. Written one at a time, each would notify the device, sleep and be woken, which in
+//! a virtual machine costs several times what the write itself does. Unlike io_uring, containers allow these calls.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::ptr;
+
+use libc::{c_long, c_ulong, syscall};
+
+/// Each counts against `fs.aio-max-nr`, which is 65,536 for the whole machine unless it has been raised.
+const WRITES_AT_ONCE: usize = 64;
+const COMMAND_WRITE: u16 = 1;
+
+/// The kernel's `struct iocb`.
+#[derive(Default)]
+#[repr(C)]
+struct Submission {
+    index: u64,
+    key_and_flags: u64,
+    command: u16,
+    priority: i16,
+    descriptor: u32,
+    buffer: u64,
+    length: u64,
+    offset: u64,
+    unused: [u64; 2],
+}
+
+/// The kernel's `struct io_event`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Completion {
+    index: u64,
+    submission: u64,
+    /// Bytes written, or a negated error number.
+    result: i64,
+    unused: i64,
+}
+
+const _: () = assert!(size_of::<Submission>() == 64 && size_of::<Completion>() == 32);
+
+/// One thread's means of writing. If the kernel grants it no context, it writes one piece at a time.
+#[derive(Default)]
+pub struct Scatterer {
+    context: Option<Context>,
+}
+
+impl Scatterer {
+    /// Writes each piece at its offset. Does not sync.
+    pub fn write(&mut self, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+        if self.context.is_none() && pieces.len() > 2 {
+            self.context = Context::new();
+        }
+        for pieces in pieces.chunks(WRITES_AT_ONCE) {
+            let written = match &self.context {
+                Some(context) if pieces.len() > 1 => context.write(file, pieces)?,
+                _ => [0; WRITES_AT_ONCE],
+            };
+            for (&(offset, bytes), written) in pieces.iter().zip(written) {
+                file.write_all_at(&bytes[written..], offset + written as u64)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Context(c_ulong);
+
+impl Context {
+    fn new() -> Option<Context> {
+        let mut id: c_ulong = 0;
+        // SAFETY: the call writes only to `id`.
+        let outcome = unsafe { syscall(libc::SYS_io_setup, WRITES_AT_ONCE as c_long, &raw mut id) };
+        (outcome == 0).then(|| Context(id))
+    }
+
+    /// Returns how much of each piece was written. The kernel may take only some of them.
+    fn write(&self, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<[usize; WRITES_AT_ONCE]> {
+        let describe = |(index, &(offset, bytes)): (usize, &(u64, &[u8]))| Submission {
+            index: index as u64,
+            command: COMMAND_WRITE,
+            descriptor: file.as_raw_fd() as u32,
+            buffer: bytes.as_ptr().expose_provenance() as u64,
+            length: bytes.len() as u64,
+            offset,
+            ..Submission::default()
+        };
+        let mut submissions: Vec<_> = pieces.iter().enumerate().map(describe).collect();
+        let list: Vec<_> = submissions.iter_mut().map(ptr::from_mut).collect();
+        // SAFETY: `list` points to as many valid submissions as it says. The kernel only reads their buffers,
+        // which outlive this function, and this function does not return while one is in use.
+        let taken = unsafe { syscall(libc::SYS_io_submit, self.0, list.len() as c_long, list.as_ptr()) };
+
+        let mut completions = [Completion::default(); WRITES_AT_ONCE];
+        let completions = &mut completions[..taken.max(0) as usize];
+        self.wait_for(completions);
+        let mut written = [0; WRITES_AT_ONCE];
+        for &mut Completion { index, result, .. } in completions {
+            written[index as usize] =
+                usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32))?;
+        }
+        Ok(written)
+    }
+
+    fn wait_for(&self, mut vacant: &mut [Completion]) {
+        while !vacant.is_empty() {
+            let (count, for_ever) = (vacant.len() as c_long, ptr::null::<libc::timespec>());
+            // SAFETY: the call writes at most `count` completions, and `vacant` has room for them.
+            let ended = unsafe {
+                syscall(libc::SYS_io_getevents, self.0, count, count, vacant.as_mut_ptr(), for_ever)
+            };
+            match usize::try_from(ended) {
+                Ok(ended) => vacant = &mut vacant[ended..],
+                Err(_) => assert_eq!(io::Error::last_os_error().kind(), ErrorKind::Interrupted),
+            }
+        }
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        // SAFETY: the context is this value's own, and has nothing in flight.
+        unsafe { syscall(libc::SYS_io_destroy, self.0) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::open_direct;
+    use crate::{BLOCK_BYTES, Pages};
+
+    #[test]
+    fn every_piece_lands_at_its_offset_however_many_there_are() {
+        let directory = tempfile::tempdir().unwrap();
+        for count in [0, 1, 2, 3, WRITES_AT_ONCE, WRITES_AT_ONCE + 1, 200] {
+            let path = directory.path().join(count.to_string());
+            let mut buffer = Pages::zeroed(200 * BLOCK_BYTES).unwrap();
+            buffer.chunks_mut(BLOCK_BYTES).zip(1..=200).for_each(|(block, fill)| block.fill(fill));
+            let offsets = (0..count).rev().map(|index| (2 * index * BLOCK_BYTES) as u64);
+            let pieces: Vec<_> = offsets.zip(buffer.chunks(BLOCK_BYTES)).collect();
+            Scatterer::default().write(&open_direct(&path, true).unwrap(), &pieces).unwrap();
+
+            let mut expected = vec![0; (2 * count).saturating_sub(1) * BLOCK_BYTES];
+            for (offset, bytes) in pieces {
+                expected[offset as usize..][..BLOCK_BYTES].copy_from_slice(bytes);
+            }
+            assert!(std::fs::read(path).unwrap() == expected, "{count} pieces");
+        }
+    }
+
+    #[test]
+    fn a_piece_that_cannot_be_written_is_an_error() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let pieces = [(0, &b"a"[..]), (1, b"b"), (2, b"c")];
+        assert!(Scatterer::default().write(&File::open(file.path()).unwrap(), &pieces).is_err());
+        let beyond_any_file = [pieces[0], pieces[1], (u64::MAX - 1, b"c")];
+        assert!(Scatterer::default().write(file.as_file(), &beyond_any_file).is_err());
+    }
+}
