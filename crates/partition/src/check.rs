@@ -51,7 +51,7 @@ pub struct Report {
     pub logged_records: u64,
     /// Empty if the pool is sound.
     pub problems: Vec<String>,
-    /// The memory nodes that lack something which a partition points at.
+    /// The memory nodes with damage, or that lack something which a partition points at.
     pub damaged_members: BTreeSet<u16>,
 }
 
@@ -116,6 +116,7 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                     report
                         .problems
                         .push(format!("the header of segment {index} on memory node {member} is invalid"));
+                    report.damaged_members.insert(member.0);
                     &mut space.invalid
                 }
             } += 1;
@@ -124,7 +125,7 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     Ok(report)
 }
 
-/// Whether the member lacks something that a partition points at.
+/// Whether the member has damage, or lacks something that a partition points at.
 pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
     Ok(check(pool).await?.damaged_members.contains(&member.0))
 }

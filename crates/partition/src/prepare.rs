@@ -7,7 +7,7 @@ use crate::Error;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::Segment;
 use crate::format::reserve::encode_list;
-use crate::format::root::{Claim, LogPosition, OFFER_AT, Root, encode_offer};
+use crate::format::root::{LogPosition, OFFER_AT, Root, encode_offer};
 use crate::space::{Claimant, quota};
 
 const VERBS_AT_ONCE: usize = 4096;
@@ -34,17 +34,17 @@ pub async fn format_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
     let mut words =
         vec![(pool.reserve_address(member), encode_list(&Vec::from_iter(reserved), quota, member))];
     for (&partition, index) in homed.iter().zip(0..) {
-        // An earlier run may have written the header.
+        // An earlier run may have written the header. If it has been damaged since, there is a root already.
         let bytes =
             pool.read(member, Lane::Bulk, pool.segment_address(member, index), HEADER_BYTES as u32).await?;
-        let header = Header::decode(&bytes, member, index)
-            .ok_or_else(|| Error::damaged(partition, "its first segment is invalid"))?;
+        let Some(header) = Header::decode(&bytes, member, index) else { continue };
         let segment = Segment { member, index, generation: header.generation() };
-        let claim = Claim { epoch: 0, owner: None };
-        let replay = LogPosition { segment, offset: HEADER_BYTES as u32 };
-        let root = Root { stamp: tenure_host::random(), claim, handed_over: true, manifest: None, replay };
+        let root = Root::first(LogPosition { segment, offset: HEADER_BYTES as u32 });
         words.push((pool.root_address(partition), root.encode(partition).to_vec()));
-        words.push((pool.root_address(partition) + OFFER_AT as u64, encode_offer(claim, partition).to_vec()));
+        words.push((
+            pool.root_address(partition) + OFFER_AT as u64,
+            encode_offer(root.claim, partition).to_vec(),
+        ));
     }
     fill_if_zero(pool, member, words.into_iter()).await
 }

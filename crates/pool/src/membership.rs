@@ -120,8 +120,9 @@ pub async fn accept_loss<Failure: Display>(
     copy_directory(pool, &disk).await?;
     let noted = member.notes.iter().filter_map(|note| Some(note.get()?.incarnation));
     let incarnation = noted.fold(entry.incarnation, u32::max) + 1;
-    announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
+    // The announcement comes last, since this command will not run again after it.
     disk.mark_ready().await?;
+    announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
     // Success should mean that no worker refuses the member any more.
     sleep(REFUSAL_LIFE).await;
     Ok(())

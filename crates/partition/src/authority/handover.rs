@@ -90,7 +90,7 @@ impl Offering {
             }
             if last_look {
                 hooks::probe("authority: an offer was withdrawn");
-                segments.write_offer(id, &offer, Claim { epoch: 0, owner: None }).await?;
+                segments.write_offer(id, &offer, Claim::NONE).await?;
                 return Err(Error::TimedOut("the owner to hand over"));
             }
             next_beat(ROOT_POLL, offered_at).await;
@@ -126,13 +126,18 @@ impl Partition {
 }
 
 impl Segments {
-    async fn read_offer(&self, id: PartitionId) -> Result<Bytes, Error> {
+    pub(super) async fn read_offer(&self, id: PartitionId) -> Result<Bytes, Error> {
         let address = self.pool.root_address(id) + OFFER_AT as u64;
         Ok(self.pool.read(self.pool.home(id), Lane::Request, address, OFFER_BYTES as u32).await?)
     }
 
     /// Offers are advice, so a lost race or a lost reply needs no settling.
-    async fn write_offer(&self, id: PartitionId, old: &[u8], claim: Claim) -> Result<Bytes, Error> {
+    pub(super) async fn write_offer(
+        &self,
+        id: PartitionId,
+        old: &[u8],
+        claim: Claim,
+    ) -> Result<Bytes, Error> {
         let new = Bytes::copy_from_slice(&root::encode_offer(claim, id));
         let link = self.pool.link(self.pool.home(id), Lane::Request).await?;
         match link

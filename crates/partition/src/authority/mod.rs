@@ -2,6 +2,7 @@
 //! binding on writes, and leases make it binding on reads.
 
 mod handover;
+mod mending;
 mod recovery;
 mod takeover;
 mod witnesses;
@@ -19,11 +20,10 @@ use crate::{Error, Partition};
 
 impl Segments {
     pub(crate) async fn read_root(&self, id: PartitionId) -> Result<Root, Error> {
-        let bytes = self
-            .pool
-            .read(self.pool.home(id), Lane::Request, self.pool.root_address(id), ROOT_BYTES as u32)
-            .await?;
-        Root::decode(&bytes, id).ok_or_else(|| Error::damaged(id, "its root is invalid"))
+        let home = self.pool.home(id);
+        let bytes =
+            self.pool.read(home, Lane::Request, self.pool.root_address(id), ROOT_BYTES as u32).await?;
+        Root::decode(&bytes, id).ok_or_else(|| Error::damaged_on(home, id, "its root is invalid"))
     }
 
     /// Unless it fails with [`Error::Pool`], the CAS was sent, and has been settled.

@@ -71,7 +71,9 @@ impl Recovery {
             }
             outcome => outcome?,
         };
-        Ok(recovery.into_partition(site, root, lease, cursor))
+        let partition = recovery.into_partition(site, root, lease, cursor);
+        site.space.watch_over(&partition);
+        Ok(partition)
     }
 
     pub fn into_partition(
@@ -88,7 +90,7 @@ impl Recovery {
             checkpoint: checkpoint.into(),
             shortcuts: Shortcuts::new(),
         };
-        let partition = Rc::new(Partition {
+        Rc::new(Partition {
             id,
             site: site.clone(),
             lease,
@@ -97,8 +99,6 @@ impl Recovery {
             index: index.into(),
             cleaner: Default::default(),
             deposed: Cell::new(false),
-        });
-        site.space.watch_over(&partition);
-        partition
+        })
     }
 }

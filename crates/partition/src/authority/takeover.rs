@@ -57,6 +57,7 @@ impl Site {
             if old.claim.epoch > seen_epoch {
                 return Err(Error::Deposed);
             }
+            segments.yield_to_mender(id, &old).await?;
             let root = old.passed_to(Some(lease.id()), false);
             match self.seize(id, &old, &root).await {
                 Err(Error::Deposed) => hooks::probe("authority: the root changed during a takeover"),
@@ -73,7 +74,7 @@ impl Site {
     }
 
     /// S14, steps 1 and 2: revokes the lease that `old` names, and replaces exactly that root.
-    pub(crate) async fn seize(&self, id: PartitionId, old: &Root, new: &Root) -> Result<(), Error> {
+    pub(super) async fn seize(&self, id: PartitionId, old: &Root, new: &Root) -> Result<(), Error> {
         if let Some(owner) = old.claim.owner.filter(|&owner| Some(owner) != new.claim.owner)
             && !hooks::sabotaged("S14.revoke")
         {

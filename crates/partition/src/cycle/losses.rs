@@ -1,18 +1,25 @@
 //! Taking out of a draft what a memory node has lost. Only `accept_loss` does this.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_pool::{Lane, MemberId};
 
 use super::resolve::Draft;
 use crate::format::page::Entry;
+use crate::format::place::Segment;
 use crate::format::record::{Kind, Record};
 use crate::{Error, Partition};
 
 const RECORDS_AT_ONCE: usize = 1024;
 
+pub(crate) struct Losses {
+    pub member: MemberId,
+    /// Segments that are no longer the partition's, whatever can still be read in them.
+    pub gone: FxHashSet<Segment>,
+}
+
 impl Partition {
     /// Also counts the keys and live bytes afresh, since pages may have been dropped.
-    pub(super) async fn drop_losses(&self, draft: &mut Draft, lost: MemberId) -> Result<(), Error> {
+    pub(super) async fn drop_losses(&self, draft: &mut Draft, losses: &Losses) -> Result<(), Error> {
         // Each readable entry, with its fragment if it is one.
         let mut readable: Vec<(Entry, _)> = Vec::new();
         let mut bytes_by_version = FxHashMap::<u64, usize>::default();
@@ -22,8 +29,9 @@ impl Partition {
             let locations: Vec<_> = entries.iter().map(locate).collect();
             let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
             for ((&entry, location), bytes) in entries.iter().zip(locations).zip(records) {
-                let record = Record::decode(&bytes, location.place(self.id))
-                    .filter(|record| record.head.kind == Kind::Value);
+                let record = Record::decode(&bytes, location.place(self.id)).filter(|record| {
+                    record.head.kind == Kind::Value && !losses.gone.contains(&location.segment)
+                });
                 let Some((fragment, value)) =
                     record.and_then(|record| Some((record.head.fragment, record.value()?)))
                 else {
@@ -43,7 +51,8 @@ impl Partition {
             tracing::warn!(
                 partition = self.id,
                 records = draft.entries.len() - readable.len(),
-                "forgot what memory node {lost} lost"
+                "forgot what memory node {} lost",
+                losses.member
             );
         }
         draft.keys = readable

@@ -19,9 +19,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now};
-use tenure_pool::MemberId;
 
 use self::allowance::Allowance;
+pub(crate) use self::losses::Losses;
 use crate::format::place::Segment;
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Tail};
@@ -160,14 +160,14 @@ impl Partition {
         self.cycle_after_loss(None).await
     }
 
-    /// If a memory node has `lost` data, only the values that can be read whole are kept.
-    pub(crate) async fn cycle_after_loss(&self, lost: Option<MemberId>) -> Result<(), Error> {
+    /// After `losses`, only the values that can be read whole are kept.
+    pub(crate) async fn cycle_after_loss(&self, losses: Option<&Losses>) -> Result<(), Error> {
         let outcome = async {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
             self.cleaner.borrow_mut().met_unreadable |= draft.unreadable;
-            if let Some(lost) = lost {
-                self.drop_losses(&mut draft, lost).await?;
+            if let Some(losses) = losses {
+                self.drop_losses(&mut draft, losses).await?;
             }
             let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
             self.publish_checkpoint(&snapshot, draft, survivors).await

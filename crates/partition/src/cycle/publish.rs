@@ -105,14 +105,14 @@ impl Partition {
             ..self.root.get()
         };
         if hooks::sabotaged("S8.early") {
-            self.site.space.free(dead.clone());
+            self.site.space.free(dead.clone(), self.epoch());
         }
         // S3: while the root's CAS is unsettled, both checkpoints are kept.
         let written: Vec<_> = claimed.into_iter().map(|claimed| claimed.keep().segment).collect();
         match self.swap_root(root).await {
             Ok(()) => {}
             Err(error @ Error::Pool(_)) => {
-                self.site.space.free(written);
+                self.site.space.free(written, self.epoch());
                 return Err(error);
             }
             Err(error) => return Err(error),
@@ -136,7 +136,7 @@ impl Partition {
         if dead.len() > written.len() {
             self.site.space.note_gain(dead.len() - written.len());
         }
-        self.site.space.free(dead);
+        self.site.space.free(dead, self.epoch());
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
     }

@@ -47,6 +47,11 @@ impl Header {
         Header { stamp: tenure_host::random(), state }
     }
 
+    /// A fresh stamp for a use of the segment that goes on.
+    pub fn of_generation(generation: u64, state: State) -> Header {
+        Header { stamp: tenure_host::random() << 64 | u128::from(generation), state }
+    }
+
     pub fn generation(self) -> u64 {
         self.stamp as u64
     }

@@ -19,6 +19,10 @@ pub struct Claim {
     pub owner: Option<LeaseId>,
 }
 
+impl Claim {
+    pub(crate) const NONE: Claim = Claim { epoch: 0, owner: None };
+}
+
 /// A boundary between two batches of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogPosition {
@@ -72,6 +76,11 @@ struct StoredRoot {
 }
 
 impl Root {
+    /// The root of a partition that has had no owner and no checkpoint.
+    pub fn first(replay: LogPosition) -> Root {
+        Root { stamp: tenure_host::random(), claim: Claim::NONE, handed_over: true, manifest: None, replay }
+    }
+
     /// The root that passes the partition to `owner`.
     pub fn passed_to(self, owner: Option<LeaseId>, handed_over: bool) -> Root {
         Root {

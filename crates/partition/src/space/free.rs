@@ -20,8 +20,8 @@ const MOST_CONDEMNING: usize = 64;
 const SEGMENTS_PER_CONDEMNING: usize = 32;
 
 impl Space {
-    /// Frees segments that have been judged dead, in the background. The reserve is repaid first (S10).
-    pub fn free(self: &Rc<Self>, mut dead: Vec<Segment>) {
+    /// Frees segments that were judged dead in `epoch`, in the background. The reserve is repaid first (S10).
+    pub fn free(self: &Rc<Self>, mut dead: Vec<Segment>, epoch: u32) {
         dead.sort_unstable();
         dead.dedup();
         for on_member in dead.chunk_by(|left, right| left.member == right.member) {
@@ -32,7 +32,7 @@ impl Space {
                 join_all(
                     dead.iter()
                         .enumerate()
-                        .map(|(position, &segment)| space.free_one(segment, state(position))),
+                        .map(|(position, &segment)| space.free_one(segment, epoch, state(position))),
                 )
                 .await;
                 space.enlist(member, dead[..owed].iter().map(|segment| segment.index).collect()).await;
@@ -40,14 +40,15 @@ impl Space {
         }
     }
 
-    async fn free_one(&self, segment: Segment, state: State) {
+    async fn free_one(&self, segment: Segment, judged_in: u32, state: State) {
         let Segment { member, index, generation } = segment;
         // If the node has lost data, an older root that needs the segment may come back into force (S15).
         while !self.segments.pool.failure(member).is_some_and(|failure| failure.is_permanent()) {
             if let Some((link, headers)) = self.read_headers(member, &[index]).await {
-                // S8: only the very use of the segment that was judged dead.
+                // S8: only the very use of the segment that was judged dead. `accept-loss` adopts under a later
+                // epoch those that an older root needs again.
                 let is_it = |header: &Header| {
-                    matches!(header.state, State::Claimed { .. })
+                    matches!(header.state, State::Claimed { epoch, .. } if epoch <= judged_in || hooks::sabotaged("S8.generation"))
                         && (header.generation() == generation || hooks::sabotaged("S8.generation"))
                 };
                 let Some(header) = headers[0].filter(is_it) else { return };

@@ -89,7 +89,7 @@ impl Claimed {
 impl Drop for Claimed {
     fn drop(&mut self) {
         if let Some(space) = &self.space {
-            space.free(vec![self.cursor.segment]);
+            space.free(vec![self.cursor.segment], self.cursor.marker.epoch);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Sampling segment headers: to find free segments, to measure fullness, and to sweep.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -139,7 +139,7 @@ impl Space {
         let (link, headers) = self.read_headers(member, &indices).await?;
 
         let (mut sample, mut condemned, mut orphans) =
-            (Sample { free: 0, reserved: Vec::new() }, 0, Vec::new());
+            (Sample { free: 0, reserved: Vec::new() }, 0, BTreeMap::<_, Vec<_>>::new());
         for (index, header) in
             indices.iter().zip(headers).filter_map(|(&index, header)| Some((index, header?)))
         {
@@ -149,9 +149,13 @@ impl Space {
                     self.note_free(member, index, header);
                 }
                 State::Reserved => sample.reserved.push(index),
-                State::Claimed { .. } if self.is_orphan(header) => {
+                State::Claimed { epoch, .. } if self.is_orphan(header) => {
                     hooks::probe("space: an orphan was swept");
-                    orphans.push(Segment { member, index, generation: header.generation() });
+                    orphans.entry(epoch).or_default().push(Segment {
+                        member,
+                        index,
+                        generation: header.generation(),
+                    });
                 }
                 State::Claimed { .. } => {}
                 State::Condemned { boot } => {
@@ -160,7 +164,7 @@ impl Space {
                 }
             }
         }
-        self.free(orphans);
+        orphans.into_iter().for_each(|(epoch, orphans)| self.free(orphans, epoch));
 
         let count = indices.len() as u32;
         let sampled = (knowledge.sampled.get() + count).min(WINDOW.min(total).max(count));

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::sleep;
+use tenure_host::{sleep, timeout};
 use tenure_partition::{accept_loss, format_member, lacks_data};
 use tenure_pool::{AdminError, MemberId};
 
@@ -86,7 +86,12 @@ impl Cluster {
 
     /// The operator's way forward (S15), after which the pool must be sound and take every key again.
     pub async fn accept_the_loss(&self) -> Result<(), String> {
-        self.run_accept_loss(MemberId(self.setup.damaged_member)).await?;
+        let (dice, member) = (&self.world.dice, MemberId(self.setup.damaged_member));
+        if dice.one_in(3) {
+            let until_interrupted = self.setup.pool.lease * dice.below(2) as u32 + dice.millis(1..=300);
+            timeout(until_interrupted, self.run_accept_loss(member)).await.transpose()?;
+        }
+        self.run_accept_loss(member).await?;
         self.workload.begin_new_histories();
         self.stores_afresh().await?;
         self.accounts_for_its_space(|space| space.orphaned).await

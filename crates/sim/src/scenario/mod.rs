@@ -148,12 +148,9 @@ impl Cluster {
             sleep(Duration::from_millis(10)).await;
         }
         if self.workload.damaged.get() {
+            let is_beyond_repair = self.setup.theme == Theme::FlippedBits && self.cannot_start().await;
             self.reads_what_is_left().await?;
-            return if self.setup.theme == Theme::FlippedBits {
-                Ok(())
-            } else {
-                self.accept_the_loss().await
-            };
+            return if is_beyond_repair { Ok(()) } else { self.accept_the_loss().await };
         }
         self.takes_writes_again().await?;
         let most_spares = SPARES_PER_PARTITION * self.setup.pool.partitions.unwrap_or(1);

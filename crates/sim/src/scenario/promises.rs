@@ -85,11 +85,16 @@ impl Cluster {
         read.map_err(|failure| format!("a key could not be read back: {failure}"))
     }
 
+    /// Whether damage keeps a memory node from starting, or the pool from opening.
+    pub async fn cannot_start(&self) -> bool {
+        let opens = matches!(timeout(SERVICE_DEADLINE, self.open_pool()).await, Some(Ok(_)));
+        !opens || self.memory_nodes().iter().any(|node| node.has_given_up.get())
+    }
+
     /// Each read ends in a value, or in an error that says what is wrong, unless nodes cannot even start, and log why.
     pub async fn reads_what_is_left(&self) -> Result<(), String> {
         let deadline = self.world.now() + GENEROUS_DEADLINE;
-        let opens = matches!(timeout(SERVICE_DEADLINE, self.open_pool()).await, Some(Ok(_)));
-        let is_logged = !opens || self.memory_nodes().iter().any(|node| node.has_given_up.get());
+        let is_logged = self.cannot_start().await;
         let read = async |group| {
             let mut client = Client::new(
                 self.workload.clone(),

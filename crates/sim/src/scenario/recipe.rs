@@ -64,6 +64,12 @@ pub enum Recipe {
     UnseenRollback,
     /// A drill: an owner is cut off from its rolled-back home throughout a takeover
     CutWitness,
+    /// A drill: an owner frees segments that an accepted rollback has brought back into use
+    LateFree,
+    /// A drill: an heir competes with a slow `accept-loss`, and then with a silent one
+    ContestedMending,
+    /// A drill: two disks are lost at once
+    TwoLosses,
 }
 
 impl Recipe {
@@ -161,6 +167,9 @@ impl Recipe {
             Recipe::ShortLog => Drill::ShortLog.apply(setup),
             Recipe::UnseenRollback => Drill::UnseenRollback.apply(setup),
             Recipe::CutWitness => Drill::CutWitness.apply(setup),
+            Recipe::LateFree => Drill::LateFree.apply(setup),
+            Recipe::ContestedMending => Drill::ContestedMending.apply(setup),
+            Recipe::TwoLosses => Drill::TwoLosses.apply(setup),
         }
     }
 

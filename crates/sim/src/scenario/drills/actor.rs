@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::error::Error;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,6 +17,10 @@ use crate::scenario::cluster::Cluster;
 use crate::world::{Effect, MachineId, Process, Step, Trap};
 
 const POLL: Duration = Duration::from_millis(1);
+
+pub const BULKY_VALUE: [u8; 900] = [7; 900];
+/// With those values, more than one memory node holds.
+pub const SPILLED_KEYS: Range<u32> = KEY + 1..KEY + 1 + SEGMENTS * SEGMENT_BYTES / BULKY_VALUE.len() as u32;
 
 pub type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
@@ -95,9 +100,13 @@ impl Actor {
 
     /// Fills the home, so that the log goes on in another memory node.
     pub async fn spill(&self, partition: &Rc<Partition>) -> Outcome {
-        const VALUE: [u8; 900] = [7; 900];
-        for key in KEY + 1..=SEGMENTS * SEGMENT_BYTES / VALUE.len() as u32 {
-            self.put(partition, [key], &VALUE).await?;
+        self.put_each(partition, SPILLED_KEYS, &BULKY_VALUE).await
+    }
+
+    /// One batch a key, with cycles as they fall due.
+    pub async fn put_each(&self, partition: &Rc<Partition>, keys: Range<u32>, value: &[u8]) -> Outcome {
+        for key in keys {
+            self.put(partition, [key], value).await?;
             if partition.tail_urgency().is_due() {
                 partition.cycle().await?;
             }

@@ -32,13 +32,19 @@ pub enum Drill {
     ShortLog,
     UnseenRollback,
     CutWitness,
+    LateFree,
+    ContestedMending,
+    TwoLosses,
 }
 
 impl Drill {
     pub(super) fn apply(self, setup: &mut Setup) {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
-        setup.members =
-            if matches!(self, Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness) { 2 } else { 1 };
+        setup.members = match self {
+            Drill::TwoLosses => 3,
+            Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness | Drill::LateFree => 2,
+            _ => 1,
+        };
         setup.member_bytes = FIXED_BYTES + u64::from(SEGMENTS * SEGMENT_BYTES);
         setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
         (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
@@ -57,6 +63,9 @@ impl Drill {
             Drill::ShortLog => duet(cluster, give_after_a_rollback, receive_a_short_log).await,
             Drill::UnseenRollback => losses::unseen_rollback(cluster).await,
             Drill::CutWitness => duet(cluster, witness_from_afar, take_over_an_old_copy).await,
+            Drill::LateFree => duet(cluster, losses::free_late, losses::accept_meanwhile).await,
+            Drill::ContestedMending => duet(cluster, losses::mend_slowly, losses::contest_the_mending).await,
+            Drill::TwoLosses => losses::two_losses(cluster).await,
         }
     }
 }
