@@ -37,6 +37,32 @@ come from a debug line in each checkpoint, on a machine that was also compiling.
 After that, uniform overwrites at 67% fill ran at 160,000 to 210,000 a second on four workers, with 3% to 6% of the pool
 free and 1.0 to 1.5 survivors copied for each put.
 
+## Saying that the pool is full
+
+Puts waited 3 s and got `TRYAGAIN` before the first `OOM`. There were three causes.
+
+1. The verdict needed 0.9 s without progress, but was reached only at the end of a 1 s attempt.
+2. A refused batch freed the segments that it had, the next took them, and that counted as progress.
+3. A third attempt could start just inside a request's 2 s of patience, and run its whole second.
+
+Now a waiting put looks every 20 ms, a part of a batch's room is no progress once the verdict has been reached, and an
+attempt ends with its requests' patience. The 0.9 s stays: the garbage may be another worker's, and puts that were
+admitted in the end had waited up to 0.7 s with one writer.
+
+Three nodes filled a pool of 64 MiB through the any-key port, on a busy machine, one run each. "Churn" is four more clients
+that overwrite a few keys, so that cleaning never stops gaining.
+
+| Writers | Longest refusal before | After | `TRYAGAIN` before | After |
+|---|---|---|---|---|
+| 1 of 100 KB | 1.04 s | 0.95 s | 0 | 0 |
+| 8 of 100 KB | 2.11 s | 0.95 s | 0 | 0 |
+| 8 of 100 KB, and churn | 3.05 s | 1.94 s | 1 | 2 |
+| 2 of 1 MB | 3.07 s | 0.95 s | 2 | 0 |
+| 2 of 1 MB, and churn | 3.15 s | 2.13 s | 10 | 1 |
+
+The pool took as many puts before its first `OOM`, within 0.2%. A worker first forgot the verdict after 0.9 s, and clients
+that went from one worker to another then waited the full time at each. It now remembers for 3 s.
+
 ## Expiry
 
 A segment was first read again after a quarter of the time to its last deadline. One long-lived key then kept its

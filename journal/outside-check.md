@@ -100,7 +100,7 @@ None was a wrong value or a lost write.
 |---|---|---|
 | A compute node that was waiting for its pool said `LOADING`. | It is not among the documented retry hints. | It says `CLUSTERDOWN`. |
 | Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | A turn copies a bounded amount. It spent at most 0.09 s in 12 runs. |
-| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | Not fixed, and documented as a limit. An earlier `OOM` would also hit a pool whose cleaner is merely slow. |
+| As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | The wait is now [about 1 s, and 2 s at most](04-space-and-cleaning.md#saying-that-the-pool-is-full). |
 
 ## Two tests that were wrong
 

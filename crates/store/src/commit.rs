@@ -19,7 +19,9 @@ impl<O: Operation> Tenancy<O> {
         spawn(async move {
             while let Some(writes) = tenancy.launch() {
                 tenancy.admit_crowded_out(&partition);
-                let appended = partition.append(&writes, |write| tenancy.note_committed(write)).await;
+                let appended = partition
+                    .append(&writes, tenancy.patience_left(), |write| tenancy.note_committed(write))
+                    .await;
                 drop(writes);
                 match appended {
                     Ok(()) => tenancy.acknowledge(&partition).await,

@@ -78,6 +78,13 @@ impl<O: Operation> Tenancy<O> {
             || began.any(|tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER)
     }
 
+    /// How long until the batch in flight would be refused, were it still unsent.
+    pub fn patience_left(&self) -> Duration {
+        let (book, tick) = (self.book.borrow(), self.shared.tick.get());
+        let age = book.flying.jobs.first().map_or(0, |job| tick.wrapping_sub(job.submitted_tick));
+        TICK * (UNSENT_PATIENCE.saturating_sub(age) + 1)
+    }
+
     /// Gives up on jobs that have waited too long. All unsent ones are refused together, so that a retried
     /// command cannot be overtaken by one that was behind it.
     pub fn refuse_overdue(self: &Rc<Self>) {

@@ -28,13 +28,15 @@ impl Partition {
         (self.segments().geometry.segment_bytes as f32 * (BATCH_SEGMENTS * free_share).max(1.0)) as usize
     }
 
-    /// Commits `writes`, whose keys are distinct and within the limits, all or none.
+    /// Commits `writes`, whose keys are distinct and within the limits, all or none. It waits for room no longer
+    /// than `room_patience`.
     ///
     /// At the moment that they become visible, `committed` is called for each. It returns true if it knows
     /// that the key had a value until now, which spares the next checkpoint a read.
     pub async fn append(
         self: &Rc<Self>,
         writes: &[Write],
+        room_patience: Duration,
         committed: impl FnMut(&Write) -> bool,
     ) -> Result<(), Error> {
         let segments = self.segments();
@@ -46,6 +48,7 @@ impl Partition {
         let deadline = now() + PATIENCE;
         let has_puts = writes.iter().any(|write| write.value.is_some());
         if self.log.borrow().spares.len() < new_segments || has_puts && self.tail_is_at_limit() {
+            let deadline = deadline.min(now() + room_patience);
             Box::pin(self.make_room(new_segments, has_puts, deadline)).await.inspect_err(|_| {
                 self.log.borrow_mut().spares.truncate(1);
             })?;

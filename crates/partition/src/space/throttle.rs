@@ -22,21 +22,44 @@ const MOST_CREDIT: usize = 128;
 const STALE_GAIN: Duration = Duration::from_millis(300);
 /// Puts this near their deadline take a segment from any memory node.
 const LAST_RESORT: Duration = Duration::from_millis(700);
-/// The pool is called full only when no put has had a segment, and no cycle a victim, for this long.
+/// The pool is called full when a [`Famine`] has lasted this long. Until then another worker's cleaning may end it.
 const HOPELESS: Duration = Duration::from_millis(900);
+/// One that no put has met for this long is over, for all this worker knows.
+const STALE_FAMINE: Duration = Duration::from_secs(3);
+
+/// A time in which puts have wanted a segment and had none, and no cycle has had a victim.
+#[derive(Clone, Copy)]
+struct Famine {
+    began: Instant,
+    last_met: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct Throttle {
     credit: Cell<usize>,
     gained: Signal,
     gained_at: Cell<Option<Instant>>,
-    claimed_at: Cell<Option<Instant>>,
+    famine: Cell<Option<Famine>>,
     /// Partitions that have to wait take turns, so that none starves.
     queue: Mutex<()>,
 }
 
-fn is_within(span: Duration, moment: &Cell<Option<Instant>>) -> bool {
-    moment.get().is_some_and(|moment| moment.elapsed() < span)
+impl Throttle {
+    fn famine(&self) -> Option<Famine> {
+        self.famine.get().filter(|famine| famine.last_met.elapsed() < STALE_FAMINE)
+    }
+
+    fn is_hopeless(&self) -> bool {
+        self.famine().is_some_and(|famine| famine.began.elapsed() >= HOPELESS)
+    }
+
+    /// For a batch that is waiting.
+    fn note_claim(&self, wanted: usize, claimed: usize) {
+        // A refused batch frees the part that it had, and the next one takes that again.
+        let may_be_leavings = claimed < wanted && self.is_hopeless();
+        let began = self.famine().map_or(now(), |famine| famine.began);
+        self.famine.set((claimed == 0 || may_be_leavings).then_some(Famine { began, last_met: now() }));
+    }
 }
 
 impl Space {
@@ -49,6 +72,7 @@ impl Space {
         let throttle = &self.throttle;
         throttle.credit.update(|credit| (credit + segments).min(MOST_CREDIT));
         throttle.gained_at.set(Some(now()));
+        throttle.famine.set(None);
         throttle.gained.notify();
     }
 
@@ -60,19 +84,15 @@ impl Space {
         is_last_resort: bool,
     ) -> Vec<Claimed> {
         let throttle = &self.throttle;
-        let cleaning_pays = is_within(STALE_GAIN, &throttle.gained_at);
+        let cleaning_pays = throttle.gained_at.get().is_some_and(|then| then.elapsed() < STALE_GAIN);
         if cleaning_pays && self.is_tight(self.preferred_members(claimant)[0]) {
             count = count.min(throttle.credit.get());
         }
         throttle.credit.update(|credit| credit.saturating_sub(count));
-        let claimed = match cleaning_pays && !is_last_resort {
+        match cleaning_pays && !is_last_resort {
             true => self.claim_nearby(claimant, count).await,
             false => self.claim_anywhere(claimant, count).await,
-        };
-        if !claimed.is_empty() {
-            throttle.claimed_at.set(Some(now()));
         }
-        claimed
     }
 
     /// At least one segment and at most `count`. After [`Error::Full`], puts are refused at once until a free
@@ -88,8 +108,15 @@ impl Space {
         while now() < deadline {
             if turn.is_some() || throttle.queue.try_lock().is_some() {
                 let claimed = self.try_claim_for_puts(claimant, count, deadline < now() + LAST_RESORT).await;
+                throttle.note_claim(count, claimed.len());
                 if !claimed.is_empty() {
                     return Ok(claimed);
+                }
+                let mut members = self.segments.pool.members().into_iter();
+                if throttle.is_hopeless() && members.any(|member| self.is_starved(member)) {
+                    hooks::probe("space: the pool was full");
+                    self.full.set(true);
+                    return Err(Error::Full);
                 }
             }
             hooks::probe("space: puts waited for the cleaner");
@@ -98,15 +125,6 @@ impl Space {
                 None => turn = timeout(deadline - now(), throttle.queue.lock()).await,
             }
         }
-        let is_starved = self.segments.pool.members().into_iter().any(|member| self.is_starved(member));
-        if !is_starved
-            || is_within(HOPELESS, &throttle.claimed_at)
-            || is_within(HOPELESS, &throttle.gained_at)
-        {
-            return Err(Error::TimedOut("the cleaner to make room"));
-        }
-        hooks::probe("space: the pool was full");
-        self.full.set(true);
-        Err(Error::Full)
+        Err(Error::TimedOut("the cleaner to make room"))
     }
 }

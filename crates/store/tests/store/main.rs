@@ -12,6 +12,7 @@ use futures_util::future::{join, join_all};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rig::{SEGMENT_BYTES, Worker, eventually, with_pool};
+use tenure_host::sleep;
 use tenure_pool::Lane;
 use tenure_store::{Access, Outcome, Refusal};
 
@@ -191,6 +192,27 @@ fn a_full_pool_refuses_puts_serves_the_rest_and_recovers() {
             eventually("recovery", async || !owner.store.stats().pool_full).await;
         }
         rig.check().await;
+    });
+}
+
+#[test]
+fn large_puts_that_pass_the_last_segments_around_are_told_that_the_pool_is_full() {
+    with_pool(100, 4, async |rig| {
+        let owner = &rig.owner(0, 30_000).await;
+        let fill = async |partition: u32| {
+            let (mut key, mut refusals) = (partition, 0);
+            while refusals < 10 {
+                match owner.set(key, Some(vec![7; owner.store.limits().value_bytes])).await {
+                    Ok(_) => key += 4,
+                    Err(Outcome::Refused(Refusal::Full)) => refusals += 1,
+                    Err(other) => panic!("{other:?}"),
+                }
+                // Out of step, so that one asks just as another gives up what it had.
+                sleep(Duration::from_millis(100 + 70 * u64::from(partition))).await;
+            }
+        };
+        join_all((0..4).map(fill)).await;
+        eventually("a small put", async || owner.set(1000, Some(vec![1])).await.is_ok()).await;
     });
 }
 

@@ -95,7 +95,7 @@ impl Actor {
             value: Some(value.clone()),
         };
         let writes: Vec<_> = keys.into_iter().map(u32::to_le_bytes).map(write).collect();
-        partition.append(&writes, |_| false).await
+        partition.append(&writes, Duration::from_secs(1), |_| false).await
     }
 
     /// Fills the home, so that the log goes on in another memory node.
