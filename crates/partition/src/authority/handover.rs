@@ -57,11 +57,7 @@ impl Offering {
     /// About how many bytes were read from the pool.
     pub fn bytes_read(&self) -> usize {
         let Recovery { checkpoint, replay, .. } = &self.recovery;
-        let size = self.site.segments.geometry.segment_bytes;
-        checkpoint.directory_bytes()
-            + checkpoint.resident_bytes()
-            + replay.chain.links.len() * size / 64
-            + size / 2
+        checkpoint.directory_bytes() + checkpoint.resident_bytes() + replay.bytes_read
     }
 
     /// Posts the offer, and waits for the owner to accept it, for as long as it `is_wanted`.

@@ -9,18 +9,23 @@ use crate::rig::{SEGMENT_BYTES, Worker, eventually, with_pool};
 
 const NEEDLE: &[u8] = b"a value whose record will rot";
 
-/// Spoils the byte before [`NEEDLE`], which belongs to its record's head.
-async fn spoil_the_record(pool: &Pool) {
+/// Spoils the byte that lies `distance` from the start of [`NEEDLE`].
+async fn spoil_near_the_record(pool: &Pool, distance: isize) {
     let member = pool.home(0);
     for index in 0..pool.segment_count(member) {
         let address = pool.segment_address(member, index);
         let bytes = pool.read(member, Lane::Bulk, address, SEGMENT_BYTES).await.unwrap();
         if let Some(at) = bytes.windows(NEEDLE.len()).position(|window| window == NEEDLE) {
-            let link = pool.link(member, Lane::Bulk).await.unwrap();
-            return link.write(address + at as u64 - 1, 1, Bytes::from(vec![!bytes[at - 1]])).await.unwrap();
+            let (link, at) = (pool.link(member, Lane::Bulk).await.unwrap(), at.strict_add_signed(distance));
+            return link.write(address + at as u64, 1, Bytes::from(vec![!bytes[at]])).await.unwrap();
         }
     }
     panic!("the record is not on its home");
+}
+
+/// The byte before a value belongs to its record's head.
+async fn spoil_the_record(pool: &Pool) {
+    spoil_near_the_record(pool, -1).await;
 }
 
 async fn is_damaged(worker: &Worker, key: u32) -> bool {
@@ -62,5 +67,24 @@ fn overwriting_an_unreadable_record_does_not_make_a_key_with_its_hash_absent() {
         checkpoint(&heir, &mut fillers).await;
         assert!(is_damaged(&heir, hidden).await, "{:?}", heir.get(hidden).await);
         assert_eq!(heir.get(rotten).await, Ok(vec![Some(vec![2])]));
+    });
+}
+
+#[test]
+fn an_heir_reads_past_values_of_zeros_and_clears_stray_bits_that_it_did_not_read() {
+    with_pool(100, 1, async |rig| {
+        let first = rig.owner(0, 1 << 20).await;
+        first.set(0, Some(vec![0; 1900])).await.unwrap();
+        first.set(1, Some(NEEDLE.into())).await.unwrap();
+        let heir = rig.owner(1, 1 << 20).await;
+        assert_eq!(heir.get(1).await, Ok(vec![Some(NEEDLE.into())]));
+
+        heir.set(2, Some(vec![1; 1900])).await.unwrap();
+        spoil_near_the_record(&heir.pool, 9001).await;
+        let last = rig.owner(2, 1 << 20).await;
+        for key in 3..30 {
+            last.set(key, Some(vec![2; 1000])).await.unwrap();
+        }
+        assert_eq!(last.get(0).await, Ok(vec![Some(vec![0; 1900])]));
     });
 }
