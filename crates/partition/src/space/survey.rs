@@ -22,7 +22,8 @@ const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_TICKS: u32 = 10;
 const IDLE_HEADERS: u32 = 32;
 const HEADERS_PER_TICK: u32 = 128;
-/// After a takeover, this many of the home's headers are swept at the faster pace.
+/// After a takeover, this many of the home's headers are swept. Heirs are busiest just then, so unless space is
+/// tight, a worker sweeps one home at a time, and only [`IDLE_HEADERS`] a tick.
 const SWEEP_AFTER_TAKEOVER: u32 = 8192;
 
 /// What this worker knows of one memory node's segments.
@@ -40,6 +41,7 @@ pub(super) struct Knowledge {
     /// Headers that the patrol still has to read.
     owed: Cell<u32>,
     owed_for_claims: Cell<u32>,
+    unswept: Cell<u32>,
     patrolling: Cell<bool>,
 }
 
@@ -94,7 +96,9 @@ impl Space {
         self.fenced.borrow_mut().insert(partition.id, Rc::downgrade(partition));
         if !partition.root.get().handed_over {
             let home = self.segments.pool.home(partition.id);
-            self.knowledge(home).owe(SWEEP_AFTER_TAKEOVER.min(self.segments.pool.segment_count(home)));
+            self.knowledge(home)
+                .unswept
+                .set(SWEEP_AFTER_TAKEOVER.min(self.segments.pool.segment_count(home)));
         }
     }
 
@@ -235,7 +239,15 @@ pub(super) async fn patrol(space: Weak<Space>) {
             due.insert(members[(tick / IDLE_TICKS) as usize % members.len()]);
             due.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));
         }
-        for (&member, knowledge) in space.members.borrow().iter() {
+        let (mut leisurely, known) = (IDLE_HEADERS, space.members.borrow().clone());
+        for (member, knowledge) in known {
+            if knowledge.unswept.get() > 0 && space.is_tight(member) {
+                knowledge.owe(knowledge.unswept.take());
+            } else if knowledge.unswept.get() > 0 && !knowledge.patrolling.get() {
+                let count = knowledge.unswept.get().min(std::mem::take(&mut leisurely));
+                knowledge.unswept.update(|unswept| unswept - count);
+                knowledge.owe(count);
+            }
             if knowledge.owed.get() > 0 && !knowledge.patrolling.replace(true) {
                 spawn(space.clone().patrol_member(member, knowledge.clone()));
             }
