@@ -31,6 +31,11 @@ const PRECEDENCE: Duration = Duration::from_secs(1);
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
 /// balanced by count, and a trickle of requests moves nothing.
 const IDLE_LOAD: f64 = 300.0;
+/// Below this many requests a second a worker, traffic has paused. It will likely resume as it was, so for
+/// [`LONGEST_PAUSE`] the last loads stand, and then until the workers' running means have caught up.
+const PAUSED_LOAD: f64 = IDLE_LOAD / 3.0;
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const RESUMING: Duration = Duration::from_millis(1200);
 /// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
 /// several times a second, and must not be misled by this many standard deviations of their difference.
 const DEVIATIONS: f64 = 4.0;
@@ -90,6 +95,8 @@ pub struct Ledger {
     fleet_window: usize,
     /// No partition had a transfer or needed one, when moves were last ordered.
     settled: bool,
+    busy_at: Option<Instant>,
+    paused_at: Option<Instant>,
 }
 
 impl Ledger {
@@ -103,7 +110,13 @@ impl Ledger {
             arrived_at: None,
             ordered_at: placement.transfer.map(|_| now),
         });
-        Ledger { lines: lines.collect(), fleet_window: FLEET_WINDOW.end / 4, settled: false }
+        Ledger {
+            lines: lines.collect(),
+            fleet_window: FLEET_WINDOW.end / 4,
+            settled: false,
+            busy_at: None,
+            paused_at: None,
+        }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -170,6 +183,15 @@ impl Ledger {
         reports: impl Iterator<Item = (CellId, &'a Report)> + Clone,
         now: Instant,
     ) {
+        let total: f64 = reports.clone().map(|(_, report)| f64::from(report.requests_per_second)).sum();
+        if total > PAUSED_LOAD * reports.clone().count() as f64 {
+            self.busy_at = Some(now);
+        } else if self.busy_at.is_some_and(|then| now - then < LONGEST_PAUSE) {
+            self.paused_at = Some(now);
+        }
+        if self.paused_at.is_some_and(|then| now - then < RESUMING) {
+            return;
+        }
         let mut other_rates = Vec::new();
         for (cell, report) in reports.clone() {
             other_rates.resize(other_rates.len().max(cell as usize + 1), None);

@@ -176,3 +176,27 @@ fn an_even_load_that_cannot_be_divided_evenly_moves_nothing() {
         }
     }
 }
+
+#[test]
+fn a_pause_in_traffic_moves_nothing_until_it_has_lasted() {
+    const STATES: [State; 2] = [Active; 2];
+    // Reports these rates, with a third of the load on partition 0.
+    let run = |bench: &mut Bench, per_second: u32| {
+        let report = |cell| Report {
+            requests_per_second: per_second / 2,
+            other_rate: Rate::new(per_second as f32 / 96.0),
+            busiest: vec![(0, Rate::new(per_second as f32 / 3.0))],
+            ..Report::new(worker(cell, Active).identity)
+        };
+        bench.ledger.note_loads((0..).zip(&[report(0), report(1)]), bench.now);
+        bench.settle(&STATES)
+    };
+    let mut bench = Bench::new(2);
+    let busy = run(&mut bench, 100_000);
+    assert!(busy[0] < 24, "{busy:?}");
+    for per_second in [0, 0, 100_000, 0] {
+        assert_eq!(run(&mut bench, per_second), busy);
+    }
+    bench.now = bench.now + LONGEST_PAUSE;
+    assert!(run(&mut bench, 0)[0] > 27);
+}
