@@ -67,6 +67,8 @@ pub struct Balancer {
     share: f64,
     /// By how much two loads that are really equal may seem to differ.
     noise: f64,
+    /// Partitions this close mostly share their homes, so the worker of one has links and leases for the other.
+    reach: usize,
     homeless: VecDeque<Homeless>,
     moods: Vec<Mood>,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
@@ -80,6 +82,7 @@ impl Balancer {
     /// Weights are positive.
     pub fn new(spots: Vec<Spot>, weights: Vec<f64>, base_loads: Vec<f64>) -> Balancer {
         let bins = base_loads.len();
+        let reach = (HEIRS * spots.len()).div_ceil(bins);
         let (spread, unhoused) = Spread::new(spots, weights, base_loads);
         let orphans = unhoused.iter().filter(|(spot, _)| *spot == Spot::Orphaned);
         let estate: f64 = orphans.map(|(_, run)| spread.weight(run.clone())).sum();
@@ -91,6 +94,7 @@ impl Balancer {
         Balancer {
             share: spread.fair_share(),
             noise: 0.0,
+            reach,
             homeless: homeless.collect(),
             moods: vec![Mood::Content; bins],
             forced: BTreeSet::new(),
@@ -127,7 +131,8 @@ impl Balancer {
             return false;
         };
         if offered_to_neighbours {
-            let bin = self.spread.lightest();
+            let near = self.spread.lightest_near(&run, self.reach);
+            let bin = near.filter(|&bin| self.room(bin) > 0.0).unwrap_or_else(|| self.spread.lightest());
             let amount = self.room(bin).max(SMALLEST_CHUNK * self.share).min(chunk);
             let taken = self.spread.cut(run.clone(), End::Low, amount, f64::INFINITY);
             run.start = taken.end;

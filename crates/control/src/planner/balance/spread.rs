@@ -128,6 +128,13 @@ impl Spread {
             .expect("one bin or more")
     }
 
+    /// The lightest bin that has a partition within `reach` of `run`.
+    pub fn lightest_near(&self, run: &Range<usize>, reach: usize) -> Option<Bin> {
+        let near = &self.spots[run.start.saturating_sub(reach)..self.spots.len().min(run.end + reach)];
+        let bins = near.iter().filter_map(|spot| if let Spot::With(bin) = *spot { Some(bin) } else { None });
+        bins.min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b]))
+    }
+
     /// The bin that has the partition just beyond this end of `run`.
     pub fn neighbour(&self, run: &Range<usize>, end: End) -> Option<Bin> {
         let beyond = if end == End::Low { run.start.checked_sub(1)? } else { run.end };

@@ -228,3 +228,16 @@ fn partitions_of_other_workers_stay() {
     fleet.shrink_to(3, Spot::Elsewhere);
     assert_eq!(fleet.pass(), 0);
 }
+
+#[test]
+fn most_heirs_of_half_a_fleet_had_a_partition_nearby() {
+    let mut fleet = Fleet::even(1000, 16384);
+    fleet.shrink_to(500, Spot::Orphaned);
+    let before = fleet.spots.clone();
+    fleet.pass();
+    fleet.assert_balanced();
+    let had_one_near =
+        |at: usize| before[at.saturating_sub(512)..before.len().min(at + 512)].contains(&fleet.spots[at]);
+    let strangers = (0..before.len()).filter(|&at| !had_one_near(at)).count();
+    assert!(strangers < 1500, "{strangers}");
+}
