@@ -20,9 +20,11 @@ use crate::ticker::RESPITE;
 use crate::{CellId, Report, Seat};
 use cell::{BoardCell, Mark};
 
-/// A joiner takes one of this many lowest free cells, so the planner reads only this far past the last
-/// worker that it knows.
+/// A joiner takes a cell at most this far past one that it has seen taken, so the planner reads only this far
+/// past the last worker that it knows. Planners of earlier releases rely on the same number.
 pub const JOINING_WINDOW: u32 = 64;
+/// How many cells a joiner looks at after each leap.
+const PROBE: u32 = 8;
 
 pub async fn read(pool: &Pool, member: MemberId, cells: Range<CellId>) -> Result<Vec<BoardCell>, PoolError> {
     let length = cells.len() as u32 * CELL_BYTES;
@@ -101,26 +103,41 @@ impl Copies {
 
 /// Claims a low free cell. `None` if the board is full. Rivals meet on the first member that answers; those
 /// that see different members are parted later, when the lesser generation finds itself evicted.
+///
+/// Once the first cells are taken it leaps ahead at random, so that a crowd of joiners spreads out and each
+/// reads little. Only if that passes the board's end does it look at every cell.
 pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Seat>, PoolError> {
     let (mut members, cells) = (pool.board_members(), pool.layout().cells);
-    let (mut start, mut choices) = (0, 1);
+    let (mut start, mut may_leap) = (0, true);
+    let mut choices = if hooks::provoke("control: claim any cell") { JOINING_WINDOW } else { 1 };
     while start < cells {
-        let stretch = start..cells.min(start + JOINING_WINDOW);
+        let has_leapt = may_leap && start > 0;
+        let stretch = start..cells.min(start + if has_leapt { PROBE } else { JOINING_WINDOW });
         let copies = Copies::read(pool, &mut members, stretch.clone()).await?;
         let free = stretch.clone().zip(copies.latest()).filter(|(_, cell)| cell.is_free());
-        let free: Vec<_> = free.take(choices).collect();
-        if free.is_empty() {
-            start = stretch.end;
-            continue;
+        let free: Vec<_> = free.take(if has_leapt { PROBE } else { choices } as usize).collect();
+        let mut extent = stretch.end;
+        if !free.is_empty() {
+            let (cell, latest) = free[random_below(free.len() as u64) as usize];
+            let (mark, (member, copy)) = (latest.mark().successor(), &copies.copies[0]);
+            let (old, new) = (&copy[(cell - start) as usize], BoardCell::encode(mark, Some(report)));
+            if replace(pool, *member, cell, old, &new).await? {
+                return Ok(Some(Seat { cell, generation: mark.generation }));
+            }
+            hooks::probe("control: lost the race for a cell");
+            if !has_leapt {
+                choices = (choices * 8).min(JOINING_WINDOW);
+                continue;
+            }
+            extent = cell + 1;
         }
-        let (cell, latest) = free[random_below(free.len() as u64) as usize];
-        let (mark, (member, copy)) = (latest.mark().successor(), &copies.copies[0]);
-        let (old, new) = (&copy[(cell - start) as usize], BoardCell::encode(mark, Some(report)));
-        if replace(pool, *member, cell, old, &new).await? {
-            return Ok(Some(Seat { cell, generation: mark.generation }));
+        start = extent;
+        if may_leap {
+            start += random_below((JOINING_WINDOW - PROBE).into()) as u32;
+            if start >= cells {
+                (start, may_leap) = (0, false);
+            }
         }
-        hooks::probe("control: lost the race for a cell");
-        choices = (choices * 8).min(JOINING_WINDOW as usize);
     }
     Ok(None)
 }
@@ -149,7 +166,7 @@ mod tests {
 
     use super::*;
     use crate::State;
-    use crate::testing::with_pool;
+    use crate::testing::{with_cells, with_pool};
     use crate::worker::tests::worker;
 
     fn report() -> Report {
@@ -163,6 +180,22 @@ mod tests {
             let seats = join_all((0..103).map(|_| claim(&pool, &report))).await;
             let cells: Vec<_> = seats.into_iter().filter_map(|seat| Some(seat.unwrap()?.cell)).collect();
             assert_eq!((cells.len(), BTreeSet::from_iter(cells)), (100, (0..100).collect()));
+        });
+    }
+
+    #[test]
+    fn a_crowd_of_joiners_reads_little_and_stays_within_the_planners_sight() {
+        with_cells(4096, async |pool, _| {
+            let report = report();
+            let seats = join_all((0..1000).map(|_| claim(&pool, &report))).await;
+            let cells = BTreeSet::from_iter(seats.into_iter().map(|seat| seat.unwrap().unwrap().cell));
+            assert_eq!(cells.len(), 1000);
+            let extent = cells.into_iter().fold(0, |extent, cell| {
+                assert!(cell < extent + JOINING_WINDOW);
+                cell + 1
+            });
+            let bytes_each = pool.traffic().bytes_in.get() / 1000;
+            assert!(extent < 1200 && bytes_each < 400_000, "{extent} cells, {bytes_each} bytes");
         });
     }
 
