@@ -15,12 +15,13 @@ use crate::plan::log::PlanLog;
 use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
 use crate::{
-    CellId, Holder, Identity, MAX_ADDRESS_BYTES, NodeId, PartitionId, Report, State, View, Worker, follower,
-    meter, planner,
+    CellId, Holder, Identity, MAX_ADDRESS_BYTES, Node, NodeId, PartitionId, Report, State, View, Worker,
+    follower, meter, planner,
 };
 
 /// Long enough to outlast a verdict, and short enough not to catch a beat that is late for another reason.
 const SUSPICION: Duration = Duration::from_millis(600);
+const WATCHED: usize = 2;
 /// A leaver that has handed nothing over for this long releases what it has, and after as long again, goes.
 const STALLED_DRAIN: Duration = Duration::from_secs(5);
 
@@ -76,6 +77,17 @@ impl Shared {
 
     pub fn suspects(&self, node: NodeId) -> bool {
         self.suspicions.borrow().get(&node).is_some_and(|since| since.elapsed() < SUSPICION)
+    }
+
+    /// The next [`WATCHED`] nodes that are not suspected, and those that are on the way. When many die at once,
+    /// most of a node's watchers die with it.
+    pub fn watched<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Node> {
+        let mut trusted = 0;
+        view.nodes_after(self.node).take(WATCHED + LIST_LIMIT).take_while(move |node| {
+            let is_needed = trusted < WATCHED;
+            trusted += usize::from(!self.suspects(node.id));
+            is_needed
+        })
     }
 
     pub fn announce(&self, state: State) {
@@ -165,6 +177,12 @@ impl Control {
 
     pub fn stats(&self) -> Stats {
         Stats { is_planner: self.0.is_planner(), ..self.0.stats.get() }
+    }
+
+    /// The few nodes to which one thread should keep an idle connection, so that it can call [`Control::suspect`]
+    /// when their process ends. They change with the view, and with that call.
+    pub fn watched(&self) -> Vec<NodeId> {
+        self.0.watched(&self.view()).map(|node| node.id).collect()
     }
 
     /// A connection to the node broke or was refused. If it also misses a beat, it is dead. Not for

@@ -86,7 +86,7 @@ pub async fn follow(shared: Rc<Shared>) {
         }
         let watchful = view
             .planner()
-            .is_some_and(|planner| view.watched_by(shared.node).any(|node| node.id == planner.identity.node));
+            .is_some_and(|planner| shared.watched(&view).any(|node| node.id == planner.identity.node));
         let alert = changed_at.elapsed() < ALERT;
         let period = if watchful { TICK } else { poll_period(view.plan.workers.len(), alert) };
         // Each follower reads one copy of the planner's cell, so the planner beats on all.

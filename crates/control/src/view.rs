@@ -133,10 +133,9 @@ impl View {
         self.plan.relays.keys().copied()
     }
 
-    /// The live nodes, two at most, to which one thread of node `watcher` should keep an idle connection, so
-    /// that it can call [`crate::Control::suspect`] when their process ends.
-    pub fn watched_by(&self, watcher: NodeId) -> impl Iterator<Item = &Node> {
-        let (before, after) = self.nodes().split_at(self.nodes().partition_point(|node| node.id <= watcher));
-        after.iter().chain(before).filter(move |node| node.alive && node.id != watcher).take(2)
+    /// The other live nodes, in a ring that begins after `node`.
+    pub(crate) fn nodes_after(&self, node: NodeId) -> impl Iterator<Item = &Node> {
+        let (before, after) = self.nodes().split_at(self.nodes().partition_point(|other| other.id <= node));
+        after.iter().chain(before).filter(move |other| other.alive && other.id != node)
     }
 }

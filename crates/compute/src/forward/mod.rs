@@ -86,9 +86,8 @@ pub fn start_sibling_channels(worker: &Rc<Worker>) {
 /// Keeps channels open to a few nodes, because a connection that breaks is the quickest sign of a death.
 pub fn keep_watch(worker: &Rc<Worker>) {
     if worker.thread == 0 && !worker.leaving.get() {
-        let view = worker.placement.view().clone();
-        for node in view.watched_by(worker.node.id()) {
-            worker.channels.peer(worker, node.id);
+        for node in worker.control.watched() {
+            worker.channels.peer(worker, node);
         }
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod cell;
 pub mod heartbeat;
+pub mod outposts;
 pub mod report;
 pub mod silence;
 
