@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, try_join_all};
-use tenure_host::{Instant, hooks, now, random_below, timeout};
+use futures_util::future::{join, join_all, select_ok, try_join, try_join_all};
+use tenure_host::{Instant, hooks, now, random_below, sleep, timeout};
 use tenure_pool::{MemberId, PoolError};
 
 use crate::board::cell::Mark;
+use crate::board::heartbeat::Audience;
+use crate::board::outposts::Outposts;
 use crate::board::silence::{Hearing, fatal_silence};
 use crate::control::Shared;
 use crate::plan::{Plan, Version};
@@ -23,11 +25,10 @@ const ABSTENTION: Duration = Duration::from_secs(1);
 /// do the workers that would be first to notice the planner's death.
 const ALERT: Duration = Duration::from_millis(500);
 
-/// Polls that the whole fleet may send in a tick. Three memory nodes answer them all, so in a larger fleet
-/// each worker polls less often, down to once a beat.
-const FLEET_POLLS_A_TICK: usize = 128;
-/// With more workers than this, each beat goes to one of those memory nodes, not to all.
-const LARGE_FLEET: usize = 256;
+/// Once the planner's beat has not shown at its outpost for this long, a worker beats and listens on the keepers.
+const OUTPOST_DOUBTED: Duration = Duration::from_millis(300);
+/// After this long it reads the plan there too. That costs them far more, and an election is over sooner.
+const OUTPOST_ABANDONED: Duration = Duration::from_secs(1);
 
 /// Once the planner has been silent this long, the other workers of its node are listened to as well. Any
 /// that is then as long silent falls with it, since a process usually freezes whole.
@@ -59,27 +60,36 @@ struct Follower {
     /// And since when this worker has known of it.
     latest_term: Cell<(u32, Instant)>,
     standing: Cell<bool>,
+    has_read_every_keeper: Cell<bool>,
+    /// The planner's latest beat at this worker's outpost, and when one was last seen to follow another.
+    outpost_mark: Cell<Mark>,
+    outpost_heard_at: Cell<Option<Instant>>,
 }
 
 pub async fn follow(shared: Rc<Shared>) {
-    let members = shared.pool.board_members();
-    // One member's copy may be old, and nobody should stand for election on the strength of it.
-    join_all(members.iter().map(|&member| timeout(RESPITE, shared.log.catch_up(member)))).await;
+    read_first_plan(&shared).await;
     suspect_predecessors(&shared);
-    let (hearing, siblings, last_in_office, latest_term, standing) = Default::default();
     let follower = Rc::new(Follower {
         shared: shared.clone(),
-        hearing,
-        siblings,
-        last_in_office,
-        latest_term,
-        standing,
+        hearing: Cell::default(),
+        siblings: RefCell::default(),
+        last_in_office: Cell::default(),
+        latest_term: Cell::default(),
+        standing: Cell::default(),
+        has_read_every_keeper: Cell::default(),
+        outpost_mark: Cell::default(),
+        outpost_heard_at: Cell::default(),
     });
-    let mut rota = Rota::new(members);
+    let (outposts, mut keepers) = (Outposts::of(&shared.pool), Rota::new(shared.pool.board_members()));
+    let (mut cell, mut outpost, mut seated_at) = (None, Rota::new(Vec::new()), now());
     let (mut version, mut changed_at) = (0, now());
     // A worker that has left goes on redirecting clients for a while, and needs the plan for that.
     loop {
-        rota.visit_next(|member| follower.clone().visit(member));
+        if let Some(seat) = shared.heartbeat.seat().filter(|seat| Some(seat.cell) != cell) {
+            (cell, seated_at) = (Some(seat.cell), now());
+            outpost = Rota::new(Vec::from_iter(outposts.member(seat.cell)));
+            follower.outpost_heard_at.set(None);
+        }
         let view = shared.log.view();
         if std::mem::replace(&mut version, view.version()) != version {
             changed_at = now();
@@ -87,20 +97,48 @@ pub async fn follow(shared: Rc<Shared>) {
         let watchful = view
             .planner()
             .is_some_and(|planner| shared.watched(&view).any(|node| node.id == planner.identity.node));
-        let alert = changed_at.elapsed() < ALERT;
-        let period = if watchful { TICK } else { poll_period(view.plan.workers.len(), alert) };
-        // Each follower reads one copy of the planner's cell, so the planner beats on all.
-        let is_large = view.plan.workers.len() > LARGE_FLEET || hooks::provoke("control: beat in turns");
-        shared.heartbeat.takes_turns.set(is_large && !shared.is_planner());
         drop(view);
+        // Each follower reads one copy of the planner's cell, so the planner beats on all.
+        let is_central =
+            watchful || shared.is_planner() || cell.is_some_and(|cell| outposts.is_in_first_block(cell));
+        let heard_at = follower.outpost_heard_at.get();
+        let audience = match heard_at {
+            _ if is_central => Audience::EveryKeeper,
+            Some(heard_at) if heard_at.elapsed() < OUTPOST_DOUBTED => Audience::Outpost,
+            _ => Audience::KeepersInTurn,
+        };
+        shared.heartbeat.audience.set(audience);
+        outpost.visit_next(|member| follower.clone().visit_outpost(member));
+        if audience == Audience::Outpost {
+            follower.hearing.set(None);
+        } else {
+            let reads_plan = is_central
+                || cell.is_some_and(|cell| outposts.member(cell).is_none())
+                || heard_at.unwrap_or(seated_at).elapsed() >= OUTPOST_ABANDONED;
+            keepers.visit_next(|member| follower.clone().visit(member, reads_plan));
+        }
+        let ticks = if changed_at.elapsed() < ALERT { 1 } else { 2 };
+        let period = match cell {
+            _ if watchful => TICK,
+            Some(_) if !is_central => TICK * 2 * ticks,
+            _ => TICK * ticks,
+        };
         shared.ticker.next(period).await;
     }
 }
 
-/// Always divides [`BEAT`].
-fn poll_period(workers: usize, alert: bool) -> Duration {
-    let ticks = workers.div_ceil(FLEET_POLLS_A_TICK).max(if alert { 1 } else { 2 });
-    (TICK * ticks.next_power_of_two() as u32).min(BEAT)
+/// From one keeper, or from the next as well if it is slow. A crowd of joiners spreads over them.
+async fn read_first_plan(shared: &Shared) {
+    let mut members = shared.pool.board_members();
+    let first = random_below(members.len() as u64) as usize;
+    members.rotate_left(first);
+    let read = |(turn, member)| {
+        Box::pin(async move {
+            sleep(RESPITE * turn).await;
+            shared.log.catch_up(member).await
+        })
+    };
+    timeout(RESPITE * members.len() as u32, select_ok((0..).zip(members).map(read))).await;
 }
 
 /// A node that had this one's address has ended, though connections to it succeed again.
@@ -114,15 +152,33 @@ fn suspect_predecessors(shared: &Shared) {
 }
 
 impl Follower {
-    async fn visit(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
-        let judged = self.shared.log.view().plan.version;
-        let (cursor, vacancy) = join(self.shared.log.catch_up(member), self.listen(member)).await;
-        let (cursor, view) = (cursor?, self.shared.log.view());
-        if self.should_spread(&view.plan, cursor.version) {
-            hooks::probe("control: a follower passed on an election");
-            self.shared.log.extend(member, cursor, &view.plan).await?;
+    async fn visit_outpost(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
+        let planner = self.shared.log.view().plan.planner;
+        let cell = board::read_one(&self.shared.pool, member, planner.map_or(0, |seat| seat.cell));
+        let mark = try_join(self.shared.log.catch_up(member), cell).await?.1.mark();
+        let last = self.outpost_mark.replace(mark);
+        if planner.is_some_and(|seat| [last.generation, mark.generation] == [seat.generation; 2])
+            && mark > last
+        {
+            hooks::probe("control: the planner was heard at an outpost");
+            self.outpost_heard_at.set(Some(now()));
         }
-        if let (Some(vacancy), Some(seat)) = (vacancy?, self.shared.heartbeat.seat())
+        Ok(())
+    }
+
+    async fn visit(self: Rc<Self>, member: MemberId, reads_plan: bool) -> Result<(), PoolError> {
+        let (log, judged) = (&self.shared.log, self.shared.log.view().plan.version);
+        let read = async { if reads_plan { self.read_plan(member).await } else { Ok(()) } };
+        let (read, vacancy) = join(read, self.listen(member)).await;
+        let vacancy = read.and(vacancy)?;
+        // One member's copy may be old, and nobody should stand for election on the strength of it.
+        if vacancy.is_some() && !self.has_read_every_keeper.get() {
+            let keepers = self.shared.pool.board_members().into_iter();
+            join_all(keepers.map(|keeper| timeout(RESPITE, log.catch_up(keeper)))).await;
+            self.has_read_every_keeper.set(true);
+        }
+        let view = log.view();
+        if let (Some(vacancy), Some(seat)) = (vacancy, self.shared.heartbeat.seat())
             && view.plan.version == judged
             && !self.standing.replace(true)
         {
@@ -132,6 +188,16 @@ impl Follower {
             )
             .await;
             self.standing.set(false);
+        }
+        Ok(())
+    }
+
+    async fn read_plan(&self, member: MemberId) -> Result<(), PoolError> {
+        let cursor = self.shared.log.catch_up(member).await?;
+        let view = self.shared.log.view();
+        if self.should_spread(&view.plan, cursor.version) {
+            hooks::probe("control: a follower passed on an election");
+            self.shared.log.extend(member, cursor, &view.plan).await?;
         }
         Ok(())
     }
@@ -256,16 +322,3 @@ fn candidacy(old: &Plan, seat: Seat, has_fallen: impl Fn(&Worker) -> bool) -> Pl
 
 #[cfg(test)]
 mod elections;
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_larger_fleet_polls_less_often_down_to_once_a_beat() {
-        let periods =
-            |alert| [24, 128, 256, 384, 16_384].map(|workers| poll_period(workers, alert).as_millis());
-        assert_eq!(periods(true), [25, 25, 50, 100, 100]);
-        assert_eq!(periods(false), [50, 50, 50, 100, 100]);
-    }
-}

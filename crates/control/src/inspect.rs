@@ -1,12 +1,14 @@
 //! Looking at a cluster without joining it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures_util::future::join_all;
 use tenure_host::timeout;
 use tenure_pool::{Pool, PoolError};
 
-use crate::board::Copies;
+use crate::board::outposts::Outposts;
+use crate::board::{self, Copies};
 use crate::plan::log::PlanLog;
 use crate::ticker::RESPITE;
 use crate::{CellId, Report, View};
@@ -24,16 +26,27 @@ pub struct Overview {
 pub async fn inspect(pool: &Pool) -> Result<Overview, PoolError> {
     const CELLS_A_READ: u32 = 1024;
     let (mut members, cells) = (pool.board_members(), pool.layout().cells);
-    let (mut reports, mut beats) = (BTreeMap::new(), BTreeMap::new());
+    let mut occupied = BTreeMap::new();
     for start in (0..cells).step_by(CELLS_A_READ as usize) {
         let copies = Copies::read(pool, &mut members, start..cells.min(start + CELLS_A_READ)).await?;
-        for (number, cell) in (start..).zip(copies.latest()) {
-            if let Some(report) = cell.report() {
-                reports.insert(number, report);
-                beats.insert(number, cell.mark().beat);
-            }
+        let cells = (start..).zip(copies.latest().cloned());
+        occupied.extend(cells.filter(|(_, cell)| !cell.is_free()));
+    }
+    let read_block = async |(member, block): (_, Range<_>)| {
+        let cells = timeout(RESPITE, board::read(pool, member, block.clone())).await;
+        block.zip(cells.and_then(Result::ok).unwrap_or_default())
+    };
+    let blocks = Outposts::of(pool).blocks(occupied.keys().copied());
+    for (number, copy) in join_all(blocks.into_iter().map(read_block)).await.into_iter().flatten() {
+        if let Some(cell) = occupied.get_mut(&number)
+            && copy.mark().generation == cell.mark().generation
+            && copy.mark() > cell.mark()
+        {
+            *cell = copy;
         }
     }
+    let reports = occupied.iter().filter_map(|(&number, cell)| Some((number, cell.report()?))).collect();
+    let beats = occupied.iter().map(|(&number, cell)| (number, cell.mark().beat)).collect();
     let log = PlanLog::new(pool.clone());
     let reads = join_all(members.iter().map(|&member| timeout(10 * RESPITE, log.catch_up(member)))).await;
     let reads = reads.into_iter().flatten().reduce(Result::or);

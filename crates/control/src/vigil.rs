@@ -21,6 +21,7 @@ pub async fn keep(shared: &Rc<Shared>, partition: PartitionId) -> Option<u32> {
     let cell = claim.owner.map(|lease| lease.word).filter(|&cell| cell < pool.layout().cells);
     let mut first: Option<Hearing> = None;
     loop {
+        heartbeat.needs_clock.set(true);
         let (mut mark, mut witnessed) = (Mark::default(), None);
         for member in pool.board_members() {
             let time = heartbeat.witness(member, false).await;

@@ -47,6 +47,10 @@ impl Pool {
 
     /// Asks the keepers for these members' entries. It never ends at once, so that it can be retried.
     pub(crate) async fn look_up(&self, ids: &[MemberId]) {
+        self.look_up_on(&self.keepers(), ids).await;
+    }
+
+    async fn look_up_on(&self, keepers: &[Rc<Member>], ids: &[MemberId]) {
         let words = self.layout().directory();
         let ask = async |keeper| {
             let link = self.side_link(keeper).await.ok()?;
@@ -57,7 +61,6 @@ impl Pool {
             }
             Some(())
         };
-        let keepers = self.keepers();
         join(timeout(LOOK_UP_PATIENCE, join_all(keepers.iter().map(ask))), sleep(LEAST_LOOK_UP)).await;
     }
 
@@ -77,9 +80,12 @@ impl Pool {
 }
 
 pub(crate) async fn follow_directory(weak: WeakPool) {
-    loop {
+    for turn in 0usize.. {
         sleep(FOLLOW_INTERVAL).await;
         let Some(pool) = weak.upgrade() else { return };
-        pool.look_up(&pool.unsettled_ids()).await;
+        let (keepers, ids) = (pool.keepers(), pool.unsettled_ids());
+        // Every worker asks, so while all is well and only the next entry is of interest, one keeper will do.
+        let asked = if ids.len() == 1 { &keepers[turn % keepers.len()..][..1] } else { &keepers };
+        pool.look_up_on(asked, &ids).await;
     }
 }

@@ -1,7 +1,7 @@
 //! This worker's cell: claiming one, beating it, and giving it up.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use tenure_host::{Instant, Signal, hooks, now, sleep, spawn, timeout};
 use tenure_pool::{Leases, MemberId, Pool, PoolError};
 
 use super::cell::{BoardCell, Mark};
+use super::outposts::Outposts;
 use super::silence::{BeatClock, BeatTime, FATAL_SILENCE};
 use crate::ticker::{BEAT, RESPITE, TICK, Ticker};
 use crate::{CellId, Report, Seat, State, board};
@@ -17,26 +18,47 @@ use crate::{CellId, Report, Seat, State, board};
 /// How long a worker that is leaving waits for its cell to be freed. Else the planner frees it.
 const FAREWELL: Duration = Duration::from_secs(2);
 
-/// The latest beat that a member has accepted from this worker.
+/// A worker that is heard at its outpost still sends one beat in this many to a keeper. There it learns of its
+/// eviction, and is seen by those who judge silences of a second or more.
+const BEATS_A_KEEPER_VISIT: u32 = 5;
+
+/// Where routine beats must go, besides any outposts, for this worker to be heard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    EveryKeeper,
+    /// Whoever judges this worker must then read them all.
+    KeepersInTurn,
+    /// The planner is reading this worker's outpost.
+    Outpost,
+}
+
+/// This worker's beats on one member.
 #[derive(Clone, Copy, Default)]
-struct Landing {
-    beat: u32,
+struct Post {
+    is_owed: bool,
+    is_sending: bool,
+    /// The latest beat that the member has accepted, and when that was sent.
+    landed: u32,
     sent: BeatTime,
 }
 
 pub struct Heartbeat {
     pool: Pool,
+    outposts: Outposts,
     seat: Cell<Option<Seat>>,
     /// What the next beat will say.
     pub report: RefCell<Report>,
     beat: Cell<u32>,
-    /// The members that are owed no beat, longest waiting first.
-    resting: RefCell<VecDeque<MemberId>>,
-    /// Whether a routine beat goes to only one member. Whoever judges this worker must then read them all.
-    pub takes_turns: Cell<bool>,
+    posts: RefCell<BTreeMap<MemberId, Post>>,
+    /// Longest without a turn first.
+    keepers: RefCell<VecDeque<MemberId>>,
+    pub audience: Cell<Audience>,
+    /// The outposts that this worker reads as the planner. It beats on them all.
+    pub tended: RefCell<BTreeSet<MemberId>>,
+    /// The next beat must go to a keeper, because only those keep the clock running.
+    pub needs_clock: Cell<bool>,
     retired: Cell<bool>,
     clock: Cell<BeatClock>,
-    landings: RefCell<BTreeMap<MemberId, Landing>>,
     landed_at: Cell<Option<Instant>>,
     /// Notified when a beat is due or has landed, and when the seat changes.
     progress: Signal,
@@ -45,22 +67,22 @@ pub struct Heartbeat {
 impl Heartbeat {
     pub fn start(pool: Pool, leases: Leases, ticker: Ticker, report: Report) -> Rc<Heartbeat> {
         let heartbeat = Rc::new(Heartbeat {
+            outposts: Outposts::of(&pool),
+            keepers: RefCell::new(pool.board_members().into()),
             pool,
             seat: Cell::new(None),
             report: RefCell::new(report),
             beat: Cell::new(0),
-            resting: RefCell::default(),
-            takes_turns: Cell::new(false),
+            posts: RefCell::default(),
+            audience: Cell::new(Audience::EveryKeeper),
+            tended: RefCell::default(),
+            needs_clock: Cell::new(false),
             retired: Cell::new(false),
             clock: Cell::default(),
-            landings: RefCell::default(),
             landed_at: Cell::new(None),
             progress: Signal::default(),
         });
         spawn(heartbeat.clone().keep_seat(leases, ticker));
-        for member in heartbeat.pool.board_members() {
-            spawn(heartbeat.clone().beat_on(member));
-        }
         heartbeat
     }
 
@@ -85,32 +107,67 @@ impl Heartbeat {
     }
 
     /// On every member.
-    pub fn beat_now(&self) {
-        self.resting.borrow_mut().clear();
-        self.next_beat();
+    pub fn beat_now(self: &Rc<Self>) {
+        let keepers = self.pool.board_members().into_iter();
+        self.next_beat(keepers.chain(self.outpost()).chain(self.tended.borrow().iter().copied()));
     }
 
-    /// A member that is slow or down is not resting, so its turns go to the others.
-    fn beat_in_turn(&self) {
-        self.resting.borrow_mut().pop_front();
-        self.next_beat();
+    fn beat_routinely(self: &Rc<Self>, keeper_is_due: bool) {
+        match self.audience.get() {
+            Audience::EveryKeeper => self.beat_now(),
+            Audience::Outpost if !keeper_is_due && self.outpost().is_some_and(|at| self.is_prompt(at)) => {
+                self.next_beat(self.outpost())
+            }
+            _ => self.next_beat(self.outpost().into_iter().chain(self.next_keeper())),
+        }
     }
 
-    fn next_beat(&self) {
+    fn outpost(&self) -> Option<MemberId> {
+        self.outposts.member(self.seat.get()?.cell)
+    }
+
+    /// The turns of a keeper that is slow or down go to the others.
+    fn next_keeper(&self) -> Option<MemberId> {
+        let mut keepers = self.keepers.borrow_mut();
+        let index = keepers.iter().position(|&keeper| self.is_prompt(keeper)).unwrap_or(0);
+        keepers.rotate_left(index + 1);
+        keepers.back().copied()
+    }
+
+    fn is_prompt(&self, member: MemberId) -> bool {
+        let post = self.post(member);
+        !post.is_owed && !post.is_sending
+    }
+
+    fn post(&self, member: MemberId) -> Post {
+        self.posts.borrow().get(&member).copied().unwrap_or_default()
+    }
+
+    fn update_post(&self, member: MemberId, update: impl FnOnce(Post) -> Post) {
+        let post = update(self.post(member));
+        self.posts.borrow_mut().insert(member, post);
+    }
+
+    fn next_beat(self: &Rc<Self>, members: impl IntoIterator<Item = MemberId>) {
         self.beat.set(self.beat.get().wrapping_add(1));
+        for member in members {
+            if !self.posts.borrow().contains_key(&member) {
+                spawn(self.clone().beat_on(member));
+            }
+            self.update_post(member, |post| Post { is_owed: true, ..post });
+        }
         self.progress.notify();
     }
 
     /// A time by which a healthy worker's beat would have reached `member`, because one of ours has. A read
     /// sent after this call proves silence until then. If a verdict is `urgent`, beats first to make it late.
-    pub async fn witness(&self, member: MemberId, urgent: bool) -> BeatTime {
-        let landing = || self.landings.borrow().get(&member).copied().unwrap_or_default();
+    pub async fn witness(self: &Rc<Self>, member: MemberId, urgent: bool) -> BeatTime {
         if urgent {
-            self.beat_now();
+            self.next_beat([member]);
             let beat = self.beat.get();
-            timeout(TICK, self.progress.until(|| landing().beat >= beat)).await;
+            timeout(TICK, self.progress.until(|| self.post(member).landed >= beat)).await;
         }
-        landing().sent
+        self.post(member).sent
     }
 
     /// Frees the cell and stops for good.
@@ -127,14 +184,14 @@ impl Heartbeat {
     }
 
     async fn keep_seat(self: Rc<Self>, leases: Leases, ticker: Ticker) {
+        let mut beats = 0;
         while !self.retired.get() {
             if self.seat.get().is_none() {
                 self.join(&leases).await;
                 self.beat_now();
-            } else if self.takes_turns.get() {
-                self.beat_in_turn();
             } else {
-                self.beat_now();
+                beats = (beats + 1) % BEATS_A_KEEPER_VISIT;
+                self.beat_routinely(self.needs_clock.take() || beats == 0);
             }
             ticker.next(BEAT).await;
         }
@@ -165,18 +222,18 @@ impl Heartbeat {
     async fn beat_on(self: Rc<Self>, member: MemberId) {
         let (mut written, mut failed) = (None, false);
         loop {
-            self.progress.until(|| !self.resting.borrow().contains(&member)).await;
-            let beat = self.beat.get();
-            match self.send(member, beat, &mut written, failed).await {
-                Ok(true) => {
-                    failed = false;
-                    self.resting.borrow_mut().extend((self.beat.get() == beat).then_some(member));
-                }
-                Ok(false) => {}
-                Err(_) => {
-                    failed = true;
-                    sleep(BEAT).await;
-                }
+            self.progress.until(|| self.post(member).is_owed).await;
+            self.update_post(member, |post| Post { is_owed: false, is_sending: true, ..post });
+            let outcome = self.send(member, self.beat.get(), &mut written, failed).await;
+            let is_done = outcome == Ok(true);
+            self.update_post(member, |post| Post {
+                is_owed: post.is_owed || !is_done,
+                is_sending: false,
+                ..post
+            });
+            failed = outcome.is_err() || failed && !is_done;
+            if outcome.is_err() {
+                sleep(BEAT).await;
             }
         }
     }
@@ -197,7 +254,8 @@ impl Heartbeat {
         if self.seat.get() != Some(seat) {
             return Ok(false);
         }
-        if old.mark().generation > seat.generation {
+        let is_keeper = self.keepers.borrow().contains(&member);
+        if is_keeper && old.mark().generation > seat.generation {
             hooks::probe("control: evicted from the board");
             tracing::warn!(
                 cell = seat.cell,
@@ -211,9 +269,13 @@ impl Heartbeat {
         let landed = board::replace(&self.pool, member, seat.cell, &old, &new).await?;
         if landed {
             *written = Some((seat.cell, new));
-            let wind = if reconnecting { BeatClock::after_reconnecting } else { BeatClock::after_landing };
-            self.clock.set(wind(self.clock.get(), now()));
-            self.landings.borrow_mut().insert(member, Landing { beat, sent });
+            // While no keeper takes beats, many workers have nowhere to beat, so nobody's silence may grow.
+            if is_keeper {
+                let wind =
+                    if reconnecting { BeatClock::after_reconnecting } else { BeatClock::after_landing };
+                self.clock.set(wind(self.clock.get(), now()));
+            }
+            self.update_post(member, |post| Post { landed: beat, sent, ..post });
             self.landed_at.set(Some(now()));
             self.progress.notify();
         }

@@ -70,6 +70,16 @@ impl Census {
         self.entries.last_key_value().map_or(0, |(&cell, _)| cell + 1)
     }
 
+    pub fn cells(&self) -> impl Iterator<Item = CellId> {
+        self.entries.keys().copied()
+    }
+
+    /// Whether the copy is of a live worker's beat. Only those count at an outpost, which may keep others for ever.
+    pub fn is_of_the_living(&self, cell: CellId, mark: Mark) -> bool {
+        let worker = self.entries.get(&cell).map(|entry| &entry.worker);
+        worker.is_some_and(|worker| worker.is_alive() && worker.seat.generation == mark.generation)
+    }
+
     /// Takes in one copy of a cell. True if the workers have changed.
     pub fn observe(
         &mut self,
@@ -138,20 +148,21 @@ impl Census {
     }
 
     /// The live workers that will be dead if they prove to have been silent until `time`.
-    pub fn overdue(&self, time: BeatTime) -> Vec<CellId> {
+    pub fn overdue(&self, time: BeatTime, lag: impl Fn(CellId) -> Duration) -> Vec<CellId> {
         let (suspected, all_strained) = (self.suspected_nodes(), self.is_strained(time));
         let late = |entry: &Entry| {
             let strained = all_strained || entry.hearing.is_strained(time);
             let limit = fatal_silence(suspected.contains(&entry.worker.identity.node), strained);
-            entry.worker.is_alive() && entry.hearing.silence_until(time) >= limit
+            entry.worker.is_alive()
+                && entry.hearing.silence_until(time) >= limit + lag(entry.worker.seat.cell)
         };
         self.entries.iter().filter(|(_, entry)| late(entry)).map(|(&cell, _)| cell).collect()
     }
 
-    /// For a read of the board that was sent once one of the planner's own beats of time `witnessed` had
-    /// landed there. True if anyone was found dead.
-    pub fn judge(&mut self, witnessed: BeatTime) -> bool {
-        let (dead, suspected) = (self.overdue(witnessed), self.suspected_nodes());
+    /// For reads that were sent once one of the planner's own beats of time `witnessed` had landed there. Those
+    /// of a cell's outpost may be older by its `lag`. True if anyone was found dead.
+    pub fn judge(&mut self, witnessed: BeatTime, lag: impl Fn(CellId) -> Duration) -> bool {
+        let (dead, suspected) = (self.overdue(witnessed, lag), self.suspected_nodes());
         for &cell in &dead {
             let entry = self.entries.get_mut(&cell).expect("it is overdue");
             let identity = &entry.worker.identity;
@@ -246,6 +257,10 @@ mod tests {
         (0..2).filter_map(|cell| census.squatter(cell, mark)).collect()
     }
 
+    fn judge(census: &mut Census, ms: u64) -> bool {
+        census.judge(at(ms), |_| Duration::ZERO)
+    }
+
     fn pair() -> Census {
         let mut census = Census::new(&Workers::new(), at(0));
         assert!(beat(&mut census, 0, 0, &[]) && beat(&mut census, 1, 0, &[]));
@@ -256,21 +271,29 @@ mod tests {
     fn a_silent_worker_dies_and_revives_when_it_beats() {
         let mut census = pair();
         beat(&mut census, 0, 400, &[]);
-        assert!(!census.judge(at(499)) && census.judge(at(500)));
+        assert!(!judge(&mut census, 499) && judge(&mut census, 500));
         assert_eq!(states(&census), [State::Active, State::Dead]);
         assert!(beat(&mut census, 1, 900, &[]));
         assert_eq!(states(&census), [State::Active, State::Active]);
     }
 
     #[test]
+    fn a_verdict_waits_for_the_workers_outpost() {
+        let (mut census, lag) = (pair(), |cell| Duration::from_millis(300) * cell);
+        assert!(census.judge(at(799), lag));
+        assert_eq!(states(&census), [State::Dead, State::Active]);
+        assert!(census.judge(at(800), lag));
+    }
+
+    #[test]
     fn suspicion_hastens_a_verdict_but_never_kills_a_beating_worker() {
         let mut census = pair();
         for ms in (100..=1000).step_by(100) {
-            assert!(!census.judge(at(ms)));
+            assert!(!judge(&mut census, ms));
             beat(&mut census, 0, ms, &[1]);
             beat(&mut census, 1, ms, &[]);
         }
-        assert!(census.judge(at(1125)));
+        assert!(judge(&mut census, 1125));
         assert_eq!(states(&census), [State::Active, State::Dead]);
     }
 
@@ -284,7 +307,7 @@ mod tests {
                     beat(&mut census, cell, ms, &[]);
                 }
             }
-            census.judge(at(ms))
+            judge(&mut census, ms)
         })
     }
 
@@ -300,7 +323,7 @@ mod tests {
     fn a_killed_workers_last_beat_does_not_revive_it() {
         let mut census = pair();
         beat(&mut census, 0, 100, &[1]);
-        assert!(census.judge(at(125)));
+        assert!(judge(&mut census, 125));
         assert!(!beat(&mut census, 1, 200, &[]));
         assert!(beat(&mut census, 1, 600, &[]));
     }
@@ -316,7 +339,7 @@ mod tests {
     #[test]
     fn a_cell_is_reclaimed_only_once_no_root_names_it() {
         let mut census = pair();
-        census.judge(at(500));
+        judge(&mut census, 500);
         census.evict_unless(|_| false, at(1000));
         assert_eq!(squatters(&census), []);
         census.evict_unless(|cell| cell == 0, at(2000));
@@ -328,7 +351,7 @@ mod tests {
     #[test]
     fn an_evicted_worker_that_beats_on_is_a_squatter_until_its_cell_is_free() {
         let (mut census, seat) = (pair(), worker(1, State::Dead).seat);
-        census.judge(at(500));
+        judge(&mut census, 500);
         census.evict_unless(|cell| cell == 0, at(2000));
         beat(&mut census, 1, 2100, &[]);
         assert_eq!(squatters(&census), [seat]);

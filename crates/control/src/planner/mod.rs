@@ -29,6 +29,7 @@ use crate::ticker::TICK;
 use crate::{CellId, Report};
 use ledger::{Fleet, Ledger};
 use pace::Pace;
+use publisher::Publisher;
 use relays::HotSlots;
 use roll_call::RollCall;
 use survey::Survey;
@@ -38,6 +39,8 @@ const BALANCE_PERIOD: Duration = Duration::from_millis(200);
 /// enough to be measured in one beat.
 const SURGE: f64 = 1.15;
 const LEAST_SURGING_LOAD: u32 = 5000;
+/// Every worker reads every plan. So plans that only carry moves on are this far apart for each worker, up to a tick.
+const PLAN_GAP: Duration = Duration::from_micros(25);
 const STEPS_A_TURN: usize = 8;
 /// While no partition has an owner, the planner waits for this long a gap between arrivals, or five times as
 /// long in all, because placing a partition is far cheaper than moving it.
@@ -79,6 +82,7 @@ struct Planner {
     news: Rc<Signal>,
     roll_call: RollCall,
     survey: Survey,
+    publisher: Rc<Publisher>,
     ledger: Ledger,
     pace: Pace,
     hot_slots: HotSlots,
@@ -88,6 +92,7 @@ struct Planner {
     /// The busiest worker's load at that time.
     balanced_peak: u32,
     ticked_at: Instant,
+    planned_at: Instant,
     had_suspects: bool,
 }
 
@@ -95,13 +100,13 @@ impl Planner {
     fn new(shared: Rc<Shared>) -> Planner {
         let (view, news) = (shared.log.view(), Rc::new(Signal::default()));
         let term = Term { first: view.plan.version };
-        publisher::start(&shared, term);
         let homes = view.plan.placements().map(|(partition, _)| shared.pool.home(partition));
         Planner {
             term,
             elected_at: now(),
             roll_call: RollCall::new(shared.clone(), news.clone()),
             survey: Survey::new(shared.pool.clone(), news.clone()),
+            publisher: Publisher::new(shared.clone(), term),
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
@@ -110,6 +115,7 @@ impl Planner {
             balanced_at: None,
             balanced_peak: 0,
             ticked_at: Instant::default(),
+            planned_at: Instant::default(),
             had_suspects: false,
             news,
             shared,
@@ -122,6 +128,7 @@ impl Planner {
         if self.ticked_at.elapsed() > TICK / 2 {
             self.ticked_at = now();
             self.roll_call.read_next();
+            self.publisher.serve_all();
             let census = self.roll_call.census();
             self.survey.read(
                 self.ledger.uncertain(&self.fleet, now()).chain(census.disputed()),
@@ -159,9 +166,13 @@ impl Planner {
         if urgent || due || f64::from(peak) > SURGE * f64::from(self.balanced_peak) {
             self.balanced_peak = peak;
             self.balance(&workers).await;
-        } else if self.ledger.is_settled() && Rc::ptr_eq(&workers, &view.plan.workers) {
+        } else if Rc::ptr_eq(&workers, &view.plan.workers)
+            && (self.ledger.is_settled()
+                || self.planned_at.elapsed() < (PLAN_GAP * workers.len() as u32).min(TICK))
+        {
             return;
         }
+        self.planned_at = now();
 
         let unplaced = view.plan.placements.iter().all(|placement| placement.owner.is_none());
         let gathering =
@@ -253,6 +264,10 @@ impl Planner {
     /// A planner that cannot read roots which others can is blind, and should resign. So should one whose own
     /// node has all of those partitions, because then nobody else has looked.
     fn is_cut_off(&self) -> bool {
+        // The dead still report that all is well, and the next planner would count their silence afresh.
+        if !self.roll_call.overdue().is_empty() {
+            return false;
+        }
         let census = self.roll_call.census();
         let is_elsewhere =
             |report: &Report| report.state == State::Active && report.identity.node != self.shared.node;

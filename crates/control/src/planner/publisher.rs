@@ -1,5 +1,7 @@
 //! Keeps each member's plan log level with the planner's plan.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,24 +16,45 @@ use crate::ticker::RESPITE;
 const QUIET: Duration = Duration::from_millis(500);
 
 /// Each member has a task of its own, so that a slow one delays no other. They end with the term.
-pub fn start(shared: &Rc<Shared>, term: Term) {
-    for member in shared.pool.board_members() {
-        let shared = shared.clone();
-        spawn(async move {
-            let mut quiet = false;
-            while term.is_current(&shared) && !shared.heartbeat.is_retired() {
-                let version = shared.log.view().plan.version;
-                let newer = shared.log.changed.until(|| shared.log.view().plan.version != version);
-                quiet = match publish(&shared, member, term, quiet).await {
-                    Ok(true) => timeout(QUIET, newer).await.is_none(),
-                    Ok(false) => false,
-                    Err(_) => {
-                        sleep(RESPITE).await;
-                        false
-                    }
-                };
-            }
-        });
+pub struct Publisher {
+    shared: Rc<Shared>,
+    term: Term,
+    served: RefCell<BTreeSet<MemberId>>,
+}
+
+impl Publisher {
+    pub fn new(shared: Rc<Shared>, term: Term) -> Rc<Publisher> {
+        Rc::new(Publisher { shared, term, served: RefCell::default() })
+    }
+
+    /// Starts on the keepers, and on the outposts that have come into use.
+    pub fn serve_all(self: &Rc<Self>) {
+        for member in self.members().into_iter().filter(|&member| self.served.borrow_mut().insert(member)) {
+            spawn(self.clone().serve(member));
+        }
+    }
+
+    fn members(&self) -> Vec<MemberId> {
+        let mut members = self.shared.pool.board_members();
+        members.extend(&*self.shared.heartbeat.tended.borrow());
+        members
+    }
+
+    async fn serve(self: Rc<Self>, member: MemberId) {
+        let (shared, term, mut quiet) = (&self.shared, self.term, false);
+        while term.is_current(shared) && !shared.heartbeat.is_retired() && self.members().contains(&member) {
+            let version = shared.log.view().plan.version;
+            let newer = shared.log.changed.until(|| shared.log.view().plan.version != version);
+            quiet = match publish(shared, member, term, quiet).await {
+                Ok(true) => timeout(QUIET, newer).await.is_none(),
+                Ok(false) => false,
+                Err(_) => {
+                    sleep(RESPITE).await;
+                    false
+                }
+            };
+        }
+        self.served.borrow_mut().remove(&member);
     }
 }
 

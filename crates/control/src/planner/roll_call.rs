@@ -1,7 +1,8 @@
-//! The planner's reads of the board: one member a tick, in one verb, and all of them before a verdict.
+//! The planner's reads of the board: one keeper and half the outposts a tick, and all before a verdict.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tenure_pool::{MemberId, PoolError};
 
 use super::census::Census;
 use crate::CellId;
+use crate::board::outposts::Outposts;
 use crate::board::silence::BeatTime;
 use crate::board::{self, JOINING_WINDOW};
 use crate::control::Shared;
@@ -18,6 +20,9 @@ use crate::ticker::Rota;
 
 /// A member whose copy is older than this is down or stuck, and no verdict waits for it.
 const LONGEST_LAG: Duration = Duration::from_millis(300);
+/// How long a verdict waits for an outpost. By then its workers have missed the planner there, and gone back to
+/// the keepers.
+const LONGEST_OUTPOST_LAG: Duration = Duration::from_millis(600);
 
 struct Reader {
     shared: Rc<Shared>,
@@ -25,6 +30,9 @@ struct Reader {
     census: RefCell<Census>,
     /// Until when each member's copy, as last read, proves silence.
     witnessed: RefCell<BTreeMap<MemberId, BeatTime>>,
+    witnessed_by_keepers: Cell<BeatTime>,
+    /// The same for each block that has an outpost, by its first cell.
+    blocks: RefCell<BTreeMap<CellId, BeatTime>>,
     has_been_read: Cell<bool>,
     changed: Cell<bool>,
 }
@@ -32,14 +40,19 @@ struct Reader {
 pub struct RollCall {
     reader: Rc<Reader>,
     rota: Rota,
+    /// By the block's first cell.
+    outposts: BTreeMap<CellId, Rota>,
+    ticks: usize,
 }
 
 impl RollCall {
     pub fn new(shared: Rc<Shared>, news: Rc<Signal>) -> RollCall {
         let census = RefCell::new(Census::new(&shared.log.view().plan.workers, shared.heartbeat.time()));
         let rota = Rota::new(shared.pool.board_members());
-        let (witnessed, has_been_read, changed) = Default::default();
-        RollCall { reader: Rc::new(Reader { shared, news, census, witnessed, has_been_read, changed }), rota }
+        let (witnessed, witnessed_by_keepers, blocks, has_been_read, changed) = Default::default();
+        let reader =
+            Reader { shared, news, census, witnessed, witnessed_by_keepers, blocks, has_been_read, changed };
+        RollCall { reader: Rc::new(reader), rota, outposts: BTreeMap::new(), ticks: 0 }
     }
 
     pub fn census(&self) -> Ref<'_, Census> {
@@ -55,15 +68,37 @@ impl RollCall {
         self.reader.changed.take()
     }
 
+    /// The workers whose verdicts wait only for more reads.
+    pub fn overdue(&self) -> Vec<CellId> {
+        self.census().overdue(self.reader.shared.heartbeat.time(), |_| Duration::ZERO)
+    }
+
     pub fn read_next(&mut self) {
-        let urgent = !self.census().overdue(self.reader.shared.heartbeat.time()).is_empty();
-        for _ in 0..if urgent { self.reader.shared.pool.board_members().len() } else { 1 } {
-            self.rota.visit_next(|member| self.reader.clone().read(member, urgent));
+        let shared = &self.reader.shared;
+        let overdue = self.overdue();
+        for _ in 0..if overdue.is_empty() { 1 } else { shared.pool.board_members().len() } {
+            self.rota.visit_next(|member| self.reader.clone().read(member, !overdue.is_empty()));
+        }
+        self.ticks += 1;
+        let blocks = Outposts::of(&shared.pool).blocks(self.census().cells());
+        shared.heartbeat.tended.replace(blocks.iter().map(|&(member, _)| member).collect());
+        for (turn, (member, cells)) in (self.ticks..).zip(blocks) {
+            let urgent = overdue.iter().any(|cell| cells.contains(cell));
+            if urgent || turn % 2 == 0 {
+                let rota = self.outposts.entry(cells.start).or_insert_with(|| Rota::new(vec![member]));
+                rota.visit_next(|member| self.reader.clone().read_outpost(member, cells, urgent));
+            }
         }
     }
 
     pub fn reclaim_unless(&self, named: impl Fn(CellId) -> bool) {
         self.reader.census.borrow_mut().evict_unless(named, self.reader.shared.heartbeat.time());
+    }
+}
+
+impl Drop for RollCall {
+    fn drop(&mut self) {
+        self.reader.shared.heartbeat.tended.take();
     }
 }
 
@@ -92,13 +127,47 @@ impl Reader {
             }
             start = end;
         }
-        changed |= self.census.borrow_mut().judge(self.witnessed_by_all(member, witnessed));
-        if !self.has_been_read.replace(true) || changed {
-            self.changed.set(true);
-            self.news.notify();
-        }
+        self.witnessed_by_keepers.set(self.witnessed_by_all(member, witnessed));
+        self.conclude(!self.has_been_read.replace(true) || changed);
         // A beat can defeat this, or the link fail. The next read of this member shows that.
         let reclaims = squatters.into_iter().map(|seat| board::reclaim(pool, member, seat));
         try_join_all(reclaims.inspect(|_| hooks::probe("control: a cell was reclaimed"))).await.map(drop)
+    }
+
+    async fn read_outpost(
+        self: Rc<Self>,
+        member: MemberId,
+        block: Range<CellId>,
+        urgent: bool,
+    ) -> Result<(), PoolError> {
+        let witnessed = self.shared.heartbeat.witness(member, urgent).await;
+        let cells = board::read(&self.shared.pool, member, block.clone()).await?;
+        let (time, now, mut changed) = (self.shared.heartbeat.time(), now(), false);
+        for (number, cell) in block.clone().zip(cells) {
+            let mut census = self.census.borrow_mut();
+            changed |= census.is_of_the_living(number, cell.mark())
+                && census.observe(number, cell.mark(), || cell.report(), time, now);
+        }
+        self.blocks.borrow_mut().insert(block.start, witnessed);
+        if urgent || changed {
+            self.conclude(changed);
+        }
+        Ok(())
+    }
+
+    /// Gives the verdicts that the reads so far allow, and wakes the planner if the workers have changed.
+    fn conclude(&self, changed: bool) {
+        let (witnessed, outposts) = (self.witnessed_by_keepers.get(), Outposts::of(&self.shared.pool));
+        let lag = |cell| match outposts.block(cell) {
+            Some((_, block)) => match self.blocks.borrow().get(&block.start) {
+                Some(read) => witnessed.0.saturating_sub(read.0).min(LONGEST_OUTPOST_LAG),
+                None => LONGEST_OUTPOST_LAG,
+            },
+            None => Duration::ZERO,
+        };
+        if self.census.borrow_mut().judge(witnessed, lag) || changed {
+            self.changed.set(true);
+            self.news.notify();
+        }
     }
 }

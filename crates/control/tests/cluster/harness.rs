@@ -1,12 +1,12 @@
 //! Workers on threads of their own, over real memory nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use tenure_control::{Control, Holder, Identity, NodeId, Stats, inspect};
-use tenure_host::{Mailbox, Postbox, os, spawn, timeout};
+use tenure_host::{Mailbox, Postbox, os, sleep, spawn, timeout};
 use tenure_memory::testing::TestNode;
 use tenure_partition::{Site, claim_in, format_member};
 use tenure_pool::{Lane, Leases, Options, Pool, ROOT_BYTES};
@@ -50,10 +50,18 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(memory_nodes: usize, workers: usize) -> Cluster {
+        Cluster::with_cells(None, memory_nodes, workers)
+    }
+
+    pub fn with_cells(cells: Option<u32>, memory_nodes: usize, workers: usize) -> Cluster {
         let memory = (0..memory_nodes).map(|_| TestNode::start(16 << 20)).collect();
         let mut cluster = Cluster { workers: BTreeMap::new(), started: 0, memory, loads: Loads::default() };
-        let options =
-            Options { partitions: Some(PARTITIONS.into()), segment_bytes: Some(4096), ..Options::default() };
+        let options = Options {
+            partitions: Some(PARTITIONS.into()),
+            segment_bytes: Some(4096),
+            cells,
+            ..Options::default()
+        };
         let addresses = cluster.addresses();
         os::block_on(async move {
             tenure_pool::init(&addresses, &Secrets::none(), &options, format_member).await
@@ -103,6 +111,23 @@ impl Cluster {
 
     pub fn occupied_cells(&self) -> usize {
         self.ask_pool(async |pool| inspect(&pool).await.unwrap().reports.len())
+    }
+
+    /// Counts the beats that the three keepers take for a cell, and the beats that it makes, over 40 of those.
+    pub fn beats_on_keepers(&self, cell: u32) -> (usize, u32) {
+        self.ask_pool(async move |pool| {
+            let beat = async || inspect(&pool).await.unwrap().beats[&cell];
+            let (first, mut copies) = (beat().await, BTreeSet::new());
+            while beat().await < first + 40 {
+                for keeper in pool.board_members() {
+                    copies.insert(
+                        pool.read(keeper, Lane::Request, pool.board_address(cell), 16).await.unwrap(),
+                    );
+                }
+                sleep(POLL).await;
+            }
+            (copies.len() - 3, beat().await - first)
+        })
     }
 
     pub fn owned_roots(&self) -> usize {

@@ -102,3 +102,45 @@ fn a_busy_partition_gets_a_worker_to_itself() {
         is_whole(statuses.values()) && statuses.values().any(|status| status.held == [30])
     });
 }
+
+/// Blocks of two cells, with outposts on memory nodes 3 and 4.
+fn cluster_with_outposts() -> Cluster {
+    Cluster::with_cells(Some(8), 5, 8)
+}
+
+#[test]
+fn most_workers_of_a_large_fleet_seldom_beat_on_the_keepers() {
+    let cluster = cluster_with_outposts();
+    // The two before the planner watch it on the keepers.
+    let far = [1, 2, 3].map(|after| cluster.statuses()[&((cluster.planner() + after) % 8)].cell.unwrap());
+    let (taken, made) = cluster.beats_on_keepers(far.into_iter().max().unwrap());
+    assert!(taken < made as usize / 2, "{taken} of {made}");
+}
+
+#[test]
+fn workers_outlive_their_outposts_and_the_whole_first_block() {
+    let mut cluster = cluster_with_outposts();
+    cluster.memory[3..].iter_mut().for_each(|node| node.stop());
+    let statuses = cluster.statuses();
+    let first_block = statuses.iter().filter(|(_, it)| it.cell < Some(2) || it.stats.is_planner);
+    let victims: Vec<_> = first_block.map(|(&number, _)| number).collect();
+    cluster.remove(victims, || Order::Crash);
+    cluster.wait_for("the partitions of the live homes", |statuses| {
+        (0..PARTITIONS).filter(|id| id % 5 < 3).all(|id| statuses.values().any(|it| it.held.contains(&id)))
+    });
+    cluster.memory[3..].iter_mut().for_each(|node| node.restart());
+    let after = cluster.wait_until_balanced();
+    assert!(after.iter().all(|(number, status)| status.cell == statuses[number].cell));
+}
+
+/// Their last reports say that all is well, which must not make each planner resign before its verdict.
+#[test]
+fn workers_that_die_with_their_outposts_are_replaced() {
+    let mut cluster = cluster_with_outposts();
+    let survivor = (cluster.planner() + 1) % 8;
+    cluster.remove((0..8).filter(|&number| number != survivor), || Order::Crash);
+    cluster.memory[3..].iter_mut().for_each(|node| node.stop());
+    cluster.wait_for("the partitions of the live homes", |statuses| {
+        (0..PARTITIONS).filter(|id| id % 5 < 3).all(|id| statuses[&survivor].held.contains(&id))
+    });
+}
