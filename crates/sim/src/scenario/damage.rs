@@ -1,15 +1,18 @@
 //! Faults that destroy stored data. Afterwards an error is a right answer, but an old value never is.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{sleep, timeout};
+use futures_util::future::{Either, select};
+use tenure_host::sleep;
 use tenure_partition::{accept_loss, format_member, lacks_data};
 use tenure_pool::{AdminError, MemberId};
 
+use super::OPERATOR_MACHINE;
 use super::cluster::{Cluster, MemoryNode};
 use super::setup::Theme;
-use crate::world::{Death, MachineId, Platters};
+use crate::world::{Death, Effect, MachineId, Platters, Step, Trap};
 
 /// A rollback shows only once another memory node has a note of a later point, which takes this long.
 const WITNESS_DELAY: Duration = Duration::from_millis(2500);
@@ -18,8 +21,8 @@ const WITNESS_DELAY: Duration = Duration::from_millis(2500);
 const AFTERMATH: Duration = Duration::from_secs(2);
 
 impl Cluster {
-    /// Call in a calm.
-    pub async fn damage_a_disk(self: &Rc<Self>) {
+    /// Call in a calm. Returns the members that it struck.
+    pub async fn damage_a_disk(self: &Rc<Self>) -> Vec<MemberId> {
         let (world, dice) = (&self.world, &self.world.dice);
         let node = self.memory_nodes().swap_remove(self.setup.damaged_member.into());
         let old_copy = node.drive.platters.borrow().clone();
@@ -35,6 +38,14 @@ impl Cluster {
                 self.flip_bits(&mut node.drive.platters.borrow_mut()[usize::from(!in_journal)]);
             }
         }
+        let mut lost = vec![MemberId(self.setup.damaged_member)];
+        // One keeper must be left, to bear witness and to hold the board.
+        if self.setup.theme != Theme::FlippedBits && self.setup.members > 2 && dice.one_in(4) {
+            let second = (usize::from(lost[0].0) + 1) % self.setup.members;
+            world.note(format_args!("FAULT: member {second} loses its disk too"));
+            self.replace_disk(&self.memory_nodes()[second], self.blank_platters());
+            lost.insert(dice.below(2), MemberId(second as u16));
+        }
         // Only running workers can have witnessed a short rollback. A damaged last batch is one: it looks torn.
         if !in_journal && !is_recent && dice.one_in(2) {
             self.compute_nodes().iter().for_each(|node| node.process.kill(world, Death::Kill));
@@ -48,6 +59,7 @@ impl Cluster {
         } else {
             sleep(AFTERMATH).await;
         }
+        lost
     }
 
     pub fn replace_disk(&self, node: &MemoryNode, platters: Platters) {
@@ -85,16 +97,45 @@ impl Cluster {
     }
 
     /// The operator's way forward (S15), after which the pool must be sound and take every key again.
-    pub async fn accept_the_loss(&self) -> Result<(), String> {
-        let (dice, member) = (&self.world.dice, MemberId(self.setup.damaged_member));
-        if dice.one_in(3) {
-            let until_interrupted = self.setup.pool.lease * dice.below(2) as u32 + dice.millis(1..=300);
-            timeout(until_interrupted, self.run_accept_loss(member)).await.transpose()?;
+    pub async fn accept_the_loss(&self, lost: &[MemberId]) -> Result<(), String> {
+        if let [first, second] = *lost {
+            // The first may lack nothing that can be seen while the second is refused. The command then says to
+            // accept that loss. Either way, partitions that need both are passed over for now.
+            let advice = format!("accept-loss --member {second}");
+            match self.accept_despite_hindrance(first).await {
+                Err(failure) if !failure.contains(&advice) => return Err(failure),
+                _ => self.accept_despite_hindrance(second).await?,
+            }
         }
-        self.run_accept_loss(member).await?;
+        self.accept_despite_hindrance(lost[0]).await?;
         self.workload.begin_new_histories();
         self.stores_afresh().await?;
         self.accounts_for_its_space(|space| space.orphaned).await
+    }
+
+    /// May first begin a run of the command and interrupt it, and may slow the run that counts.
+    async fn accept_despite_hindrance(&self, member: MemberId) -> Result<(), String> {
+        let (world, dice) = (&self.world, &self.world.dice);
+        let arm = |step, spared, delay| {
+            world.arm(Trap { machines: vec![OPERATOR_MACHINE], step, spared, effect: Effect::Delay(delay) });
+        };
+        if dice.one_in(3) {
+            arm(Step::SendRootSwap, dice.magnitude(0..=16), Duration::ZERO);
+            let interruption = async {
+                select(pin!(world.until_sprung()), pin!(sleep(dice.millis(1..=4000)))).await;
+                sleep(dice.millis(1..=20)).await;
+            };
+            if let Either::Left((outcome, _)) =
+                select(pin!(self.run_accept_loss(member)), pin!(interruption)).await
+            {
+                outcome?;
+            }
+            sleep(dice.millis(1..=3000)).await;
+        }
+        if dice.one_in(3) {
+            (0..4).for_each(|_| arm(Step::SendSegmentRead, dice.between(0..=12), dice.millis(10..=400)));
+        }
+        self.run_accept_loss(member).await
     }
 
     pub async fn run_accept_loss(&self, member: MemberId) -> Result<(), String> {

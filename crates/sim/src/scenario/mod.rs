@@ -140,9 +140,10 @@ impl Cluster {
             self.serves_again().await?;
             self.calm();
         }
-        if !matches!(self.setup.theme, Theme::Plain | Theme::FullPool) {
-            self.damage_a_disk().await;
-        }
+        let lost = match self.setup.theme {
+            Theme::Plain | Theme::FullPool => Vec::new(),
+            _ => self.damage_a_disk().await,
+        };
         shift.set(false);
         while Rc::strong_count(&shift) > 1 {
             sleep(Duration::from_millis(10)).await;
@@ -150,7 +151,7 @@ impl Cluster {
         if self.workload.damaged.get() {
             let is_beyond_repair = self.setup.theme == Theme::FlippedBits && self.cannot_start().await;
             self.reads_what_is_left().await?;
-            return if is_beyond_repair { Ok(()) } else { self.accept_the_loss().await };
+            return if is_beyond_repair { Ok(()) } else { self.accept_the_loss(&lost).await };
         }
         self.takes_writes_again().await?;
         let most_spares = SPARES_PER_PARTITION * self.setup.pool.partitions.unwrap_or(1);
