@@ -131,17 +131,28 @@ pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
 }
 
 async fn verify_live(segments: &Segments, id: PartitionId) -> Result<Verified, Error> {
+    let mut suspects = Vec::new();
     for _ in 0..ATTEMPTS {
-        let root = segments.read_root(id).await?;
-        match verify(segments, id, root).await {
-            Err(Error::Damaged { .. }) if !segments.read_root(id).await?.has_checkpoint_of(&root) => {}
+        let (root, mut invalid) = (segments.read_root(id).await?, None);
+        match verify(segments, id, root, &mut invalid).await {
+            // A later checkpoint still points at the record, so it had not been freed when it was first read.
+            damage if invalid.is_some_and(|location| suspects.contains(&location)) => return damage,
+            Err(Error::Damaged { .. }) if !segments.read_root(id).await?.has_checkpoint_of(&root) => {
+                suspects.extend(invalid)
+            }
             outcome => return outcome,
         }
     }
     Err(Error::TimedOut("a partition to stay still for long enough to be checked"))
 }
 
-async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Verified, Error> {
+/// If it fails at a record, it leaves that record's location in `invalid`.
+async fn verify(
+    segments: &Segments,
+    id: PartitionId,
+    root: Root,
+    invalid: &mut Option<Location>,
+) -> Result<Verified, Error> {
     let mut recovery = Recovery::begin(segments, id, root).await?;
     recovery.replay.advance(segments).await?;
     let Recovery { checkpoint, replay, .. } = &recovery;
@@ -197,6 +208,7 @@ async fn verify(segments: &Segments, id: PartitionId, root: Root) -> Result<Veri
                 })
                 .filter(|record| record.head.kind == Kind::Value || !paged)
                 .ok_or_else(|| {
+                    *invalid = Some(location);
                     Error::damaged_on(
                         location.segment.member,
                         id,

@@ -18,10 +18,12 @@ mod victims;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tenure_host::{Instant, hooks, now};
 
 use self::allowance::Allowance;
 pub(crate) use self::losses::Losses;
+use crate::format::manifest::Holding;
 use crate::format::place::Segment;
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Tail};
@@ -53,6 +55,8 @@ pub(crate) struct Cleaner {
     sat_out: bool,
     /// A record's key could not be read, so its entry may now stand for other keys with the same hash.
     met_unreadable: bool,
+    /// The bytes that could not be copied out of each victim, because they were unreadable.
+    left_behind: FxHashMap<Segment, u32>,
 }
 
 impl Default for Cleaner {
@@ -66,6 +70,7 @@ impl Default for Cleaner {
             left_victims: false,
             sat_out: false,
             met_unreadable: false,
+            left_behind: FxHashMap::default(),
         }
     }
 }
@@ -73,6 +78,11 @@ impl Default for Cleaner {
 impl Cleaner {
     fn is_filling(&self, segment: Segment) -> bool {
         self.survivors.iter().any(|open| open.segment == segment)
+    }
+
+    /// A segment with only unreadable records left looks like the best of victims, and would be cleaned for ever.
+    fn has_nothing_to_copy(&self, holding: &Holding) -> bool {
+        holding.live_bytes <= self.left_behind.get(&holding.segment).copied().unwrap_or(0)
     }
 
     /// Whether this cycle takes no victims. S10: survivors need room on their own node, but a checkpoint can

@@ -86,6 +86,9 @@ impl Partition {
                 }
             }
         }
+        let rest = victims.slots.iter().map(|&slot| &draft.table[slot as usize]);
+        let unreadable = rest.filter(|left| left.live_bytes > 0).map(|left| (left.segment, left.live_bytes));
+        self.cleaner.borrow_mut().left_behind.extend(unreadable);
         Ok(survivors)
     }
 }

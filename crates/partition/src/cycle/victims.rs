@@ -48,7 +48,7 @@ impl Partition {
         let mut bar: Option<(MemberId, f32, bool)> = None;
         let mut worthy = Vec::new();
         for (holding, slot) in table.iter().zip(0u32..) {
-            if holding.live_bytes == 0
+            if cleaner.has_nothing_to_copy(holding)
                 || open_log == Some(holding.segment)
                 || cleaner.is_filling(holding.segment)
             {

@@ -70,6 +70,8 @@ pub enum Recipe {
     ContestedMending,
     /// A drill: two disks are lost at once
     TwoLosses,
+    /// A drill: records rot in segments that are otherwise dead
+    RottenRecords,
 }
 
 impl Recipe {
@@ -170,6 +172,7 @@ impl Recipe {
             Recipe::LateFree => Drill::LateFree.apply(setup),
             Recipe::ContestedMending => Drill::ContestedMending.apply(setup),
             Recipe::TwoLosses => Drill::TwoLosses.apply(setup),
+            Recipe::RottenRecords => Drill::RottenRecords.apply(setup),
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod actor;
 mod losses;
+mod rot;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub enum Drill {
     LateFree,
     ContestedMending,
     TwoLosses,
+    RottenRecords,
 }
 
 impl Drill {
@@ -66,6 +68,7 @@ impl Drill {
             Drill::LateFree => duet(cluster, losses::free_late, losses::accept_meanwhile).await,
             Drill::ContestedMending => duet(cluster, losses::mend_slowly, losses::contest_the_mending).await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
+            Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
         }
     }
 }

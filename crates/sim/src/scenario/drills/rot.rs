@@ -1,0 +1,66 @@
+//! A drill of flipped bits: records that cannot be copied must not keep the cleaner busy, or hide from the check.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use tenure_host::sleep;
+use tenure_partition::{Error, lacks_data};
+use tenure_pool::{Lane, MemberId, Pool};
+
+use super::actor::{Actor, BULKY_VALUE, Outcome};
+use super::{KEY, SEGMENT_BYTES};
+
+const HOME: MemberId = MemberId(0);
+const DOOMED_VALUE: &[u8] = b"a value that will rot";
+/// Longer than a partition rests between cleanings.
+const REST: Duration = Duration::from_secs(2);
+
+pub async fn own_rotten_records(owner: Actor) -> Outcome {
+    let (pool, partition) = (owner.cluster.open_pool().await?, owner.take_over(0).await?);
+    // Each is left alone in its segment, and ages.
+    for doomed in KEY + 1..KEY + 4 {
+        owner.put(&partition, [doomed], DOOMED_VALUE).await?;
+        for _ in 0..16 {
+            owner.put(&partition, [KEY], &BULKY_VALUE).await?;
+        }
+    }
+    spoil_the_doomed(&pool).await?;
+    for _ in 0..3 {
+        partition.cycle().await?;
+        sleep(REST).await;
+    }
+    if partition.urgency().is_due() {
+        return Err("an idle partition goes on cleaning segments that it cannot empty".into());
+    }
+    let read = owner.get(&partition, KEY + 1).await;
+    if !matches!(read, Err(Error::Damaged { .. })) {
+        return Err(format!("a rotten record gave {read:?}").into());
+    }
+
+    let churn = async {
+        loop {
+            if let Err(error) = partition.cycle().await {
+                return error;
+            }
+        }
+    };
+    match select(pin!(churn), pin!(lacks_data(&pool, HOME))).await {
+        Either::Left((error, _)) | Either::Right((Err(error), _)) => Err(error.into()),
+        Either::Right((Ok(false), _)) => Err("the check missed a rotten record".into()),
+        Either::Right((Ok(true), _)) => Ok(()),
+    }
+}
+
+async fn spoil_the_doomed(pool: &Pool) -> Outcome {
+    let link = pool.link(HOME, Lane::Bulk).await?;
+    for address in (0..pool.segment_count(HOME)).map(|index| pool.segment_address(HOME, index)) {
+        let bytes = link.read(address, SEGMENT_BYTES).await?;
+        if let Some(at) = bytes.windows(DOOMED_VALUE.len()).position(|window| window == DOOMED_VALUE) {
+            // The byte before the value belongs to the record's head.
+            link.write(address + at as u64 - 1, 1, Bytes::from(vec![!bytes[at - 1]])).await?;
+        }
+    }
+    Ok(())
+}
