@@ -1,10 +1,12 @@
 //! S15: a memory node is used only if it is the right disk, and holds all that the cluster has seen there.
 
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, select};
 use tenure_host::hooks;
-use tenure_verbs::Link;
+use tenure_verbs::{Link, Read};
 
 use crate::member::{History, Member};
 use crate::records::{ENTRY_BYTES, Entry, SUPERBLOCK_BYTES, Superblock};
@@ -31,13 +33,20 @@ impl Pool {
     pub(crate) async fn side_link(&self, member: &Rc<Member>) -> Result<Link, PoolError> {
         let attempt = || {
             let (pool, member) = (self.clone(), member.clone());
-            async move {
-                let link = pool.connect(&member, member.side.last(0)).await?;
-                pool.check_superblock(&member, &link).await?;
-                Ok(link)
-            }
+            async move { pool.connect_aside(&member, member.side.last(0)).await }
         };
         member.side.link(0, attempt).await
+    }
+
+    /// A link to the right disk, whose history has not been checked.
+    pub(crate) async fn connect_aside(
+        &self,
+        member: &Member,
+        previous: Option<Link>,
+    ) -> Result<Link, PoolError> {
+        let link = self.connect(member, previous).await?;
+        self.check_superblock(member, &link).await?;
+        Ok(link)
     }
 
     async fn connect(&self, member: &Member, previous: Option<Link>) -> Result<Link, PoolError> {
@@ -66,10 +75,11 @@ impl Pool {
         // them, and bring its count up to date, so an honest disk covers every note.
         let keepers = self.keepers();
         let others = keepers.iter().filter(|keeper| keeper.id != member.id);
-        join_all(others.map(|keeper| self.consult(keeper))).await;
+        let consulting = join_all(others.map(|keeper| self.consult(keeper)));
+        select(consulting, pin!(self.until_known_to_be_old(member, link))).await;
         let (notes, hearsay) = (member.notes.each_ref().map(|note| note.get()), member.hearsay.get());
 
-        let own_entry = link.read(self.layout().directory().at(member.id.0.into()), ENTRY_BYTES);
+        let own_entry = self.read_own_entry(member, link);
         let (identity, own_entry) = join(self.check_superblock(member, link), own_entry).await;
         identity?;
         let own_entry = own_entry.map_err(|lost| member.unreachable(lost))?;
@@ -109,6 +119,23 @@ impl Pool {
         }
         member.vouch(history);
         Ok(())
+    }
+
+    /// Ends only if the disk lacks what this worker saw itself. Its objection must not wait for a silent keeper.
+    async fn until_known_to_be_old(&self, member: &Member, link: &Link) {
+        let seen = member.witnessed().map(|seen| seen.end()).filter(|_| !hooks::sabotaged("S15.prompt"));
+        if let Some(seen) = seen.filter(|seen| seen.boot != link.greeting().boot)
+            && !History::of(link, seen.incarnation).covers(seen)
+            && let Ok(entry) = self.read_own_entry(member, link).await
+            && Entry::decode(&entry).is_some_and(|entry| entry.incarnation <= seen.incarnation)
+        {
+            return;
+        }
+        pending().await
+    }
+
+    fn read_own_entry(&self, member: &Member, link: &Link) -> Read {
+        link.read(self.layout().directory().at(member.id.0.into()), ENTRY_BYTES)
     }
 }
 

@@ -5,12 +5,12 @@ use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tenure_host::{Instant, hooks, now};
+use tenure_host::{Instant, now};
 use tenure_verbs::{Greeting, Link};
 
 use crate::line::Line;
 use crate::notes::PROBATION;
-use crate::pool::KEEPERS;
+use crate::pool::{KEEPERS, LANES};
 use crate::records::{Entry, Point};
 use crate::{MemberId, PoolError, Refusal};
 
@@ -102,10 +102,9 @@ impl Member {
         self.witnessed().is_some_and(|history| note.boot != history.greeting.boot && !history.covers(note))
     }
 
-    /// Whether witnesses of the member's previous run may still be bringing its notes up to date.
-    pub fn is_on_probation(&self) -> bool {
-        self.probation_began.get().is_some_and(|since| now() < since + PROBATION)
-            && !hooks::sabotaged("S15.probation")
+    /// When it last answered on an admitted link that is still open.
+    pub fn last_answer(&self) -> Option<Instant> {
+        (0..LANES).filter_map(|lane| Some(self.admitted.live(lane)?.answered_at())).max()
     }
 
     /// When its probation began, if that was lately and a keeper last showed a note of another run.

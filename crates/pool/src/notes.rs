@@ -6,13 +6,17 @@
 //! follow the number of memory nodes, and each worker's reads are the same in a fleet of any size.
 
 use std::collections::BTreeMap;
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
-use tenure_host::{hooks, now, random_below, sleep, sleep_until, spawn, timeout};
+use futures_util::future::{join_all, select};
+use tenure_host::{Instant, hooks, now, random_below, sleep, sleep_until, spawn, timeout};
+use tenure_verbs::Link;
 
+use crate::lease::outlasting;
 use crate::member::Member;
 use crate::pool::WeakPool;
 use crate::records::{NOTE_BYTES, Point};
@@ -26,6 +30,8 @@ const KEEPER_PATIENCE: Duration = Duration::from_secs(1);
 /// A note of a new run would shut out the witnesses of the old one, who cannot tell whether it follows from
 /// what they saw. So it waits as long as they may: two of a bystander's intervals.
 pub(crate) const PROBATION: Duration = Duration::from_millis(2 * BYSTANDER_INTERVAL_MS.end);
+/// A member on probation is asked for objections three times in this while, so its silence is no idleness.
+const LOST_TOUCH: Duration = Duration::from_millis(150);
 /// How often a worker that must be heard tries again when others change the note first.
 const RACES: usize = 8;
 
@@ -47,9 +53,46 @@ impl Pool {
 
     /// For a worker whose partitions may be taken over while it cannot reach `member` to object.
     pub(crate) fn note_soon(&self, member: MemberId) {
-        let (pool, mut seen) = (self.clone(), self.witnessed());
-        seen.retain(|&id, _| id == member);
-        spawn(async move { _ = pool.note(&seen).await });
+        let (pool, mut seen, began) = (self.clone(), self.witnessed(), now());
+        let Ok(member) = self.member(member) else { return };
+        seen.retain(|&id, _| id == member.id);
+        spawn(async move {
+            if let Some(end) = member.unnoted_start().and(pool.probation_end(&member)) {
+                sleep_until(end).await;
+            }
+            let is_urgent = || member.last_answer().is_none_or(|at| at <= began);
+            join_all(pool.keepers().iter().map(|keeper| pool.testify(keeper, &seen, is_urgent))).await;
+        });
+    }
+
+    /// A connection that an earlier fault left hanging is given up only after seconds, so a new one is tried too.
+    async fn testify(&self, keeper: &Rc<Member>, seen: &Points, is_urgent: impl Fn() -> bool) {
+        let afresh = async {
+            sleep(self.layout().lease / 3).await;
+            if is_urgent()
+                && !hooks::sabotaged("S15.afresh")
+                && let Ok(link) = self.connect_aside(keeper, None).await
+            {
+                hooks::probe("pool: a witness reached a keeper by a new connection");
+                self.persist(keeper, seen, async || Some(link.clone())).await;
+            }
+            pending::<()>().await
+        };
+        let as_usual = self.persist(keeper, seen, async || self.side_link(keeper).await.ok());
+        timeout(KEEPER_PATIENCE, select(pin!(as_usual), pin!(afresh))).await;
+    }
+
+    /// Until when this worker leaves the notes of the member's previous run to that run's witnesses.
+    ///
+    /// If it loses touch with the new run, it has testimony of its own. Then it waits only for the owners among
+    /// those witnesses, who testify within a lease.
+    fn probation_end(&self, member: &Member) -> Option<Instant> {
+        let began = member.probation_began.get().filter(|_| !hooks::sabotaged("S15.probation"))?;
+        if hooks::sabotaged("S15.twice") {
+            return Some(began + PROBATION);
+        }
+        let out_of_touch = member.last_answer().map_or(began, |at| at + LOST_TOUCH);
+        Some(out_of_touch.max(began + outlasting(self.layout().lease)).min(began + PROBATION))
     }
 
     /// Notes the member's new run as soon as it may be: at once where there is no note of an earlier one.
@@ -64,23 +107,31 @@ impl Pool {
     }
 
     async fn note(&self, seen: &Points) -> bool {
-        let persist = async |keeper: &Rc<Member>| {
-            for _ in 0..RACES {
-                if !self.has_news_for(keeper.id, seen) {
-                    return true;
-                }
-                self.update_notes(keeper, seen, &Points::new()).await;
-            }
-            false
+        let note = async |keeper| {
+            let side_link = async || self.side_link(keeper).await.ok();
+            timeout(KEEPER_PATIENCE, self.persist(keeper, seen, side_link)).await
         };
         let keepers = self.keepers();
-        let outcomes = join_all(keepers.iter().map(|keeper| timeout(KEEPER_PATIENCE, persist(keeper)))).await;
-        outcomes.into_iter().all(|outcome| outcome == Some(true))
+        join_all(keepers.iter().map(note)).await.into_iter().all(|outcome| outcome == Some(true))
+    }
+
+    /// True once the keeper has all of `seen`.
+    async fn persist(&self, keeper: &Member, seen: &Points, link: impl AsyncFn() -> Option<Link>) -> bool {
+        for _ in 0..RACES {
+            if !self.has_news_for(keeper.id, seen) {
+                return true;
+            }
+            if let Some(link) = link().await {
+                self.update_notes(keeper, &link, seen, &Points::new()).await;
+            }
+        }
+        false
     }
 
     /// Reads the keeper's notes on every member, if it answers in time.
     pub(crate) async fn consult(&self, keeper: &Rc<Member>) {
-        timeout(KEEPER_PATIENCE, self.read_notes(keeper)).await;
+        let read = async { self.read_notes(keeper, &self.side_link(keeper).await.ok()?).await };
+        timeout(KEEPER_PATIENCE, read).await;
     }
 
     /// The same on every member.
@@ -93,11 +144,10 @@ impl Pool {
         members.values().filter_map(|member| Some((member.id, member.witnessed()?.end()))).collect()
     }
 
-    async fn read_notes(&self, keeper: &Rc<Member>) -> Option<Vec<(Rc<Member>, Bytes)>> {
+    async fn read_notes(&self, keeper: &Member, link: &Link) -> Option<Vec<(Rc<Member>, Bytes)>> {
         let members: Vec<Rc<Member>> = self.0.members.borrow().values().cloned().collect();
         let length = (u32::from(members.last()?.id.0) + 1) * NOTE_BYTES;
-        let notes =
-            self.side_link(keeper).await.ok()?.read(self.layout().notes().address, length).await.ok()?;
+        let notes = link.read(self.layout().notes().address, length).await.ok()?;
         let others = members.into_iter().filter(|member| member.id != keeper.id);
         let records = others.map(|member| {
             let record =
@@ -113,17 +163,23 @@ impl Pool {
 
     /// Brings up to date the notes that lack a point in `overdue`, and those that this worker wrote last.
     /// Returns what it wrote. A lost CAS needs no settling: either note is true, and the next round reads.
-    async fn update_notes(&self, keeper: &Rc<Member>, overdue: &Points, own: &Points) -> Option<Points> {
-        let records = self.read_notes(keeper).await?;
-        let link = keeper.side.live(0)?;
+    async fn update_notes(
+        &self,
+        keeper: &Member,
+        link: &Link,
+        overdue: &Points,
+        own: &Points,
+    ) -> Option<Points> {
+        let records = self.read_notes(keeper, link).await?;
         let writes = records.into_iter().filter_map(|(member, record)| {
             let (history, note) = (member.witnessed()?, Point::decode(&record));
             let end = history.end();
             let due = note.is_none_or(|note| {
                 // S15: a note is replaced only by a later point of the same history.
                 let replaceable = history.covers(note) && note != end;
-                let is_open_to_witnesses =
-                    note.incarnation == end.incarnation && note.boot != end.boot && member.is_on_probation();
+                let is_open_to_witnesses = note.incarnation == end.incarnation
+                    && note.boot != end.boot
+                    && self.probation_end(&member).is_some_and(|end| now() < end);
                 replaceable
                     && !is_open_to_witnesses
                     && (own.get(&member.id) == Some(&note)
@@ -174,9 +230,10 @@ pub(crate) async fn keep_notes(weak: WeakPool, keeper: MemberId) {
         if is_urgent {
             seen = latest;
         }
-        own = match pool.member(keeper) {
-            Ok(keeper) if has_news => pool.update_notes(&keeper, &seen, &own).await.unwrap_or_default(),
-            _ => Points::new(),
+        let update = async {
+            let keeper = pool.member(keeper).ok().filter(|_| has_news)?;
+            pool.update_notes(&keeper, &pool.side_link(&keeper).await.ok()?, &seen, &own).await
         };
+        own = update.await.unwrap_or_default();
     }
 }

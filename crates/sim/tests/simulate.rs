@@ -10,7 +10,7 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 27] = [
+const SABOTAGES: [&str; 30] = [
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -35,6 +35,9 @@ const SABOTAGES: [&str; 27] = [
     "S15.heir",
     "S15.keepers",
     "S15.probation",
+    "S15.afresh",
+    "S15.prompt",
+    "S15.twice",
     "S16",
     "S16.order",
     "S16.resend",

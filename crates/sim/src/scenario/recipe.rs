@@ -62,7 +62,7 @@ pub enum Recipe {
     ShortLog,
     /// A drill: a rollback outlives its only witness, and its loss is accepted
     UnseenRollback,
-    /// A drill: an owner is cut off from its rolled-back home throughout a takeover
+    /// A drill: an owner can reach only one of its rolled-back home and the keeper throughout a takeover
     CutWitness,
     /// A drill: an owner frees segments that an accepted rollback has brought back into use
     LateFree,
@@ -183,7 +183,7 @@ impl Recipe {
             "S10" => Recipe::FullPool,
             "S15" => Recipe::OldDisk,
             "S15.giver" | "S15.heir" => Recipe::ShortLog,
-            "S15.keepers" | "S15.probation" => Recipe::CutWitness,
+            "S15.afresh" | "S15.keepers" | "S15.probation" | "S15.prompt" | "S15.twice" => Recipe::CutWitness,
             "S13.from_reply" => Recipe::LateRenewal,
             "S5.place" | "S5.root" => Recipe::SweptCheckpoint,
             "S14.handed" => Recipe::LateTakeover,

@@ -91,6 +91,15 @@ impl Network {
         self.state.borrow_mut().cuts.insert((from, to), world.now.get() + span.as_nanos() as u64);
     }
 
+    /// What `from` sends to `to` on the connections that it has now arrives after `span`. New ones work.
+    pub fn stall_connections(&self, world: &World, from: MachineId, to: MachineId, span: Duration) {
+        let pipes = &mut self.state.borrow_mut().pipes;
+        pipes
+            .iter_mut()
+            .filter(|pipe| (pipe.from, pipe.to) == (from, to))
+            .for_each(|pipe| pipe.hold(world, span));
+    }
+
     /// A machine without power neither accepts nor refuses what is sent to it.
     pub fn set_power(&self, world: &World, machine: MachineId, on: bool) {
         let mut state = self.state.borrow_mut();

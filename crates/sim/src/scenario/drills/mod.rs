@@ -14,7 +14,7 @@ use tenure_partition::{Error, Partition};
 
 use super::cluster::Cluster;
 use super::setup::{FIXED_BYTES, Setup};
-use crate::world::{Effect, Step};
+use crate::world::{Death, Effect, Step};
 use actor::{Actor, Cues, Outcome};
 
 const SEGMENT_BYTES: u32 = 4 << 10;
@@ -229,16 +229,27 @@ async fn receive_a_short_log(receiver: Actor) -> Outcome {
     }
 }
 
-/// S15: a home is rolled back, and its owner is cut off from it throughout a takeover. Only the keeper can
-/// carry the owner's word to the heir.
+/// S15: a home is rolled back, and its owner is cut off from it or from the keeper throughout a takeover. The
+/// other must carry the owner's word to the heir.
 async fn witness_from_afar(owner: Actor) -> Outcome {
     let (cluster, world, partition) = (&owner.cluster, &owner.cluster.world, owner.take_over(0).await?);
     owner.put(&partition, [KEY], b"old").await?;
     sleep(world.dice.millis(2000..=3000)).await;
     let home = cluster.memory_nodes().swap_remove(0);
+    if world.dice.one_in(2) {
+        // The notes are then still being left to the witnesses of the run before.
+        home.kill(world, Death::Kill);
+        cluster.supervise();
+        sleep(world.dice.millis(100..=900)).await;
+    }
     let old_copy = home.drive.platters.borrow().clone();
     owner.put(&partition, [KEY], b"new").await?;
-    world.network.cut(world, owner.machine, home.machine, 3 * LATE);
+    let keeper = owner.memory_machine(1);
+    let unreachable = world.dice.pick(&[home.machine, home.machine, keeper]);
+    world.network.cut(world, owner.machine, unreachable, 3 * LATE);
+    if world.dice.one_in(2) {
+        world.network.stall_connections(world, owner.machine, keeper, 3 * LATE);
+    }
     cluster.replace_disk(&home, old_copy);
     owner.cues.give("rolled back");
     owner.cues.wait("read").await;
