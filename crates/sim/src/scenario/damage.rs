@@ -1,5 +1,7 @@
 //! Faults that destroy stored data. Afterwards an error is a right answer, but an old value never is.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -132,10 +134,17 @@ impl Cluster {
             }
             sleep(dice.millis(1..=3000)).await;
         }
-        if dice.one_in(3) {
-            (0..4).for_each(|_| arm(Step::SendSegmentRead, dice.between(0..=12), dice.millis(10..=400)));
-        }
-        self.run_accept_loss(member).await
+        let slow_down = async {
+            if dice.one_in(3) {
+                // By then it holds a partition, which heirs come to want.
+                arm(Step::SendRootSwap, dice.magnitude(0..=8), Duration::ZERO);
+                world.until_sprung().await;
+                (0..2).for_each(|_| arm(Step::SendSegmentRead, dice.between(0..=3), dice.millis(10..=900)));
+            }
+            pending::<Infallible>().await
+        };
+        let Either::Left((outcome, _)) = select(pin!(self.run_accept_loss(member)), pin!(slow_down)).await;
+        outcome
     }
 
     pub async fn run_accept_loss(&self, member: MemberId) -> Result<(), String> {
