@@ -1,5 +1,6 @@
 //! The node's network side: accepts connections, and ties them to the storage.
 
+mod lookahead;
 mod pacer;
 mod replies;
 mod requests;

@@ -116,6 +116,31 @@ fn a_client_that_never_reads_is_no_longer_served_and_others_are() {
 }
 
 #[test]
+fn a_reply_that_is_read_slowly_shows_one_moment() {
+    block_on(async {
+        let node = TestNode::start(SIZE);
+        let link = connect(node.address()).await.unwrap();
+        let paint = |colour: u8| link.write(0, MAX_VERB_BYTES, vec![colour; MAX_VERB_BYTES as usize].into());
+        paint(1).await.unwrap();
+        // More than the sockets hold, so that the node has always sent only part of some reply.
+        let ((slow, _), reply_bytes) = (raw(&node, 0).await, Reply::BYTES + MAX_VERB_BYTES as usize);
+        slow.write_all(&request(Verb::Read, 0, MAX_VERB_BYTES, &[]).repeat(24)).await.unwrap();
+        let mut colours = Vec::new();
+        for colour in 2..26 {
+            paint(colour).await.unwrap();
+            let mut reply = BytesMut::with_capacity(reply_bytes);
+            while reply.len() < reply_bytes {
+                slow.read(&mut reply).await.unwrap();
+            }
+            assert!(reply[Reply::BYTES..].iter().all(|&byte| byte == reply[Reply::BYTES]), "a torn reply");
+            colours.push(reply[Reply::BYTES]);
+        }
+        assert!(colours.is_sorted() && colours[0] < colours[23], "{colours:?}");
+    })
+    .unwrap();
+}
+
+#[test]
 fn a_replaced_connection_applies_nothing_more() {
     block_on(async {
         let node = TestNode::start(SIZE);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -53,6 +54,10 @@ impl Inbox {
     fn make_room(&mut self, message_bytes: usize) {
         let (held, appetite) = (self.bytes.len(), self.appetite.max(SMALLEST_INBOX));
         let missing = message_bytes.saturating_sub(held);
+        // To read further ahead is not worth moving the start of a long message.
+        if held > LARGEST_UNTRIMMED && (1..=self.bytes.capacity() - held).contains(&missing) {
+            return;
+        }
         let oversized = self.allocated > 8 * appetite && message_bytes < appetite && held < appetite;
         if held == 0 {
             // Rewinds to the allocation's start if no slice of it is alive; failing that costs nothing.
@@ -67,16 +72,47 @@ impl Inbox {
     }
 }
 
+/// Bytes that an outbox sends from where they are.
+pub trait Piece: From<Bytes> {
+    /// What has to be at hand to find them.
+    type Source;
+
+    fn bytes<'a>(&'a self, source: &'a Self::Source) -> &'a [u8];
+}
+
+impl Piece for Bytes {
+    type Source = ();
+
+    fn bytes<'a>(&'a self, (): &()) -> &'a [u8] {
+        self
+    }
+}
+
 /// Bytes waiting to be sent. Small ones are copied together; large ones are sent from where they are.
-#[derive(Default)]
-pub struct Outbox {
-    pieces: VecDeque<Bytes>,
+pub struct Outbox<P = Bytes> {
+    /// Each with its part that is unsent.
+    pieces: VecDeque<(P, Range<usize>)>,
     /// Follows the pieces.
     tail: BytesMut,
     length: usize,
 }
 
+impl<P> Default for Outbox<P> {
+    fn default() -> Self {
+        Outbox { pieces: VecDeque::new(), tail: BytesMut::new(), length: 0 }
+    }
+}
+
 impl Outbox {
+    pub fn share(&mut self, bytes: Bytes) {
+        match bytes.len() {
+            ..SHARED_PAYLOAD_BYTES => self.copy(&bytes),
+            length => self.push(bytes, length),
+        }
+    }
+}
+
+impl<P: Piece> Outbox<P> {
     pub fn len(&self) -> usize {
         self.length
     }
@@ -91,15 +127,12 @@ impl Outbox {
         self.tail.extend_from_slice(bytes);
     }
 
-    pub fn share(&mut self, bytes: Bytes) {
-        if bytes.len() < SHARED_PAYLOAD_BYTES {
-            return self.copy(&bytes);
+    pub fn push(&mut self, piece: P, length: usize) {
+        self.length += length;
+        if let copied @ 1.. = self.tail.len() {
+            self.pieces.push_back((self.tail.split().freeze().into(), 0..copied));
         }
-        self.length += bytes.len();
-        if !self.tail.is_empty() {
-            self.pieces.push_back(self.tail.split().freeze());
-        }
-        self.pieces.push_back(bytes);
+        self.pieces.push_back((piece, 0..length));
     }
 
     /// Gives the allocation back if it holds nothing.
@@ -110,9 +143,10 @@ impl Outbox {
     }
 
     /// Writes at most `limit` bytes in one system call. Returns the count, zero if the socket is full.
-    pub fn send(&mut self, stream: &Stream, mut limit: usize) -> io::Result<usize> {
+    pub fn send(&mut self, stream: &Stream, source: &P::Source, mut limit: usize) -> io::Result<usize> {
         let mut slices = SmallVec::<[IoSlice<'_>; PIECES_PER_WRITE]>::new();
-        for piece in self.pieces.iter().map(|piece| &piece[..]).chain([&self.tail[..]]) {
+        let pieces = self.pieces.iter().map(|(piece, unsent)| &piece.bytes(source)[unsent.clone()]);
+        for piece in pieces.chain([&self.tail[..]]) {
             let piece = &piece[..piece.len().min(limit)];
             if piece.is_empty() || slices.len() == PIECES_PER_WRITE {
                 break;
@@ -128,11 +162,12 @@ impl Outbox {
 
     fn discard(&mut self, mut count: usize) {
         self.length -= count;
-        while let Some(piece) = self.pieces.front_mut() {
-            if count < piece.len() {
-                return piece.advance(count);
+        while let Some((_, unsent)) = self.pieces.front_mut() {
+            if count < unsent.len() {
+                unsent.start += count;
+                return;
             }
-            count -= piece.len();
+            count -= unsent.len();
             self.pieces.pop_front();
         }
         if count < self.tail.len() {

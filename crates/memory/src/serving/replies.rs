@@ -6,24 +6,48 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::rc::Rc;
 
+use bytes::Bytes;
 use futures_util::future::{select, try_join};
 use tenure_host::{Instant, Signal, Stream, hooks};
-use tenure_verbs::buffers::Outbox;
+use tenure_verbs::buffers::{Outbox, Piece};
 use tenure_verbs::wire::{Reply, Status};
 use zerocopy::IntoBytes;
 
 use super::Node;
-use crate::storage::Asker;
+use crate::storage::{Asker, Image, Loan};
 
 /// A connection's reads wait while this much is due but unsent, which bounds what a client that never reads
 /// can cost. Bytes that only wait out the delay have a limit of their own, so that it does not cap throughput.
 const MOST_DUE_BYTES: usize = 128 << 10;
 const MOST_QUEUED_BYTES: usize = 64 << 20;
 
+enum Part {
+    Copied(Bytes),
+    Lent(Rc<Loan>),
+}
+
+impl From<Bytes> for Part {
+    fn from(bytes: Bytes) -> Part {
+        Part::Copied(bytes)
+    }
+}
+
+impl Piece for Part {
+    type Source = Image;
+
+    fn bytes<'a>(&'a self, image: &'a Image) -> &'a [u8] {
+        match self {
+            Part::Copied(bytes) => bytes,
+            Part::Lent(loan) => image.lent(loan),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Replies {
-    outbox: RefCell<Outbox>,
+    outbox: RefCell<Outbox<Part>>,
     /// How many of the outbox's bytes, at its end, are waiting out the delay; and before them, are due.
     delayed_bytes: Cell<usize>,
     due_bytes: Cell<usize>,
@@ -63,8 +87,18 @@ impl Replies {
 
     #[inline]
     pub fn reply(&self, tag: u32, status: Status, payload: &[u8], synced_count: u64) {
+        self.answer_with(Reply::new(status, tag, payload.len() as u32, synced_count), payload);
+    }
+
+    pub fn reply_from(&self, tag: u32, loan: Rc<Loan>, length: usize, synced_count: u64) {
+        self.answer_with(Reply::new(Status::Done, tag, length as u32, synced_count), &[]);
+        self.outbox.borrow_mut().push(Part::Lent(loan), length);
+    }
+
+    #[inline]
+    fn answer_with(&self, header: Reply, payload: &[u8]) {
         self.owed.update(|owed| owed - 1);
-        self.queue(Reply::new(status, tag, payload.len() as u32, synced_count).as_bytes(), payload);
+        self.queue(header.as_bytes(), payload);
     }
 
     /// Tells a client that has heard nothing lately, and has reason to expect something, that the node lives.
@@ -148,7 +182,7 @@ impl Replies {
                 allowed = allowed.min(pacer.quantum_bytes());
                 pacer.take_turn(allowed, self.due_bytes.get()).await;
             }
-            let sent = self.outbox.borrow_mut().send(stream, allowed)?;
+            let sent = self.outbox.borrow_mut().send(stream, &node.storage.image(), allowed)?;
             self.due_bytes.update(|due| due - sent);
             self.drained.notify();
         }

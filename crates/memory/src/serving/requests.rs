@@ -19,6 +19,7 @@ use tenure_verbs::wire::{Request, Status, Verb};
 use zerocopy::FromBytes;
 
 use super::Node;
+use super::lookahead::Lookahead;
 use super::replies::Replies;
 use crate::pages::without_trailing_zeros;
 use crate::storage::{Mutation, Storage};
@@ -29,10 +30,8 @@ const MOST_DEFERRED_BYTES: usize = 4 << 20;
 
 /// How many of its parked reads a connection may have the disk working on, so that connections take turns.
 const DEMANDS_AT_ONCE: usize = 16;
-/// How many verbs ahead of the one being served have their bytes on the way from memory.
-const PREFETCH_DISTANCE: usize = 8;
-/// A shorter read is sent whole: restoring its zeros would cost the client more than receiving them.
-const SHORTEST_TRIMMED_READ: usize = 16 << 10;
+/// A shorter read costs less to copy than to lend, and to send whole than to trim.
+const SHORTEST_LONG_READ: usize = 16 << 10;
 /// After verbs that cover this much, the connection lets the others have a turn.
 const QUANTUM_BYTES: usize = 256 << 10;
 
@@ -65,7 +64,7 @@ pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io:
 }
 
 /// The message at the front of `bytes`, if its header has come.
-fn header(bytes: &[u8]) -> Option<Request> {
+pub(super) fn header(bytes: &[u8]) -> Option<Request> {
     Request::read_from_prefix(bytes).ok().map(|(request, _)| request)
 }
 
@@ -113,8 +112,7 @@ impl Requests<'_> {
 
     /// Serves the whole messages at the front of `input`, adding their work to `covered`.
     fn serve(&self, input: &mut BytesMut, covered: &mut usize) -> io::Result<Pause> {
-        let (mut served, mut prefetched) = (0, 0);
-        (0..PREFETCH_DISTANCE).for_each(|_| self.prefetch(input, &mut prefetched));
+        let (mut served, mut lookahead) = (0, Lookahead::start(self.storage, input));
         let pause = loop {
             let Some(request) = header(&input[served..]) else { break Pause::Input(0) };
             let verb =
@@ -125,7 +123,7 @@ impl Requests<'_> {
             if *covered >= QUANTUM_BYTES || !self.has_room() {
                 break Pause::Turn;
             }
-            self.prefetch(input, &mut prefetched);
+            lookahead.step();
             self.replies.owe();
             match verb {
                 Verb::Read => self.read(&request),
@@ -140,13 +138,6 @@ impl Requests<'_> {
 
     fn range(&self, request: &Request) -> Option<Range<usize>> {
         self.storage.range(request.address.get(), request.length.get())
-    }
-
-    fn prefetch(&self, input: &[u8], cursor: &mut usize) {
-        if let Some(request) = input.get(*cursor..).and_then(header) {
-            *cursor += request.message_bytes();
-            self.range(&request).inspect(|range| self.storage.image().prefetch(range));
-        }
     }
 
     fn refuse(&self, request: &Request) {
@@ -165,13 +156,29 @@ impl Requests<'_> {
         }
     }
 
-    /// S1: the copy is made at one instant, from an image that holds only whole, synced mutations.
+    /// S1: the bytes are those of one instant, from an image that holds only whole, synced mutations.
+    #[inline]
     fn answer_read(&self, tag: u32, range: &Range<usize>) {
         self.storage.spacing.note_read(range.len());
-        let mut image = self.storage.image();
-        let bytes = image.read(range);
-        let payload = if bytes.len() < SHORTEST_TRIMMED_READ { bytes } else { without_trailing_zeros(bytes) };
-        self.replies.reply(tag, Status::Done, payload, self.storage.synced_count());
+        if range.len() >= SHORTEST_LONG_READ
+            || !range.is_empty() && hooks::provoke("memory: lend a short read")
+        {
+            return self.answer_long_read(tag, range.clone());
+        }
+        self.replies.reply(tag, Status::Done, self.storage.image().read(range), self.storage.synced_count());
+    }
+
+    fn answer_long_read(&self, tag: u32, mut range: Range<usize>) {
+        let (mut image, synced_count) = (self.storage.image(), self.storage.synced_count());
+        // To restore zeros the client copies the rest, so a few are cheaper to send.
+        let trimmed = without_trailing_zeros(image.read(&range)).len();
+        if trimmed < range.len() / 2 {
+            range.end = range.start + trimmed;
+        }
+        match (!range.is_empty()).then(|| image.lend(range.clone())).flatten() {
+            Some(loan) => self.replies.reply_from(tag, loan, range.len(), synced_count),
+            None => self.replies.reply(tag, Status::Done, image.read(&range), synced_count),
+        }
     }
 
     /// S1: a mutation never passes one of its own connection that is waiting.

@@ -4,15 +4,15 @@
 //! block *blank*, and neither that nor the append's comparison with zeros touches its memory.
 
 use std::ops::Range;
+use std::rc::Rc;
 
+use super::loans::{Loan, Loans};
 use super::{BlockSet, CHUNK_BYTES, Mutation, chunk_range};
 use crate::pages::{HUGE_PAGE_BYTES, is_zero};
 use crate::{BLOCK_BYTES, Error, Pages};
 
 const BLOCKS_PER_CHUNK: usize = CHUNK_BYTES / BLOCK_BYTES;
 const CACHE_LINE_BYTES: usize = 64;
-/// Past this, the processor's own prefetcher has taken over.
-const MOST_PREFETCHED_BYTES: usize = 2048;
 /// What changing a block's bits costs, as bytes copied.
 pub(super) const BLANKING_WORK_BYTES: usize = 64;
 
@@ -25,6 +25,7 @@ pub struct Image {
     dirty: Vec<BlockSet>,
     /// Every chunk with a dirty block is here, or in the list that write-back is working through.
     dirty_chunks: Vec<usize>,
+    loans: Loans,
 }
 
 impl Image {
@@ -35,6 +36,7 @@ impl Image {
             blank: vec![BlockSet::MAX; chunk_count],
             dirty: vec![0; chunk_count],
             dirty_chunks: Vec::new(),
+            loans: Loans::default(),
         })
     }
 
@@ -51,6 +53,15 @@ impl Image {
             }
         }
         &self.pages[range.clone()]
+    }
+
+    /// What [`Self::read`] has just returned for `range`, to be looked at later. `None` if it must be copied now.
+    pub fn lend(&mut self, range: Range<usize>) -> Option<Rc<Loan>> {
+        self.loans.lend(range)
+    }
+
+    pub fn lent<'a>(&'a self, loan: &'a Loan) -> &'a [u8] {
+        loan.bytes(&self.pages)
     }
 
     pub(super) fn copy_out(&self, start: usize, output: &mut [u8]) {
@@ -70,9 +81,11 @@ impl Image {
     }
 
     /// Starts to bring the range into the processor's cache.
-    pub fn prefetch(&self, range: &Range<usize>) {
-        let end = range.end.min(range.start + MOST_PREFETCHED_BYTES);
-        for _line in self.pages[range.start - range.start % CACHE_LINE_BYTES..end].chunks(CACHE_LINE_BYTES) {
+    #[inline]
+    pub fn prefetch(&self, range: Range<usize>) {
+        for _line in
+            self.pages[range.start - range.start % CACHE_LINE_BYTES..range.end].chunks(CACHE_LINE_BYTES)
+        {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
             unsafe {
@@ -83,6 +96,7 @@ impl Image {
 
     /// Returns the work done, as bytes copied. Zeros that replace zeros cost neither memory nor write-back.
     pub(super) fn apply(&mut self, mutation: &Mutation<'_>) -> usize {
+        self.loans.recall(&mutation.range, &self.pages);
         let stored = mutation.range.start..mutation.range.start + mutation.bytes.len();
         let mut work_bytes = BLANKING_WORK_BYTES + stored.len();
         for (block, part) in parts(&stored) {

@@ -174,7 +174,8 @@ impl Connection {
             self.traffic.round_trips.update(|count| count + 1);
             while !self.outbox.borrow().is_empty() {
                 poll_fn(|context| stream.poll_writable(context)).await;
-                let sent = self.outbox.borrow_mut().send(stream, usize::MAX).map_err(|_| LinkLost::Closed)?;
+                let sent =
+                    self.outbox.borrow_mut().send(stream, &(), usize::MAX).map_err(|_| LinkLost::Closed)?;
                 self.traffic.bytes_out.update(|count| count + sent as u64);
             }
         }
