@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use tenure_commands::Access;
+use tenure_commands::{Access, STRING};
 use tenure_host::{Instant, Signal, spawn};
 use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, ReplyParser, Value};
@@ -64,6 +64,8 @@ pub(crate) struct Operation {
     pub held_since: Option<Instant>,
     /// From the latest execution. `None` if that was skipped.
     reply: Option<Bytes>,
+    /// The content of the bulk string that `reply` only begins.
+    long_value: Option<Box<Bytes>>,
 }
 
 impl Operation {
@@ -88,6 +90,7 @@ impl Operation {
             serial: worker.lanes.next_serial(),
             held_since: None,
             reply: None,
+            long_value: None,
         })
     }
 
@@ -95,13 +98,18 @@ impl Operation {
         matches!(&self.origin, Origin::Client(connection, _) if connection.is_closed())
     }
 
+    fn is_a_clients_get(&self) -> bool {
+        matches!((&self.origin, &self.work), (Origin::Client(..), Work::Call(call)) if call.command().name == "get")
+    }
+
     /// Gives the final answer to whoever waits for it.
     #[inline]
     pub fn conclude(self: Box<Self>, worker: &Worker, answer: Answer) {
         match (&self.origin, answer) {
-            (Origin::Client(connection, ticket), Answer::Reply(reply)) => {
-                client::answer(worker, connection, *ticket, reply);
-            }
+            (Origin::Client(connection, ticket), Answer::Reply(reply)) => match self.long_value {
+                None => client::answer(worker, connection, *ticket, reply),
+                Some(value) => client::answer_in_parts(worker, connection, *ticket, reply, *value),
+            },
             (Origin::Client(connection, ticket), Answer::Refused(reply)) => {
                 worker.counters.refusals.add();
                 connection.note_refusal(self.slot, *ticket, &reply);
@@ -154,7 +162,7 @@ impl tenure_store::Operation for Box<Operation> {
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
-        self.reply = None;
+        (self.reply, self.long_value) = (None, None);
         let Some(worker) = self.worker.upgrade() else { return };
         if worker.lanes.is_closed(self.partition) {
             return;
@@ -162,6 +170,12 @@ impl tenure_store::Operation for Box<Operation> {
         // A connection that was closed for holding too much must not have more encoded for it.
         self.reply = Some(if self.is_abandoned() && self.work.access() == Access::Read {
             Bytes::new()
+        } else if let Some((STRING, value)) = keys.share()
+            && self.is_a_clients_get()
+        {
+            worker.encode(self.protocol, |reply| {
+                reply.bulk_header(self.long_value.insert(Box::new(value)).len())
+            })
         } else {
             worker.encode(self.protocol, |reply| self.work.execute(keys, worker.max_value_bytes, reply))
         });
@@ -171,6 +185,7 @@ impl tenure_store::Operation for Box<Operation> {
     fn finish(mut self, outcome: Outcome) {
         let Some(worker) = self.worker.upgrade() else { return };
         let reply = self.reply.take();
+        self.long_value.take_if(|_| !matches!(outcome, Outcome::Done));
         let answer = match outcome {
             Outcome::Done => reply.map_or(Answer::Returned, Answer::Reply),
             Outcome::NotOwner => Answer::Returned,

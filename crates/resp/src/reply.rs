@@ -16,6 +16,8 @@ pub struct Reply<'a> {
 }
 
 impl<'a> Reply<'a> {
+    pub const BULK_END: &'static [u8] = b"\r\n";
+
     #[inline]
     pub fn new(output: &'a mut BytesMut, protocol: Protocol) -> Reply<'a> {
         Reply { output, protocol }
@@ -73,9 +75,15 @@ impl<'a> Reply<'a> {
         let content = content.as_ref();
         // One reservation, so that a large value is not moved again to fit its terminator.
         self.output.reserve(content.len() + 16);
-        self.header(b"$", content.len());
+        self.bulk_header(content.len());
         self.raw(content);
-        self.raw(b"\r\n");
+        self.raw(Reply::BULK_END);
+    }
+
+    /// For a bulk string whose content, and then [`Self::BULK_END`], are sent from elsewhere.
+    #[inline]
+    pub fn bulk_header(&mut self, length: usize) {
+        self.header(b"$", length);
     }
 
     #[inline]

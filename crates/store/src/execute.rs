@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tenure_cache::Values;
 use tenure_host::hooks;
@@ -14,6 +15,9 @@ use crate::keys::{Change, Entry, Keys, Stored, entry_of};
 use crate::stats::count;
 use crate::tenancy::{Book, Finished, Tenancy};
 use crate::{Access, Operation, Refusal};
+
+/// A shorter value costs less to copy into a reply than to send as a piece of its own.
+const SHORTEST_SHARED_VALUE: usize = 16 << 10;
 
 /// The batch that a job's answer depends on (S4).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,7 +127,13 @@ impl<O: Operation> Tenancy<O> {
         }
 
         let versions = &self.shared.versions;
-        job.work.execute(&mut Keys { stored, changes, firsts: &job.firsts, versions, now_ms });
+        let holder = match stored {
+            [Stored { entry: Some(Entry { value, .. }), .. }] if is_worth_sharing(value) => {
+                book.holder_of(job.hashes[0], job.work.key(0), value)
+            }
+            _ => None,
+        };
+        job.work.execute(&mut Keys { stored, changes, firsts: &job.firsts, versions, holder, now_ms });
         if changes.iter().all(|change| matches!(change, Change::None)) {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
@@ -215,7 +225,21 @@ impl<O: Operation> Tenancy<O> {
     }
 }
 
+#[inline]
+fn is_worth_sharing(value: &[u8]) -> bool {
+    value.len() >= SHORTEST_SHARED_VALUE || hooks::provoke("store: share a short value")
+}
+
 impl<O: Operation> Book<O> {
+    /// The pending write or the load that `value`, a state of this key, lies in.
+    #[cold]
+    fn holder_of(&self, hash: KeyHash, key: &[u8], value: &[u8]) -> Option<&Bytes> {
+        let written = [&self.staged, &self.flying].map(|batch| batch.find(hash, key)?.value.as_ref());
+        let loaded = self.lines.loaded(hash, key).and_then(|loaded| loaded.as_ref().ok()?.as_ref());
+        let mut holders = written.into_iter().chain([loaded]).flatten().map(|held| &held.bytes);
+        holders.find(|bytes| std::ptr::eq(&bytes[..], value))
+    }
+
     /// Another write of a staged key replaces the first, so it always has room.
     #[inline]
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {

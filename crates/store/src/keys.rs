@@ -36,6 +36,8 @@ pub struct Keys<'a> {
     /// The number of each key's first occurrence. Empty if there is only one key.
     pub(crate) firsts: &'a [u32],
     pub(crate) versions: &'a RefCell<Versions>,
+    /// What holds the only key's stored value, if that is long and not in the cache's own memory.
+    pub(crate) holder: Option<&'a Bytes>,
     pub(crate) now_ms: OnceCell<u64>,
 }
 
@@ -54,6 +56,13 @@ impl Keys<'_> {
             Change::Expired | Change::Deleted => None,
             Change::Put(value) => Some(entry_of(value)),
         }
+    }
+
+    /// The only key's kind and value, if the value is long and can be kept without copying it.
+    #[inline]
+    pub fn share(&self) -> Option<(u8, Bytes)> {
+        let holder = self.holder.filter(|_| matches!(self.changes, [Change::None]))?;
+        Some((self.stored[0].entry?.kind, holder.clone()))
     }
 
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {

@@ -25,7 +25,9 @@ use bytes::Bytes;
 use tenure_host::{Listener, Signal, Stream, hooks, next_turn, sleep, spawn};
 
 pub use connection::{Connection, Port};
+use output::Encoded;
 pub use output::Ticket;
+use tenure_resp::Reply;
 
 use self::pauses::Pauses;
 use crate::arena::Arena;
@@ -117,6 +119,27 @@ impl Clients {
 /// Gives the reply that `ticket` reserved a place for.
 #[inline]
 pub fn answer(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Bytes) {
+    give(worker, connection, ticket, Encoded::Whole(reply));
+}
+
+/// As [`answer`], for a bulk string whose content is sent from where it is.
+pub fn answer_in_parts(
+    worker: &Worker,
+    connection: &Rc<Connection>,
+    ticket: Ticket,
+    header: Bytes,
+    content: Bytes,
+) {
+    give(
+        worker,
+        connection,
+        ticket,
+        Encoded::Parts(Box::new([header, content, Bytes::from_static(Reply::BULK_END)])),
+    );
+}
+
+#[inline]
+fn give(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Encoded) {
     if connection.is_closed() {
         return;
     }

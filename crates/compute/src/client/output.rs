@@ -26,7 +26,34 @@ pub type Ticket = u64;
 
 enum Place {
     Waiting { request_bytes: usize, is_unsized: bool },
-    Ready(Bytes),
+    Ready(Encoded),
+}
+
+/// What is still to be sent of one reply.
+pub enum Encoded {
+    Whole(Bytes),
+    Parts(Box<[Bytes; 3]>),
+}
+
+impl Encoded {
+    #[inline]
+    pub fn len(&self) -> usize {
+        match self {
+            Encoded::Whole(reply) => reply.len(),
+            Encoded::Parts(parts) => parts.iter().map(Bytes::len).sum(),
+        }
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        match self {
+            Encoded::Whole(reply) => reply.advance(count),
+            Encoded::Parts(parts) => parts.iter_mut().for_each(|part| {
+                let sent = count.min(part.len());
+                part.advance(sent);
+                count -= sent;
+            }),
+        }
+    }
 }
 
 pub struct Output {
@@ -104,7 +131,7 @@ impl Output {
 
     /// Returns whether there is now more to write.
     #[inline]
-    pub fn fill(&mut self, ticket: Ticket, reply: Bytes) -> bool {
+    pub fn fill(&mut self, ticket: Ticket, reply: Encoded) -> bool {
         self.bytes += reply.len();
         self.estimate_bytes = reply.len().max(self.estimate_bytes - self.estimate_bytes / 8);
         match std::mem::replace(&mut self.places[(ticket - self.first) as usize], Place::Ready(reply)) {
@@ -140,9 +167,18 @@ impl Output {
             // Filled in place: collecting would move all its 4 KiB, even for one reply.
             let written = {
                 let mut ready = SmallVec::<[_; PIECES_PER_WRITE]>::new();
-                for place in self.places.iter().take(PIECES_PER_WRITE) {
-                    let Place::Ready(reply) = place else { break };
-                    ready.push(IoSlice::new(reply));
+                for place in &self.places {
+                    match place {
+                        Place::Ready(Encoded::Whole(reply)) if ready.len() < PIECES_PER_WRITE => {
+                            ready.push(IoSlice::new(reply));
+                        }
+                        Place::Ready(Encoded::Parts(parts))
+                            if ready.len() + parts.len() <= PIECES_PER_WRITE =>
+                        {
+                            ready.extend(parts.iter().map(|part| IoSlice::new(part)));
+                        }
+                        _ => break,
+                    }
                 }
                 stream.try_write(&ready)?
             };
@@ -171,13 +207,15 @@ impl Output {
         }
     }
 
-    /// So that a slow reader pins no shared chunk. Replies larger than a chunk never were in one.
+    /// So that a slow reader pins no shared buffer. Whole replies larger than a chunk never were in one.
     #[cold]
     fn copy_out_of_arena(&mut self) {
         self.copied_until = self.copied_until.max(self.first);
         while let Some(Place::Ready(reply)) = self.places.get_mut((self.copied_until - self.first) as usize) {
-            if reply.len() <= CHUNK_BYTES {
-                *reply = Bytes::copy_from_slice(reply);
+            match reply {
+                Encoded::Whole(whole) if whole.len() > CHUNK_BYTES => {}
+                Encoded::Whole(whole) => *whole = Bytes::copy_from_slice(whole),
+                Encoded::Parts(parts) => *reply = Encoded::Whole(parts.concat().into()),
             }
             self.copied_until += 1;
         }
@@ -194,8 +232,8 @@ mod tests {
         tickets
     }
 
-    fn reply(length: usize) -> Bytes {
-        vec![0; length].into()
+    fn reply(length: usize) -> Encoded {
+        Encoded::Whole(vec![0; length].into())
     }
 
     #[test]
@@ -205,6 +243,15 @@ mod tests {
         assert!(!output.fill(later, reply(5)));
         assert!(output.fill(first, reply(5)) && output.has_only_part_of_a_burst());
         assert!(output.fill(second, reply(5)) && !output.has_only_part_of_a_burst());
+    }
+
+    #[test]
+    fn a_reply_in_parts_can_be_sent_up_to_any_byte() {
+        for sent in 0..9 {
+            let mut reply = Encoded::Parts(Box::new(["$3\r\n", "abc", "\r\n"].map(Bytes::from)));
+            reply.advance(sent);
+            assert!(matches!(reply, Encoded::Parts(parts) if parts.concat() == b"$3\r\nabc\r\n"[sent..]));
+        }
     }
 
     #[test]
