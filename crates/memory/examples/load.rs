@@ -20,7 +20,6 @@ use tenure_verbs::{Link, Secrets};
 
 const SEGMENT_BYTES: u32 = 128 << 10;
 const OPEN_SEGMENTS: usize = 16;
-const RECORD_BYTES: u32 = 1100;
 
 #[derive(Clone, Parser)]
 struct Args {
@@ -30,9 +29,11 @@ struct Args {
     size_mib: u64,
     #[arg(long, default_value_t = 8)]
     threads: u64,
-    /// Reads of 1,100 bytes a second, in all.
+    /// Reads a second, in all.
     #[arg(long, default_value_t = 2_500_000)]
     reads: u64,
+    #[arg(long, default_value_t = 1100)]
+    read_bytes: u32,
     /// Appends a second, in all. Each segment is also zeroed before it is reused.
     #[arg(long, default_value_t = 250_000)]
     appends: u64,
@@ -157,8 +158,8 @@ async fn client(args: Args, index: u64, filled: Arc<Barrier>) -> [Vec<u32>; 2] {
         let due = [args.reads, args.appends].map(|rate| rate * elapsed_micros / 1_000_000 / args.threads);
         let now = tenure_host::now();
         for serial in sent[0]..due[0] {
-            let address = random.random_range(0..(args.size_mib << 20) - u64::from(RECORD_BYTES));
-            reads.time(now, links[serial as usize % links.len()].read(address, RECORD_BYTES));
+            let address = random.random_range(0..(args.size_mib << 20) - u64::from(args.read_bytes));
+            reads.time(now, links[serial as usize % links.len()].read(address, args.read_bytes));
         }
         for serial in sent[1]..due[1] {
             let (link, address) = logs[serial as usize % links.len()].place(args.append_bytes);
