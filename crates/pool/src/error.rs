@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::{FORMAT_VERSION, MemberId};
+use crate::MemberId;
+use crate::records::FORMAT_VERSION;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PoolError {
@@ -43,7 +44,7 @@ pub enum Refusal {
     OldCopy,
     #[error("its superblock or directory is damaged")]
     Damaged,
-    #[error("its format is version {0}, and this release reads version {FORMAT_VERSION}")]
+    #[error("its format is version {0}, and this release reads up to version {FORMAT_VERSION}")]
     OtherVersion(u32),
 }
 

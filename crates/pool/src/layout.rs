@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::records::{ENTRY_BYTES, NOTE_BYTES, SUPERBLOCK_BYTES};
+use crate::records::{ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, STRIPED_VERSION, SUPERBLOCK_BYTES};
 use crate::{MemberId, PartitionId};
 
 pub const SLOTS: u32 = 16384;
@@ -17,8 +17,7 @@ pub const RESERVE_BYTES: u32 = 8192;
 pub const CELL_BYTES: u32 = 256;
 const PLANNER_BYTES: u32 = 256;
 const ALIGNMENT: u64 = 4096;
-/// A run of partitions is spread over at most this many homes: enough links to carry a node's traffic, and
-/// few enough that its frames fill.
+/// How many homes a run of partitions is dealt round, in a striped pool.
 const STRIPE_WIDTH: u32 = 8;
 
 /// What `init` fixed for the life of the pool.
@@ -36,6 +35,8 @@ pub struct Layout {
     /// The members that `init` was given. Only they are homes.
     pub founders: u32,
     pub member_limit: u32,
+    /// True of pools that release 0.1.0 made. See [`Layout::homes`].
+    pub is_striped: bool,
 }
 
 impl std::fmt::Debug for Layout {
@@ -68,6 +69,10 @@ impl Words {
 }
 
 impl Layout {
+    pub fn format_version(&self) -> u32 {
+        if self.is_striped { STRIPED_VERSION } else { FORMAT_VERSION }
+    }
+
     pub(crate) fn directory(&self) -> Words {
         Words { address: SUPERBLOCK_BYTES.into(), count: self.member_limit, bytes_each: ENTRY_BYTES }
     }
@@ -109,9 +114,23 @@ impl Layout {
         u32::try_from(count).unwrap_or(u32::MAX)
     }
 
-    /// Each partition's home, and its place among that home's roots. The founders are cut into stripes,
-    /// and each stripe deals a run of partitions round its members.
+    /// Each partition's home, and its place among that home's roots.
+    ///
+    /// Each founder has one run of partitions. Workers own runs too, so each has few homes, and its frames fill.
     pub(crate) fn homes(&self) -> Vec<(MemberId, u16)> {
+        if self.is_striped {
+            return self.striped_homes();
+        }
+        let first_partition = |member: u32| (member * self.partitions).div_ceil(self.founders);
+        let run = |member| {
+            let places = 0..first_partition(member + 1) - first_partition(member);
+            places.map(move |place| (MemberId(member as u16), place as u16))
+        };
+        (0..self.founders).flat_map(run).collect()
+    }
+
+    /// The founders are cut into stripes, and each stripe deals a run of partitions round its members.
+    fn striped_homes(&self) -> Vec<(MemberId, u16)> {
         let stripes = self.founders.div_ceil(STRIPE_WIDTH);
         let first_member = |stripe| stripe * self.founders / stripes;
         let first_partition = |stripe| first_member(stripe) * self.partitions / self.founders;
@@ -152,14 +171,15 @@ mod tests {
             lease: Duration::from_millis(250),
             founders,
             member_limit: 256,
+            is_striped: false,
         }
     }
 
     #[test]
     fn every_root_has_its_own_place_before_the_reserve() {
-        for founders in 1..=256 {
+        for (founders, is_striped) in (1..=256).flat_map(|founders| [(founders, false), (founders, true)]) {
             for partitions in (0..=14).map(|bits| 1 << bits) {
-                let layout = layout(partitions, founders);
+                let layout = Layout { is_striped, ..layout(partitions, founders) };
                 let homes = layout.homes();
                 assert_eq!(homes.iter().collect::<BTreeSet<_>>().len(), partitions as usize);
                 let last = homes.iter().map(|&(_, index)| u32::from(index)).max().unwrap();
@@ -172,12 +192,19 @@ mod tests {
 
     #[test]
     fn a_run_of_partitions_touches_a_few_homes() {
-        for (founders, expected) in [(1, 1..=1), (4, 4..=4), (8, 8..=8), (33, 6..=14), (256, 8..=16)] {
+        for (founders, expected) in [(1, 1..=1), (4, 1..=2), (33, 1..=2), (256, 3..=4)] {
             for run in layout(16384, founders).homes().chunks(170).filter(|run| run.len() == 170) {
                 let touched = run.iter().map(|(home, _)| home).collect::<BTreeSet<_>>().len();
                 assert!(expected.contains(&touched), "{touched} homes among {founders}");
             }
         }
+    }
+
+    #[test]
+    fn a_striped_pool_keeps_its_homes() {
+        let homes = Layout { is_striped: true, ..layout(16, 9) }.homes();
+        let members: Vec<_> = homes.iter().map(|(home, _)| home.0).collect();
+        assert_eq!(members, [0, 1, 2, 3, 0, 1, 2, 4, 5, 6, 7, 8, 4, 5, 6, 7]);
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub use lease::{CLOCK_RATE_TOLERANCE_PPM, Lease, LeaseId, Leases};
 pub use membership::{accept_loss, add_member, set_address};
 pub use options::Options;
 pub use pool::{Lane, Pool};
-pub use records::{FORMAT_VERSION, checksum, checksum_of, fresh_stamp};
+pub use records::{checksum, checksum_of, fresh_stamp};
 pub use swap::Swapped;
 
 /// Names a memory node for the life of the pool, whatever its address.

@@ -96,6 +96,7 @@ impl Options {
             lease: self.lease,
             founders: sizes.len() as u32,
             member_limit: self.member_limit,
+            is_striped: false,
         };
         sizes.iter().try_for_each(|&size| check_member_size(&layout, size))?;
         let segments: u64 = sizes.iter().map(|&size| u64::from(layout.segments_in(size))).sum();

@@ -10,7 +10,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::{Layout, MemberId, Refusal, STAMP_BYTES};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
+/// It differs only in which member is each partition's home. Such a pool keeps its version for life.
+pub(crate) const STRIPED_VERSION: u32 = 1;
 pub(crate) const SUPERBLOCK_BYTES: u32 = 256;
 pub(crate) const ENTRY_BYTES: u32 = 256;
 pub(crate) const NOTE_BYTES: u32 = 64;
@@ -83,7 +85,7 @@ impl Superblock {
         let layout = &self.layout;
         let stored = StoredSuperblock {
             magic: MAGIC,
-            version: FORMAT_VERSION.into(),
+            version: layout.format_version().into(),
             member: self.member.0.into(),
             ready: u16::from(self.ready).into(),
             pool_id: layout.pool_id.into(),
@@ -109,7 +111,7 @@ impl Superblock {
         if stored.magic != MAGIC {
             return Err(Refusal::Damaged);
         }
-        if stored.version != FORMAT_VERSION {
+        if !(STRIPED_VERSION..=FORMAT_VERSION).contains(&stored.version.get()) {
             return Err(Refusal::OtherVersion(stored.version.get()));
         }
         let layout = Layout {
@@ -123,6 +125,7 @@ impl Superblock {
             lease: Duration::from_nanos(stored.lease_ns.get()),
             founders: stored.founders.get(),
             member_limit: stored.member_limit.get(),
+            is_striped: stored.version == STRIPED_VERSION,
         };
         Ok(Superblock {
             layout,

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
-use tenure_pool::{FORMAT_VERSION, Lane, MemberId, Pool};
+use tenure_pool::{Lane, MemberId, Pool};
 use tenure_tls::Trust;
 
 use self::counters::{Counters, HotKey};
@@ -105,7 +105,7 @@ impl Surveyor {
         let memory_nodes = join_all(pool.members().into_iter().map(|member| memory_node(pool, member))).await;
         let mut survey = Survey {
             ok: false,
-            format_version: FORMAT_VERSION,
+            format_version: pool.layout().format_version(),
             partitions: Partitions { total: pool.layout().partitions, served: 0, moving: 0 },
             memory_nodes,
             compute_nodes: Vec::new(),

@@ -108,9 +108,11 @@ fn lose_a_disk(empty: bool) -> Vec<Reply> {
     fleet.restart(Memory(1)).unwrap();
     status_when(&fleet, "the refusal", |status| status["memory_nodes"][1]["state"] == "refused");
     fails(&format!("init --pool {}", fleet.pool()), "already");
+    let nodes = fleet.compute_addresses();
     eventually("an error that names the memory node", || {
-        let ask = |key: u32| Client::connect(seed).unwrap().call(&["GET", &key.to_string()]).unwrap();
-        let errors = KEYS.map(ask).filter_map(|reply| match reply {
+        let ask = |node, key: u32| Client::connect(node).unwrap().call(&["GET", &key.to_string()]).unwrap();
+        let replies = nodes.iter().flat_map(|&node| KEYS.map(move |key| ask(node, key)));
+        let errors = replies.filter_map(|reply| match reply {
             Reply::Error(error) => Some(error),
             value => (value != Reply::Bulk("new".into())).then(|| panic!("answered {value:?}")),
         });
