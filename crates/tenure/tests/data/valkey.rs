@@ -2,17 +2,21 @@
 
 use std::fs;
 
-use tenure_conformance::{Script, Server, Valkey, compare};
+use tenure_conformance::{Connection, Script, Server, Valkey, compare};
+use tenure_fleet::Client;
 use tenure_resp::Value;
 
 use crate::{Cluster, assert_ends};
 
 #[test]
 fn random_commands_and_transactions_get_valkeys_replies() {
-    let (cluster, valkey) = (Cluster::start(16), Valkey::start(&["--databases", "1"]));
-    // Each seed has its own slot, so some are served where they arrive and the rest are forwarded.
+    // A move aborts a watched transaction, and a lone partition never moves.
+    let (mut cluster, valkey) = (Cluster::start(1), Valkey::start(&["--databases", "1"]));
+    let owner = Client::connect(cluster.fleet.compute_addresses()[0]).unwrap().slots().unwrap()[0].owner;
     for seed in 0..12 {
-        let (mut ours, mut theirs) = (cluster.connect(), valkey.connect());
+        // Some seeds are served where they arrive, and the rest are forwarded.
+        let mut ours = if seed % 4 < 2 { Connection::open(owner) } else { cluster.connect() };
+        let mut theirs = valkey.connect();
         if seed % 2 == 1 {
             ours.say("HELLO 3");
             theirs.say("HELLO 3");
