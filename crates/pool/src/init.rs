@@ -38,7 +38,8 @@ pub async fn init<Failure: Display>(
     let members: Vec<_> = pool.0.members.borrow().values().take(layout.founders as usize).cloned().collect();
     let entries: Vec<Entry> = members.iter().map(|member| member.entry.borrow().clone()).collect();
     let member_on = |disk: &Disk| members.iter().find(|member| member.entry.borrow().disk == disk.identity());
-    let same_settings = Layout { pool_id: layout.pool_id, hash_key: layout.hash_key, ..proposed } == layout;
+    let Layout { pool_id, hash_key, is_striped, .. } = layout;
+    let same_settings = Layout { pool_id, hash_key, is_striped, ..proposed } == layout;
     if !same_settings || disks.iter().any(|disk| member_on(disk).is_none()) {
         let addresses: Vec<&str> = entries.iter().map(|entry| entry.address.as_str()).collect();
         return Err(AdminError::OtherSettings(format!("{layout:?}, on {}", addresses.join(","))));
