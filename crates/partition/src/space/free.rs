@@ -101,7 +101,7 @@ impl Space {
             link.write(address, self.segments.geometry.segment_bytes as u32, encoded(header)).await?;
             self.segments.counters.segments_freed.update(|total| total + 1);
             if state == State::Free {
-                self.note_free(member, index, header);
+                self.note_freed(member, index, header);
             }
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! keeps sampling headers ([`survey`]), and that one activity finds free segments to claim, measures how
 //! full each memory node is, and sweeps up what crashes have left behind.
 
+mod candidates;
 mod free;
 mod headers;
 mod reserve;
@@ -181,14 +182,17 @@ impl Space {
     ) -> Vec<Claimed> {
         let knowledge = self.knowledge(member);
         let longest = LONGEST_SEARCH.min(self.segments.pool.segment_count(member));
-        let (mut claimed, mut fruitless) = (Vec::new(), 0);
+        let (mut claimed, mut fruitless, mut has_lost) = (Vec::new(), 0, false);
         while claimed.len() < count {
-            let candidates = knowledge.take_candidates(count - claimed.len());
+            let candidates = knowledge.candidates.borrow_mut().take(count - claimed.len());
             if !candidates.is_empty() {
                 let attempts =
                     candidates.into_iter().map(|(index, header)| self.claim(member, index, header, claimant));
                 let won: Vec<_> = join_all(attempts).await.into_iter().flatten().collect();
                 fruitless = if won.is_empty() { fruitless + 1 } else { 0 };
+                if std::mem::replace(&mut has_lost, won.is_empty()) && has_lost {
+                    knowledge.candidates.borrow_mut().note_losses();
+                }
                 claimed.extend(won);
             } else if knowledge.was_just_exhausted() {
                 break;

@@ -114,7 +114,7 @@ impl Space {
             == Ok(Swapped::Applied)
         {
             hooks::probe("space: a surplus reserved segment was released");
-            self.note_free(member, index, free);
+            self.note_freed(member, index, free);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Sampling segment headers: to find free segments, to measure fullness, and to sweep.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -9,14 +9,13 @@ use tenure_host::{Instant, hooks, random_below, sleep, spawn};
 use tenure_pool::{Lane, MemberId};
 
 use super::Space;
+use super::candidates::Candidates;
 use crate::Partition;
 use crate::format::header::{Header, State};
 use crate::format::place::Segment;
 
 /// The estimates rest on about this many of the latest headers.
 const WINDOW: u32 = 512;
-/// Other workers claim the same segments, so old candidates are mostly gone.
-const MOST_CANDIDATES: usize = 24;
 const HEADERS_PER_CLAIM: u32 = 12;
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_TICKS: u32 = 10;
@@ -36,7 +35,7 @@ pub(super) struct Knowledge {
     sampled: Cell<u32>,
     free_share: Cell<f32>,
     condemned_share: Cell<f32>,
-    candidates: RefCell<VecDeque<(u32, Header)>>,
+    pub candidates: RefCell<Candidates>,
     pub exhausted_at: Cell<Option<Instant>>,
     /// Headers that the patrol still has to read.
     owed: Cell<u32>,
@@ -46,12 +45,6 @@ pub(super) struct Knowledge {
 }
 
 impl Knowledge {
-    pub fn take_candidates(&self, count: usize) -> Vec<(u32, Header)> {
-        let mut candidates = self.candidates.borrow_mut();
-        let kept = candidates.len().saturating_sub(count);
-        candidates.drain(kept..).collect()
-    }
-
     pub fn was_just_exhausted(&self) -> bool {
         self.exhausted_at.get().is_some_and(|at| at.elapsed() < Duration::from_millis(50))
     }
@@ -102,14 +95,8 @@ impl Space {
         }
     }
 
-    pub(super) fn note_free(&self, member: MemberId, index: u32, header: Header) {
-        let knowledge = self.knowledge(member);
-        let mut candidates = knowledge.candidates.borrow_mut();
-        candidates.retain(|&(known, _)| known != index);
-        if candidates.len() == MOST_CANDIDATES {
-            candidates.pop_front();
-        }
-        candidates.push_back((index, header));
+    pub(super) fn note_freed(&self, member: MemberId, index: u32, header: Header) {
+        self.knowledge(member).candidates.borrow_mut().note_freed((index, header));
         self.full.set(false);
     }
 
@@ -150,7 +137,8 @@ impl Space {
             match header.state {
                 State::Free => {
                     sample.free += 1;
-                    self.note_free(member, index, header);
+                    knowledge.candidates.borrow_mut().note_seen((index, header));
+                    self.full.set(false);
                 }
                 State::Reserved => sample.reserved.push(index),
                 State::Claimed { epoch, .. } if self.is_orphan(header) => {

@@ -63,8 +63,10 @@ impl Throttle {
 }
 
 impl Space {
+    /// Unlike [`Self::is_starved`], this ends as soon as the node has recovered. The bar for victims relaxes
+    /// then, so no cleaning would earn the credit that puts were waiting for.
     pub fn is_tight(&self, member: MemberId) -> bool {
-        self.free_share(member) < TIGHT_FREE_SHARE || self.is_starved(member)
+        self.free_share(member) < TIGHT_FREE_SHARE || self.knowledge(member).was_just_exhausted()
     }
 
     /// A cycle has freed this many segments more than it took, or is about to.
@@ -76,20 +78,28 @@ impl Space {
         throttle.gained.notify();
     }
 
+    fn cleaning_pays(&self) -> bool {
+        self.throttle.gained_at.get().is_some_and(|then| then.elapsed() < STALE_GAIN)
+    }
+
+    /// How many of `count` segments puts may have now.
+    fn ration(&self, member: MemberId, count: usize) -> usize {
+        match self.cleaning_pays() && self.is_tight(member) {
+            true => count.min(self.throttle.credit.get()),
+            false => count,
+        }
+    }
+
     /// Up to `count` segments, if puts may have them now.
     pub async fn try_claim_for_puts(
         self: &Rc<Self>,
         claimant: Claimant,
-        mut count: usize,
+        count: usize,
         is_last_resort: bool,
     ) -> Vec<Claimed> {
-        let throttle = &self.throttle;
-        let cleaning_pays = throttle.gained_at.get().is_some_and(|then| then.elapsed() < STALE_GAIN);
-        if cleaning_pays && self.is_tight(self.preferred_members(claimant)[0]) {
-            count = count.min(throttle.credit.get());
-        }
-        throttle.credit.update(|credit| credit.saturating_sub(count));
-        match cleaning_pays && !is_last_resort {
+        let count = self.ration(self.preferred_members(claimant)[0], count);
+        self.throttle.credit.update(|credit| credit.saturating_sub(count));
+        match self.cleaning_pays() && !is_last_resort {
             true => self.claim_nearby(claimant, count).await,
             false => self.claim_anywhere(claimant, count).await,
         }
@@ -107,6 +117,13 @@ impl Space {
         let mut turn = None;
         while now() < deadline {
             if turn.is_some() || throttle.queue.try_lock().is_some() {
+                // The next in turn waits for a search, but not for the commit of a claim.
+                let member = self.preferred_members(claimant)[0];
+                if (1..=self.knowledge(member).candidates.borrow().len())
+                    .contains(&self.ration(member, count))
+                {
+                    turn = None;
+                }
                 let claimed = self.try_claim_for_puts(claimant, count, deadline < now() + LAST_RESORT).await;
                 throttle.note_claim(count, claimed.len());
                 if !claimed.is_empty() {
@@ -126,5 +143,34 @@ impl Space {
             }
         }
         Err(Error::TimedOut("the cleaner to make room"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_host::os::block_on;
+    use tenure_memory::testing::TestNode;
+    use tenure_pool::{Options, Pool, init};
+    use tenure_verbs::Secrets;
+
+    use super::*;
+    use crate::segments::Segments;
+
+    #[test]
+    fn puts_need_no_credit_once_a_node_that_ran_out_has_recovered() {
+        let node = TestNode::start(16 << 20);
+        let (addresses, secrets) = ([node.address().to_string()], Secrets::default());
+        let test = async move {
+            init(&addresses, &secrets, &Options::default(), crate::format_member).await.unwrap();
+            let space = Space::start(Rc::new(Segments::new(Pool::open(&addresses, &secrets).await.unwrap())));
+            let member = space.segments.pool.home(0);
+            space.survey(member, 1).await.unwrap();
+            space.knowledge(member).exhausted_at.set(Some(now()));
+            tenure_host::sleep(Duration::from_millis(60)).await;
+            space.note_gain(0);
+            let claimed = space.try_claim_for_puts(Claimant { partition: 0, epoch: 1 }, 3, false).await;
+            assert_eq!(claimed.len(), 3);
+        };
+        block_on(test).unwrap();
     }
 }
