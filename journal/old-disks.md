@@ -87,3 +87,21 @@ the witnesses, who could reach the keeper all along, may replace a note only by 
 
 Only the last was built. Chance seldom finds the case: with cuts of up to 1.9 s, 5,984 seeds of the old code all passed. The
 `cut-witness` drill fails on its second seed with either the delay or the heir's reading turned off.
+
+## A witness just after another fault
+
+That fix had a cost that nobody had counted. Seed 321005511 of `old-disk` at `22fa644`, one in about 6,000, restarted a memory node
+honestly and rolled it back a second later. The owner could reach a keeper, but was still leaving the notes to the witnesses of the
+run before, and its heir served an old value.
+
+We first blamed the owner's connection to another keeper, which a power cut had left hanging. The note's time gave it away: it
+appeared 1.5 s after the owner had admitted the restart. The first suspect was a fault too, and reading turned up a third. The
+`cut-witness` drill now draws all three, and gives an old value with any one fix turned off.
+
+| What held the witness up | Chosen | Not built |
+|---|---|---|
+| The 1.5 s after a restart | A worker that has lost touch with the member waits only one lease, by when the owners of the run before have spoken | No wait at all, which would let a newcomer's slow renewal shut them out |
+| A hanging connection to the keeper, given up only after 2 s | After a third of a lease it also tries a new one, if the member is silent too | A new connection for every note, which is a thousand handshakes whenever a renewal is slow |
+| Admission waited 1 s for a silent keeper before it objected | A disk that lacks what the worker saw itself is refused without the notes | |
+
+Letting the simulated cluster settle for 2 s before each rollback would have hidden all three.

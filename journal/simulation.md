@@ -89,15 +89,32 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 23 | A planner that was cut off took 3 s to resign | A change for large fleets counted only a failed link, which takes 2 s. It lived for half an hour | recipe `spilled` |
 | 24 | **A key read as absent after a rollback** | Its record had been copied to the rolled-back disk. The marker that it had replaced was valid there, and passed for another key's record | `the_marker_that_a_record_replaced_does_not_pass_for_it`, recipe `spilled-old-disk` |
 | 25 | Two nodes sent clients to each other for ever | The fix for bug 20 also completed moves, in a plan that could not be published because the only memory node was refused | recipe `flipped-bits` |
-| 26 | No planner was ever elected | A flipped bit blanked the dead planner's cell. Its next occupant had a lesser generation, and followers took its beats for the planner's | seed 71601297 at `3b95897` |
-| 27 | Nobody planned for over 5 s | An election landed on a stalled memory node just as its winner was cut off from that node. The old planner stood down, and the winner never learned that it had won | seed 71704657 at `3b95897` |
-| 28 | **Open: an old value was read after a rollback** | Both witnesses were cut from the disk for 516 ms, and a new node's takeover ended half a millisecond after they objected. It refused the disk only 1 s later. The witnesses could reach the other memory node all along, but an heir reads no keeper's note before it serves, and a lost link does not make notes urgent. Those two are the likely cure | seed 73006135 at `3b95897` |
-| 29 | **Open:** a partition stayed damaged after `accept-loss` | Its log broke off on the rolled-back disk, which was not its home. Not traced | seed 70106384 at `3b95897` |
-| 30 | **Open:** after an old disk and `accept-loss`, a segment in use had been freed | Not traced | seed 70210364 at `3b95897` |
-| 31 | **Open:** no error named flipped bits | Not traced. It may be bug 26 | seeds 70107722 and 72708442 at `3b95897` |
+| 26 | No planner was ever elected, so no error named flipped bits | A flipped bit blanked the dead planner's cell. Its next occupant had a lesser generation, and followers took its beats for the planner's | `a_newcomer_in_a_dead_planners_blanked_cell_does_not_pass_for_the_planner` |
+| 27 | Nobody planned for over 5 s | An election landed on a stalled memory node just as its winner was cut off from that node. The old planner stood down, and the winner never learned that it had won | `an_election_that_landed_on_one_member_reaches_the_others_without_its_winner` |
+| 28 | **An old value was read after a rollback** | Both witnesses were cut from the disk during a takeover, and the heir had already replaced the note that they might have added to. See [old-disks.md](old-disks.md#a-witness-that-could-not-reach-the-disk) | drill `cut-witness` |
+| 29 | A partition stayed damaged after `accept-loss` | A worker held it under no lease, so nothing told that worker that it had been mended | `a_damaged_partition_is_let_go_once_it_is_taken_or_mended` |
+| 30 | After an old disk, `tenure check` found a segment in use that was not claimed | The rollback had outlived every witness. The disk was not refused, so `accept-loss` declined to run | drill `unseen-rollback` |
+| 31 | After flipped bits, clients were sent to a dead node for ever | A rival took a damaged partition and died. The plan named the first holder, which still held it and saw nothing to do | the same test as 29 |
+| 32 | `accept-loss` failed beside a running cluster | Heirs took each large partition back before it had been read | drill `contested-mending` |
+| 33 | **`accept-loss` freed live data** | It swept by a checkpoint that it had failed to read, because an heir had replaced it | drill `contested-mending` |
+| 34 | **Live data was freed after `accept-loss`** | An owner woke, and freed what it had judged dead in the lost history | drill `late-free` |
+| 35 | Neither of two lost disks could be accepted | Each run stopped at the other's refusal | drill `two-losses` |
+| 36 | An idle partition wrote 100 checkpoints a second | A segment with only unreadable records left was the best victim of every cycle | drill `rotten-records` |
+| 37 | `tenure check` timed out on that partition, and so did `accept-loss` | It blamed a race whenever the checkpoint had changed. A record that is invalid under two checkpoints is now damage | drill `rotten-records` |
+| 38 | **An old value was read after a restart and then a rollback** | The fix for bug 28 kept the owner from noting the new run for 1.5 s. See [old-disks.md](old-disks.md#a-witness-just-after-another-fault) | drill `cut-witness` |
+| 39 | **The same, with a hanging connection or a silent keeper** | The witness waited for that before it noted or objected | drill `cut-witness` |
 
-Reading the merge for bug 24 showed one more, which no seed has reached and no test covers. An unreadable record
-stands in for older ones with its hash, and overwriting its own key could drop it, leaving the others absent.
+Bugs 26 to 31 were the seven failures of the long run at `3b95897`. Two first guesses about them were wrong. Bug 30 was filed as a
+segment freed while in use, because the check said so; nothing had been freed, and the claim had been rolled back. Bug 31 was
+taken for bug 26, which has the same symptom and did explain seed 70107722.
+
+Any change gives a seed another history, so a seed that passes after a fix shows little. Seed 72708442 (bug 31) was replayed
+on `3b95897` with the fix held back for 4 s. The two traces are the same until 2 s after the last fault; then the holders let go,
+and it passes.
+
+Reading the merge for bug 24 showed one more, which no seed has reached. An unreadable record stands in for older ones with its
+hash, and overwriting its own key could drop it, leaving the others absent
+(`overwriting_an_unreadable_record_does_not_make_a_key_with_its_hash_absent`).
 
 Bug 14 was at first answered by giving those runs 6.5 s. That was the wrong fix, and hid how common it was: with the limit
 back at 5 s, 38 of 4,521 seeds failed.
