@@ -158,6 +158,9 @@ ten minutes each:
 The checker began new histories after `accept-loss` and forgot the writes that were still unanswered. A node had held
 one, and ran it after the new history's first write, as it may. Unanswered writes of the last 8 s are now carried over.
 
+The checker was at fault once more, in seed 352001112 of `old-disk` at `106ce4b`. An unanswered transaction of two `SETNX` found one
+key expired and the other not, as their deadlines required. The search tried only both or neither, and now decides for each key.
+
 Beside those, over 48,000 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. Two failed,
 by bugs 24 and 25.
 

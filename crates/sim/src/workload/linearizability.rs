@@ -303,15 +303,21 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// The states that the steps can lead to. A conditional put may or may not find that a value has expired.
+    /// The states that the steps can lead to. Each cell's conditional put may or may not find that a value has expired.
     fn outcomes(
         &self,
         cells: Cells,
         steps: &[(usize, Step)],
         span: (Duration, Duration),
     ) -> impl Iterator<Item = Cells> {
-        let [kept, expired] = [false, true].map(|expiring| self.apply(cells, steps, span, expiring));
-        kept.into_iter().chain(expired.filter(|_| expired != kept))
+        let conditional = steps.iter().filter(|(_, step)| matches!(step, Step::PutIfAbsent(_)));
+        let undecided = conditional.fold(0, |set, (cell, _)| set | 1 << cell);
+        let mut outcomes = [None; 1 << CELLS];
+        for expiring in (0..outcomes.len()).filter(|set| set & !undecided == 0) {
+            outcomes[expiring] =
+                self.apply(cells, steps, span, expiring).filter(|&next| !outcomes.contains(&Some(next)));
+        }
+        outcomes.into_iter().flatten()
     }
 
     /// Values that nobody read are all alike, so the order of their writes makes no new states.
@@ -319,12 +325,13 @@ impl<'a> Search<'a> {
         Content(if self.places.contains_key(&token) { token } else { GHOST_TOKEN }, 1)
     }
 
+    /// `expiring` has a bit for each cell.
     fn apply(
         &self,
         mut cells: Cells,
         steps: &[(usize, Step)],
         span: (Duration, Duration),
-        expiring: bool,
+        expiring: usize,
     ) -> Option<Cells> {
         let (called, by) = span;
         let wall = |time: Duration| WALL_ORIGIN_MS.saturating_add(time.as_millis() as u64);
@@ -343,7 +350,7 @@ impl<'a> Search<'a> {
                 }
                 Step::Saw(_) | Step::SawLength(_) => return None,
                 Step::Put(token, deadline) => Some(Held { content: self.content_of(token), deadline }),
-                Step::PutIfAbsent(token) if held.is_some() && !(may_expire && expiring) => {
+                Step::PutIfAbsent(token) if held.is_some() && !(may_expire && expiring >> cell & 1 == 1) => {
                     Some(held.filter(|_| !self.places.contains_key(&token))?)
                 }
                 Step::PutIfAbsent(token) => changed(self.content_of(token)),

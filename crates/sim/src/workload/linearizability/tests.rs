@@ -76,3 +76,18 @@ fn a_value_expires_near_its_deadline_and_for_good() {
     assert!(!passes(&[(1, 1, 2, expiring), (1, 60, 61, &[saw(1)])]));
     assert!(!passes(&[(1, 1, 2, expiring), (1, 46, 47, absent), (2, 48, 49, &[saw(1)])]));
 }
+
+#[test]
+fn an_unanswered_transaction_may_find_one_cell_expired_and_another_not() {
+    let until = |token, ms| Step::Put(token, Some(WALL_ORIGIN_MS + ms));
+    let history = |read_at, read: &[Step]| {
+        passes(&[
+            (1, 1, 2, &[until(1, 10), until(2, 50)]),
+            (1, 20, 0, &[Step::PutIfAbsent(3), Step::PutIfAbsent(4)]),
+            (2, read_at, read_at + 1, read),
+        ])
+    };
+    assert!(history(90, &[saw(3), Step::Saw(None)]));
+    assert!(history(90, &[saw(3), saw(4)]));
+    assert!(!history(30, &[saw(3), saw(4)]));
+}
