@@ -13,8 +13,9 @@ use crate::format::place::Segment;
 
 /// With this share of a node free, only segments that are almost dead are cleaned.
 const RELAXED_FREE_SHARE: f32 = 0.12;
-/// With this share free, any garbage is.
-const DESPERATE_FREE_SHARE: f32 = 0.01;
+/// With this share free, any garbage is. It is above the share at which puts are held back, so that they do not
+/// wait for a cleaner that is still passing victims over.
+const DESPERATE_FREE_SHARE: f32 = 0.03;
 const LEAST_LIVE_BAR: f32 = 0.04;
 const MOST_LIVE_BAR: f32 = 0.93;
 /// A victim this many times better than the bar is no accident of sampling, and needs no allowance.
