@@ -1,6 +1,6 @@
 //! Reading a log that another worker wrote, and fencing it.
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use tenure_host::hooks;
 use tenure_pool::{Lane, PartitionId, Swapped};
 
@@ -16,10 +16,6 @@ use crate::segments::{Cursor, Segments};
 
 /// Holds the footer of a segment of 1 KB records.
 const FOOTER_GUESS: usize = 2048;
-/// Half of an open segment is zeros. Looking at a few bytes in each of this many parts shows about where they
-/// begin. One part also holds what an owner usually appends while its partition is being handed over.
-const PARTS: usize = 16;
-const SOUNDING_BYTES: usize = 16;
 
 pub(crate) struct Replay {
     partition: PartitionId,
@@ -30,13 +26,14 @@ pub(crate) struct Replay {
     closed: Vec<(u32, Listing)>,
     open: Vec<Listing>,
     ending: Option<Ending>,
+    /// Not counting the zeros after the marker, which replies leave out.
     pub bytes_read: usize,
 }
 
 /// The end of the log as last read.
 struct Ending {
     marker: Marker,
-    /// The marker, and after it any stray bits that were read.
+    /// The marker, and after it any stray bits that would make every append fail.
     bytes: Vec<u8>,
 }
 
@@ -49,68 +46,50 @@ impl Replay {
 
     /// Reads on to the tail marker. S5: bytes that do not validate are an error, never the end of the log.
     pub async fn advance(&mut self, segments: &Segments) -> Result<(), Error> {
-        let size = segments.geometry.segment_bytes;
+        // A segment that was open a moment ago most likely still is.
         if self.ending.take().is_some() {
-            self.read_records(segments, size.min(self.offset + size / PARTS)).await?;
+            self.read_records(segments).await?;
         }
         while self.ending.is_none() {
             if !self.read_footer(segments).await? {
-                let end = self.likely_end(segments).await?;
-                if !self.read_records(segments, end).await? {
-                    self.read_records(segments, size).await?;
-                }
+                self.read_records(segments).await?;
             }
         }
         Ok(())
     }
 
-    async fn read(&mut self, segments: &Segments, from: usize, end: usize) -> Result<Bytes, Error> {
-        let length = end.saturating_sub(from);
-        self.bytes_read += length;
-        segments.read(self.chain.open().segment.at(from, length), Lane::Bulk).await
-    }
-
     /// False if the segment does not end in one.
     async fn read_footer(&mut self, segments: &Segments) -> Result<bool, Error> {
-        let size = segments.geometry.segment_bytes;
+        let (size, segment) = (segments.geometry.segment_bytes, self.chain.open().segment);
         let mut from = (size - FOOTER_GUESS).max(self.offset);
-        let mut bytes = self.read(segments, from, size).await?;
+        let mut bytes = segments.read(segment.at(from, size), Lane::Bulk).await?;
         let Some(hint) = Footer::hint(&bytes).filter(|hint| (self.offset..size).contains(hint)) else {
             return Ok(false);
         };
         if hint < from {
-            (from, bytes) = (hint, self.read(segments, hint, size).await?);
+            (from, bytes) = (hint, segments.read(segment.at(hint, size), Lane::Bulk).await?);
         }
-        let place = Place::new(self.partition, self.chain.open().segment, hint);
-        Ok(Footer::decode(&bytes[hint - from..], place).map(|footer| self.close(&footer)).is_some())
+        self.bytes_read += bytes.len();
+        let footer = Footer::decode(&bytes[hint - from..], Place::new(self.partition, segment, hint));
+        Ok(footer.map(|footer| self.close(&footer)).is_some())
     }
 
-    /// Only a guess, because values can be zeros too.
-    async fn likely_end(&mut self, segments: &Segments) -> Result<usize, Error> {
-        let (size, segment) = (segments.geometry.segment_bytes, self.chain.open().segment);
-        let offsets = (self.offset..size).step_by(size / PARTS).skip(1);
-        let places: Vec<_> = offsets.map(|offset| segment.at(offset, SOUNDING_BYTES)).collect();
-        let (soundings, _) = segments.read_many(&places, Lane::Bulk).await?;
-        let used = soundings.iter().rposition(|bytes| bytes.iter().any(|&byte| byte != 0));
-        Ok(size.min(self.offset + used.map_or(1, |last| last + 2) * (size / PARTS)))
-    }
-
-    /// Reads the open segment up to `end`. True if that reaches the tail marker or a footer.
-    async fn read_records(&mut self, segments: &Segments, end: usize) -> Result<bool, Error> {
+    /// Reads the rest of the segment, which ends in the tail marker or a footer.
+    async fn read_records(&mut self, segments: &Segments) -> Result<(), Error> {
         let (partition, segment, from) = (self.partition, self.chain.open().segment, self.offset);
-        let bytes = self.read(segments, from, end).await?;
+        let bytes = segments.read(segment.at(from, segments.geometry.segment_bytes), Lane::Bulk).await?;
         let place = |offset| Place::new(partition, segment, offset);
         for (offset, record) in record::walk(&bytes, from, place) {
             let rest = &bytes[offset - from..];
             if let Some(marker) = record.as_marker() {
                 let used = rest.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
                 self.ending = Some(Ending { marker, bytes: rest[..used.max(MARKER_BYTES)].to_vec() });
-                return Ok(true);
+                return Ok(());
             }
             if let Some(footer) = Footer::decode(rest, place(offset)) {
                 hooks::probe("replay: a segment was closed while it was being read");
                 self.close(&footer);
-                return Ok(true);
+                return Ok(());
             }
             if !matches!(record.head.kind, Kind::Value | Kind::Tombstone) {
                 break;
@@ -120,9 +99,7 @@ impl Replay {
             let review_at_ms = &mut self.chain.open().review_at_ms;
             *review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
             self.offset = offset + record.length();
-        }
-        if end < segments.geometry.segment_bytes {
-            return Ok(false);
+            self.bytes_read += record.length();
         }
         Err(Error::damaged_on(
             segment.member,
@@ -138,7 +115,6 @@ impl Replay {
         self.chain.open().review_at_ms = footer.earliest_deadline_ms;
         self.chain.push(footer.next);
         self.open.clear();
-        self.ending = None;
         (self.start, self.offset) = (HEADER_BYTES, HEADER_BYTES);
     }
 
@@ -150,11 +126,9 @@ impl Replay {
     }
 
     /// S14, step 3: replaces the tail marker, so that no append of an earlier epoch can follow it.
-    ///
-    /// The CAS covers the rest of the segment, so it also clears any stray bits that would make appends fail.
     pub async fn fence(&mut self, segments: &Segments, epoch: u32) -> Result<Cursor, Error> {
-        let size = segments.geometry.segment_bytes;
         loop {
+            // If the log has grown since it was read, the CAS fails.
             let Some(ending) = &self.ending else {
                 self.advance(segments).await?;
                 continue;
@@ -171,7 +145,7 @@ impl Replay {
             let mut marker = BytesMut::new();
             let cursor = found.advance(self.partition, epoch, &mut marker);
             let (member, address) = (found.segment.member, segments.address(found.segment, found.offset));
-            let length = (size - found.offset) as u32;
+            let length = ending.bytes.len() as u32;
             match segments
                 .pool
                 .swap(member, Lane::Request, address, length, &ending.bytes, marker.freeze())
@@ -181,10 +155,6 @@ impl Replay {
                 _ => hooks::probe("replay: the log grew before it was fenced"),
             }
             self.advance(segments).await?;
-            if self.ending.take_if(|ending| ending.marker.stamp == found.marker.stamp).is_some() {
-                hooks::probe("replay: stray bits lay far behind the marker");
-                self.read_records(segments, size).await?;
-            }
         }
     }
 

@@ -71,7 +71,7 @@ fn overwriting_an_unreadable_record_does_not_make_a_key_with_its_hash_absent() {
 }
 
 #[test]
-fn an_heir_reads_past_values_of_zeros_and_clears_stray_bits_that_it_did_not_read() {
+fn an_heir_reads_past_values_of_zeros_and_clears_stray_bits_far_behind_the_marker() {
     with_pool(100, 1, async |rig| {
         let first = rig.owner(0, 1 << 20).await;
         first.set(0, Some(vec![0; 1900])).await.unwrap();
