@@ -13,6 +13,7 @@ fn random_commands_and_transactions_get_valkeys_replies() {
     // A move aborts a watched transaction, and a lone partition never moves.
     let (mut cluster, valkey) = (Cluster::start(1), Valkey::start(&["--databases", "1"]));
     let owner = Client::connect(cluster.fleet.compute_addresses()[0]).unwrap().slots().unwrap()[0].owner;
+    assert_ne!(owner, cluster.fleet.compute_addresses()[2], "the any-key port would forward nothing");
     for seed in 0..12 {
         // Some seeds are served where they arrive, and the rest are forwarded.
         let mut ours = if seed % 4 < 2 { Connection::open(owner) } else { cluster.connect() };
