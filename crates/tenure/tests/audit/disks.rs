@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use tenure_audit::{Options, Outcome, Record, Reply};
+use tenure_audit::{Options, Outcome, Record, Reply, slot, tag};
 use tenure_fleet::NodeId::{Compute, Memory};
 
 use crate::trial::*;
@@ -91,6 +91,63 @@ fn an_empty_disk_is_never_served_until_its_loss_is_accepted() {
 #[test]
 fn an_old_copy_is_never_served_until_its_loss_is_accepted() {
     return_with_wrong_disk(false);
+}
+
+/// The pool has room, so each partition lies wholly on its home, and only those of the lost member may change.
+#[test]
+fn accepting_a_loss_under_load_and_beside_crashes_spares_the_other_members_keys() {
+    for round in rounds(2) {
+        let mut trial = Trial::start(4, |config| {
+            (config.memory_nodes, config.memory_bytes) = (4, 128 * MIB);
+            config.init_flags = vec!["--partitions".into(), "32".into()];
+        });
+        let member = rand::random_range(0..4);
+        let (node, disk) = (Memory(member), trial.fleet.data_directory(Memory(member)));
+        let expect_refusal = |options: &mut Options| {
+            options.largest_value = 40_000;
+            options.expected_errors.push(format!("memory node {member} "));
+        };
+        let mut recording = trial.record(expect_refusal);
+        let (began, old) = (recording.now(), trial.path().join("old-disk"));
+        trial.fleet.kill(node).unwrap();
+        if round % 2 == 0 {
+            copy_disk(&disk, &old)
+        } else {
+            fs::create_dir(&old).unwrap()
+        }
+        trial.fleet.restart(node).unwrap();
+        await_service(&recording);
+        // The other members' notes trail by up to 1.5 s.
+        thread::sleep(Duration::from_secs(2));
+        trial.fleet.kill(node).unwrap();
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(&old, &disk).unwrap();
+        trial.fleet.restart(node).unwrap();
+        until("the disk is refused", || trial.status()["memory_nodes"][member]["state"] == "refused");
+
+        let (sleeper, victim) = (Compute(0), Compute(1));
+        trial.fleet.freeze(sleeper).unwrap();
+        let arguments = ["accept-loss", "--member", &member.to_string(), "--pool", &trial.fleet.pool()];
+        let mut command = Command::new(TENURE).args(arguments).spawn().unwrap();
+        sleep_up_to(1000);
+        trial.fleet.restart(victim).unwrap();
+        assert!(command.wait().unwrap().success());
+        let accepted = recording.now();
+        trial.fleet.thaw(sleeper).unwrap();
+        recording.note_outage(began);
+        // The lost member's partitions begin a new history, which must keep every promise.
+        let afterwards = trial.record(expect_refusal);
+        await_service(&recording);
+        trial.fleet.restart(Compute(2)).unwrap();
+        await_service(&afterwards);
+
+        let mut record = recording.finish();
+        let seed = record.seed;
+        record.operations.retain(|operation| usize::from(slot(&tag(seed, operation.group))) / 4096 != member);
+        assert!(record.operations.iter().any(|operation| operation.sent > accepted));
+        trial.uphold(&record);
+        trial.judge(afterwards);
+    }
 }
 
 /// The limit of one copy, and proof that the audit notices lost writes in a real cluster.

@@ -12,6 +12,7 @@ mod members;
 mod overload;
 mod owners;
 mod placement;
+mod readers;
 mod relays;
 mod restarts;
 mod sizes;

@@ -1,10 +1,11 @@
-//! Memory nodes that join the pool, or change their address, under load.
+//! Memory nodes that join the pool, change their address, or are one of many, under load.
 
 use std::fs;
 
 use tenure_audit::Reply;
-use tenure_fleet::NodeId::{self, Compute};
+use tenure_fleet::NodeId::{self, Compute, Memory};
 
+use crate::faults::Fault;
 use crate::trial::*;
 
 fn announce(trial: &Trial, action: &str, node: NodeId) {
@@ -47,5 +48,30 @@ fn a_member_that_was_added_takes_data_and_keeps_it_through_a_move() {
     for key in keys {
         assert!(trial.call(&["GET", &key.to_string()]) == Reply::Bulk(value(key).into()), "{key} was lost");
     }
+    trial.judge(recording);
+}
+
+/// Workers after the 64th beat on memory nodes after the third, and 128 partitions do not divide by seven.
+#[test]
+#[ignore = "needs eight cores; scripts/audit.sh runs it"]
+fn eighty_workers_on_seven_members_survive_faults_of_both_kinds() {
+    let mut trial = Trial::start(8, |config| {
+        (config.memory_nodes, config.memory_bytes) = (7, 48 * MIB);
+        (config.threads, config.cache_bytes, config.cuttable_links) = (10, 4 * MIB, true);
+        config.init_flags = vec!["--partitions".into(), "128".into()];
+    });
+    trial.settle();
+    let mut recording = trial.record(|options| options.largest_value = 40_000);
+    for (turn, fault) in Fault::shuffled(1).into_iter().enumerate() {
+        let (member, began) = (Memory((3 + turn) % 7), recording.now());
+        trial.fleet.kill(member).unwrap();
+        sleep_up_to(1500);
+        trial.fleet.restart(member).unwrap();
+        until("it listens", || std::net::TcpStream::connect(trial.address(member)).is_ok());
+        recording.note_outage(began);
+        fault.strike(&mut trial, Compute(7 - turn % 8), &recording);
+        await_service(&recording);
+    }
+    trial.settle();
     trial.judge(recording);
 }

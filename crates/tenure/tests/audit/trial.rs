@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -73,15 +74,19 @@ impl Trial {
     /// Ends the recording, which must show every promise kept and leave a sound pool.
     pub fn judge(&mut self, recording: Recording) -> Record {
         let record = recording.finish();
-        let verdict = tenure_audit::check(&record);
-        println!("{}: seed {}: {verdict}", thread::current().name().unwrap(), record.seed);
-        if !verdict.violations.is_empty() {
-            self.fail(&record, "a promise was broken");
-        }
+        self.uphold(&record);
         assert_eq!(self.fleet.crashed(), []);
         let check = self.operate(&["check"]);
         assert!(check.status.success(), "{check:?}");
         record
+    }
+
+    pub fn uphold(&self, record: &Record) {
+        let verdict = tenure_audit::check(record);
+        println!("{}: seed {}: {verdict}", thread::current().name().unwrap(), record.seed);
+        if !verdict.violations.is_empty() {
+            self.fail(record, "a promise was broken");
+        }
     }
 
     pub fn fail(&self, record: &Record, reason: &str) -> ! {
@@ -156,6 +161,15 @@ impl Trial {
         let port = Port::reserve(0).unwrap();
         self.fleet.add_compute_with(&["--any-key-listen", &port.address.to_string()]).unwrap();
         port
+    }
+}
+
+/// Ends a test's threads, even if it panics.
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
     }
 }
 
