@@ -15,7 +15,7 @@ must find free segments, know how full each memory node is, and clean hard enoug
 | **Sample segment headers** | Noisy. Chosen, because the same reads also find free segments and orphans. |
 
 These were weighed on paper. Each claim pays for 12 header reads, which is about 0.1 verbs a put of 1 KB. A worker sets its
-bar for victims from the free share that it sees: almost dead segments only with 12% free, anything with 1%.
+bar for victims from the free share that it sees: almost dead segments only with 12% free, anything with 3%.
 
 ## What failed
 
@@ -62,6 +62,62 @@ that overwrite a few keys, so that cleaning never stops gaining.
 
 The pool took as many puts before its first `OOM`, within 0.2%. A worker first forgot the verdict after 0.9 s, and clients
 that went from one worker to another then waited the full time at each. It now remembers for 3 s.
+
+## Puts that waited for nothing
+
+With half the requests writes, a saturated cluster used 1.7 of its four cores, and p99 was 300 ms. That is how long puts
+wait for cleaning that has stopped gaining. A memory node that had run out counted as tight for a second, so puts needed
+credit. But space came back within milliseconds, the bar relaxed, and no cycle earned any.
+
+We had suspected the cleaner's speed and the swings of its bar, and had built eight changes at once. Switching them off one
+at a time showed that this one line was nearly all the gain. They are in `experiments/cleaning-variants.patch`. Each row
+below adds to the one above. One run each, on a busy machine, at 67% fill unless stated:
+
+```sh
+tenure bench steady --keys 250k --closed 4k --duration 5s --server-cores 4 --compute 3 --memory 2 --writes 50%
+```
+
+| Change | Half writes, a second | GET p99 | Uniform, all writes | Half writes, 80% fill |
+|---|---|---|---|---|
+| None | 250k | 293 ms | 118k | 106k |
+| **Tight only while it is so** (`TIGHT`) | 778k | 30 ms | 238k | 279k |
+| **No queue behind a claim's commit; own frees first** (`TURN`, `CAND`) | 880k | 14 ms | 359k | 315k |
+| A bar that follows the estimate slowly (`LEVEL`) | 899k | 12 ms | 369k | 370k |
+| Up to 12 cycles at once, from 9% free (`HASTE`) | 954k | 10 ms | 364k | 370k |
+| Claims for the next batch in this one's commit; credit for each node, and less of it (`SPARES`, `CREDIT`, `SHARE`) | 914k | 13 ms | 362k | 321k |
+
+We kept the two in bold. Runs of one build differ by 10% or more, which covers most of the rest. `HASTE` did add about a
+sixth at 80% fill in two more pairs, but triples the memory that cycles may hold. `LEVEL` wrote no fewer bytes at a steady
+rate. Holding puts only while a cycle runs (`IDLE`), and waking the cleaner sooner (`WAKE`), gave no gain that repeated.
+
+When the machine was so busy that a write took 10 ms, the gain was smaller: 259k to 287k before and 409k to 432k after, in
+three runs each. Profiles of this row and of 32 B values were then flat: no function of ours took over 2%.
+
+## Latency at 80% fill
+
+Puts were held from 2% free, and the bar reached its top only just below that. A pool at 80% fill needs almost the top, so it
+settled where puts are held, and often ran out. The bar's scale now ends at 3%, not 1%. Each pair ran at the same time on an
+overloaded machine, with 1 million keys and 40,000 puts a second, so compare only within a row.
+
+| Fill and keys | SET p99, at 1% | At 3% | Bytes a byte, at 1% | At 3% |
+|---|---|---|---|---|
+| 67%, Zipf | 11 ms | 11 ms | 1.85 | 1.90 |
+| 80%, Zipf | 444 ms | 40 ms | 3.53 | 3.39 |
+| 80%, uniform | 477 ms | 62 ms | 5.97 | 6.00 |
+
+The smallest pools pay more. Four nodes of 16 MiB, 75% full, under 5,000 uniform puts a second, went from 6.2 bytes a byte to
+9.0, and from a p99 of 107 ms to 57 ms.
+
+Holding puts later instead (`HOLD`, from 1% or 0.5%) did not help under uniform writes: the node ran out anyway.
+
+## Uniform overwrites cost more than 2 bytes a byte
+
+They cost about 2.5 at 67% fill, and we found no setting that lowers it. By the usual model of greedy cleaning, the cost is
+1.8 when 68% of the space in use is live, 2.0 at 72% and 2.5 at 78%. Free segments, the reserve, open segments, headers and
+the index would all have to fit in a fourteenth of the pool, and rewriting the index would have to be free.
+
+In one simultaneous run with 400,000 keys, where the cost was 2.72, ignoring age gave 2.78. Keeping less free (a scale from
+7% to 2%) gave 3.12, the opposite of what we expected, and long waits for puts.
 
 ## Expiry
 
