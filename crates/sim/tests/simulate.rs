@@ -10,7 +10,7 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 30] = [
+const SABOTAGES: [&str; 31] = [
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -20,6 +20,7 @@ const SABOTAGES: [&str; 30] = [
     "S5.root",
     "S5.resolve",
     "S6.load",
+    "S6.overtaken",
     "S7.pointer",
     "S8.generation",
     "S9.boot",

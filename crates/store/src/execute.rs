@@ -16,8 +16,8 @@ use crate::stats::count;
 use crate::tenancy::{Book, Finished, Tenancy};
 use crate::{Access, Operation, Refusal};
 
-/// A shorter value costs less to copy into a reply than to send as a piece of its own.
-const SHORTEST_SHARED_VALUE: usize = 16 << 10;
+/// A shorter value costs less to copy into a reply than to send as a piece of its own. Nor is it dear to load.
+const LONG_VALUE_BYTES: usize = 16 << 10;
 
 /// The batch that a job's answer depends on (S4).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,7 @@ enum State<'a> {
     /// With the batch that wrote it, if that is not committed yet.
     Known(Option<Entry<'a>>, Dependency),
     /// The committed value of a key that has a pending write.
-    Outgoing(Entry<'a>),
+    Outgoing(Option<Entry<'a>>),
     Unreadable(&'a Error),
     Missing,
 }
@@ -101,12 +101,11 @@ impl<O: Operation> Tenancy<O> {
             if job.access != Access::Overwrite && job.is_first(number) && job.refusal.is_none() {
                 // A lone read need not wait for other sessions' writes: it takes effect before them.
                 let may_precede = job.access == Access::Read && key_count == 1 && earlier == Dependency::None;
-                let precedes = |entry: &Entry<'_>| may_precede && !has_expired(entry);
-                match self.state(book, cached, hash, job.work.key(number), precedes) {
+                match self.state(book, cached, hash, job.work.key(number), may_precede, has_expired) {
                     State::Known(entry, written_by) => {
                         (stored.entry, dependency) = (entry, dependency.max(written_by))
                     }
-                    State::Outgoing(entry) => *stored = Stored { entry: Some(entry), identity: None },
+                    State::Outgoing(entry) => *stored = Stored { entry, identity: None },
                     State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
                     State::Missing => missing.push(number as u32),
                 }
@@ -147,25 +146,33 @@ impl<O: Operation> Tenancy<O> {
         cached: Cached<'a>,
         hash: KeyHash,
         key: &[u8],
-        precedes: impl Fn(&Entry<'_>) -> bool,
+        may_precede: bool,
+        has_expired: impl Fn(&Entry<'_>) -> bool,
     ) -> State<'a> {
         let cached = || match cached {
             Cached::Seen(entry) => entry,
             Cached::In(values) => values.peek(self.number, hash.full, key),
         };
-        let staged = book.staged.find(hash, key).map(|write| (write, Dependency::Staged));
-        if let Some((write, batch)) =
-            staged.or_else(|| Some((book.flying.find(hash, key)?, Dependency::Flying)))
-        {
-            return match cached().filter(precedes) {
-                Some(entry) => State::Outgoing(entry),
-                None => State::Known(write.value.as_ref().map(entry_of), batch),
-            };
-        }
-        match book.lines.loaded(hash, key) {
+        let committed = match book.lines.loaded(hash, key) {
             Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),
             Some(Err(error)) => State::Unreadable(error),
             None => cached().map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
+        };
+        let staged = book.staged.find(hash, key).map(|write| (write, Dependency::Staged));
+        let flying = || Some((book.flying.find(hash, key)?, Dependency::Flying));
+        let Some((write, batch)) = staged.or_else(flying) else { return committed };
+        let pending = write.value.as_ref().map(entry_of);
+        match committed {
+            State::Known(entry, _) if may_precede && !entry.as_ref().is_some_and(has_expired) => {
+                State::Outgoing(entry)
+            }
+            // A load is far quicker than a sync, and all the replies behind this one would wait too.
+            State::Missing
+                if may_precede && pending.is_none_or(|entry| entry.value.len() < LONG_VALUE_BYTES) =>
+            {
+                State::Missing
+            }
+            _ => State::Known(pending, batch),
         }
     }
 
@@ -227,7 +234,7 @@ impl<O: Operation> Tenancy<O> {
 
 #[inline]
 fn is_worth_sharing(value: &[u8]) -> bool {
-    value.len() >= SHORTEST_SHARED_VALUE || hooks::provoke("store: share a short value")
+    value.len() >= LONG_VALUE_BYTES || hooks::provoke("store: share a short value")
 }
 
 impl<O: Operation> Book<O> {

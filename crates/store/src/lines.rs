@@ -3,9 +3,9 @@
 //! A job stands in the line of each of its keys, and runs when it is first in all of them. It joins them all
 //! at once, so there is no deadlock.
 //!
-//! S6: a load starts only when its key has no pending write, and no job on that key runs until it ends. So
-//! the index points at the loaded value for the whole time: every job in the line may share it, and it may
-//! enter the cache.
+//! S6: no job on a key runs until its load ends, so only a write that was already pending can change it. If one
+//! commits, it gives the line its value and the load counts for nothing. Otherwise the index points at the loaded
+//! value for the whole time: every job in the line may share it, and it may enter the cache.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -95,6 +95,12 @@ impl<O: Operation> Lines<O> {
     pub fn key_of(&self, line: usize) -> (&[u8], KeyHash) {
         let line = &self.lines[line];
         (&line.key, line.hash)
+    }
+
+    /// Whether a write has committed since this line's load began.
+    #[inline]
+    pub fn is_overtaken(&self, line: usize) -> bool {
+        self.lines[line].loaded.is_some() && !hooks::sabotaged("S6.overtaken")
     }
 
     pub fn is_awaited(&self, line: usize) -> bool {
@@ -280,8 +286,12 @@ impl<O: Operation> Tenancy<O> {
             if loaded.is_some() {
                 book.obstacle = None;
             }
-            let this = &mut book.lines.lines[line];
-            (this.loading, this.loaded) = (false, loaded);
+            if book.lines.is_overtaken(line) {
+                hooks::probe("store: a write committed while its key was being loaded");
+            } else {
+                book.lines.lines[line].loaded = loaded;
+            }
+            book.lines.lines[line].loading = false;
             self.advance(partition, book, line, finished);
         });
     }

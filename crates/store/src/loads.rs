@@ -159,7 +159,8 @@ impl<O: Operation> Load<O> {
         let (cache, counters) = (&mut *tenancy.shared.cache.borrow_mut(), &tenancy.shared.counters);
         let found_bytes = found.value.as_ref().map(|value| (key.len() + value.bytes.len()) as u32);
         cache.split.record(hash.full, found_bytes, found.served);
-        if let Some(value) = found.value.as_ref().filter(|_| tenancy.serving().is_some()) {
+        let is_current = tenancy.serving().is_some() && !book.lines.is_overtaken(self.line);
+        if let Some(value) = found.value.as_ref().filter(|_| is_current) {
             cache.values.offer(tenancy.number, hash.full, key, entry_of(value));
         }
         count(&counters.read_verbs, found.verbs);

@@ -297,3 +297,15 @@ fn a_damaged_partition_is_let_go_once_it_is_taken_or_mended() {
         assert_eq!(heir.get(0).await, Ok(vec![Some(b"kept".to_vec())]));
     });
 }
+
+#[test]
+fn an_uncached_read_waits_only_for_its_own_sessions_write() {
+    with_pool(100, 1, async |rig| {
+        let owner = rig.owner(0, 0).await;
+        let (written, own) = (owner.set(1, Some(vec![7])), owner.get(1));
+        owner.session.set(2);
+        assert_eq!(owner.get(1).await, Ok(vec![None]));
+        assert_eq!(join(written, own).await, (Ok(Vec::new()), Ok(vec![Some(vec![7])])));
+        assert_eq!(owner.get(1).await, Ok(vec![Some(vec![7])]));
+    });
+}

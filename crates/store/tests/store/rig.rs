@@ -1,5 +1,6 @@
 //! Real memory nodes, and stores that run closures as operations.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ pub type Values = Vec<Option<Vec<u8>>>;
 pub struct Step {
     keys: Vec<Vec<u8>>,
     access: Access,
+    session: u64,
     action: Box<dyn Fn(&mut Keys<'_>) -> Values>,
     seen: Values,
     reply: oneshot::Sender<Result<Values, Outcome>>,
@@ -37,7 +39,7 @@ impl Operation for Step {
     }
 
     fn session(&self) -> u64 {
-        1
+        self.session
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
@@ -90,6 +92,7 @@ impl Rig {
         Worker {
             pool: pool.clone(),
             store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
+            session: Cell::new(1),
             partitions: self.partitions,
         }
     }
@@ -122,6 +125,8 @@ pub async fn eventually(what: &str, condition: impl AsyncFn() -> bool) {
 pub struct Worker {
     pub pool: Pool,
     pub store: Store<Step>,
+    /// Of the operations that are submitted next.
+    pub session: Cell<u64>,
     partitions: PartitionId,
 }
 
@@ -136,8 +141,17 @@ impl Worker {
         let (reply, outcome) = oneshot::channel();
         let partition = (keys[0] % u32::from(self.partitions)) as PartitionId;
         let keys = keys.iter().map(|key| format!("key:{key}").into_bytes()).collect();
-        self.store
-            .submit(partition, Step { keys, access, action: Box::new(action), seen: Vec::new(), reply });
+        self.store.submit(
+            partition,
+            Step {
+                keys,
+                access,
+                session: self.session.get(),
+                action: Box::new(action),
+                seen: Vec::new(),
+                reply,
+            },
+        );
         async { outcome.await.unwrap() }
     }
 
