@@ -86,7 +86,11 @@ impl Pool {
         if member.excused.get() {
             return Ok(());
         }
-        let own_entry = Entry::decode(&own_entry).ok_or_else(|| member.refused(Refusal::Damaged))?;
+        let Some(own_entry) = Entry::decode(&own_entry) else {
+            // A new disk has no directory until `accept-loss` is nearly done.
+            let is_new = member.entry.borrow().disk != link.greeting().disk;
+            return Err(member.refused(if is_new { Refusal::WrongDisk } else { Refusal::Damaged }));
+        };
         let history = History::of(link, own_entry.incarnation);
         self.learn(member.id, own_entry);
         let entry = member.entry.borrow().clone();

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 
+use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
 
 #[derive(clap::Args)]
@@ -13,11 +14,15 @@ pub struct Args {
     /// The new memory node, already running on an empty directory
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     address: String,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 pub fn run(args: Args) -> Result<()> {
     args.pool.with_pool(async move |pool| {
-        let member = tenure_pool::add_member(&pool, &args.address, tenure_partition::format_member).await?;
+        let add =
+            async || tenure_pool::add_member(&pool, &args.address, tenure_partition::format_member).await;
+        let member = args.patience.retry(add).await?;
         Ok(writeln!(io::stdout(), "Added {} as memory node {member}.", args.address)?)
     })
 }

@@ -4,12 +4,10 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tenure_host::{now, sleep};
-use tenure_pool::{AdminError, Options};
+use tenure_pool::Options;
 
+use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
-
-const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,9 +28,8 @@ pub struct Args {
     /// The bits of each key's hash that the index keeps [default: 20 to 32, by partition size]
     #[arg(long, value_name = "N")]
     hash_bits: Option<u32>,
-    /// How long to wait for memory nodes that are still starting
-    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
-    wait: Duration,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -51,18 +48,9 @@ pub fn run(args: Args) -> Result<()> {
     };
     let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
     let layout = tls.block_on(async move {
-        let (deadline, mut told) = (now() + args.wait, false);
-        loop {
-            match tenure_pool::init(&addresses, &secrets, &options, tenure_partition::format_member).await {
-                Err(error @ AdminError::Unreachable { .. }) if now() < deadline => {
-                    if !std::mem::replace(&mut told, true) {
-                        tracing::info!("waiting: {error}");
-                    }
-                    sleep(RETRY).await;
-                }
-                outcome => return outcome,
-            }
-        }
+        let init =
+            async || tenure_pool::init(&addresses, &secrets, &options, tenure_partition::format_member).await;
+        args.patience.retry(init).await
     })??;
     Ok(writeln!(io::stdout(), "Initialised a pool of {} memory nodes: {layout:?}.", layout.founders)?)
 }

@@ -8,6 +8,7 @@ mod dev;
 mod init;
 mod memory;
 mod move_memory;
+mod patience;
 mod status;
 mod top;
 

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 
+use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
 
 #[derive(clap::Args)]
@@ -13,12 +14,15 @@ pub struct Args {
     /// Where the memory node is now running. Its disk says which member it is
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     address: String,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
     args.pool.pool.push(args.address.clone());
     args.pool.with_pool(async move |pool| {
-        let member = tenure_pool::set_address(&pool, &args.address).await?;
+        let member =
+            args.patience.retry(async || tenure_pool::set_address(&pool, &args.address).await).await?;
         Ok(writeln!(io::stdout(), "Memory node {member} is now at {}.", args.address)?)
     })
 }

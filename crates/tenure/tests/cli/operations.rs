@@ -79,7 +79,6 @@ fn a_memory_node_can_restart_at_a_new_address() {
     write_keys(seed, "before");
     fleet.kill(Memory(0)).unwrap();
     let _moved = Tenure::start(&memory_line(elsewhere.address, &fleet.data_directory(Memory(0))));
-    eventually("the memory node", || Client::connect(elsewhere.address).ok());
     succeeds(&format!("move-memory --pool {} --address {}", fleet.pool(), elsewhere.address));
     check_keys(seed, "before");
     write_keys(seed, "after");
