@@ -164,6 +164,17 @@ key expired and the other not, as their deadlines required. The search tried onl
 Beside those, over 48,000 seeds ran under single recipes, mostly `aftershock` and those that damage a disk. Two failed,
 by bugs 24 and 25.
 
+Before release 0.2.0, these ran on a changing tree. About two thirds were under single recipes, mostly those that damage a disk.
+
+| Commits | Seeds | Failures |
+|---|---|---|
+| 22fa644, with and without a second lost disk | 54,413 | Bugs 36 and 37 in one seed, and bug 38 |
+| After those fixes, up to eba6ef9 | 147,463 | One, which was the checker's fault |
+| a719ad2 to 9f51ac4 | 81,341 | None |
+
+Few seeds reach a cell that beats at an outpost. So 6,142 more ran with blocks of two cells and four or five memory nodes, and
+all passed.
+
 ## The model check
 
 The first model had explicit lease renewals, and did not finish in a minute. Assuming the worst case, that every
