@@ -10,10 +10,11 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 31] = [
+const SABOTAGES: [&str; 32] = [
     "S1.mismatch",
     "S2",
     "S3.append",
+    "S4.half",
     "S4.lease",
     "S4.refused",
     "S5.place",

@@ -88,28 +88,39 @@ impl<O: Operation> Tenancy<O> {
         let key_count = job.hashes.len();
         per_key!(let stored = [Stored::default(); key_count]);
         per_key!(let changes = [Change::None; key_count]);
-        let (mut dependency, mut missing, now_ms) = (Dependency::None, Missing::new(), OnceCell::new());
+        let (mut missing, now_ms) = (Missing::new(), OnceCell::new());
+        let earlier = job.hashes.iter().map(|&hash| book.last_involving(job.session, hash));
+        let mut dependency = earlier.fold(Dependency::None, Ord::max);
         let has_expired = |entry: &Entry<'_>| {
             entry
                 .deadline_ms
                 .is_some_and(|deadline_ms| deadline_ms <= *now_ms.get_or_init(tenure_host::wall_ms))
         };
-        for (number, (&hash, stored)) in job.hashes.iter().zip(&mut *stored).enumerate() {
-            let earlier = book.last_involving(job.session, hash);
-            dependency = dependency.max(earlier);
-            stored.identity = Some(self.identity(hash));
-            if job.access != Access::Overwrite && job.is_first(number) && job.refusal.is_none() {
-                // A lone read need not wait for other sessions' writes: it takes effect before them.
-                let may_precede = job.access == Access::Read && key_count == 1 && earlier == Dependency::None;
-                match self.state(book, cached, hash, job.work.key(number), may_precede, has_expired) {
-                    State::Known(entry, written_by) => {
-                        (stored.entry, dependency) = (entry, dependency.max(written_by))
+        // A read need not wait for other sessions' writes: it takes effect before them.
+        let mut may_precede = job.access == Access::Read && dependency == Dependency::None;
+        loop {
+            for (number, (&hash, stored)) in job.hashes.iter().zip(&mut *stored).enumerate() {
+                stored.identity = Some(self.identity(hash));
+                if job.access != Access::Overwrite && job.is_first(number) && job.refusal.is_none() {
+                    match self.state(book, cached, hash, job.work.key(number), may_precede, has_expired) {
+                        State::Known(entry, written_by) => {
+                            (stored.entry, dependency) = (entry, dependency.max(written_by))
+                        }
+                        State::Outgoing(entry) => *stored = Stored { entry, identity: None },
+                        State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
+                        State::Missing => missing.push(number as u32),
                     }
-                    State::Outgoing(entry) => *stored = Stored { entry, identity: None },
-                    State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
-                    State::Missing => missing.push(number as u32),
                 }
             }
+            // S4: it sees the pending writes of all its keys or of none, or it could see half an `MSET`. A key's
+            // expiry counts as the newest of them, since a pending transaction may have found that key alive.
+            let follows_a_write = dependency != Dependency::None
+                || stored.iter().any(|stored| stored.entry.as_ref().is_some_and(has_expired));
+            if !(may_precede && follows_a_write) || hooks::sabotaged("S4.half") {
+                break;
+            }
+            hooks::probe("store: a read could not precede a pending write");
+            (may_precede, missing) = (false, Missing::new());
         }
         if job.refusal.is_some() {
             return Ok(dependency);

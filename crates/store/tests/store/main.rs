@@ -309,3 +309,24 @@ fn an_uncached_read_waits_only_for_its_own_sessions_write() {
         assert_eq!(owner.get(1).await, Ok(vec![Some(vec![7])]));
     });
 }
+
+#[test]
+fn a_read_that_finds_a_key_expired_follows_the_pending_writes_of_its_others() {
+    with_pool(100, 1, async |rig| {
+        let owner = rig.owner(0, 1 << 20).await;
+        let get_both = |keys| {
+            owner.run(keys, Access::Read, |keys| [0, 1].map(|key| Some(keys.get(key)?.value.to_vec())).into())
+        };
+        let put_expired = owner.run(&[0], Access::Overwrite, |keys| {
+            keys.put(0, 0, Some(1), vec![1].into());
+            Vec::new()
+        });
+        put_expired.await.unwrap();
+        let written = join(owner.set(1, Some(vec![7])), owner.set(2, Some(vec![7])));
+        owner.session.set(2);
+        let (beside_expired, beside_absent) = (get_both(&[0, 1]), get_both(&[2, 3]));
+        assert_eq!(beside_expired.await, Ok(vec![None, Some(vec![7])]));
+        assert_eq!(beside_absent.await, Ok(vec![None, None]));
+        assert_eq!(written.await, (Ok(Vec::new()), Ok(Vec::new())));
+    });
+}
