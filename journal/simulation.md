@@ -170,7 +170,7 @@ Before release 0.2.0, these ran on a changing tree. About two thirds were under 
 |---|---|---|
 | 22fa644, with and without a second lost disk | 54,413 | Bugs 36 and 37 in one seed, and bug 38 |
 | After those fixes, up to eba6ef9 | 147,463 | One, which was the checker's fault |
-| a719ad2 to 9f51ac4 | 81,341 | None |
+| a719ad2 to bd1c961 | 125,717 | None |
 
 Few seeds reach a cell that beats at an outpost. So 6,142 more ran with blocks of two cells and four or five memory nodes, and
 all passed.
