@@ -1,4 +1,4 @@
-//! Long values that are replaced, and whose space is reused, while slow clients are still reading them.
+//! Values that are replaced while they are on their way from the pool, or to a slow client.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tenure_audit::{Connection, Reply, is_retry_hint};
+use tenure_audit::{Connection, Reply, Role, is_retry_hint};
 
 use crate::faults::Fault;
 use crate::trial::*;
@@ -122,4 +122,26 @@ fn slow_readers_get_whole_and_fresh_long_values_while_they_are_overwritten() {
         let version = u64::from_le_bytes(*bytes.first_chunk().unwrap());
         assert!(version >= versions.known.load(SeqCst) && bytes == value(key, version), "{key} is wrong");
     }
+}
+
+/// The caches hold next to nothing and the pool is far away, so loads and writes of one key often overlap.
+#[test]
+fn uncached_keys_stay_linearizable_while_many_clients_write_them() {
+    let mut trial = Trial::start(3, |config| {
+        (config.cache_bytes, config.cuttable_links) = (64 << 10, true);
+        config.memory_flags = ["--delay", "3ms"].map(String::from).into();
+    });
+    trial.settle();
+    let recording = trial.record(|options| {
+        options.roles.extend([Role::Follower; 34]);
+        options.largest_value = 40_000;
+    });
+    for fault in Fault::shuffled(1) {
+        await_service(&recording);
+        let victim = *trial.compute_nodes().choose(&mut rand::rng()).unwrap();
+        fault.strike(&mut trial, victim, &recording);
+        await_service(&recording);
+    }
+    trial.settle();
+    trial.judge(recording);
 }
