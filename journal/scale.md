@@ -4,7 +4,7 @@
 
 Our first eight requests for machines were refused, so the work began on one shared machine, which could show wrong
 answers and wasted work but not speed. Then a request for four machines was granted, and that cluster could be grown.
-We had it for an hour. `docs/scale.md` has the last figures; this is how they came about. Every comparison is of single
+We had it for an hour. Later we had three more clusters. `docs/scale.md` has the last figures; this is how they came about. Every comparison is of single
 runs.
 
 ## Joiners cleaned a pool that was not full
@@ -82,7 +82,7 @@ every workload, and was not tried.
   least one a worker.
 - The three memory nodes that keep the board shared their machines with three others, which we moved away.
 - The third run also read logs ahead. More machines took the median latency from 26 to 15 ms and did little else. The
-  three were still the busiest. Spreading the board over more memory nodes is the next step, and changes the pool's format.
+  three were still the busiest. That led to [outposts](#outposts).
 
 ### A fleet that never settled
 
@@ -96,8 +96,8 @@ So a worker's load seemed to jump by 683. The planner now counts such partitions
 | After, with more cleaning | 23 | 2,420 | 1.3 |
 
 The price is that a light load is balanced more by count: after a join the busiest node stayed over 1.25 times the mean
-for 22 s, against 8 s. A related waste remains. When traffic stops for a few seconds the fleet rebalances by count, and
-then back again, at up to 1,000 moves a second.
+for 22 s, against 8 s. When traffic stopped for a few seconds the fleet also rebalanced by count, and
+then back again, at up to 1,000 moves a second. The last loads now stand for a minute.
 
 ### Two false alarms, and one real failure
 
@@ -110,5 +110,75 @@ from 52 ms. Each generator's own exact check was clean both times.
 Reading all keys back with 48 generators failed twice. We first blamed the 72 nodes that were joining at the time, but it
 failed again without them. Of the 25 partitions with the most trouble, 17 had one home. A
 closed loop sends its whole window to wherever the queue is longest, and a move's polls wait in the same queue as
-clients' reads. We read the keys with 12 generators instead, which avoids the fault and does not fix it. A bound on the
-reads that a worker has waiting at one memory node, and another lane for moves, are what to try.
+clients' reads. A worker now keeps only a window of reads at each memory node. With that, 56 generators read
+all 400 million keys with no failure and no takeover. That was on faster machines, where the old build's flood was not
+repeated, and no nodes were joining.
+
+## Outposts
+
+At 1,000 workers, the three memory nodes that keep the board were the busiest. We had thought that spreading it needed a
+new format, but every member already has room for a board and a plan log.
+
+| Option | |
+|---|---|
+| Slower polls, and beats in turn | Done before. The load still grows with the fleet. |
+| More keepers | Not built. Claims and elections would meet on more members, and 0.1.0 would not look there. |
+| A copy for each 64 workers that decides nothing (kept) | Workers fall back to the keepers, so an old planner needs no special case. |
+
+Four smaller changes went in with it: joiners leap through the board, watchers move on round the ring, heirs are chosen
+nearby, and the sweep after a takeover is slow. They were measured together, with 1,000 processes and 40 million keys, on
+one cluster within ten minutes:
+
+| | Before (`22fa644`) | After (`32d18aa`) | And homes as runs |
+|---|---|---|---|
+| 500 joiners had cells after | 1.95 s | 0.97 s | 0.94 s |
+| Segments that the keepers sent again, in the join's first second | 2,543 | 648 | 797 |
+| The longest wait in the join | 1.01 s | 0.30 s | 0.33 s |
+| One killed node's partitions were served after | 0.59 to 0.70 s | 0.40 to 0.45 s | 0.38 to 0.43 s |
+| Those of 500 | 1.05 s | 0.88 s, with the planner among them | 0.70 s, the same |
+| Pool bytes a request in the next 7 s | 3,213 | 1,352 | 1,173 |
+| Live workers found dead | 1 | 0 | 0 |
+| An idle node's frames a second | 274 | 269 | 89 |
+
+The old build did far better here than its 1.9 and 3.2 s on the first cluster, which had ten times the keys. So most of the
+gap between those figures and today's is probably the machines', not ours. The keepers' machines were no less busy than before.
+
+Three faults were found before it landed:
+
+- Joiners leapt up to half the board's length past the last worker. A planner of 0.1.0 reads only 64 cells past, and would
+  never have seen them. Short leaps are enough: each of 1,000 joiners reads 260 KB, against 880 KB without leaps. A rolling
+  upgrade of 160 workers, with the planner last, then had no takeover.
+- A verdict waits 0.6 s for an outpost that is down. The dead worker's last report said that all was well, so the planner
+  thought itself cut off and resigned after 0.7 s. So did each successor, for ever. The simulator found it in one seed of
+  3,000. A planner now stays while a verdict is due.
+- Only beats on a keeper run a worker's clock, so with one in five its 2 s vigil would have taken 8.
+
+## The bytes of a join
+
+The aim is 1.25 times, and we have 1.53. Two ideas failed. Both were tried on one machine, with the evening's keys and
+requests for each partition.
+
+**Not reading the zeros after the log.** We sounded the open segment for its end, and read only that far. A move cost
+231 KB, against 238: replies already leave out trailing zeros. It had landed unmeasured, and was taken out. What stayed is
+that an heir fences the ending that it has already read, which saves two round trips.
+
+**Loading index pages after the move,** with a tenth of the traffic (`experiments/paced-pages.patch`):
+
+| 4 nodes join 4 | Worst second | Moves took | Extra bytes while they ran |
+|---|---|---|---|
+| Pages first (kept) | 1.50 times | 7 s | 22 MB |
+| Pages later | 1.73 times | 3 s | 15 MB |
+
+The planner does not see the misses that follow, so it moves faster. Spread over 8 s, those bytes would still be about 1.4
+times the evening's traffic, and the pages are then yet to be read. A third of a move is the open segment's records, which
+have no footer yet. Smaller segments would shrink that, and were not tried.
+
+## What is left
+
+- With half the fleet dead at the peak, the longest wait was 5.9 s on the first cluster. With a machine for each node it has
+  since been 1.7 s (1.3 and 2.3 s with 40 million keys), and 7.0 s with two nodes to a machine. The takeovers were over in 2 s each time. The rest is a
+  queue at saturated survivors, and nothing was tried against it.
+- In an evening with 40 million keys, requests waited up to 3.3 s with no event under way. One compute machine's packet
+  rate halved in those seconds, with retransmissions, and no node logged anything. We did not find the cause.
+- One put of 56 million got `OOM` while 40 million keys were loaded and overwritten at `32d18aa`. Cleaning has changed since,
+  and two loads of 400 million had none, but they overwrote less.
