@@ -67,10 +67,10 @@ first run, where everything was down for 9.4 s.
 The skew took effect: judged as if the clocks agreed, the third record has 624 violations. Power loss on these machines
 keeps `O_DIRECT` writes, so it tests less of a memory node than `scripts/audit-power.sh` does.
 
-### The last check
+### The check of 3b95897
 
 Another model, which wrote none of the tests and did not read the implementation, repeated the check on commit 3b95897. Each
-part ran once, with fresh seeds, and passed. [The figures](../docs/promises.md#results) include 17,000 unknown writes. The one
+part ran once, with fresh seeds, and passed. It explained 24 million answers and 17,000 unknown writes, and the longest wait was 4.3 s. The one
 machine's load average was 25 to 42. The separate virtual machines had the same roles and faults as before, with one core for
 each memory node, and one or two for each compute node. `tenure check` found the pool sound after each run on them.
 
@@ -91,6 +91,51 @@ changes do excuse more:
 | After `accept-loss`, the simulator carries over the unanswered writes of the last 8 s. | Any of them may apply in the new history, even one that had applied in the old. | Kept. A write of unknown outcome may apply late, and only the few requests after `accept-loss` are affected. |
 | `tenure-audit --memory` counts a connection that takes 0.5 s as an outage. | A lost packet excuses 0.6 s, eight times in each run with partitions. | No wait of over 2 s overlapped one, so the figures stand. |
 | Under sabotage the search is short, and its control run's is long. | A search that gives up would count as a caught break. | The run at 516baea had no such catch. |
+
+### The check of 0.2.0
+
+A model that had not read the implementation checked a719ad2, and then 705425c, which has the release's product code.
+[The figures](../docs/promises.md#results) are of the second. Neither had a wrong answer or a lost write. The one machine's
+load average was 30 to 140, and over 500 as the second check began.
+
+It added scenarios for what had changed: long values overwritten under slow readers, uncached keys under many writers, owners
+that fail in a flood of reads, `accept-loss` beside crashes, 80 workers on seven memory nodes, and the upgrade script.
+These variations also ran on 705425c, and are not in the repository:
+
+| Variation | Result |
+|---|---|
+| `scripts/audit-power.sh` beside a saturating benchmark: 30% writes with live data at 57% of the pool; values of 70 KB; 97% reads, nearly all uncached | 1.8 million audited answers and 24 million of the benchmark's, none wrong. Longest audited wait 2.1 s. |
+| The upgrade, with 80 workers on six memory nodes | 5.1 million answers. Longest wait 1.6 s. |
+| 20 clients on 8 hash tags, mostly `MGET` and `MSET`, with caches of 64 KiB and no faults | 1.8 million answers. |
+| On four memory machines, four compute machines and one for clients, a counter in each of 64 partitions | No count was wrong. While one memory node was down, only its own 16 partitions waited over 1 s. |
+
+Three results fell short:
+
+- **Stranded space misses its target.** 1,000 kills stranded 1.18% at ac2081e, on 8 cores, and 1.45% at 705425c, on 16. Straight
+  after the second run, 0.1.0 stranded 2.27%. So this release did not cause it, and the earlier 0.54% does not hold on every
+  machine. The share should follow the time that a commit takes, which was not measured.
+- **A split that divides the keepers leaves two planners.** With two memory nodes and two compute nodes on each side for 8 s,
+  each side took over the partitions that it could reach. The audit's clients, which ask nodes for the map in turn, waited up to
+  3.1 s, and the counters 3.2 s. The benchmark's client waited until after the split had healed, 9.8 and 10.6 s in the two checks.
+  It probably kept one side's map. In a larger fleet, asking in turn could take longer too.
+- **80 workers on two cores broke the 5 s.** In the test profile at e8de943, beside another scenario and at a load average of
+  140, takeovers took up to 3.7 s and a client waited 5.7 s. Starvation is likely, but not proved. The scenario is unchanged and was not
+  tried there again: `cargo test` skips it, and `scripts/audit.sh` runs it. On 8 and 16 cores its three runs waited 1.4 s at most.
+
+It reviewed the changes to the simulator's scenarios and the end-to-end tests since 868682a. No deadline was eased.
+
+| Change | Judgement |
+|---|---|
+| The simulator's checker decides expiry for each key of an unanswered transaction. | Needed, and slightly wider than needed: it also lets the key with the later deadline expire alone. Reads already had that freedom, and no key may expire early. |
+| The simulated operator may be interrupted or slowed, may lose two disks, and also mends flipped bits. | Stricter. With two losses, the first `accept-loss` may fail, but only by advising the second, and it is then run again. |
+| The drills' witnesses are cut off for longer, and in more ways. | Stricter. The old cases are still drawn. |
+| The lost-disk test asks every compute node for the error. | As strict. One node's error is enough, as before, and more answers are checked. |
+| The comparison with Valkey uses one partition. | Every reply must still match. It no longer covers keys that the any-key port's own node holds. It now asserts that it forwards. |
+| The benchmark's threshold for a stall goes by the quietest of three seconds. | Stricter. For a fault of unknown time it reports only the longest run of stalls, where it reported only the first. |
+
+Following the README and the operations guide from a fresh clone tripped four times. A `restore` command lacked `--cluster`.
+`add-memory` and `move-memory` did not wait for a starting node. The build called itself 0.1.0, which refuses its pools. All three
+are fixed. The fourth remains: while `accept-loss` formats an empty disk, running nodes log one more refusal of it, as "a different disk".
 
 ## Faults that it found
 
@@ -142,5 +187,5 @@ It also found that a wait ended at the first answered read, so writes could have
   Only the simulator and the memory node's storage tests tear writes.
 - **Clocks that run at different rates.** The audit only offsets wall clocks, by up to ten minutes each way.
 - **The latency of unaffected keys.** The tests allow them no error, but assert nothing about speed. `tenure bench` measures it.
-- **Other partitions' service while one memory node is down.** An outage excuses every wait. Only the last check looked.
+- **Other partitions' service while one memory node is down.** An outage excuses every wait. Only the checks on separate machines looked.
 - **TLS, RESP3 and the rotation of credentials.**
