@@ -67,19 +67,40 @@ impl Space {
     ) -> Option<Vec<Claimed>> {
         for _ in 0..ATTEMPTS {
             let mut list = self.read_list(member).await?;
-            let mut chosen = Vec::new();
+            let (listed, mut chosen) = (list.indices.len(), Vec::new());
             while chosen.len() < count {
                 let missing = count - chosen.len();
-                let kept = list.indices.len().checked_sub(missing).filter(|&kept| kept >= leave)?;
+                let Some(kept) = list.indices.len().checked_sub(missing).filter(|&kept| kept >= leave) else {
+                    // Entries that are no longer reserved would hide the shortfall from those who repay it.
+                    list.indices.extend(chosen.iter().map(|&(index, _)| index));
+                    if list.indices.len() < listed {
+                        self.write_list(member, &list).await;
+                    }
+                    return None;
+                };
                 chosen.extend(self.still_reserved(member, list.indices.split_off(kept)).await?);
             }
             if self.write_list(member, &list).await {
                 let claims =
-                    chosen.into_iter().map(|(index, header)| self.claim(member, index, header, claimant));
-                return join_all(claims).await.into_iter().collect();
+                    chosen.iter().map(|&(index, header)| self.claim(member, index, header, claimant));
+                let claimed = join_all(claims).await.into_iter().collect();
+                self.strike_off(member, chosen.into_iter().map(|(index, _)| index).collect()).await;
+                return claimed;
             }
         }
         None
+    }
+
+    /// S10: until their claims landed, a survey could list these again, and then nobody would repay them. The list
+    /// is written even if it lacks them, so that the CAS of a survey that is about to do so fails.
+    async fn strike_off(&self, member: MemberId, taken: Vec<u32>) -> Option<()> {
+        loop {
+            let mut list = self.read_list(member).await?;
+            list.indices.retain(|index| !taken.contains(index));
+            if self.write_list(member, &list).await {
+                return Some(());
+            }
+        }
     }
 
     pub(super) async fn reserve_shortfall(&self, member: MemberId) -> usize {
@@ -141,5 +162,58 @@ impl Space {
         let (address, length) = (pool.reserve_address(member), new.len() as u32);
         pool.swap(member, Lane::Request, address, length, &list.bytes, new.into()).await
             == Ok(Swapped::Applied)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join;
+    use tenure_host::os::block_on;
+    use tenure_memory::testing::TestNode;
+    use tenure_pool::{Options, init};
+    use tenure_verbs::Secrets;
+
+    use super::*;
+    use crate::segments::Segments;
+
+    const CLAIMANT: Claimant = Claimant { partition: 0, epoch: 1 };
+
+    /// Gives `test` a full reserve, and its list.
+    fn with_reserve(test: impl AsyncFnOnce(Rc<Space>, MemberId, Vec<u32>) + 'static) {
+        let node = TestNode::start(16 << 20);
+        let (addresses, secrets) = ([node.address().to_string()], Secrets::default());
+        let run = async move {
+            init(&addresses, &secrets, &Options::default(), crate::format_member).await.unwrap();
+            let space = Space::start(Rc::new(Segments::new(Pool::open(&addresses, &secrets).await.unwrap())));
+            let member = space.segments.pool.home(0);
+            let listed = space.read_list(member).await.unwrap().indices;
+            assert_eq!(space.reserve_shortfall(member).await, 0);
+            test(space, member, listed).await;
+        };
+        block_on(run).unwrap();
+    }
+
+    #[test]
+    fn segments_that_a_survey_lists_while_they_are_claimed_are_still_owed() {
+        with_reserve(async |space, member, listed| {
+            let survey = async {
+                while space.reserve_shortfall(member).await == 0 {}
+                space.enlist(member, listed.clone()).await;
+            };
+            let (claimed, ()) = join(space.claim_reserved(member, CLAIMANT, 3, 0), survey).await;
+            assert_eq!(claimed.as_ref().map(Vec::len), Some(3));
+            assert_eq!(space.reserve_shortfall(member).await, 3);
+        });
+    }
+
+    #[test]
+    fn a_claim_that_fails_for_stale_entries_reveals_the_shortfall() {
+        with_reserve(async |space, member, listed| {
+            let _claimed = space.claim_reserved(member, CLAIMANT, 3, 0).await.unwrap();
+            let stale = List { indices: listed.clone(), ..space.read_list(member).await.unwrap() };
+            assert!(space.write_list(member, &stale).await);
+            assert!(space.claim_reserved(member, CLAIMANT, listed.len(), 0).await.is_none());
+            assert_eq!(space.reserve_shortfall(member).await, 3);
+        });
     }
 }
