@@ -88,7 +88,10 @@ for 100 µs, 464,000 became 548,000 and 657,000. Valkey is measured with the sam
 **These gains mostly did not show in the final comparison.** It ran for 10 s after the pool had turned over, with 16 generator
 threads, on a host that withheld 1% to 4% of the CPU time; the runs above had 5 s, less cleaning, often 8 threads, and a quiet
 host. There it was 2.16 million against `baseline`'s 1.99, with ranges that touch, and 13 compute cores were no better than 12
-(1.96, 2.05 and 2.22 million). We did not find out which of those differences matters.
+(1.96, 2.05 and 2.22 million). The generator's threads turned out to matter most: with 4, 6, 10 and 16, Tenure later answered 2.9, 2.7, 2.6 and
+2.2 million, probably because polling threads take the servers' sibling threads. Durable Valkey goes the other way, 1.5 to 2.5
+million, so each is now measured near its own best. Against `baseline` measured in the same way, the pipelined gain of all this work is
+18% in the median, with ranges that overlap, and unpipelined there is none.
 
 ## More nodes than cores
 
@@ -102,6 +105,7 @@ core for 2 ms, since yielding to one that does not take turns would starve it.
 
 - Twice durable Valkey is about 3.2 µs a request for all 16 cores. The kernel's TCP alone takes about two thirds of that, since
   each miss crosses two sockets. Only a transport without the kernel, such as RDMA, would change it.
-- A memory node copies each read once more than it must, and each write once more for write-back: 10% to 18% of its time. Waking
-  its disk threads is another 11% to 13%.
+- A memory node copies each short read once more than it must, and each write once more for write-back. That was 10% to 18% of its
+  time, and waking its disk threads 11% to 13%, before commits were spaced (2837c92). Sending long values without copies moved the
+  64 KiB and 1 MiB rows from 32,000 and 2,530 a second to 34,000 and 2,890, in one run each on different days.
 - Sixteen nodes that share twelve cores cannot use them evenly. [Threads](threads.md) have their own entry.
