@@ -45,6 +45,7 @@ One 32-core virtual machine, of which the audit had 16 to 24 cores, shared with 
 | The scenarios, once each | 3db1b48 | All 24 pass. 2.5 million answers. Longest wait 3.05 s, in the full pool. |
 
 The waits nearest the limit, 3 to 4.3 s, come when a compute node loses its link to just one memory node, or its links flap.
+A later run [broke the limit](#two-waits-of-over-5-s).
 
 ### On separate virtual machines
 
@@ -94,8 +95,9 @@ changes do excuse more:
 
 ### The check of 0.2.0
 
-A model that had not read the implementation checked a719ad2, and then 705425c, which has the release's product code.
-[The figures](../docs/promises.md#results) are of the second. Neither had a wrong answer or a lost write. The one machine's
+A model that had not read the implementation checked a719ad2, and then 705425c. On the second, the scenarios, cuts, power
+cuts and upgrades gave 27 million answers, with a longest wait of 3.7 s; [the results](../docs/promises.md#results) have its other
+runs. Neither had a wrong answer or a lost write. The one machine's
 load average was 30 to 140, and over 500 as the second check began.
 
 It added scenarios for what had changed: long values overwritten under slow readers, uncached keys under many writers, owners
@@ -137,12 +139,39 @@ Following the README and the operations guide from a fresh clone tripped four ti
 `add-memory` and `move-memory` did not wait for a starting node. The build called itself 0.1.0, which refuses its pools. All three
 are fixed. The fourth remains: while `accept-loss` formats an empty disk, running nodes log one more refusal of it, as "a different disk".
 
+### The check of bb2e2e1
+
+One fix followed 705425c: a nearly full pool no longer loses its reserve and refuses deletes. Another model that had not read the
+implementation repeated the three scripts on bb2e2e1, once each, with fresh seeds. The load average was 40 to 190. The runs on
+separate machines, the 1,000 kills and the variations were not repeated.
+
+All 22 million answers and 21,000 unknown writes were explained; [the results](../docs/promises.md#results) have each run. The full
+pool's scenario passed, with 14,200 `OOM` refusals and a longest wait of 1.5 s. It also passed before the fix, so it does not show
+that the fix works.
+
+#### Two waits of over 5 s
+
+**`scripts/audit-links.sh` failed, and was not run again.** Its audit's seed was 10224791552981400235, which does not fix the cuts.
+Both waits came in flapping cuts, where a link is down for up to 0.5 s and then up for up to 0.5 s, for 7 s. The load average was 57
+a minute before the first, and 42 just after the second.
+
+| Wait | Flapping links | What the record and the logs show |
+|---|---|---|
+| 5.08 s | One compute node to every memory node | One of the node's two workers was convicted within a second. The client's partition was taken over only 3.8 s into the wait, because its owner could not reach a memory node. The client asked the old owner once more, and reached the heir 1.3 s after the takeover. Five other waits were 4.4 to 4.9 s. |
+| 5.23 s | One compute node to one memory node | The owner answered three of the client's reads, while three writes in turn timed out. A handover timed out 2.7 s into the wait, and the partition never moved. The owner logged the memory node as unreachable after 4.2 s. A write was answered only after the flapping had ended. |
+
+The cause is not proved. Probably a link that returns for a moment keeps its owner from being judged cut off, while too little
+gets through to commit. If so, longer flapping could give longer waits, and that was not tried. Nothing here points to the fix: flapping
+or partial cuts gave the longest waits before it too, up to 4.3 s. But the same script's longest wait on 705425c was 3.0 s, and one run of each cannot
+rule it out. The script skips `tenure check` after a failed audit, so that pool was not checked.
+
 ## Faults that it found
 
 None was a wrong value or a lost write.
 
 | Fault | Evidence | Now |
 |---|---|---|
+| Flapping links kept clients waiting for over 5 s. | [Two waits](#two-waits-of-over-5-s), of 5.08 and 5.23 s. | Not fixed. |
 | A compute node that was waiting for its pool said `LOADING`. | It is not among the documented retry hints. | It says `CLUSTERDOWN`. |
 | Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | A turn copies a bounded amount. It spent at most 0.09 s in 12 runs. |
 | As a pool filled, writes hung before the first `OOM`. | They waited 3 s for the cleaner, and then again; reads of the same keys waited behind them. Beside 40 busy loops on two cores, one run of four reached 5.2 s. | The wait is now [about 1 s, and 2 s at most](04-space-and-cleaning.md#saying-that-the-pool-is-full). |
