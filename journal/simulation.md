@@ -103,6 +103,7 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 37 | `tenure check` timed out on that partition, and so did `accept-loss` | It blamed a race whenever the checkpoint had changed. A record that is invalid under two checkpoints is now damage | drill `rotten-records` |
 | 38 | **An old value was read after a restart and then a rollback** | The fix for bug 28 kept the owner from noting the new run for 1.5 s. See [old-disks.md](old-disks.md#a-witness-just-after-another-fault) | drill `cut-witness` |
 | 39 | **The same, with a hanging connection or a silent keeper** | The witness waited for that before it noted or objected | drill `cut-witness` |
+| 40 | **A full pool refused deletes for ever** | A survey listed reserved segments again while their claims were in flight. The list looked full, so nobody repaid it. We first guessed that cycles had eroded the reserve; logging the list's length showed that it never shrank | 400111487 at bd1c961; tests in `space/reserve.rs` |
 
 Bugs 26 to 31 were the seven failures of the long run at `3b95897`. Two first guesses about them were wrong. Bug 30 was filed as a
 segment freed while in use, because the check said so; nothing had been freed, and the claim had been rolled back. Bug 31 was

@@ -14,6 +14,9 @@ disk, so the figures also follow the neighbours:
 | 705425c with 4 frees in flight, not 64 (`experiments/fewer-frees.patch`) | 2.63% |
 | 705425c with no gap between commits (`experiments/unspaced-commits.patch`) | 1.98% |
 
+On an otherwise idle machine, bb2e2e1 stranded 0.98%. An earlier run there, of 705425c while the host withheld much CPU time, failed;
+its message and figure were lost, so we do not know whether that was for the 1%.
+
 Halving the default segment had helped ([3.6% before](outside-check.md#results)). The lower cap did not: it spreads a burst of frees
 over more commits, and each still spends one commit condemned.
 
