@@ -109,6 +109,14 @@ impl Cluster {
             .unwrap()
     }
 
+    pub fn homed_on(&self, members: std::ops::Range<u16>) -> Vec<u16> {
+        let homed: Vec<_> = self.ask_pool(async move |pool| {
+            (0..PARTITIONS).filter(|&id| members.contains(&pool.home(id).0)).collect()
+        });
+        assert!(homed.len() >= usize::from(PARTITIONS) / 2);
+        homed
+    }
+
     pub fn occupied_cells(&self) -> usize {
         self.ask_pool(async |pool| inspect(&pool).await.unwrap().reports.len())
     }

@@ -80,11 +80,11 @@ fn a_fleet_that_leaves_whole_releases_everything() {
 #[test]
 fn one_board_member_is_enough_to_replace_a_planner() {
     let mut cluster = Cluster::start(4, 3);
-    let planner = cluster.planner();
+    let (planner, reachable) = (cluster.planner(), cluster.homed_on(2..4));
     cluster.memory[..2].iter_mut().for_each(|node| node.stop());
     cluster.remove([planner], || Order::Crash);
     cluster.wait_for("the partitions of the live homes", |statuses| {
-        (0..PARTITIONS).filter(|id| id % 4 >= 2).all(|id| statuses.values().any(|it| it.held.contains(&id)))
+        reachable.iter().all(|id| statuses.values().any(|it| it.held.contains(id)))
     });
     cluster.memory[..2].iter_mut().for_each(|node| node.restart());
     cluster.wait_until_balanced();
@@ -137,10 +137,10 @@ fn workers_outlive_their_outposts_and_the_whole_first_block() {
 #[test]
 fn workers_that_die_with_their_outposts_are_replaced() {
     let mut cluster = cluster_with_outposts();
-    let survivor = (cluster.planner() + 1) % 8;
+    let (survivor, reachable) = ((cluster.planner() + 1) % 8, cluster.homed_on(0..3));
     cluster.remove((0..8).filter(|&number| number != survivor), || Order::Crash);
     cluster.memory[3..].iter_mut().for_each(|node| node.stop());
     cluster.wait_for("the partitions of the live homes", |statuses| {
-        (0..PARTITIONS).filter(|id| id % 5 < 3).all(|id| statuses[&survivor].held.contains(&id))
+        reachable.iter().all(|id| statuses[&survivor].held.contains(id))
     });
 }
