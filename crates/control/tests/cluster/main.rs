@@ -120,13 +120,14 @@ fn most_workers_of_a_large_fleet_seldom_beat_on_the_keepers() {
 #[test]
 fn workers_outlive_their_outposts_and_the_whole_first_block() {
     let mut cluster = cluster_with_outposts();
+    let reachable = cluster.homed_on(0..3);
     cluster.memory[3..].iter_mut().for_each(|node| node.stop());
     let statuses = cluster.statuses();
     let first_block = statuses.iter().filter(|(_, it)| it.cell < Some(2) || it.stats.is_planner);
     let victims: Vec<_> = first_block.map(|(&number, _)| number).collect();
     cluster.remove(victims, || Order::Crash);
     cluster.wait_for("the partitions of the live homes", |statuses| {
-        (0..PARTITIONS).filter(|id| id % 5 < 3).all(|id| statuses.values().any(|it| it.held.contains(&id)))
+        reachable.iter().all(|id| statuses.values().any(|it| it.held.contains(id)))
     });
     cluster.memory[3..].iter_mut().for_each(|node| node.restart());
     let after = cluster.wait_until_balanced();
