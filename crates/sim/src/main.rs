@@ -23,14 +23,14 @@ enum Command {
         #[command(flatten)]
         seeds: Seeds,
         /// [default: each seed chooses]
-        #[arg(long)]
+        #[arg(long, value_parser = Recipe::parser())]
         recipe: Option<Recipe>,
     },
     /// Prints one seed's story: faults, logs and requests, each with its time and thread
     Replay {
         seed: u64,
         /// [default: the one for the sabotage, or else the seed chooses]
-        #[arg(long)]
+        #[arg(long, value_parser = Recipe::parser())]
         recipe: Option<Recipe>,
         /// Breaks this safety rule, or several joined by `+`
         #[arg(long)]

@@ -2,7 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use clap::ValueEnum;
 use tenure_sim::{Recipe, Run, hook_names, run_seeds};
 
 const SEEDS_PER_RECIPE: u64 = 4;
@@ -51,7 +50,7 @@ fn cores() -> usize {
 
 #[test]
 fn every_recipe_keeps_the_promises() {
-    let recipes = Recipe::value_variants();
+    let recipes: Vec<_> = Recipe::all().collect();
     let recipe = |seed: u64| recipes[seed as usize % recipes.len()];
     let mut failures = Vec::new();
     run_seeds(

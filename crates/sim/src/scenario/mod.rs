@@ -74,7 +74,7 @@ impl Run<'_> {
     pub fn simulate(self) -> Report {
         let dice = Dice::new(self.seed);
         let mut setup = Setup::draw(&dice);
-        let drawn = if dice.one_in(4) { Recipe::Mixed } else { dice.pick(&Recipe::of_whole_clusters()) };
+        let drawn = if dice.one_in(4) { Recipe::Mixed } else { dice.pick(Recipe::of_whole_clusters()) };
         let recipe = self.recipe.unwrap_or(drawn);
         recipe.apply(&mut setup);
         let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
 use super::drills::Drill;
 use super::faults::Fault::*;
@@ -50,37 +51,34 @@ pub enum Recipe {
     FlippedBits,
     OldDisk,
     EmptyDisk,
-    /// A drill: an owner follows a pointer into space that its successor has swept
-    SweptCheckpoint,
-    /// A drill: a receiver's own takeover lands late
-    LateTakeover,
-    /// A drill: a renewal's reply arrives long after the lease was revoked
-    LateRenewal,
-    /// A drill: a busy owner is deposed, and not yet fenced
-    DeposedWriter,
-    /// A drill: a log is handed over just after a rollback
-    ShortLog,
-    /// A drill: a rollback outlives its only witness, and its loss is accepted
-    UnseenRollback,
-    /// A drill: an owner can reach only one of its rolled-back home and the keeper throughout a takeover
-    CutWitness,
-    /// A drill: an owner frees segments that an accepted rollback has brought back into use
-    LateFree,
-    /// A drill: an heir competes with a slow `accept-loss`, and then with a silent one
-    ContestedMending,
-    /// A drill: two disks are lost at once
-    TwoLosses,
-    /// A drill: records rot in segments that are otherwise dead
-    RottenRecords,
+    #[value(skip)]
+    Drill(Drill),
 }
 
 impl Recipe {
-    pub(super) fn of_whole_clusters() -> Vec<Recipe> {
+    pub(super) fn of_whole_clusters() -> &'static [Recipe] {
         Recipe::value_variants()
-            .iter()
-            .copied()
-            .take_while(|&recipe| recipe != Recipe::SweptCheckpoint)
-            .collect()
+    }
+
+    pub fn all() -> impl Iterator<Item = Recipe> {
+        let drills = Drill::value_variants().iter().copied().map(Recipe::Drill);
+        Recipe::of_whole_clusters().iter().copied().chain(drills)
+    }
+
+    /// Takes the name of any recipe, drills included.
+    pub fn parser() -> impl TypedValueParser<Value = Recipe> {
+        let named = |name: String| Recipe::all().find(|recipe| recipe.name().matches(&name, false));
+        PossibleValuesParser::new(Recipe::all().map(Recipe::name))
+            .map(move |name| named(name).expect("it is one of the possible values"))
+    }
+
+    fn name(self) -> PossibleValue {
+        let name = if let Recipe::Drill(drill) = self {
+            drill.to_possible_value()
+        } else {
+            self.to_possible_value()
+        };
+        name.expect("only drills are skipped")
     }
 
     pub(super) fn apply(self, setup: &mut Setup) {
@@ -162,17 +160,7 @@ impl Recipe {
                 // A lone member has no other to witness its history.
                 setup.members = setup.members.max(2);
             }
-            Recipe::SweptCheckpoint => Drill::SweptCheckpoint.apply(setup),
-            Recipe::LateTakeover => Drill::LateTakeover.apply(setup),
-            Recipe::LateRenewal => Drill::LateRenewal.apply(setup),
-            Recipe::DeposedWriter => Drill::DeposedWriter.apply(setup),
-            Recipe::ShortLog => Drill::ShortLog.apply(setup),
-            Recipe::UnseenRollback => Drill::UnseenRollback.apply(setup),
-            Recipe::CutWitness => Drill::CutWitness.apply(setup),
-            Recipe::LateFree => Drill::LateFree.apply(setup),
-            Recipe::ContestedMending => Drill::ContestedMending.apply(setup),
-            Recipe::TwoLosses => Drill::TwoLosses.apply(setup),
-            Recipe::RottenRecords => Drill::RottenRecords.apply(setup),
+            Recipe::Drill(drill) => drill.apply(setup),
         }
     }
 
@@ -182,12 +170,14 @@ impl Recipe {
             "S1" | "S1.mismatch" => Recipe::PowerLoss,
             "S10" => Recipe::FullPool,
             "S15" => Recipe::OldDisk,
-            "S15.giver" | "S15.heir" => Recipe::ShortLog,
-            "S15.afresh" | "S15.keepers" | "S15.probation" | "S15.prompt" | "S15.twice" => Recipe::CutWitness,
-            "S13.from_reply" => Recipe::LateRenewal,
-            "S5.place" | "S5.root" => Recipe::SweptCheckpoint,
-            "S14.handed" => Recipe::LateTakeover,
-            "S4.lease" => Recipe::DeposedWriter,
+            "S15.giver" | "S15.heir" => Recipe::Drill(Drill::ShortLog),
+            "S15.afresh" | "S15.keepers" | "S15.probation" | "S15.prompt" | "S15.twice" => {
+                Recipe::Drill(Drill::CutWitness)
+            }
+            "S13.from_reply" => Recipe::Drill(Drill::LateRenewal),
+            "S5.place" | "S5.root" => Recipe::Drill(Drill::SweptCheckpoint),
+            "S14.handed" => Recipe::Drill(Drill::LateTakeover),
+            "S4.lease" => Recipe::Drill(Drill::DeposedWriter),
             "S3.word" | "S14.giver" => Recipe::Readers,
             "S5.absent" => Recipe::FlippedBits,
             "S11" | "S6.checkpoint" => Recipe::Moves,
