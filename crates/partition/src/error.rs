@@ -38,3 +38,11 @@ impl Error {
         Error::Damaged { partition, what: what.to_string().into(), member: Some(member) }
     }
 }
+
+/// `Ok(None)` for damage.
+pub(crate) fn if_readable<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(Error::Damaged { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

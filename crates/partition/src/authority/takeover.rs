@@ -9,8 +9,8 @@ use tenure_host::{Instant, hooks, now, sleep_until, timeout};
 use tenure_pool::{Lease, PartitionId};
 
 use super::Recovery;
+use crate::error::if_readable;
 use crate::format::root::Root;
-use crate::salvage::if_readable;
 use crate::{Error, Partition, Site};
 
 const WITNESS_PATIENCE: Duration = Duration::from_secs(1);

@@ -11,12 +11,12 @@ use zerocopy::FromBytes;
 
 use super::resident::Resident;
 use crate::Error;
+use crate::error::if_readable;
 use crate::format::manifest::{Manifest, PageRef};
 use crate::format::page::{Entry, Page};
 use crate::format::place::{Location, Pointer, Segment, StoredLocation, UNIT};
 use crate::format::record::{HEADER_BYTES, Kind, Record};
 use crate::format::root::Root;
-use crate::salvage::if_readable;
 use crate::segments::Segments;
 
 /// Bounds both the size of a read and the time between two turns.

@@ -7,8 +7,8 @@ use tenure_cache::Served;
 use tenure_pool::{Lane, MemberId};
 use tenure_verbs::{Link, Read};
 
-use super::Found;
-use super::lookup::{Order, Verdict};
+use super::verdict::{Order, Verdict};
+use super::{Found, Nomination};
 use crate::format::place::Location;
 use crate::{KeyHash, Partition};
 
@@ -37,26 +37,22 @@ impl Partition {
         let (index, hash) = (self.index.borrow(), hash.filed);
         let absent = |served| Glance::Absent(Found { value: None, served, verbs: 0 });
         let logged = |pointer| (self.log.borrow().chain.locate(pointer), Served::Tail);
-        let (location, served) = if let Some(newest) = index.tail.find(hash, key) {
-            match newest.pointers {
-                _ if newest.deleted => return absent(Served::Tail),
-                &[pointer] => logged(pointer),
-                _ => return Glance::Unsure,
-            }
-        } else if let Some(&(slot, listing)) = index.inherited.find(hash).first() {
-            logged(listing.pointer(slot))
-        } else {
-            let Some(page) = index.checkpoint.page_of(hash) else { return absent(Served::Page) };
-            let Some(page) = index.checkpoint.with_resident(page, |page| {
-                let mut pointers = page.find(hash);
-                (pointers.next(), pointers.next())
-            }) else {
-                return Glance::Unsure;
-            };
-            match page {
-                (None, _) => return absent(Served::Page),
-                (Some(pointer), None) => (index.checkpoint.locate(pointer), Served::Page),
-                _ => return Glance::Unsure,
+        let (location, served) = match index.nominate(hash, key) {
+            Nomination::Deleted => return absent(Served::Tail),
+            Nomination::Tail(&[pointer]) => logged(pointer),
+            Nomination::Inherited(&[(slot, listing), ..]) => logged(listing.pointer(slot)),
+            Nomination::Tail(_) | Nomination::Inherited(_) => return Glance::Unsure,
+            Nomination::Checkpoint => {
+                let Some(page) = index.checkpoint.page_of(hash) else { return absent(Served::Page) };
+                let first_two = index.checkpoint.with_resident(page, |page| {
+                    let mut pointers = page.find(hash);
+                    (pointers.next(), pointers.next())
+                });
+                match first_two {
+                    Some((None, _)) => return absent(Served::Page),
+                    Some((Some(pointer), None)) => (index.checkpoint.locate(pointer), Served::Page),
+                    _ => return Glance::Unsure,
+                }
             }
         };
         let segments = self.segments();

@@ -1,16 +1,15 @@
-//! Finding one key's committed value. Hashes only nominate records; the full key decides (S5).
+//! Finding one key's committed value, with as many reads as that takes.
 
 use std::rc::Rc;
 
-use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tenure_cache::Served;
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::Lane;
 
-use super::Checkpoint;
+use super::verdict::{Order, Verdict};
+use super::{Checkpoint, Nomination};
 use crate::format::place::{Location, Pointer};
-use crate::format::record::{Fragment, Kind, Record};
 use crate::{Error, KeyHash, Partition, Value};
 
 type Locations = SmallVec<[Location; 1]>;
@@ -21,23 +20,6 @@ pub struct Found {
     /// Where the pointer came from.
     pub served: Served,
     pub verbs: usize,
-}
-
-/// What some candidate records say about a key.
-pub(super) enum Verdict {
-    Present(Value),
-    Deleted,
-    /// They belong to other keys.
-    Silent,
-    /// This one is invalid, or some of its value's fragments were not among them.
-    Unreadable(Location),
-}
-
-/// Whether the candidates may hold several versions of a key.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Order {
-    NewestFirst,
-    OneVersionEach,
 }
 
 struct Lookup<'a> {
@@ -68,21 +50,23 @@ impl Partition {
         .await
     }
 
-    /// False only if the record at `location` is surely not part of the key's value. Reads nothing.
+    /// False only if the value at `location` is surely not part of the key's present one. Reads nothing.
     pub(crate) fn may_be_current(&self, key: &[u8], location: Location) -> bool {
         let (index, log) = (self.index.borrow(), self.log.borrow());
         let hash = self.site.hash(key).filed;
         let is_it = |other: Location| (other.segment, other.offset) == (location.segment, location.offset);
-        if let Some(newest) = index.tail.find(hash, key) {
-            return newest.pointers.iter().any(|&pointer| is_it(log.chain.locate(pointer)));
-        }
         let in_page = |page| {
             let pointers = index.checkpoint.find_resident(page, hash);
             pointers.is_none_or(|pointers| {
                 pointers.iter().any(|&pointer| is_it(index.checkpoint.locate(pointer)))
             })
         };
-        !index.inherited.find(hash).is_empty() || index.checkpoint.page_of(hash).is_some_and(in_page)
+        match index.nominate(hash, key) {
+            Nomination::Deleted => false,
+            Nomination::Tail(pointers) => pointers.iter().any(|&pointer| is_it(log.chain.locate(pointer))),
+            Nomination::Inherited(_) => true,
+            Nomination::Checkpoint => index.checkpoint.page_of(hash).is_some_and(in_page),
+        }
     }
 }
 
@@ -92,16 +76,16 @@ impl Lookup<'_> {
         let (in_tail, logged, checkpoint) = {
             let (index, log) = (self.partition.index.borrow(), self.partition.log.borrow());
             let locate = |pointer: Pointer| log.chain.locate(pointer);
-            let newest = index.tail.find(self.hash, self.key);
-            let logged: Locations = match newest {
-                Some(newest) if newest.deleted => return Ok((Verdict::Deleted, Served::Tail)),
-                Some(newest) => newest.pointers.iter().copied().map(locate).collect(),
-                None => {
-                    let inherited = index.inherited.find(self.hash).iter();
-                    inherited.map(|&(slot, listing)| locate(listing.pointer(slot))).collect()
+            let nomination = index.nominate(self.hash, self.key);
+            let logged: Locations = match nomination {
+                Nomination::Deleted => return Ok((Verdict::Deleted, Served::Tail)),
+                Nomination::Tail(pointers) => pointers.iter().copied().map(locate).collect(),
+                Nomination::Inherited(records) => {
+                    records.iter().map(|&(slot, listing)| locate(listing.pointer(slot))).collect()
                 }
+                Nomination::Checkpoint => Locations::new(),
             };
-            (newest.is_some(), logged, index.checkpoint.clone())
+            (matches!(nomination, Nomination::Tail(_)), logged, index.checkpoint.clone())
         };
         if !logged.is_empty() {
             // Of a key's inherited versions, the newest usually settles the matter.
@@ -173,59 +157,4 @@ impl Lookup<'_> {
             }
         }
     }
-}
-
-impl Partition {
-    #[inline]
-    pub(super) fn judge(
-        &self,
-        key: &[u8],
-        locations: &[Location],
-        records: &[Bytes],
-        order: Order,
-    ) -> Verdict {
-        let decode = |which: usize| Record::decode_indexed(&records[which], locations[which].place(self.id));
-        let mut verdict = Verdict::Silent;
-        for (which, &location) in locations.iter().enumerate() {
-            let Some(record) = decode(which) else {
-                verdict = Verdict::Unreadable(location);
-                // It may have been this key's newest version, so no older one can stand in.
-                if order == Order::NewestFirst {
-                    break;
-                }
-                continue;
-            };
-            if record.head.key != key && !hooks::sabotaged("S5.key") {
-                hooks::probe("index: a candidate had another key");
-                continue;
-            }
-            if record.head.kind == Kind::Tombstone {
-                return Verdict::Deleted;
-            }
-            let bytes = match record.head.fragment {
-                None => record.value().map(|value| records[which].slice_ref(value)),
-                Some(fragment) => assemble(fragment, (which..records.len()).filter_map(decode)),
-            };
-            let (kind, deadline_ms) = (record.head.value_kind, record.head.deadline_ms);
-            return bytes.map_or(Verdict::Unreadable(location), |bytes| {
-                Verdict::Present(Value { kind, deadline_ms, bytes })
-            });
-        }
-        verdict
-    }
-}
-
-/// Joins the value that `one` is a fragment of. `None` if a part is missing or damaged.
-fn assemble<'a>(one: Fragment, records: impl Iterator<Item = Record<'a>>) -> Option<Bytes> {
-    let mut parts: Vec<_> = records
-        .filter_map(|record| {
-            Some((record.head.fragment.filter(|other| other.version == one.version)?.offset, record))
-        })
-        .collect();
-    parts.sort_unstable_by_key(|&(offset, _)| offset);
-    let mut value = BytesMut::with_capacity(one.total as usize);
-    for (_, record) in parts {
-        value.extend_from_slice(record.value()?);
-    }
-    (value.len() == one.total as usize).then(|| value.freeze())
 }

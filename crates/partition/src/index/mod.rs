@@ -11,6 +11,7 @@ mod listing;
 mod lookup;
 mod resident;
 mod tail;
+mod verdict;
 
 use std::rc::Rc;
 
@@ -21,7 +22,10 @@ pub use listing::Listed;
 pub use lookup::Found;
 pub(crate) use tail::{Newest, Tail};
 use tenure_cache::Shortcuts;
+use tenure_host::hooks;
 
+use crate::format::footer::Listing;
+use crate::format::place::Pointer;
 use crate::{Error, Partition};
 
 pub(crate) struct Index {
@@ -30,6 +34,31 @@ pub(crate) struct Index {
     pub checkpoint: Rc<Checkpoint>,
     /// Entries of this very checkpoint's pages (S6).
     pub shortcuts: Shortcuts,
+}
+
+/// The newest layer that may know a key. The pointers are into the log's chain.
+enum Nomination<'a> {
+    Deleted,
+    /// Surely the key's value: one pointer for each fragment.
+    Tail(&'a [Pointer]),
+    /// One or more records with the key's hash, newest first. If all have other keys, the checkpoint decides.
+    Inherited(&'a [(u32, Listing)]),
+    Checkpoint,
+}
+
+impl Index {
+    /// S5: every lookup of a key starts here, so that none prefers an older layer.
+    #[inline]
+    fn nominate(&self, hash: u32, key: &[u8]) -> Nomination<'_> {
+        match self.tail.find(hash, key) {
+            Some(newest) if newest.deleted => Nomination::Deleted,
+            Some(newest) => Nomination::Tail(newest.pointers),
+            None => match self.inherited.find(hash) {
+                [] => Nomination::Checkpoint,
+                records => Nomination::Inherited(records),
+            },
+        }
+    }
 }
 
 /// A partition's index, as the cache's budget sees it.
@@ -65,15 +94,12 @@ impl Partition {
 
     /// Brings pages into memory until they take `bytes`, or all are there.
     pub async fn load_pages_up_to(&self, bytes: usize) -> Result<(), Error> {
-        self.checkpoint_now().load_pages_up_to(self.segments(), bytes).await
+        let checkpoint = self.index.borrow().checkpoint.clone();
+        checkpoint.load_pages_up_to(self.segments(), bytes).await
     }
 
     pub fn resize_shortcuts(&self, bytes: usize) {
         self.index.borrow_mut().shortcuts.resize(bytes);
-    }
-
-    fn checkpoint_now(&self) -> Rc<Checkpoint> {
-        self.index.borrow().checkpoint.clone()
     }
 
     /// S5: a failed validation is damage only if no checkpoint was committed meanwhile. If one was, the
@@ -86,13 +112,13 @@ impl Partition {
             let stamp = self.root.get().stamp;
             match attempt().await {
                 Err(Error::Damaged { .. }) if self.root.get().stamp != stamp => {
-                    tenure_host::hooks::probe("index: a lookup was overtaken by the cleaner");
+                    hooks::probe("index: a lookup was overtaken by the cleaner");
                 }
                 // The root may hold a checkpoint whose commit this owner has not heard of, and a successor
                 // sweeps what that no longer needs while this owner's lease is still valid.
                 Err(Error::Damaged { .. })
                     if Box::pin(self.segments().read_root(self.id)).await?.stamp != stamp
-                        && !tenure_host::hooks::sabotaged("S5.root") =>
+                        && !hooks::sabotaged("S5.root") =>
                 {
                     return Err(Error::TimedOut("a change of checkpoint or owner"));
                 }

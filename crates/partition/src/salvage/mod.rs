@@ -70,11 +70,3 @@ fn is_another_loss(error: &Error, lost: MemberId) -> bool {
         _ => false,
     }
 }
-
-/// `Ok(None)` for damage.
-pub(crate) fn if_readable<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
-    match outcome {
-        Err(Error::Damaged { .. }) => Ok(None),
-        outcome => outcome.map(Some),
-    }
-}

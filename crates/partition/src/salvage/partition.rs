@@ -8,9 +8,10 @@ use rustc_hash::FxHashSet;
 use tenure_host::{hooks, now, sleep};
 use tenure_pool::{Lane, MemberId, PartitionId};
 
-use super::{headers, if_readable};
+use super::headers;
 use crate::authority::Recovery;
 use crate::cycle::Losses;
+use crate::error::if_readable;
 use crate::format::header::HEADER_BYTES;
 use crate::format::manifest::Manifest;
 use crate::format::place::Segment;

@@ -1,0 +1,80 @@
+//! S5: hashes only nominate records. The full key decides, and a record that is invalid never means "absent".
+
+use bytes::{Bytes, BytesMut};
+use tenure_host::hooks;
+
+use crate::format::place::Location;
+use crate::format::record::{Fragment, Kind, Record};
+use crate::{Partition, Value};
+
+/// What some candidate records say about a key.
+pub(super) enum Verdict {
+    Present(Value),
+    Deleted,
+    /// They belong to other keys.
+    Silent,
+    /// This one is invalid, or some of its value's fragments were not among them.
+    Unreadable(Location),
+}
+
+/// Whether the candidates may hold several versions of a key.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Order {
+    NewestFirst,
+    OneVersionEach,
+}
+
+impl Partition {
+    #[inline]
+    pub(super) fn judge(
+        &self,
+        key: &[u8],
+        locations: &[Location],
+        records: &[Bytes],
+        order: Order,
+    ) -> Verdict {
+        let decode = |which: usize| Record::decode_indexed(&records[which], locations[which].place(self.id));
+        let mut verdict = Verdict::Silent;
+        for (which, &location) in locations.iter().enumerate() {
+            let Some(record) = decode(which) else {
+                verdict = Verdict::Unreadable(location);
+                // It may have been this key's newest version, so no older one can stand in.
+                if order == Order::NewestFirst {
+                    break;
+                }
+                continue;
+            };
+            if record.head.key != key && !hooks::sabotaged("S5.key") {
+                hooks::probe("index: a candidate had another key");
+                continue;
+            }
+            if record.head.kind == Kind::Tombstone {
+                return Verdict::Deleted;
+            }
+            let bytes = match record.head.fragment {
+                None => record.value().map(|value| records[which].slice_ref(value)),
+                Some(fragment) => assemble(fragment, (which..records.len()).filter_map(decode)),
+            };
+            let (kind, deadline_ms) = (record.head.value_kind, record.head.deadline_ms);
+            return bytes.map_or(Verdict::Unreadable(location), |bytes| {
+                Verdict::Present(Value { kind, deadline_ms, bytes })
+            });
+        }
+        verdict
+    }
+}
+
+/// Joins the value that `one` is a fragment of. `None` if a part is missing or damaged.
+fn assemble<'a>(one: Fragment, records: impl Iterator<Item = Record<'a>>) -> Option<Bytes> {
+    let mut parts: Vec<_> = records
+        .filter_map(|record| {
+            Some((record.head.fragment.filter(|other| other.version == one.version)?.offset, record))
+        })
+        .collect();
+    parts.sort_unstable_by_key(|&(offset, _)| offset);
+    let mut value = BytesMut::with_capacity(one.total as usize);
+    for (_, record) in parts {
+        value.extend_from_slice(record.value()?);
+    }
+    (value.len() == one.total as usize).then(|| value.freeze())
+}
