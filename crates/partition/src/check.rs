@@ -10,9 +10,11 @@ use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 use crate::Error;
 use crate::authority::Recovery;
 use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::page::Entry;
 use crate::format::place::{Location, Segment};
 use crate::format::record::{Kind, Record};
 use crate::format::root::Root;
+use crate::index::Inherited;
 use crate::segments::Segments;
 use crate::space::all_headers;
 
@@ -61,11 +63,49 @@ struct Verified {
     logged_records: usize,
 }
 
+/// What the sound partitions hold.
+#[derive(Default)]
+struct Holders {
+    epochs: FxHashMap<PartitionId, u32>,
+    reachable: FxHashMap<Segment, PartitionId>,
+}
+
+impl Report {
+    fn count_segments(&mut self, member: MemberId, headers: Vec<Option<Header>>, holders: &Holders) {
+        let space = self.space.entry(member.0).or_default();
+        for (header, index) in headers.into_iter().zip(0..) {
+            space.total += 1;
+            let Some(header) = header else {
+                space.invalid += 1;
+                self.problems
+                    .push(format!("the header of segment {index} on memory node {member} is invalid"));
+                self.damaged_members.insert(member.0);
+                continue;
+            };
+            let segment = Segment { member, index, generation: header.generation() };
+            match header.state {
+                State::Free => space.free += 1,
+                State::Reserved => space.reserved += 1,
+                State::Condemned { .. } => space.stranded += 1,
+                State::Claimed { partition, epoch } => {
+                    if holders.reachable.get(&segment) == Some(&partition) {
+                        space.used += 1;
+                    } else if holders.epochs.get(&partition).is_some_and(|&now| epoch < now) {
+                        space.orphaned += 1;
+                    } else {
+                        space.pending += 1;
+                    }
+                }
+            }
+        }
+    }
+}
+
 /// Reads and validates every root, manifest, page, log, live record and segment header.
 pub async fn check(pool: &Pool) -> Result<Report, Error> {
     let segments = Segments::new(pool.clone());
     let mut report = Report { segment_bytes: pool.layout().segment_bytes, ..Report::default() };
-    let (mut epochs, mut reachable) = (FxHashMap::default(), FxHashMap::default());
+    let mut holders = Holders::default();
     let partitions = (0..pool.layout().partitions).map(|id| id as PartitionId);
     let mut checks = stream::iter(partitions)
         .map(async |id| (id, verify_live(&segments, id).await))
@@ -73,10 +113,9 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     while let Some((id, outcome)) = checks.next().await {
         match outcome {
             Ok(Verified { epoch, recovery: Recovery { checkpoint, replay, .. }, logged_records }) => {
-                epochs.insert(id, epoch);
-                reachable.extend(
-                    checkpoint.segments().chain(replay.chain.segments()).map(|segment| (segment, id)),
-                );
+                holders.epochs.insert(id, epoch);
+                let reachable = checkpoint.segments().chain(replay.chain.segments());
+                holders.reachable.extend(reachable.map(|segment| (segment, id)));
                 for holding in &checkpoint.manifest.table {
                     report.space.entry(holding.segment.member.0).or_default().live_bytes +=
                         u64::from(holding.live_bytes);
@@ -92,35 +131,7 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
         }
     }
     for member in pool.members() {
-        let space = report.space.entry(member.0).or_default();
-        for (header, index) in all_headers(&segments, member).await?.into_iter().zip(0..) {
-            space.total += 1;
-            *match header
-                .map(|header| (header.state, Segment { member, index, generation: header.generation() }))
-            {
-                Some((State::Free, _)) => &mut space.free,
-                Some((State::Reserved, _)) => &mut space.reserved,
-                Some((State::Condemned { .. }, _)) => &mut space.stranded,
-                Some((State::Claimed { partition, .. }, segment))
-                    if reachable.get(&segment) == Some(&partition) =>
-                {
-                    &mut space.used
-                }
-                Some((State::Claimed { partition, epoch }, _))
-                    if epochs.get(&partition).is_some_and(|&now| epoch < now) =>
-                {
-                    &mut space.orphaned
-                }
-                Some((State::Claimed { .. }, _)) => &mut space.pending,
-                None => {
-                    report
-                        .problems
-                        .push(format!("the header of segment {index} on memory node {member} is invalid"));
-                    report.damaged_members.insert(member.0);
-                    &mut space.invalid
-                }
-            } += 1;
-        }
+        report.count_segments(member, all_headers(&segments, member).await?, &holders);
     }
     Ok(report)
 }
@@ -155,26 +166,31 @@ async fn verify(
 ) -> Result<Verified, Error> {
     let mut recovery = Recovery::begin(segments, id, root).await?;
     recovery.replay.advance(segments).await?;
-    let Recovery { checkpoint, replay, .. } = &recovery;
+    verify_headers(segments, &recovery).await?;
+    let entries = verify_pages(segments, &recovery).await?;
+    let logged = recovery.replay.committed();
+    verify_records(segments, &recovery, &entries, &logged, invalid).await?;
+    Ok(Verified { epoch: root.claim.epoch, logged_records: logged.all().len(), recovery })
+}
 
-    let headers: Vec<_> = checkpoint
-        .segments()
-        .chain(replay.chain.segments())
-        .map(|segment| segment.at(0, HEADER_BYTES))
-        .collect();
-    for (Location { segment, .. }, bytes) in
-        headers.iter().zip(segments.read_many(&headers, Lane::Bulk).await?.0)
-    {
-        let Segment { member, index, generation } = *segment;
+/// Every segment that the partition needs is still in the use that it names.
+async fn verify_headers(segments: &Segments, recovery: &Recovery) -> Result<(), Error> {
+    let needed = recovery.checkpoint.segments().chain(recovery.replay.chain.segments());
+    let locations: Vec<_> = needed.map(|segment| segment.at(0, HEADER_BYTES)).collect();
+    let (headers, _) = segments.read_many(&locations, Lane::Bulk).await?;
+    for (location, bytes) in locations.iter().zip(headers) {
+        let Segment { member, index, generation } = location.segment;
         if Header::decode(&bytes, member, index).is_some_and(|header| header.generation() != generation) {
-            return Err(Error::damaged_on(
-                member,
-                id,
-                format_args!("segment {index} on memory node {member} is in use, but not claimed"),
-            ));
+            let what = format_args!("segment {index} on memory node {member} is in use, but not claimed");
+            return Err(Error::damaged_on(member, recovery.id, what));
         }
     }
+    Ok(())
+}
 
+/// The pages are valid, and agree with the segment table. Returns their entries.
+async fn verify_pages(segments: &Segments, recovery: &Recovery) -> Result<Vec<Entry>, Error> {
+    let (id, checkpoint) = (recovery.id, &recovery.checkpoint);
     let entries = checkpoint.entries(segments, 0..checkpoint.manifest.pages.len()).await?;
     let mut live_bytes = vec![0; checkpoint.manifest.table.len()];
     for pointer in entries.iter().map(|entry| entry.pointer) {
@@ -185,44 +201,45 @@ async fn verify(
     if !checkpoint.manifest.table.iter().map(|holding| holding.live_bytes).eq(live_bytes) {
         return Err(Error::damaged(id, "its segment table disagrees with its pages"));
     }
+    Ok(entries)
+}
 
-    let logged = replay.committed();
-    let mut records: Vec<_> =
-        entries.iter().map(|entry| (checkpoint.locate(entry.pointer), entry.hash, true)).collect();
-    records.extend(
-        logged
-            .all()
-            .iter()
-            .map(|&(slot, listing)| (replay.chain.locate(listing.pointer(slot)), listing.hash(), false)),
-    );
+/// Every pointer leads to a whole record with its hash, and the checkpoint counts its keys rightly.
+async fn verify_records(
+    segments: &Segments,
+    recovery: &Recovery,
+    entries: &[Entry],
+    logged: &Inherited,
+    invalid: &mut Option<Location>,
+) -> Result<(), Error> {
+    let &Recovery { id, ref checkpoint, ref replay, .. } = recovery;
+    let paged = entries.iter().map(|entry| (checkpoint.locate(entry.pointer), entry.hash, true));
+    let logged = logged
+        .all()
+        .iter()
+        .map(|&(slot, listing)| (replay.chain.locate(listing.pointer(slot)), listing.hash(), false));
+    let mut records: Vec<_> = paged.chain(logged).collect();
     records.sort_unstable();
     let mut keys = 0;
     for records in records.chunks(READS_AT_ONCE) {
         let locations: Vec<_> = records.iter().map(|&(location, ..)| location).collect();
-        for (&(location, hash, paged), bytes) in
-            records.iter().zip(segments.read_many(&locations, Lane::Bulk).await?.0)
-        {
-            let record = Record::decode_indexed(&bytes, location.place(id))
-                .filter(|record| {
-                    record.value().is_some() && segments.geometry.hash(record.head.key).filed == hash
-                })
-                .filter(|record| record.head.kind == Kind::Value || !paged)
-                .ok_or_else(|| {
-                    *invalid = Some(location);
-                    Error::damaged_on(
-                        location.segment.member,
-                        id,
-                        format_args!("its record at {location} is invalid"),
-                    )
-                })?;
-            keys += u64::from(paged && record.head.starts_value());
+        let (read, _) = segments.read_many(&locations, Lane::Bulk).await?;
+        for (&(location, hash, is_paged), bytes) in records.iter().zip(read) {
+            let is_sound = |record: &Record<'_>| {
+                record.value().is_some()
+                    && segments.geometry.hash(record.head.key).filed == hash
+                    && (record.head.kind == Kind::Value || !is_paged)
+            };
+            let Some(record) = Record::decode_indexed(&bytes, location.place(id)).filter(is_sound) else {
+                *invalid = Some(location);
+                let what = format_args!("its record at {location} is invalid");
+                return Err(Error::damaged_on(location.segment.member, id, what));
+            };
+            keys += u64::from(is_paged && record.head.starts_value());
         }
     }
-    if keys != checkpoint.manifest.keys {
-        return Err(Error::damaged(
-            id,
-            format_args!("it counts {} keys but has {keys}", checkpoint.manifest.keys),
-        ));
+    match checkpoint.manifest.keys {
+        counted if counted == keys => Ok(()),
+        counted => Err(Error::damaged(id, format_args!("it counts {counted} keys but has {keys}"))),
     }
-    Ok(Verified { epoch: root.claim.epoch, logged_records: logged.all().len(), recovery })
 }

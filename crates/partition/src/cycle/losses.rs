@@ -24,9 +24,7 @@ impl Partition {
         let mut readable: Vec<(Entry, _)> = Vec::new();
         let mut bytes_by_version = FxHashMap::<u64, usize>::default();
         for entries in draft.entries.chunks(RECORDS_AT_ONCE) {
-            let locate =
-                |entry: &Entry| entry.pointer.within(draft.table[entry.pointer.slot as usize].segment);
-            let locations: Vec<_> = entries.iter().map(locate).collect();
+            let locations: Vec<_> = entries.iter().map(|entry| draft.locate(entry.pointer)).collect();
             let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
             for ((&entry, location), bytes) in entries.iter().zip(locations).zip(records) {
                 let record = Record::decode(&bytes, location.place(self.id)).filter(|record| {

@@ -3,43 +3,34 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_host::{hooks, next_turn, now};
+use tenure_host::{hooks, now};
 use tenure_pool::{Lane, MemberId};
-use zerocopy::IntoBytes;
 
 use super::Snapshot;
 use super::resolve::Draft;
-use super::spool::Spool;
 use super::survivors::Survivors;
-use crate::format::manifest::{Holding, Manifest, PageRef};
-use crate::format::page;
-use crate::format::place::{Location, Place, Pointer, Segment, StoredLocation, UNIT};
-use crate::format::record::{Head, Kind};
+use crate::format::manifest::Holding;
+use crate::format::place::{Location, Pointer, Segment};
 use crate::format::root::Root;
 use crate::index::Checkpoint;
-use crate::segments::Cursor;
+use crate::segments::{Cursor, Piece};
 use crate::space::Claimed;
 use crate::{Error, Partition};
 
-const PAGES_PER_TURN: usize = 64;
 const LEASE_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The new pages, and room for the manifest, packed but with no segments yet.
-struct Packed {
-    spool: Spool,
-    /// Their slots count the spool's runs, from zero.
-    pages: Vec<PageRef>,
-    page_bytes: Vec<u8>,
-    /// The run, offset and length of each part of the manifest.
-    parts: Vec<(usize, usize, usize)>,
-}
-
-fn manifest_part(next: Option<Location>, part: &[u8]) -> BytesMut {
-    let mut record = BytesMut::new();
-    Head::new(Kind::Manifest, StoredLocation::new(next).as_bytes()).encode(part, Place::NOWHERE, &mut record);
-    record
+impl Snapshot {
+    /// S8: the segments of the old checkpoint and log that are not `needed`. The new replay point's always is.
+    fn unneeded(&self, needed: FxHashSet<Segment>) -> Vec<Segment> {
+        let replay_segment = Some(self.end.segment).filter(|_| !hooks::sabotaged("S8.replay"));
+        let is_dead = |segment: &Segment| !needed.contains(segment) && Some(*segment) != replay_segment;
+        let mut dead: Vec<_> =
+            self.checkpoint.segments().chain(self.chain.segments()).filter(is_dead).collect();
+        dead.sort_unstable();
+        dead.dedup();
+        dead
+    }
 }
 
 impl Partition {
@@ -55,17 +46,8 @@ impl Partition {
             draft.table.iter().map(|holding| is_live(holding).then(|| rows.next()).flatten()).collect();
         let mut packed = self.pack(snapshot, &mut draft, &renumbered).await;
 
-        let before: Vec<_> = snapshot.checkpoint.segments().chain(snapshot.chain.segments()).collect();
-        let unneeded = |needed: FxHashSet<Segment>| {
-            let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S8.replay"));
-            let is_dead = |segment: &Segment| !needed.contains(segment) && Some(*segment) != replay_segment;
-            let mut dead: Vec<_> = before.iter().copied().filter(is_dead).collect();
-            dead.sort_unstable();
-            dead.dedup();
-            dead
-        };
         let kept = draft.table.iter().filter(|holding| is_live(holding)).map(|holding| holding.segment);
-        let dead = unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
+        let dead = snapshot.unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
         let claimed = self.claim_for_cycle(&survivors, packed.spool.new_segments(), &dead).await?;
 
         let (for_survivors, for_pages) = claimed.split_at(survivors.spool.new_segments());
@@ -84,42 +66,15 @@ impl Partition {
         // Whatever happens next, the old cursors are of no more use.
         self.cleaner.borrow_mut().pages = None;
         self.cleaner.borrow_mut().survivors.retain(|open| Some(open.segment.member) != survivors.member);
-        let members = pieces.iter().map(|piece| piece.at.segment.member);
-        let links =
-            self.segments().clear_to_send(members, Lane::Bulk, &self.lease, now() + LEASE_PATIENCE).await?;
-        if hooks::sabotaged("S7.order") {
-            pieces
-                .iter()
-                .zip(&links)
-                .for_each(|(piece, link)| drop(self.segments().send(self.id, piece, link)));
-        } else {
-            // S7: the root names nothing that has not been acknowledged.
-            self.segments().write(self.id, &pieces, &links, Lane::Bulk, &self.lease).await?;
-        }
-        drop(pieces);
-
-        let root = Root {
-            stamp: tenure_host::random(),
-            manifest: first_part,
-            replay: snapshot.end,
-            ..self.root.get()
-        };
+        self.write_pieces(pieces).await?;
         if hooks::sabotaged("S8.early") {
             self.site.space.free(dead.clone(), self.epoch());
         }
-        // S3: while the root's CAS is unsettled, both checkpoints are kept.
-        let written: Vec<_> = claimed.into_iter().map(|claimed| claimed.keep().segment).collect();
-        match self.swap_root(root).await {
-            Ok(()) => {}
-            Err(error @ Error::Pool(_)) => {
-                self.site.space.free(written, self.epoch());
-                return Err(error);
-            }
-            Err(error) => return Err(error),
-        }
+        let written = claimed.len();
+        self.commit(snapshot, first_part, claimed).await?;
 
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_segments, packed.page_bytes);
-        let dead = unneeded(checkpoint.segments().collect());
+        let dead = snapshot.unneeded(checkpoint.segments().collect());
         self.keep_open(survivors_end, pages_end, &dead);
         let moves =
             draft.replaced.iter().copied().chain(survivors.moved.iter().map(|&(from, to)| (from, Some(to))));
@@ -133,58 +88,39 @@ impl Partition {
             "committed a checkpoint"
         );
         // S8: only now is the checkpoint that does without them committed.
-        if dead.len() > written.len() {
-            self.site.space.note_gain(dead.len() - written.len());
+        if dead.len() > written {
+            self.site.space.note_gain(dead.len() - written);
         }
         self.site.space.free(dead, self.epoch());
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
     }
 
-    async fn pack(&self, snapshot: &Snapshot, draft: &mut Draft, renumbered: &[Option<u32>]) -> Packed {
-        let size = self.segments().geometry.segment_bytes;
-        let old = &snapshot.checkpoint;
-        // An index that straddles two segments would hold both.
-        let expected = (old.page_bytes() + 3 * old.directory_bytes()) * 17 / 16;
-        let open = self.cleaner.borrow().pages.filter(|open| open.offset + expected % size < size);
-        let mut packed = Packed {
-            spool: Spool::new(size, open),
-            pages: Vec::with_capacity(draft.entries.len() / 128 + 1),
-            page_bytes: Vec::with_capacity(expected),
-            parts: Vec::new(),
-        };
-        for entry in &mut draft.entries {
-            entry.pointer.slot =
-                renumbered[entry.pointer.slot as usize].expect("an entry keeps its segment live");
+    /// S7: the root may name these only once this has returned, and so all are acknowledged.
+    async fn write_pieces(&self, pieces: Vec<Piece>) -> Result<(), Error> {
+        let (segments, members) = (self.segments(), pieces.iter().map(|piece| piece.at.segment.member));
+        let links = segments.clear_to_send(members, Lane::Bulk, &self.lease, now() + LEASE_PATIENCE).await?;
+        if hooks::sabotaged("S7.order") {
+            pieces.iter().zip(&links).for_each(|(piece, link)| drop(segments.send(self.id, piece, link)));
+            return Ok(());
         }
-        let head = Head::new(Kind::Page, &[]);
-        for (number, entries) in page::paginate(&draft.entries).enumerate() {
-            let start = packed.page_bytes.len();
-            page::encode(entries, &mut packed.page_bytes);
-            let page = &packed.page_bytes[start..];
-            let (run, offset, output) = packed.spool.place(head.record_length(page.len()));
-            head.encode(page, Place::NOWHERE, output);
-            let length = u16::try_from(page.len()).expect("a page is under 64 KiB");
-            packed.pages.push(PageRef {
-                first_hash: entries[0].hash,
-                slot: run as u32,
-                unit: (offset / UNIT) as u16,
-                length,
-            });
-            if (number + 1) % PAGES_PER_TURN == 0 {
-                next_turn().await;
-            }
-        }
-        draft.entries = Vec::new();
+        segments.write(self.id, &pieces, &links, Lane::Bulk, &self.lease).await
+    }
 
-        let rows = renumbered.iter().flatten().count() + packed.page_runs();
-        for part in vec![0; Manifest::length(rows, packed.pages.len())].chunks(size / 4) {
-            let blank = manifest_part(None, part);
-            let (run, offset, output) = packed.spool.place(blank.len());
-            output.extend_from_slice(&blank);
-            packed.parts.push((run, offset, part.len()));
+    /// Points the root at `manifest`. S3: unless its CAS was never sent, both checkpoints are kept.
+    async fn commit(
+        &self,
+        snapshot: &Snapshot,
+        manifest: Option<Location>,
+        claimed: Vec<Claimed>,
+    ) -> Result<(), Error> {
+        let root = Root { stamp: tenure_host::random(), manifest, replay: snapshot.end, ..self.root.get() };
+        let written = claimed.into_iter().map(|claimed| claimed.keep().segment).collect();
+        let outcome = self.swap_root(root).await;
+        if let Err(Error::Pool(_)) = outcome {
+            self.site.space.free(written, self.epoch());
         }
-        packed
+        outcome
     }
 
     /// Segments for the survivors, then for the pages.
@@ -259,37 +195,5 @@ impl Partition {
                 Pointer { slot: renumbered[pointer.slot as usize]?, ..pointer }.pack()
             });
         }
-    }
-}
-
-impl Packed {
-    fn page_runs(&self) -> usize {
-        self.pages.last().map_or(0, |page| page.slot as usize + 1)
-    }
-
-    fn manifest(&mut self, mut table: Vec<Holding>, keys: u64, clock: u32, runs: &[Cursor]) -> Manifest {
-        let first_slot = table.len() as u32;
-        let holding = |run: &Cursor| Holding {
-            segment: run.segment,
-            live_bytes: 0,
-            written_at: clock,
-            review_at_ms: u64::MAX.into(),
-        };
-        table.extend(runs[..self.page_runs()].iter().map(holding));
-        table.shrink_to_fit();
-        let pages = self.pages.iter().map(|&page| PageRef { slot: first_slot + page.slot, ..page }).collect();
-        Manifest { keys, clock, table, pages }
-    }
-
-    /// Writes the manifest into the room kept for it. Returns its first part and its segments.
-    fn fill_in(&mut self, manifest: &Manifest, runs: &[Cursor]) -> (Option<Location>, Vec<Segment>) {
-        let (mut bytes, mut next, mut segments) = (Bytes::from(manifest.encode()), None, Vec::new());
-        for &(run, offset, length) in self.parts.iter().rev() {
-            let record = manifest_part(next, &bytes.split_off(bytes.len() - length));
-            self.spool.rewrite(run, offset, &record);
-            next = Some(runs[run].segment.at(offset, record.len()));
-            segments.push(runs[run].segment);
-        }
-        (next, segments)
     }
 }

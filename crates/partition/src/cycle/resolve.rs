@@ -30,6 +30,12 @@ pub(super) struct Draft {
     pub unreadable: bool,
 }
 
+impl Draft {
+    pub fn locate(&self, pointer: Pointer) -> Location {
+        pointer.within(self.table[pointer.slot as usize].segment)
+    }
+}
+
 /// Every record with one hash, of which at least one is in the log.
 struct Group<'a> {
     hash: u32,
@@ -122,12 +128,7 @@ impl<'a> Merge<'a> {
             // The old replay point's segment is in the table already, if anything before that point lives.
             let slot =
                 table.iter().position(|holding| holding.segment == link.segment).unwrap_or_else(|| {
-                    table.push(Holding {
-                        segment: link.segment,
-                        live_bytes: 0,
-                        written_at,
-                        review_at_ms: u64::MAX.into(),
-                    });
+                    table.push(Holding::empty(link.segment, written_at));
                     table.len() - 1
                 });
             table[slot].review_at_ms.update(|at_ms| at_ms.min(link.review_at_ms));

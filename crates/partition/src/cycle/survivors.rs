@@ -1,4 +1,4 @@
-//! Copying the live records out of victims. They stay on their memory node (promise 3).
+//! Copying the live records out of victims. They stay on their memory node.
 
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId};
@@ -68,28 +68,37 @@ impl Partition {
             };
             let count = rest.iter().take(RECORDS_AT_ONCE).take_while(within_bound).count();
             let batch = rest.split_off(..count).expect("they were counted");
-            let locate = |&(_, pointer, _): &(_, Pointer, _)| {
-                pointer.within(draft.table[pointer.slot as usize].segment)
-            };
-            let locations: Vec<_> = batch.iter().map(locate).collect();
-            let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
-            for ((&(_, _, position), location), bytes) in batch.iter().zip(locations).zip(records) {
-                let place = location.place(self.id);
-                match Record::decode_indexed(&bytes, place).and_then(|record| Some((record, record.bytes()?)))
-                {
-                    Some((record, bytes)) => {
-                        survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
-                        self.segments().counters.survivor_bytes.update(|total| total + bytes.len() as u64);
-                    }
-                    // It stays, and keeps its segment, so that reading it goes on giving an error.
-                    None => hooks::probe("cycle: a victim's record was unreadable"),
-                }
-            }
+            let positions: Vec<_> = batch.iter().map(|&(_, _, position)| position).collect();
+            self.copy_records(draft, &positions, &mut survivors).await?;
         }
         let rest = victims.slots.iter().map(|&slot| &draft.table[slot as usize]);
         let unreadable = rest.filter(|left| left.live_bytes > 0).map(|left| (left.segment, left.live_bytes));
         self.cleaner.borrow_mut().left_behind.extend(unreadable);
         Ok(survivors)
+    }
+
+    /// Copies the records of the draft's entries at `positions`.
+    async fn copy_records(
+        &self,
+        draft: &mut Draft,
+        positions: &[usize],
+        survivors: &mut Survivors,
+    ) -> Result<(), Error> {
+        let locations: Vec<_> =
+            positions.iter().map(|&position| draft.locate(draft.entries[position].pointer)).collect();
+        let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
+        for ((&position, location), bytes) in positions.iter().zip(locations).zip(records) {
+            let place = location.place(self.id);
+            match Record::decode_indexed(&bytes, place).and_then(|record| Some((record, record.bytes()?))) {
+                Some((record, bytes)) => {
+                    survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
+                    self.segments().counters.survivor_bytes.update(|total| total + bytes.len() as u64);
+                }
+                // It stays, and keeps its segment, so that reading it goes on giving an error.
+                None => hooks::probe("cycle: a victim's record was unreadable"),
+            }
+        }
+        Ok(())
     }
 }
 
@@ -113,13 +122,7 @@ impl Survivors {
             let open = self.spool.open().filter(|_| run == 0).map(|open| open.segment);
             let row =
                 draft.table.iter().position(|holding| Some(holding.segment) == open).unwrap_or_else(|| {
-                    let segment = Segment { generation: 0, ..source };
-                    draft.table.push(Holding {
-                        segment,
-                        live_bytes: 0,
-                        written_at,
-                        review_at_ms: u64::MAX.into(),
-                    });
+                    draft.table.push(Holding::empty(Segment { generation: 0, ..source }, written_at));
                     draft.table.len() - 1
                 });
             self.slots.push(row as u32);

@@ -35,8 +35,8 @@ pub(super) struct Victims {
 }
 
 impl Partition {
-    /// Segments that are still being written to are spared. `clock` counts log segments, as `written_at` does.
-    /// The cycle covers `log_segments` of the log.
+    /// Takes the worthiest segments that fit one cycle and its allowance. `clock` counts log segments, as
+    /// `written_at` does. The cycle covers `log_segments` of the log.
     pub(super) fn choose_victims(
         &self,
         table: &[Holding],
@@ -44,32 +44,8 @@ impl Partition {
         open_log: Option<Segment>,
         log_segments: usize,
     ) -> Victims {
-        let size = self.segments().geometry.segment_bytes;
-        let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
-        let mut bar: Option<(MemberId, f32, bool)> = None;
-        let mut worthy = Vec::new();
-        for (holding, slot) in table.iter().zip(0u32..) {
-            if cleaner.has_nothing_to_copy(holding)
-                || open_log == Some(holding.segment)
-                || cleaner.is_filling(holding.segment)
-            {
-                continue;
-            }
-            let member = holding.segment.member;
-            let (_, bar, starved) =
-                *bar.insert(bar.filter(|bar| bar.0 == member).unwrap_or_else(|| self.bar(member)));
-            // What has lasted is likely to go on lasting, so old garbage is worth more than young.
-            let age = clock.saturating_sub(holding.written_at) as f32 / table.len() as f32;
-            let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
-            let live = holding.live_bytes as f32 / size as f32;
-            let worth = weight * (1.0 - live) / live / bar;
-            if worth >= 1.0 && live <= ceiling {
-                worthy.push((worth, slot, starved));
-            } else if hooks::provoke("cycle: any victim") {
-                worthy.push((BARGAIN, slot, starved));
-            }
-        }
-        worthy.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let (size, cleaner) = (self.segments().geometry.segment_bytes, self.cleaner.borrow());
+        let worthy = self.rank(table, clock, open_log);
         let Some(&(_, best, starved)) = worthy.first() else { return Victims::default() };
 
         let member = table[best as usize].segment.member;
@@ -102,6 +78,38 @@ impl Partition {
             victims.allowance = victims.allowance.without_savings();
         }
         victims
+    }
+
+    /// The segments that clear their node's bar, best first: how many times over, the slot, and whether the node
+    /// is starved. Those that are still being written to are spared.
+    fn rank(&self, table: &[Holding], clock: u32, open_log: Option<Segment>) -> Vec<(f32, u32, bool)> {
+        let size = self.segments().geometry.segment_bytes;
+        let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
+        let mut bar: Option<(MemberId, f32, bool)> = None;
+        let mut worthy = Vec::new();
+        for (holding, slot) in table.iter().zip(0u32..) {
+            if cleaner.has_nothing_to_copy(holding)
+                || open_log == Some(holding.segment)
+                || cleaner.is_filling(holding.segment)
+            {
+                continue;
+            }
+            let member = holding.segment.member;
+            let (_, bar, starved) =
+                *bar.insert(bar.filter(|bar| bar.0 == member).unwrap_or_else(|| self.bar(member)));
+            // What has lasted is likely to go on lasting, so old garbage is worth more than young.
+            let age = clock.saturating_sub(holding.written_at) as f32 / table.len() as f32;
+            let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
+            let live = holding.live_bytes as f32 / size as f32;
+            let worth = weight * (1.0 - live) / live / bar;
+            if worth >= 1.0 && live <= ceiling {
+                worthy.push((worth, slot, starved));
+            } else if hooks::provoke("cycle: any victim") {
+                worthy.push((BARGAIN, slot, starved));
+            }
+        }
+        worthy.sort_by(|left, right| right.0.total_cmp(&left.0));
+        worthy
     }
 
     /// The share of the victims that is garbage, if cleaning alone would pay for rewriting the index.

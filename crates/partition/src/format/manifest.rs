@@ -21,6 +21,12 @@ pub struct Holding {
     pub review_at_ms: Cell<u64>,
 }
 
+impl Holding {
+    pub fn empty(segment: Segment, written_at: u32) -> Holding {
+        Holding { segment, live_bytes: 0, written_at, review_at_ms: u64::MAX.into() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageRef {
     pub first_hash: u32,

@@ -1,0 +1,113 @@
+//! Encoding a draft as pages and a manifest.
+
+use bytes::{Bytes, BytesMut};
+use tenure_host::next_turn;
+use zerocopy::IntoBytes;
+
+use super::Snapshot;
+use super::resolve::Draft;
+use super::spool::Spool;
+use crate::Partition;
+use crate::format::manifest::{Holding, Manifest, PageRef};
+use crate::format::page;
+use crate::format::place::{Location, Place, Segment, StoredLocation, UNIT};
+use crate::format::record::{Head, Kind};
+use crate::segments::Cursor;
+
+const PAGES_PER_TURN: usize = 64;
+
+/// The new pages, and room for the manifest, packed but with no segments yet.
+pub(super) struct Packed {
+    pub spool: Spool,
+    /// Their slots count the spool's runs, from zero.
+    pages: Vec<PageRef>,
+    pub page_bytes: Vec<u8>,
+    /// The run, offset and length of each part of the manifest.
+    parts: Vec<(usize, usize, usize)>,
+}
+
+fn manifest_part(next: Option<Location>, part: &[u8]) -> BytesMut {
+    let mut record = BytesMut::new();
+    Head::new(Kind::Manifest, StoredLocation::new(next).as_bytes()).encode(part, Place::NOWHERE, &mut record);
+    record
+}
+
+impl Partition {
+    /// Takes the draft's entries. `renumbered` gives each row of its table its slot in the manifest.
+    pub(super) async fn pack(
+        &self,
+        snapshot: &Snapshot,
+        draft: &mut Draft,
+        renumbered: &[Option<u32>],
+    ) -> Packed {
+        let size = self.segments().geometry.segment_bytes;
+        let old = &snapshot.checkpoint;
+        // An index that straddles two segments would hold both.
+        let expected = (old.page_bytes() + 3 * old.directory_bytes()) * 17 / 16;
+        let open = self.cleaner.borrow().pages.filter(|open| open.offset + expected % size < size);
+        let mut packed = Packed {
+            spool: Spool::new(size, open),
+            pages: Vec::with_capacity(draft.entries.len() / 128 + 1),
+            page_bytes: Vec::with_capacity(expected),
+            parts: Vec::new(),
+        };
+        for entry in &mut draft.entries {
+            entry.pointer.slot =
+                renumbered[entry.pointer.slot as usize].expect("an entry keeps its segment live");
+        }
+        let head = Head::new(Kind::Page, &[]);
+        for (number, entries) in page::paginate(&draft.entries).enumerate() {
+            let start = packed.page_bytes.len();
+            page::encode(entries, &mut packed.page_bytes);
+            let page = &packed.page_bytes[start..];
+            let (run, offset, output) = packed.spool.place(head.record_length(page.len()));
+            head.encode(page, Place::NOWHERE, output);
+            let length = u16::try_from(page.len()).expect("a page is under 64 KiB");
+            packed.pages.push(PageRef {
+                first_hash: entries[0].hash,
+                slot: run as u32,
+                unit: (offset / UNIT) as u16,
+                length,
+            });
+            if (number + 1) % PAGES_PER_TURN == 0 {
+                next_turn().await;
+            }
+        }
+        draft.entries = Vec::new();
+
+        let rows = renumbered.iter().flatten().count() + packed.page_runs();
+        for part in vec![0; Manifest::length(rows, packed.pages.len())].chunks(size / 4) {
+            let blank = manifest_part(None, part);
+            let (run, offset, output) = packed.spool.place(blank.len());
+            output.extend_from_slice(&blank);
+            packed.parts.push((run, offset, part.len()));
+        }
+        packed
+    }
+}
+
+impl Packed {
+    fn page_runs(&self) -> usize {
+        self.pages.last().map_or(0, |page| page.slot as usize + 1)
+    }
+
+    pub fn manifest(&mut self, mut table: Vec<Holding>, keys: u64, clock: u32, runs: &[Cursor]) -> Manifest {
+        let first_slot = table.len() as u32;
+        table.extend(runs[..self.page_runs()].iter().map(|run| Holding::empty(run.segment, clock)));
+        table.shrink_to_fit();
+        let pages = self.pages.iter().map(|&page| PageRef { slot: first_slot + page.slot, ..page }).collect();
+        Manifest { keys, clock, table, pages }
+    }
+
+    /// Writes the manifest into the room kept for it. Returns its first part and its segments.
+    pub fn fill_in(&mut self, manifest: &Manifest, runs: &[Cursor]) -> (Option<Location>, Vec<Segment>) {
+        let (mut bytes, mut next, mut segments) = (Bytes::from(manifest.encode()), None, Vec::new());
+        for &(run, offset, length) in self.parts.iter().rev() {
+            let record = manifest_part(next, &bytes.split_off(bytes.len() - length));
+            self.spool.rewrite(run, offset, &record);
+            next = Some(runs[run].segment.at(offset, record.len()));
+            segments.push(runs[run].segment);
+        }
+        (next, segments)
+    }
+}

@@ -1,0 +1,75 @@
+//! When a partition needs a cycle.
+
+use std::time::Duration;
+
+use tenure_host::hooks;
+
+use crate::segments::RETRY_PAUSE;
+use crate::{Error, Partition};
+
+/// A checkpoint rewrites the whole index, so one is written for about this many keys to each changed key.
+const KEYS_PER_CHANGE: usize = 20;
+/// Puts wait when the tail is this many times as long as calls for a checkpoint.
+const HARD_LIMIT: f32 = 6.0;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// A partition that is written to slowly cleans at most this often, unless space is tight.
+const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
+
+/// How much a partition needs a cycle. It is due from 1.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub struct Urgency(pub f32);
+
+impl Urgency {
+    pub fn is_due(self) -> bool {
+        self.0 >= 1.0
+    }
+}
+
+impl Partition {
+    /// By the tail's length alone. Cheap enough to ask after every append.
+    pub fn tail_urgency(&self) -> Urgency {
+        let (index, log) = (self.index.borrow(), self.log.borrow());
+        let segment_bytes = self.segments().geometry.segment_bytes;
+        let (keys, holdings) =
+            (index.checkpoint.manifest.keys as usize, index.checkpoint.manifest.table.len());
+        let changes = (keys / KEYS_PER_CHANGE).max(segment_bytes / 512);
+        let index_segments = index.checkpoint.page_bytes() / segment_bytes;
+        let shares = [
+            // The owner's memory.
+            (index.tail.len() + index.inherited.all().len() / 4, changes),
+            (index.tail.key_bytes(), changes * 64),
+            // A successor's memory and time.
+            (log.records, changes * 8),
+            (log.chain.links.len() - 1, (holdings / 8).clamp(4, 16).max(4 * index_segments)),
+        ];
+        Urgency(shares.into_iter().map(|(used, allowed)| used as f32 / allowed as f32).fold(0.0, f32::max))
+    }
+
+    /// By the tail's length and by the pool's need for space, which starts cycles in idle partitions too (S10).
+    pub fn urgency(&self) -> Urgency {
+        let (tail, cleaner) = (self.tail_urgency(), self.cleaner.borrow());
+        let rested = cleaner.ended_at.elapsed();
+        // A cycle that found no space was most likely waiting for another to give the reserve back.
+        let pause = if cleaner.failure == Some(Error::Full) { RETRY_PAUSE } else { PAUSE_AFTER_FAILURE };
+        if cleaner.failure.is_some() && rested < pause {
+            return Urgency(0.0);
+        }
+        if tail.is_due() || hooks::provoke("cycle: early") {
+            return Urgency(tail.0.max(1.0));
+        }
+        let home = self.segments().pool.home(self.id);
+        let space = &self.site.space;
+        let may_clean = space.is_tight(home) || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
+        if let Some(garbage_share) = may_clean.then(|| self.worthwhile_garbage()).flatten() {
+            return Urgency(1.0 + garbage_share);
+        }
+        // Garbage shows only once a checkpoint has judged the log.
+        let unjudged =
+            space.is_starved(home) && self.log.borrow().records > 0 && rested >= PAUSE_AFTER_FAILURE;
+        if unjudged { Urgency(1.0) } else { tail }
+    }
+
+    pub(crate) fn tail_is_at_limit(&self) -> bool {
+        self.tail_urgency().0 >= HARD_LIMIT
+    }
+}
