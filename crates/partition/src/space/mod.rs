@@ -9,6 +9,8 @@ mod free;
 mod headers;
 mod reserve;
 mod survey;
+#[cfg(test)]
+mod testing;
 mod throttle;
 
 use std::cell::{Cell, RefCell};

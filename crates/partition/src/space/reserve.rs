@@ -93,6 +93,8 @@ impl Space {
 
     /// S10: until their claims landed, a survey could list these again, and then nobody would repay them. The list
     /// is written even if it lacks them, so that the CAS of a survey that is about to do so fails.
+    ///
+    /// Unlike a claim, this has no other way to go, so it does not give up. Each lost race is another's progress.
     async fn strike_off(&self, member: MemberId, taken: Vec<u32>) -> Option<()> {
         loop {
             let mut list = self.read_list(member).await?;
@@ -168,29 +170,17 @@ impl Space {
 #[cfg(test)]
 mod tests {
     use futures_util::future::join;
-    use tenure_host::os::block_on;
-    use tenure_memory::testing::TestNode;
-    use tenure_pool::{Options, init};
-    use tenure_verbs::Secrets;
 
     use super::*;
-    use crate::segments::Segments;
-
-    const CLAIMANT: Claimant = Claimant { partition: 0, epoch: 1 };
+    use crate::space::testing::{CLAIMANT, with_space};
 
     /// Gives `test` a full reserve, and its list.
     fn with_reserve(test: impl AsyncFnOnce(Rc<Space>, MemberId, Vec<u32>) + 'static) {
-        let node = TestNode::start(16 << 20);
-        let (addresses, secrets) = ([node.address().to_string()], Secrets::default());
-        let run = async move {
-            init(&addresses, &secrets, &Options::default(), crate::format_member).await.unwrap();
-            let space = Space::start(Rc::new(Segments::new(Pool::open(&addresses, &secrets).await.unwrap())));
-            let member = space.segments.pool.home(0);
+        with_space(async |space, member| {
             let listed = space.read_list(member).await.unwrap().indices;
             assert_eq!(space.reserve_shortfall(member).await, 0);
             test(space, member, listed).await;
-        };
-        block_on(run).unwrap();
+        });
     }
 
     #[test]

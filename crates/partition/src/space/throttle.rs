@@ -148,29 +148,18 @@ impl Space {
 
 #[cfg(test)]
 mod tests {
-    use tenure_host::os::block_on;
-    use tenure_memory::testing::TestNode;
-    use tenure_pool::{Options, Pool, init};
-    use tenure_verbs::Secrets;
-
     use super::*;
-    use crate::segments::Segments;
+    use crate::space::testing::{CLAIMANT, with_space};
 
     #[test]
     fn puts_need_no_credit_once_a_node_that_ran_out_has_recovered() {
-        let node = TestNode::start(16 << 20);
-        let (addresses, secrets) = ([node.address().to_string()], Secrets::default());
-        let test = async move {
-            init(&addresses, &secrets, &Options::default(), crate::format_member).await.unwrap();
-            let space = Space::start(Rc::new(Segments::new(Pool::open(&addresses, &secrets).await.unwrap())));
-            let member = space.segments.pool.home(0);
+        with_space(async |space, member| {
             space.survey(member, 1).await.unwrap();
             space.knowledge(member).exhausted_at.set(Some(now()));
             tenure_host::sleep(Duration::from_millis(60)).await;
             space.note_gain(0);
-            let claimed = space.try_claim_for_puts(Claimant { partition: 0, epoch: 1 }, 3, false).await;
+            let claimed = space.try_claim_for_puts(CLAIMANT, 3, false).await;
             assert_eq!(claimed.len(), 3);
-        };
-        block_on(test).unwrap();
+        });
     }
 }
