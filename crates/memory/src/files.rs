@@ -17,7 +17,7 @@ use std::time::Duration;
 use rustix::fs::{FallocateFlags, OFlags};
 
 use self::scatter::Scatterer;
-use self::threads::Worked;
+use self::threads::ThreadedFile;
 use crate::{Area, Disk, Error, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
@@ -28,8 +28,8 @@ const LOCK_ATTEMPTS: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Files {
-    journal: Worked,
-    image: Worked,
+    journal: ThreadedFile,
+    image: ThreadedFile,
     /// Last, so that it is released only when the threads have ended.
     _lock: File,
 }
@@ -53,13 +53,13 @@ impl Files {
         let open = |name, threads| {
             let path = disk.join(name);
             open_direct(&path, false)
-                .and_then(|file| Worked::start(file, name, threads))
+                .and_then(|file| ThreadedFile::start(file, name, threads))
                 .map_err(failed("open", &path))
         };
         Ok(Files { journal: open("journal", 1)?, image: open("image", IMAGE_THREADS)?, _lock: lock })
     }
 
-    fn file(&self, area: Area) -> &Worked {
+    fn file(&self, area: Area) -> &ThreadedFile {
         match area {
             Area::Journal => &self.journal,
             Area::Image => &self.image,

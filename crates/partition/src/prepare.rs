@@ -1,7 +1,7 @@
 //! Laying out a new memory node's segments, reserve and roots.
 
 use bytes::Bytes;
-use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+use tenure_pool::{Lane, MemberId, Pool};
 
 use crate::Error;
 use crate::format::header::{HEADER_BYTES, Header, State};
@@ -12,14 +12,9 @@ use crate::space::{Claimant, quota};
 
 const VERBS_AT_ONCE: usize = 4096;
 
-pub(crate) fn homed_on(pool: &Pool, member: MemberId) -> impl Iterator<Item = PartitionId> {
-    let partitions = (0..pool.layout().partitions).map(|partition| partition as PartitionId);
-    partitions.filter(move |&partition| pool.home(partition) == member)
-}
-
 /// Every change is a CAS from zeros, so running this again, or twice at once, harms nothing.
 pub async fn format_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
-    let homed: Vec<_> = homed_on(pool, member).collect();
+    let homed = pool.homed_on(member);
     let (logs, quota) = (homed.len() as u32, quota(pool, member));
     let reserved = logs..logs + quota.total as u32;
     let first_bytes = |index: u32| match homed.get(index as usize) {

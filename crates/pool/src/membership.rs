@@ -1,18 +1,15 @@
-//! An operator's changes to a running pool. Each can be run again if it is interrupted.
+//! Adding a member to a running pool, and moving one. Each can be run again if it is interrupted.
 
 use std::fmt::Display;
 
 use futures_util::future::join_all;
-use tenure_host::sleep;
 use tenure_verbs::{Link, LinkLost};
 
 use crate::disk::Disk;
 use crate::init::prepare;
-use crate::lease::outlasting;
-use crate::line::REFUSAL_LIFE;
 use crate::options::check_member_size;
-use crate::records::{ENTRY_BYTES, Entry, NOTE_BYTES, Point};
-use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
+use crate::records::{ENTRY_BYTES, Entry};
+use crate::{AdminError, Lane, MemberId, Pool};
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
 /// Member 0 must be up, because its directory decides between rivals for an id.
@@ -58,103 +55,7 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
     Ok(member.id)
 }
 
-/// S15's way forward: takes a refused member's old or empty disk as the truth, and begins a new history.
-///
-/// A rollback that outlived every witness is not refused, but may leave pointers to what the disk has lost.
-/// `lacks_data` says whether it did.
-///
-/// `address` is where the disk is, if not where the member was. `format_member` runs first and fills in
-/// whatever is blank; `restamp` then gives every root, tail and free header there a new stamp.
-pub async fn accept_loss<Failure: Display>(
-    pool: &Pool,
-    id: MemberId,
-    address: Option<&str>,
-    lacks_data: impl AsyncFn(&Pool, MemberId) -> Result<bool, Failure>,
-    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
-    restamp: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
-) -> Result<(), AdminError> {
-    let layout = *pool.layout();
-    pool.look_up(&[id]).await;
-    let member = pool.member(id)?;
-    let nothing_lost =
-        |why| AdminError::Invalid(format!("memory node {id} {why}, so there is no loss to accept"));
-    let wanted = address.map_or_else(|| member.address(), Into::into);
-    let mut addresses = vec![member.address(), wanted.clone()];
-    addresses.dedup();
-    for address in addresses {
-        member.address.replace(address.clone());
-        // A lone member has no notes, so running workers may refuse it for a reason that cannot be seen here.
-        if pool.link(id, Lane::Request).await.is_ok() && pool.members().len() > 1 {
-            if address != wanted {
-                return Err(nothing_lost(format!("is not refused at {address}")));
-            }
-            if !prepare(pool, id, &lacks_data).await? {
-                return Err(nothing_lost("is not refused, and lacks nothing that is in use".into()));
-            }
-        }
-    }
-    if let Some(error @ PoolError::Unreachable { .. }) = pool.failure(id) {
-        return Err(error.into());
-    }
-    let mut disk = Disk::require(&member.address(), &pool.0.secrets).await?;
-    let entry = member.entry.borrow().clone();
-    if disk.size() < entry.size {
-        return Err(AdminError::Invalid(format!(
-            "memory node {id} needs a size of at least {} bytes",
-            entry.size
-        )));
-    }
-
-    if disk.superblock() == Err(Refusal::Damaged) && disk.identity() == entry.disk {
-        disk.replace_superblock(layout, id).await?;
-    }
-    disk.claim_exactly(layout, id, &[]).await?;
-    disk.stamp_blank_words(&layout).await?;
-    object(pool, &disk, id, entry.incarnation).await.map_err(|lost| disk.unreachable(lost))?;
-    disk.restamp_leases_and_board(&layout).await?;
-    sleep(outlasting(layout.lease)).await;
-    let excusing = excusing(pool, id, &disk)?;
-    prepare(&excusing, id, &format_member).await?;
-    prepare(&excusing, id, &restamp).await?;
-
-    copy_directory(pool, &disk).await?;
-    let noted = member.notes.iter().filter_map(|note| Some(note.get()?.incarnation));
-    let incarnation = noted.fold(entry.incarnation, u32::max) + 1;
-    // The announcement comes last, since this command will not run again after it.
-    disk.mark_ready().await?;
-    announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
-    // Success should mean that no worker refuses the member any more.
-    sleep(REFUSAL_LIFE).await;
-    Ok(())
-}
-
-/// Leaves an objection that only a later incarnation meets. A worker that had admitted the disk then admits it
-/// afresh. Otherwise it would go on witnessing for the old incarnation, whose witnesses count for nothing.
-async fn object(pool: &Pool, disk: &Disk, id: MemberId, incarnation: u32) -> Result<(), LinkLost> {
-    let (address, point) =
-        (pool.note_address(id), Point { incarnation, boot: tenure_host::random(), count: 0 });
-    while !disk
-        .link
-        .cas(address, NOTE_BYTES, &disk.link.read(address, NOTE_BYTES).await?, point.encode())
-        .await?
-    {}
-    Ok(())
-}
-
-/// A private handle on the pool that admits `disk` as `id`, and writes no notes.
-fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, PoolError> {
-    let private = Pool::new(*pool.layout(), &pool.0.secrets);
-    for member in pool.0.members.borrow().values() {
-        private.learn(member.id, member.entry.borrow().clone());
-        private.member(member.id)?.address.replace(member.address());
-    }
-    let member = private.member(id)?;
-    member.address.replace(disk.address.as_str().into());
-    member.excused.set(true);
-    Ok(private)
-}
-
-fn revised(entry: Entry, disk: &Disk) -> Entry {
+pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
     Entry { revision: entry.revision + 1, address: disk.address.clone(), ..entry }
 }
 
@@ -188,7 +89,7 @@ async fn reserve_id(pool: &Pool, disk: &Disk) -> Result<MemberId, AdminError> {
     }
 }
 
-async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
+pub(crate) async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
     let entries: Vec<_> =
         pool.0.members.borrow().values().map(|member| (member.id, member.entry.borrow().clone())).collect();
     let copies = join_all(entries.iter().map(|(id, entry)| publish(pool, &disk.link, *id, entry))).await;
@@ -196,7 +97,7 @@ async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
 }
 
 /// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
-async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
+pub(crate) async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
     publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
     pool.learn(id, entry.clone());
     let others: Vec<_> = pool.0.members.borrow().values().filter(|member| member.id != id).cloned().collect();

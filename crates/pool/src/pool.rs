@@ -106,8 +106,7 @@ impl Pool {
 
     /// When the member last answered a verb, on any link that is still up.
     pub fn answered_at(&self, member: MemberId) -> Option<Instant> {
-        let member = self.member(member).ok()?;
-        (0..LANES).filter_map(|lane| member.admitted.live(lane)).map(|link| link.answered_at()).max()
+        self.member(member).ok()?.last_answer()
     }
 
     pub fn partition_of(&self, slot: u16) -> PartitionId {

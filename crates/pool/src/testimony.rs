@@ -16,7 +16,7 @@ use crate::records::{NOTE_BYTES, Point};
 use crate::{Lane, MemberId, Pool, PoolError};
 
 /// A keeper that is slower than this counts as a lost witness, so that it cannot stop a takeover.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(400);
+const TAKEOVER_PATIENCE: Duration = Duration::from_millis(400);
 
 impl Pool {
     /// Makes sure that `home` has a note of all that this worker has seen of `member`.
@@ -54,7 +54,7 @@ impl Pool {
         sleep_until(since + outlasting(self.layout().lease)).await;
         let keepers = self.keepers();
         let others = keepers.iter().filter(|keeper| keeper.id != member.id);
-        timeout(KEEPER_PATIENCE, join_all(others.map(|keeper| self.consult(keeper)))).await;
+        timeout(TAKEOVER_PATIENCE, join_all(others.map(|keeper| self.consult(keeper)))).await;
         for note in member.notes.iter().filter_map(Cell::get) {
             self.confront(&member, note).await?;
         }

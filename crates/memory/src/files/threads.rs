@@ -12,7 +12,7 @@ use super::scatter::Scatterer;
 
 type Job = Box<dyn FnOnce(&File, &mut Scatterer) + Send>;
 
-pub struct Worked {
+pub struct ThreadedFile {
     pub length: u64,
     queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
@@ -42,19 +42,19 @@ impl Queue {
     }
 }
 
-impl Worked {
-    pub fn start(file: File, name: &str, threads: usize) -> io::Result<Worked> {
-        let mut worked =
-            Worked { length: file.metadata()?.len(), queue: Arc::default(), threads: Vec::new() };
+impl ThreadedFile {
+    pub fn start(file: File, name: &str, threads: usize) -> io::Result<ThreadedFile> {
+        let mut threaded =
+            ThreadedFile { length: file.metadata()?.len(), queue: Arc::default(), threads: Vec::new() };
         let file = Arc::new(file);
         for _ in 0..threads {
-            let (file, queue) = (file.clone(), worked.queue.clone());
-            worked.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let (file, queue) = (file.clone(), threaded.queue.clone());
+            threaded.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
                 let mut scatterer = Scatterer::default();
                 std::iter::from_fn(|| queue.next()).for_each(|job| job(&file, &mut scatterer));
             })?);
         }
-        Ok(worked)
+        Ok(threaded)
     }
 
     pub async fn run<T: Send + 'static>(
@@ -69,7 +69,7 @@ impl Worked {
     }
 }
 
-impl Drop for Worked {
+impl Drop for ThreadedFile {
     fn drop(&mut self) {
         self.threads.iter().for_each(|_| self.queue.push(None));
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
