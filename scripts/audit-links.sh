@@ -2,17 +2,20 @@
 # Audits a cluster whose nodes each have a network namespace, while links drop packets, one way or both.
 # Needs `ip`, and either root or user namespaces. It touches none of the machine's own network.
 #
-#   scripts/audit-links.sh DIRECTORY_WITH_BINARIES [CUTS]
+#   scripts/audit-links.sh DIRECTORY_WITH_BINARIES [CUTS] [KINDS]
+#
+# KINDS is a list such as "9 10", of the cases at the end of this file. The default is all of them, in turn.
 set -euo pipefail
 if [ $$ != 1 ]; then
     # As the first process of its own PID namespace, this script takes every node with it when it ends.
     exec unshare --map-root-user --net --mount --pid --fork --kill-child "$0" "$@"
 fi
-binaries=$1 cuts=${2:-11} work=$(mktemp -d)
+binaries=$1 cuts=${2:-15} work=$(mktemp -d)
 net=192.0.2 founders=(1 2 3) added=4 compute=(11 12 13 14)
 memory=("${founders[@]}" "$added")
 # Longer than the promised 5 s, so that the cluster must work round a cut and cannot sit it out.
-cut_seconds=7 calm_seconds=3
+short_cut_seconds=7 long_cut_seconds=21 calm_seconds=3
+read -ra kinds <<<"${3:-$(echo {0..14})}"
 
 mount -t tmpfs none /run
 ip link add switch up type bridge
@@ -60,14 +63,29 @@ mend() {
 }
 
 # Breaks a link for about a lease at a time, so that packets come late and verdicts are borderline.
+# The last two arguments, if given, bound its times down and up in tenths of a second.
 flap() {
     local end=$((SECONDS + cut_seconds))
     while ((SECONDS < end)); do
         sever "$1" "$2"
-        sleep "0.$((RANDOM % 6))"
+        sleep "$((RANDOM % ${3:-6}))e-1"
         mend
-        sleep "0.$((RANDOM % 6))"
+        sleep "$((RANDOM % ${4:-6}))e-1"
     done
+}
+
+# Leaves two compute nodes with one founder, and two with the others. All reach the added member, or some
+# partitions could be served by nobody.
+split() {
+    local host near="$node $peer $member" far=
+    for host in "${founders[@]}" "${compute[@]}"; do
+        [[ " $near " == *" $host "* ]] || far+=" $host"
+    done
+    sever "$near" "$far"
+}
+
+seconds_of() {
+    echo $(($1 < 11 ? short_cut_seconds : long_cut_seconds))
 }
 
 head -c 24 /dev/urandom | base64 >"$work/secret"
@@ -88,15 +106,22 @@ sleep $calm_seconds
 sleep $calm_seconds
 "$binaries/tenure" bench load --address "$net.${compute[0]}:7000" --keys 180k --out "$work/load" >"$work/load.log"
 
+duration=5
+for ((cut = 0; cut < cuts; cut++)); do
+    ((duration += calm_seconds + $(seconds_of "${kinds[cut % ${#kinds[@]}]}")))
+done
 "$binaries/tenure-audit" run --nodes "$(addresses 7000 "${compute[@]}")" --out "$work/record.json" \
-    --any-key "$(addresses 7001 "${compute[@]}")" --duration $((cuts * (cut_seconds + calm_seconds) + 5))s &
+    --any-key "$(addresses 7001 "${compute[@]}")" --sentries 16 --duration ${duration}s &
 audit=$!
 for ((cut = 0; cut < cuts; cut++)); do
     sleep $calm_seconds
     index=$((RANDOM % 4))
     node=${compute[index]} peer=${compute[(index + 1) % 4]} member=${founders[RANDOM % 3]}
-    sleep $cut_seconds &
-    case $((cut % 11)) in
+    kind=${kinds[cut % ${#kinds[@]}]}
+    cut_seconds=$(seconds_of "$kind")
+    echo "$(date +%s) cut of kind $kind"
+    sleep "$cut_seconds" &
+    case $kind in
         0) drop "$node" "${memory[*]}" ;;
         1) drop "${memory[*]}" "$node" ;;
         2) drop "$node" "$member" ;;
@@ -106,13 +131,16 @@ for ((cut = 0; cut < cuts; cut++)); do
         6) sever "$node" "$added" ;;
         7) sever "$node $peer" "${memory[*]}" ;;
         8) sever "$node" "$peer" ;;
-        9) flap "$node" "${memory[*]}" ;;
-        10) flap "$node" "$member" ;;
+        9 | 11) flap "$node" "${memory[*]}" ;;
+        10 | 12) flap "$node" "$member" ;;
+        13) flap "$node" "${memory[RANDOM % 4]}" $((RANDOM % 12 + 2)) $((RANDOM % 12 + 2)) ;;
+        14) split ;;
     esac
     wait $!
     mend
 done
-if ! wait $audit || ! "$binaries/tenure" check --pool "$pool"; then
+wait $audit || failed=1
+if ! "$binaries/tenure" check --pool "$pool" || [ -v failed ]; then
     echo "kept $work" >&2
     exit 1
 fi

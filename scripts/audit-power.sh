@@ -81,7 +81,7 @@ sleep 3
 
 nodes=127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003
 "$binaries/tenure-audit" run --nodes "$nodes" --any-key "${nodes//:700/:701}" --memory "$pool" \
-    --out "$work/record.json" --duration $((faults * seconds_a_fault + 10))s &
+    --sentries 32 --out "$work/record.json" --duration $((faults * seconds_a_fault + 10))s &
 audit=$!
 for ((fault = 0; fault < faults; fault++)); do
     sleep $seconds_a_fault &

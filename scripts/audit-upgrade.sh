@@ -73,7 +73,7 @@ await_health
 # The manual upgrades the memory nodes first. A random order mixes the releases in more ways.
 mapfile -t order < <(shuf --echo "${memory[@]}" "${compute[@]}")
 "$binaries/tenure-audit" run --nodes "$(addresses "${compute[@]}")" --memory "$pool" --hot-clients 2 \
-    --any-key "$(addresses "${compute[@]/700/701}")" --out "$work/record.json" \
+    --any-key "$(addresses "${compute[@]/700/701}")" --sentries 64 --out "$work/record.json" \
     --duration $((${#order[@]} * 2 * seconds_a_step + 10))s &
 audit=$!
 for node in "${order[@]}"; do

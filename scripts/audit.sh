@@ -10,4 +10,4 @@ export AUDIT_ROUNDS=${1:-3}
 cargo test --release -p tenure-audit
 cargo test --release -p tenure --test audit -- --nocapture --include-ignored
 cargo build --release -p tenure -p tenure-audit
-scripts/audit-links.sh "${CARGO_TARGET_DIR:-target}/release" $((AUDIT_ROUNDS * 11))
+scripts/audit-links.sh "${CARGO_TARGET_DIR:-target}/release" $((AUDIT_ROUNDS * 15))

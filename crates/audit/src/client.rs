@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,10 +13,11 @@ use rand::RngExt;
 use crate::command::{Answer, Command, NO_SUCH_KEY, Request, Side};
 use crate::record::{Operation, Outcome};
 use crate::recording::Shared;
-use crate::traffic::{Traffic, read_everything};
-use crate::wire::{Connection, Reply, SlotMap};
+use crate::traffic::{FIRST_SENTRY_GROUP, Traffic, read_everything};
+use crate::wire::{Connection, Reply, SlotMap, slot};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const SENTRY_PAUSE: Duration = Duration::from_millis(50);
 const MAP_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,11 +32,20 @@ pub enum Role {
     AnyKey(SocketAddr),
     /// The same, on a node that will not fail, so its waits are recorded.
     SteadyAnyKey(SocketAddr),
+    /// Like a follower, but keeps to one run of slots. Followers all come to wait for the first partition that
+    /// is stuck, and then see no other.
+    Sentry { first_slot: u16, last_slot: u16 },
 }
 
 impl Role {
+    /// One for each partition, if the pool has `count` of them.
+    pub fn sentries(count: u16) -> impl Iterator<Item = Self> {
+        let start = move |run: u16| (usize::from(run) * 16_384 / usize::from(count)) as u16;
+        (0..count).map(move |run| Self::Sentry { first_slot: start(run), last_slot: start(run + 1) - 1 })
+    }
+
     pub fn is_timed(self) -> bool {
-        matches!(self, Self::Follower | Self::Hot | Self::SteadyAnyKey(_))
+        matches!(self, Self::Follower | Self::Hot | Self::SteadyAnyKey(_) | Self::Sentry { .. })
     }
 }
 
@@ -47,6 +57,8 @@ pub struct Client<'a> {
     map: SlotMap,
     /// Nodes are asked in turn, so that a silent one costs a single time-out.
     maps_asked_for: usize,
+    /// A sentry's group.
+    post: u32,
     connections: BTreeMap<SocketAddr, Connection>,
     pub operations: Vec<Operation>,
     pub waits: Vec<Range<u64>>,
@@ -61,6 +73,7 @@ impl<'a> Client<'a> {
             traffic: Traffic::new(shared.options.seed ^ number as u64, shared.options.largest_value),
             map: SlotMap::default(),
             maps_asked_for: 0,
+            post: FIRST_SENTRY_GROUP,
             connections: BTreeMap::new(),
             operations: Vec::new(),
             waits: Vec::new(),
@@ -76,6 +89,7 @@ impl<'a> Client<'a> {
                     let requests = self.traffic.hot_pipeline(began / 1000);
                     self.send(requests)
                 }
+                Role::Sentry { first_slot, last_slot } => self.send_count(first_slot..=last_slot),
                 _ if self.traffic.random.random_ratio(1, 12) => self.send_watched(),
                 _ => self.send_mixed(),
             };
@@ -90,7 +104,8 @@ impl<'a> Client<'a> {
                 thread::sleep(if has_connection { RETRY_PAUSE } else { 5 * RETRY_PAUSE });
                 self.refresh_map();
             }
-            thread::sleep(self.shared.options.pause);
+            let is_sentry = matches!(self.role, Role::Sentry { .. });
+            thread::sleep(if is_sentry { SENTRY_PAUSE } else { self.shared.options.pause });
         }
     }
 
@@ -127,7 +142,9 @@ impl<'a> Client<'a> {
         self.maps_asked_for += 1;
         let nodes = &self.shared.options.nodes;
         let node = match self.role {
-            Role::Follower | Role::Hot => nodes[(self.number + self.maps_asked_for) % nodes.len()],
+            Role::Follower | Role::Hot | Role::Sentry { .. } => {
+                nodes[(self.number + self.maps_asked_for) % nodes.len()]
+            }
             Role::Loyal(node) => node,
             Role::AnyKey(_) | Role::SteadyAnyKey(_) => return true,
         };
@@ -150,7 +167,7 @@ impl<'a> Client<'a> {
     fn node_for(&self, group: u32) -> Option<SocketAddr> {
         let named = self.map.node_for(&self.shared.tag(group));
         match self.role {
-            Role::Follower | Role::Hot => named,
+            Role::Follower | Role::Hot | Role::Sentry { .. } => named,
             Role::Loyal(node) => named.filter(|&named| named == node),
             Role::AnyKey(port) | Role::SteadyAnyKey(port) => Some(port),
         }
@@ -170,6 +187,15 @@ impl<'a> Client<'a> {
             }
         }
         self.send(requests)
+    }
+
+    /// Takes a new group after each failure, because unknown writes that pile up in one slow the check.
+    fn send_count(&mut self, slots: RangeInclusive<u16>) -> Option<u32> {
+        while !slots.contains(&slot(&self.shared.tag(self.post))) {
+            self.post += 1;
+        }
+        let write = Request::Single(Command::Increment(self.traffic.step()));
+        self.send(vec![(self.post, write)]).inspect(|_| self.post += 1)
     }
 
     fn send_watched(&mut self) -> Option<u32> {

@@ -36,6 +36,9 @@ struct Run {
     /// Clients that hammer one key
     #[arg(long, default_value_t = 0)]
     hot_clients: usize,
+    /// Clients that each time one run of slots. Give the number of partitions, to miss no stuck one
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1024))]
+    sentries: u16,
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Between a client's pipelines
@@ -71,6 +74,7 @@ fn record(run: Run) -> Result<Record> {
     };
     options.roles.extend(run.any_key.into_iter().map(Role::AnyKey));
     options.roles.extend(vec![Role::Hot; run.hot_clients]);
+    options.roles.extend(Role::sentries(run.sentries));
     if let Some(path) = run.password_file {
         let text = std::fs::read_to_string(path).context("reading --password-file")?;
         options.password = text.lines().next().map(|line| line.trim().into());
@@ -109,8 +113,10 @@ fn main() -> Result<ExitCode> {
     let mut long_waits: Vec<_> =
         record.waits.iter().filter(|wait| wait.end - wait.start > 2_000_000).collect();
     long_waits.sort_by_key(|wait| wait.start);
-    for wait in long_waits {
-        println!("waited {:.1} s from {:.1}", seconds(wait.end - wait.start), seconds(wait.start));
+    for waits in long_waits.chunk_by(|a, b| b.start - a.start < 500_000) {
+        let longest = waits.iter().map(|wait| wait.end - wait.start).max().unwrap_or(0);
+        let (clients, start) = (waits.len(), seconds(waits[0].start));
+        println!("{clients} waited up to {:.1} s from {start:.1}", seconds(longest));
     }
     let verdict = check(&record);
     println!("seed {}: {verdict}", record.seed);

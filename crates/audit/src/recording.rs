@@ -1,5 +1,6 @@
 //! Runs clients in the background, and gathers what they saw.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,8 +9,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::client::{Client, Role};
-use crate::record::{Operation, Record, tag};
-use crate::traffic::{HOT_GROUP, group_count};
+use crate::record::{Record, tag};
+use crate::traffic::group_count;
 
 const READ_BACK_LIMIT: Duration = Duration::from_secs(60);
 
@@ -142,17 +143,18 @@ impl Recording {
             record.operations.extend(part.operations);
             record.waits.extend(part.waits);
         }
-        record.operations.extend(self.read_back(&mut record.unreadable));
+        self.read_back(&mut record);
         record
     }
 
-    fn read_back(&self, unreadable: &mut Vec<u32>) -> Vec<Operation> {
+    fn read_back(&self, record: &mut Record) {
         let deadline = Instant::now() + READ_BACK_LIMIT;
         let mut reader = Client::new(&self.shared, self.shared.options.roles.len(), Role::Follower);
-        let groups = (0..group_count(self.shared.elapsed())).chain([HOT_GROUP]);
-        unreadable
-            .extend(groups.filter(|&group| Instant::now() > deadline || !reader.read_back(group, deadline)));
-        reader.operations
+        let used = record.operations.iter().map(|operation| operation.group);
+        let mut groups: BTreeSet<u32> = (0..group_count(self.shared.elapsed())).chain(used).collect();
+        groups.retain(|&group| Instant::now() > deadline || !reader.read_back(group, deadline));
+        record.unreadable.extend(groups);
+        record.operations.extend(reader.operations);
     }
 }
 

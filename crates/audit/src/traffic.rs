@@ -12,8 +12,10 @@ use crate::text::{Piece, Text};
 /// which keeps the check quick, and the groups left behind must survive checkpoints and cleaning.
 const WINDOW: u32 = 96;
 const GROUPS_A_SECOND: f64 = 24.0;
+/// Beyond any that the window reaches.
+pub const FIRST_SENTRY_GROUP: u32 = 1 << 31;
 /// Outside the window: only hot clients use it.
-pub const HOT_GROUP: u32 = u32::MAX;
+const HOT_GROUP: u32 = u32::MAX;
 
 pub struct Traffic {
     pub random: SmallRng,
