@@ -6,6 +6,7 @@
 mod clocks;
 mod disks;
 mod faults;
+mod frees;
 mod gateways;
 mod handovers;
 mod members;

@@ -1,8 +1,10 @@
-//! Memory nodes that join the pool, change their address, or are one of many, under load.
+//! Memory nodes that join the pool, change their address, are down, or are one of many, under load.
 
 use std::fs;
+use std::thread;
+use std::time::Duration;
 
-use tenure_audit::Reply;
+use tenure_audit::{Outcome, Reply, Role, slot, tag};
 use tenure_fleet::NodeId::{self, Compute, Memory};
 
 use crate::faults::Fault;
@@ -49,6 +51,48 @@ fn a_member_that_was_added_takes_data_and_keeps_it_through_a_move() {
         assert!(trial.call(&["GET", &key.to_string()]) == Reply::Bulk(value(key).into()), "{key} was lost");
     }
     trial.judge(recording);
+}
+
+/// The pool has room, so each partition lies wholly on its home. The last outage takes every copy of the board.
+#[test]
+fn partitions_are_served_while_memory_nodes_that_they_do_not_use_are_down() {
+    const OUTAGE: Duration = Duration::from_secs(4);
+    let mut trial = Trial::start(3, |config| {
+        config.memory_nodes = 4;
+        config.init_flags = vec!["--partitions".into(), "16".into()];
+    });
+    trial.settle();
+    let mut recording = trial.record(|options| {
+        (options.roles, options.timeout) = (Role::sentries(16).collect(), Duration::from_secs(2));
+    });
+    let mut outages = Vec::new();
+    for members in rounds(1).flat_map(|_| [vec![rand::random_range(0..4)], vec![0, 1, 2]]) {
+        let began = recording.now();
+        members.iter().for_each(|&member| trial.fleet.kill(Memory(member)).unwrap());
+        thread::sleep(OUTAGE);
+        outages.push((members.clone(), began..recording.now()));
+        members.iter().for_each(|&member| trial.fleet.restart(Memory(member)).unwrap());
+        trial.fleet.wait_until_ready().unwrap();
+        recording.note_outage(began);
+        await_service(&recording);
+    }
+    let record = trial.judge(recording);
+    for (members, outage) in outages {
+        for partition in (0..16).filter(|partition| !members.contains(&usize::from(partition / 4))) {
+            let mut operations = record.operations.iter().filter(|operation| {
+                outage.contains(&operation.sent)
+                    && slot(&tag(record.seed, operation.group)) / 1024 == partition
+            });
+            let harmed = operations.clone().find(|operation| match &operation.outcome {
+                Outcome::Answered(_) => false,
+                Outcome::Refused(error) => !error.starts_with("MOVED"),
+                Outcome::Unknown(_) => true,
+            });
+            if harmed.is_some() || operations.next().is_none() {
+                trial.fail(&record, &format!("partition {partition} needed one of {members:?}: {harmed:?}"));
+            }
+        }
+    }
 }
 
 /// Workers after the 64th beat on memory nodes after the third, and 128 partitions do not divide by seven.

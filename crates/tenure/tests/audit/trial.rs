@@ -76,9 +76,15 @@ impl Trial {
         let record = recording.finish();
         self.uphold(&record);
         assert_eq!(self.fleet.crashed(), []);
-        let check = self.operate(&["check"]);
-        assert!(check.status.success(), "{check:?}");
+        self.check();
         record
+    }
+
+    /// Returns the report of `tenure check`, which must find the pool sound.
+    pub fn check(&self) -> serde_json::Value {
+        let check = self.operate(&["check", "--json"]);
+        assert!(check.status.success(), "{check:?}");
+        serde_json::from_slice(&check.stdout).unwrap()
     }
 
     pub fn uphold(&self, record: &Record) {
