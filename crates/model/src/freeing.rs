@@ -87,6 +87,8 @@ pub enum Action {
     Link(u8),
     Checkpoint(u8),
     Sweep(u8),
+    /// Frees by one CAS over the whole segment, instead of condemning it.
+    SwapWhole(u8),
     Deliver(u8),
     LoseConnection(u8),
     LandStray(usize),
@@ -152,7 +154,7 @@ impl Freeing {
         }
         state.tasks[owner] = match (state.apply(verb), verb) {
             (true, Verb::Swap { new: Header::Claimed { .. }, .. }) => Task::Holding(state.stamp),
-            (true, Verb::Swap { .. }) => Task::Sending(Verb::Wipe),
+            (true, Verb::Swap { new: Header::Condemned { .. }, .. }) => Task::Sending(Verb::Wipe),
             _ => Task::Idle,
         };
         Some(())
@@ -195,7 +197,7 @@ impl Model for Freeing {
         actions.extend([TakeRoot, Restamp]);
         actions.extend((0..state.strays.len()).map(LandStray));
         for owner in 0..=state.root_epoch {
-            actions.extend([Claim, Link, Checkpoint, Sweep, Deliver].map(|action| action(owner)));
+            actions.extend([Claim, Link, Checkpoint, Sweep, SwapWhole, Deliver].map(|action| action(owner)));
         }
         if state.faults < self.faults {
             actions.push(RestartMemoryNode);
@@ -240,6 +242,10 @@ impl Model for Freeing {
                 state.condemn(owner, victim)?;
             }
             Action::Sweep(owner) => self.sweep(&mut state, owner)?,
+            Action::SwapWhole(owner) => match &mut state.tasks[usize::from(owner)] {
+                Task::Sending(Verb::Swap { new: new @ Header::Condemned { .. }, .. }) => *new = Header::Free,
+                _ => return None,
+            },
             Action::Deliver(owner) => self.deliver(&mut state, owner.into())?,
             Action::LoseConnection(owner) => {
                 let task = &mut state.tasks[usize::from(owner)];

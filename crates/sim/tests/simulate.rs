@@ -9,7 +9,7 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 32] = [
+const SABOTAGES: [&str; 33] = [
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -24,6 +24,7 @@ const SABOTAGES: [&str; 32] = [
     "S7.pointer",
     "S8.generation",
     "S9.boot",
+    "S9.bound",
     "S10",
     "S11",
     "S12.final",

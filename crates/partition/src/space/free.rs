@@ -1,11 +1,13 @@
 //! Returning segments to the pool: the one place where a plain write is sent (S9).
+//!
+//! That write can be cut off by a crash, so where much is already stranded, a dearer CAS replaces it.
 
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tenure_host::{hooks, sleep, spawn};
-use tenure_pool::MemberId;
+use tenure_pool::{Lane, MemberId};
 use tenure_verbs::{Link, LinkLost};
 
 use super::Space;
@@ -15,9 +17,9 @@ use crate::segments::RETRY_PAUSE;
 
 /// A crash strands the segments that are condemned but whose write is unsent, so these are capped. They
 /// stay so for one commit, and a lower cap would make freeing the limit on writes when commits are slow.
-const MOST_CONDEMNING: usize = 64;
+const MOST_FREEING: usize = 64;
 /// Nor may one crash strand more than one in this many of a small node's segments.
-const SEGMENTS_PER_CONDEMNING: usize = 32;
+const SEGMENTS_PER_FREEING: usize = 32;
 
 impl Space {
     /// Frees segments that were judged dead in `epoch`, in the background. The reserve is repaid first (S10).
@@ -42,6 +44,7 @@ impl Space {
 
     async fn free_one(&self, segment: Segment, judged_in: u32, state: State) {
         let Segment { member, index, generation } = segment;
+        let (stranding, mut was_tried) = (&self.knowledge(member).stranding, false);
         // If the node has lost data, an older root that needs the segment may come back into force (S15).
         while !self.segments.pool.failure(member).is_some_and(|failure| failure.is_permanent()) {
             if let Some((link, headers)) = self.read_headers(member, &[index]).await {
@@ -51,30 +54,33 @@ impl Space {
                     matches!(header.state, State::Claimed { epoch, .. } if epoch <= judged_in || hooks::sabotaged("S8.generation"))
                         && (header.generation() == generation || hooks::sabotaged("S8.generation"))
                 };
-                let Some(header) = headers[0].filter(is_it) else { return };
-                if self.wipe(&link, member, index, header, state).await.is_ok() {
+                let Some(header) = headers[0].filter(is_it) else {
+                    let condemned = State::Condemned { boot: link.greeting().boot };
+                    if was_tried && headers[0].is_some_and(|header| header.state == condemned) {
+                        stranding.note_own(self.segments.pool.segment_count(member));
+                    }
+                    return;
+                };
+                let is_done = if stranding.is_excessive() {
+                    self.swap_whole(segment, header, state).await
+                } else {
+                    self.wipe(&link, member, index, header, state).await.is_ok()
+                };
+                if is_done {
                     return;
                 }
-                hooks::probe("space: a free lost its connection");
+                was_tried = true;
+                hooks::probe("space: a free had to be tried again");
             }
             sleep(5 * RETRY_PAUSE).await;
         }
     }
 
-    /// S9: the write that a condemned segment waits for may still arrive, unless its boot has ended.
-    pub(super) fn free_if_stranded(
-        self: &Rc<Self>,
-        link: &Link,
-        member: MemberId,
-        index: u32,
-        header: Header,
-        boot: u128,
-    ) {
-        if boot != link.greeting().boot || hooks::sabotaged("S9.boot") {
-            hooks::probe("space: a stranded free was finished");
-            let (space, link) = (self.clone(), link.clone());
-            spawn(async move { _ = space.wipe(&link, member, index, header, State::Free).await });
-        }
+    /// Finishes a free that an earlier boot of the memory node left condemned.
+    pub(super) fn free_stranded(self: &Rc<Self>, link: &Link, member: MemberId, index: u32, header: Header) {
+        hooks::probe("space: a stranded free was finished");
+        let (space, link) = (self.clone(), link.clone());
+        spawn(async move { _ = space.wipe(&link, member, index, header, State::Free).await });
     }
 
     /// S9: condemns the segment, and on success sends one write on the same link, never to be repeated.
@@ -89,21 +95,55 @@ impl Space {
     ) -> Result<(), LinkLost> {
         let address = self.segments.pool.segment_address(member, index);
         let encoded = |header: Header| Bytes::copy_from_slice(&header.encode(member, index));
-        let share = self.segments.pool.segment_count(member) as usize / SEGMENTS_PER_CONDEMNING;
-        self.condemned.until(|| self.condemning.get() < share.clamp(1, MOST_CONDEMNING)).await;
-        self.condemning.set(self.condemning.get() + 1);
-        let condemned = encoded(Header::fresh(State::Condemned { boot: link.greeting().boot }));
-        let won = link.cas(address, HEADER_BYTES as u32, &seen.encode(member, index), condemned).await;
-        self.condemning.set(self.condemning.get() - 1);
-        self.condemned.notify();
-        if won? {
+        let condemn = async || {
+            let condemned = encoded(Header::fresh(State::Condemned { boot: link.greeting().boot }));
+            link.cas(address, HEADER_BYTES as u32, &seen.encode(member, index), condemned).await
+        };
+        if self.in_turn(member, condemn).await? {
             let header = Header::fresh(state);
             link.write(address, self.segments.geometry.segment_bytes as u32, encoded(header)).await?;
-            self.segments.counters.segments_freed.update(|total| total + 1);
-            if state == State::Free {
-                self.note_freed(member, index, header);
-            }
+            self.count_freed(member, index, header);
         }
         Ok(())
+    }
+
+    /// Frees by one CAS over the whole segment, which a crash cannot cut in two. It costs reading the segment and
+    /// sending it back. False if the caller must look at the header again.
+    async fn swap_whole(&self, segment: Segment, seen: Header, state: State) -> bool {
+        let (Segment { member, index, .. }, length) = (segment, self.segments.geometry.segment_bytes);
+        let header = Header::fresh(state);
+        let swap = async || {
+            let link = self.segments.pool.link(member, Lane::Bulk).await.ok()?;
+            let bytes = self.segments.read_on(&link, segment.at(0, length)).await.ok()?;
+            // S2 and S8: the expected bytes hold the stamp of the use that was judged dead.
+            if !bytes.starts_with(&seen.encode(member, index)) {
+                return None;
+            }
+            let new = Bytes::copy_from_slice(&header.encode(member, index));
+            link.cas(self.segments.address(segment, 0), length as u32, &bytes, new).await.ok()
+        };
+        let is_freed = self.in_turn(member, swap).await == Some(true);
+        if is_freed {
+            hooks::probe("space: a segment was freed by one CAS");
+            self.count_freed(member, index, header);
+        }
+        is_freed
+    }
+
+    async fn in_turn<T>(&self, member: MemberId, free: impl AsyncFnOnce() -> T) -> T {
+        let share = self.segments.pool.segment_count(member) as usize / SEGMENTS_PER_FREEING;
+        self.freeing_ended.until(|| self.freeing.get() < share.clamp(1, MOST_FREEING)).await;
+        self.freeing.update(|count| count + 1);
+        let outcome = free().await;
+        self.freeing.update(|count| count - 1);
+        self.freeing_ended.notify();
+        outcome
+    }
+
+    fn count_freed(&self, member: MemberId, index: u32, header: Header) {
+        self.segments.counters.segments_freed.update(|total| total + 1);
+        if header.state == State::Free {
+            self.note_freed(member, index, header);
+        }
     }
 }

@@ -8,6 +8,7 @@ mod candidates;
 mod free;
 mod headers;
 mod reserve;
+mod stranding;
 mod survey;
 #[cfg(test)]
 mod testing;
@@ -104,8 +105,8 @@ pub(crate) struct Space {
     fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
     throttle: Throttle,
     full: Cell<bool>,
-    condemning: Cell<usize>,
-    condemned: Signal,
+    freeing: Cell<usize>,
+    freeing_ended: Signal,
 }
 
 impl Space {
@@ -116,8 +117,8 @@ impl Space {
             fenced: RefCell::default(),
             throttle: Throttle::default(),
             full: Cell::new(false),
-            condemning: Cell::new(0),
-            condemned: Signal::default(),
+            freeing: Cell::new(0),
+            freeing_ended: Signal::default(),
         });
         spawn(survey::patrol(Rc::downgrade(&space)));
         space

@@ -10,6 +10,7 @@ use tenure_pool::{Lane, MemberId};
 
 use super::Space;
 use super::candidates::Candidates;
+use super::stranding::Stranding;
 use crate::Partition;
 use crate::format::header::{Header, State};
 use crate::format::place::Segment;
@@ -34,7 +35,7 @@ pub(super) struct Knowledge {
     stride: OnceCell<u64>,
     sampled: Cell<u32>,
     free_share: Cell<f32>,
-    condemned_share: Cell<f32>,
+    pub stranding: Stranding,
     pub candidates: RefCell<Candidates>,
     pub exhausted_at: Cell<Option<Instant>>,
     /// Headers that the patrol still has to read.
@@ -79,7 +80,7 @@ impl Space {
         {
             least_free = least_free.min(knowledge.free_share.get());
             stranded_segments +=
-                knowledge.condemned_share.get() * self.segments.pool.segment_count(member) as f32;
+                knowledge.stranding.share() * self.segments.pool.segment_count(member) as f32;
         }
         (least_free, stranded_segments as u64 * self.segments.geometry.segment_bytes as u64)
     }
@@ -129,8 +130,8 @@ impl Space {
         let indices: Vec<u32> = (0..count.min(total)).map(step).collect();
         let (link, headers) = self.read_headers(member, &indices).await?;
 
-        let (mut sample, mut condemned, mut orphans) =
-            (Sample { free: 0, reserved: Vec::new() }, 0, BTreeMap::<_, Vec<_>>::new());
+        let mut sample = Sample { free: 0, reserved: Vec::new() };
+        let (mut suspects, mut orphans) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (index, header) in
             indices.iter().zip(headers).filter_map(|(&index, header)| Some((index, header?)))
         {
@@ -150,10 +151,11 @@ impl Space {
                     });
                 }
                 State::Claimed { .. } => {}
-                State::Condemned { boot } => {
-                    condemned += 1;
-                    self.free_if_stranded(&link, member, index, header, boot);
+                // S9: the write that it waits for may still arrive, unless its boot has ended.
+                State::Condemned { boot } if boot != link.greeting().boot || hooks::sabotaged("S9.boot") => {
+                    self.free_stranded(&link, member, index, header);
                 }
+                State::Condemned { .. } => suspects.push((index, header)),
             }
         }
         orphans.into_iter().for_each(|(epoch, orphans)| self.free(orphans, epoch));
@@ -161,9 +163,9 @@ impl Space {
         let count = indices.len() as u32;
         let sampled = (knowledge.sampled.get() + count).min(WINDOW.min(total).max(count));
         knowledge.sampled.set(sampled);
-        for (share, seen) in [(&knowledge.free_share, sample.free), (&knowledge.condemned_share, condemned)] {
-            share.set((share.get() * (sampled - count) as f32 + seen as f32) / sampled as f32);
-        }
+        let free = knowledge.free_share.get() * (sampled - count) as f32 + sample.free as f32;
+        knowledge.free_share.set(free / sampled as f32);
+        self.count_stranded(member, link.greeting().boot, suspects, count);
         Some(sample)
     }
 

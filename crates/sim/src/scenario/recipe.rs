@@ -168,6 +168,7 @@ impl Recipe {
     pub fn exposing(rule: &str) -> Recipe {
         match rule {
             "S1" | "S1.mismatch" => Recipe::PowerLoss,
+            "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
             "S15" => Recipe::OldDisk,
             "S15.giver" | "S15.heir" => Recipe::Drill(Drill::ShortLog),

@@ -58,7 +58,7 @@ impl World {
         }
     }
 
-    pub(super) fn is_armed(&self) -> bool {
+    pub fn is_armed(&self) -> bool {
         !self.traps.borrow().is_empty()
     }
 

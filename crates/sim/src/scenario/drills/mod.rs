@@ -5,6 +5,7 @@ mod actor;
 mod losses;
 mod owners;
 mod rot;
+mod stranding;
 mod witnesses;
 
 use std::rc::Rc;
@@ -48,6 +49,8 @@ pub enum Drill {
     TwoLosses,
     /// A drill: records rot in segments that are otherwise dead
     RottenRecords,
+    /// A drill: frees are cut short a thousand times
+    CutFrees,
 }
 
 impl Drill {
@@ -58,7 +61,8 @@ impl Drill {
             Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness | Drill::LateFree => 2,
             _ => 1,
         };
-        setup.member_bytes = FIXED_BYTES + u64::from(SEGMENTS * SEGMENT_BYTES);
+        let segments = if self == Drill::CutFrees { stranding::SEGMENTS } else { SEGMENTS };
+        setup.member_bytes = FIXED_BYTES + u64::from(segments * SEGMENT_BYTES);
         setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
         (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
         if self == Drill::CutWitness {
@@ -88,6 +92,7 @@ impl Drill {
             Drill::ContestedMending => duet(cluster, losses::mend_slowly, losses::contest_the_mending).await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
+            Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
         }
     }
 }
