@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_control::{AddressTooLong, Control, Identity};
-use tenure_host::{Instant, Mailbox, next_turn, now, spawn, timeout};
+use tenure_host::{Instant, Mailbox, Stint, next_turn, now, spawn, timeout};
 use tenure_pool::{Leases, Pool};
 use tenure_resp::{Protocol, Reply};
 use tenure_store::Store;
@@ -136,10 +136,13 @@ impl Worker {
     }
 
     async fn read_letters(self: Rc<Worker>, mailbox: Mailbox<Letter>) {
-        let (mut letters, mut since_yield) = (Vec::new(), 0);
+        let (mut letters, mut since_yield, stint) = (Vec::new(), 0, Stint::default());
         loop {
             mailbox.receive(&mut letters).await;
             for letter in letters.drain(..) {
+                if stint.seems_over() {
+                    stint.next().await;
+                }
                 match letter {
                     Letter::Forwarded { from, message } => {
                         self.channels.sibling(from).receive(&self, message)

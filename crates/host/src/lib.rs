@@ -13,6 +13,7 @@ pub mod os;
 mod reloaded;
 mod runtime;
 mod signal;
+mod stint;
 mod waiting;
 
 use std::io::{self, IoSlice};
@@ -27,6 +28,7 @@ pub use net::{Listener, Stream};
 pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
 pub use signal::Signal;
+pub use stint::Stint;
 
 /// What a TLS port answers, in the clear, to a client that does not use TLS. To Redis clients it is an error reply.
 pub const TLS_REQUIRED: &str = "-ERR TLS is required on this port\r\n";

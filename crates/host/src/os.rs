@@ -20,7 +20,6 @@ use crate::waiting::Waiter;
 use crate::{Doorbell, Event, Host, Instant, Runtime, SocketId};
 
 const DOORBELL: Token = Token(usize::MAX);
-const EVENTS_PER_TURN: usize = 512;
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
 const BACKLOG: i32 = 4096;
 
@@ -53,13 +52,16 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     let slot = output.clone();
     runtime.enter(|| crate::spawn(async move { *slot.borrow_mut() = Some(main.await) }));
 
-    let mut ready: Vec<epoll::Event> = Vec::with_capacity(EVENTS_PER_TURN);
+    let mut ready: Vec<epoll::Event> = Vec::new();
     let mut waiter = Waiter::default();
     loop {
         let due = runtime.turn(ready.drain(..).flat_map(translate).inspect(|&event| layer.notice(event)));
         if let Some(output) = output.take() {
             return Ok(output);
         }
+        // Room for every socket and the doorbell. Otherwise a heartbeat's reply could wait for many turns
+        // behind the events of clients.
+        ready.reserve(host.sockets.borrow().len() + 1);
         waiter.wait(host.poll.registry().as_fd(), &mut ready, due, || host.now())?;
     }
 }
@@ -184,5 +186,44 @@ impl Host for Os {
 
     fn doorbell(&self) -> Arc<dyn Doorbell> {
         self.doorbell.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::OnceCell;
+    use std::io::Write;
+    use std::mem::MaybeUninit;
+    use std::net::{TcpListener, TcpStream};
+
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    use super::*;
+    use crate::{Stream, next_turn};
+
+    #[test]
+    fn one_turn_hears_of_every_ready_socket() {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+        let os = Rc::new(OnceCell::<Rc<Os>>::new());
+        let slot = os.clone();
+        let test = async move {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let connect = |_| (Stream::connect(&address).unwrap(), listener.accept().unwrap().0);
+            let mut pairs: Vec<(Stream, TcpStream)> = (0..2000).map(connect).collect();
+            let read = |stream: &Stream| stream.try_read(&mut BytesMut::with_capacity(8)).unwrap();
+            for (near, far) in &mut pairs {
+                assert_eq!(read(near), None);
+                far.write_all(b"x").unwrap();
+            }
+            // The kernel may defer the delivery of a packet, even to this machine.
+            for (_, socket) in os.get().unwrap().sockets.borrow().iter() {
+                while socket.peek(&mut [MaybeUninit::uninit()]).is_err() {}
+            }
+            next_turn().await;
+            assert!(pairs.iter().all(|(near, _)| read(near) == Some(1)));
+        };
+        block_on_layer(|os| slot.get_or_init(|| os).clone(), test).unwrap();
     }
 }

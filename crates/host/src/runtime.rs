@@ -35,6 +35,7 @@ pub(crate) struct Core {
     pub timers: RefCell<BTreeMap<TimerKey, Waker>>,
     pub sockets: RefCell<Vec<Readiness>>,
     pub doorbell: Signal,
+    pub turns: Cell<u64>,
     serial: Cell<u64>,
 }
 
@@ -69,6 +70,7 @@ impl Runtime {
             timers: RefCell::default(),
             sockets: RefCell::default(),
             doorbell: Signal::default(),
+            turns: Cell::new(0),
             serial: Cell::new(0),
         };
         Runtime { core: Rc::new(core) }
@@ -89,6 +91,7 @@ impl Runtime {
     /// Runs one turn. Returns when the next is due if no event comes first.
     pub fn turn(&self, events: impl IntoIterator<Item = Event>) -> Option<Instant> {
         let core = &*self.core;
+        core.turns.update(|turns| turns + 1);
         self.enter(|| {
             events.into_iter().for_each(|event| core.deliver(event));
             while core.at_next_turn.resume_one() {}

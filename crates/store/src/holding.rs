@@ -50,7 +50,7 @@ impl<O: Operation> Tenancy<O> {
                     tenancy.depart_soon();
                 } else if partition.lease().is_valid() {
                     tenancy.run_jobs(|book, finished| {
-                        for _ in 0..JOBS_PER_TURN {
+                        for _ in (0..JOBS_PER_TURN).take_while(|_| !tenancy.shared.resuming.seems_over()) {
                             let Some(job) = book.held.pop_front() else { break };
                             let behind = book.held.len();
                             tenancy.enter(partition, book, job, finished);

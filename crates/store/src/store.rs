@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
-use tenure_host::{Signal, hooks, next_turn, spawn};
+use tenure_host::{Signal, Stint, hooks, next_turn, spawn};
 use tenure_partition::{Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     pub tick: Cell<u32>,
     pub running_cycles: Cell<usize>,
     pub cycle_ended: Signal,
+    /// For running held jobs. A lease that resumes releases those of many partitions at once.
+    pub resuming: Stint,
     copied_bytes: Cell<usize>,
 }
 
@@ -108,6 +110,7 @@ impl<O: Operation> Store<O> {
             tick: Cell::new(0),
             running_cycles: Cell::new(0),
             cycle_ended: Signal::default(),
+            resuming: Stint::default(),
             copied_bytes: Cell::new(0),
         };
         let store = Store(Rc::new(Inner {

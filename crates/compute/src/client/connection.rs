@@ -187,10 +187,11 @@ impl Connection {
 
     pub(super) fn read(&self, arena: &mut Arena) -> io::Result<()> {
         // When reading ahead, requests that were received earlier have no tickets yet.
-        if self.takes_requests() {
-            let output = self.output.borrow();
-            self.refusals.borrow_mut().before_reading(output.first_ticket(), output.next_ticket());
+        if !self.takes_requests() {
+            return self.with_stream(|stream| self.input.borrow_mut().read_ahead_from(stream));
         }
+        let output = self.output.borrow();
+        self.refusals.borrow_mut().before_reading(output.first_ticket(), output.next_ticket());
         self.with_stream(|stream| self.input.borrow_mut().read_from(stream, arena))
     }
 

@@ -1,5 +1,6 @@
 //! The bytes that a connection has received and not yet made into requests.
 
+use std::collections::VecDeque;
 use std::io;
 
 use bytes::BytesMut;
@@ -16,6 +17,10 @@ const LEAST_READ_BYTES: usize = 8 << 10;
 pub struct Input {
     /// Usually a piece of the arena. An idle connection's holds no memory.
     buffer: BytesMut,
+    /// What follows the buffer, from a client that is not taking its replies. It is kept in pieces, because
+    /// growing or parsing many megabytes in one go would hold up the turn.
+    ahead: VecDeque<BytesMut>,
+    ahead_bytes: usize,
     parser: Parser,
     ended: bool,
 }
@@ -26,7 +31,7 @@ impl Input {
     }
 
     pub fn bytes(&self) -> usize {
-        self.buffer.len()
+        self.buffer.len() + self.ahead_bytes
     }
 
     /// The client will send no more, though it may still read.
@@ -39,7 +44,31 @@ impl Input {
         self.parser.parse(&mut self.buffer)
     }
 
-    /// Makes at most one system call.
+    /// Gives the parser the next piece of what was read ahead. False if there is none.
+    #[inline]
+    pub fn catch_up(&mut self) -> bool {
+        let Some(piece) = self.ahead.pop_front() else { return false };
+        self.ahead_bytes -= piece.len();
+        self.buffer.extend_from_slice(&piece);
+        true
+    }
+
+    /// Makes one system call, for bytes that are not to be parsed yet.
+    pub fn read_ahead_from(&mut self, stream: &Stream) -> io::Result<()> {
+        // The buffer may wait for long, and must not pin the arena.
+        if self.ahead.is_empty() && self.buffer.len() <= CHUNK_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        let unfilled = self.ahead.pop_back_if(|piece| piece.len() < piece.capacity());
+        let mut piece = unfilled.unwrap_or_else(|| BytesMut::with_capacity(CHUNK_BYTES));
+        let count = stream.try_read(&mut piece)?;
+        self.ahead_bytes += count.unwrap_or(0);
+        self.ended = count == Some(0);
+        self.ahead.extend(Some(piece).filter(|piece| !piece.is_empty()));
+        Ok(())
+    }
+
+    /// Makes at most one system call. All that was read ahead must have been caught up with.
     pub fn read_from(&mut self, stream: &Stream, arena: &mut Arena) -> io::Result<()> {
         let outcome = if self.buffer.len() > CARRIED_BYTES {
             // Growth follows what has arrived, never what was declared.

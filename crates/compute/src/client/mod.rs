@@ -22,7 +22,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::{Listener, Signal, Stream, hooks, next_turn, sleep, spawn};
+use tenure_host::{Listener, Signal, Stint, Stream, hooks, next_turn, sleep, spawn};
 
 pub use connection::{Connection, Port};
 use output::Encoded;
@@ -260,17 +260,20 @@ pub fn start(worker: &Rc<Worker>) {
 
 async fn read_requests(worker: Rc<Worker>) {
     let clients = &worker.clients;
-    let mut effort = 0;
+    let (mut effort, stint) = (0, Stint::default());
     loop {
         let next = clients.to_visit.borrow_mut().pop_front();
         let Some(connection) = next else {
             clients.visit_wanted.notified().await;
             continue;
         };
+        if stint.is_over() {
+            stint.next().await;
+        }
         clients.pauses.refresh_events().await;
         connection.awaits_visit.set(false);
         let before = connection.charged.get();
-        let requests = visit(&worker, &connection);
+        let requests = visit(&worker, &connection, &stint);
         if requests > 0 {
             connection.output.borrow_mut().end_burst();
         }
@@ -285,7 +288,7 @@ async fn read_requests(worker: Rc<Worker>) {
 
 /// Takes a fair share of one connection's requests, with at most one read, and sees that it is visited again
 /// when there is a reason. Returns how many it took.
-fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>) -> usize {
+fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usize {
     let clients = &worker.clients;
     if connection.has_hung_up() && clients.pauses.has_just_woken() {
         hooks::probe("compute: dropped the requests of a client that gave up during a pause");
@@ -303,7 +306,13 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>) -> usize {
             if let Some(request) = parsed.transpose() {
                 commands::dispatch(worker, connection, request);
                 taken += 1;
+                if stint.seems_over() {
+                    break;
+                }
                 continue;
+            }
+            if connection.input.borrow_mut().catch_up() {
+                break;
             }
             if connection.input.borrow().has_ended() {
                 clients.end(connection);

@@ -20,6 +20,8 @@ const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
 const PIECES_PER_WRITE: usize = 256;
 /// A write of this much gains little from being larger.
 const AMPLE_WRITE_BYTES: usize = 64 << 10;
+/// A write copies replies out of the arena until it has copied this much, and leaves the rest to the next.
+const COPIED_BYTES_PER_WRITE: usize = 256 << 10;
 
 /// The place of one reply in its connection's order.
 pub type Ticket = u64;
@@ -104,6 +106,11 @@ impl Output {
 
     pub fn socket_is_full(&self) -> bool {
         self.socket_is_full
+    }
+
+    /// Whether another write has something to do, even though the socket is full.
+    pub fn has_more_to_copy(&self) -> bool {
+        self.socket_is_full && self.copied_until < self.ready_until
     }
 
     pub fn first_ticket(&self) -> Ticket {
@@ -211,12 +218,16 @@ impl Output {
     #[cold]
     fn copy_out_of_arena(&mut self) {
         self.copied_until = self.copied_until.max(self.first);
-        while let Some(Place::Ready(reply)) = self.places.get_mut((self.copied_until - self.first) as usize) {
+        let mut copied_bytes = 0;
+        while copied_bytes < COPIED_BYTES_PER_WRITE
+            && let Some(Place::Ready(reply)) = self.places.get_mut((self.copied_until - self.first) as usize)
+        {
             match reply {
                 Encoded::Whole(whole) if whole.len() > CHUNK_BYTES => {}
                 Encoded::Whole(whole) => *whole = Bytes::copy_from_slice(whole),
                 Encoded::Parts(parts) => *reply = Encoded::Whole(parts.concat().into()),
             }
+            copied_bytes += reply.len();
             self.copied_until += 1;
         }
     }
@@ -252,6 +263,20 @@ mod tests {
             reply.advance(sent);
             assert!(matches!(reply, Encoded::Parts(parts) if parts.concat() == b"$3\r\nabc\r\n"[sent..]));
         }
+    }
+
+    #[test]
+    fn a_slow_readers_long_replies_are_copied_one_at_a_time() {
+        let (mut output, value) = (Output::default(), Bytes::from(vec![0; 1 << 20]));
+        for ticket in burst::<3>(&mut output) {
+            output.fill(ticket, Encoded::Parts(Box::new([Bytes::new(), value.clone(), Bytes::new()])));
+        }
+        output.socket_is_full = true;
+        for _ in 0..3 {
+            assert!(output.has_more_to_copy() && !value.is_unique());
+            output.copy_out_of_arena();
+        }
+        assert!(!output.has_more_to_copy() && value.is_unique());
     }
 
     #[test]

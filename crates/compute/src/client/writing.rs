@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, end_of_turn, now, sleep_until};
+use tenure_host::{Instant, Stint, end_of_turn, now, sleep_until};
 
 use super::{Connection, charge};
 use crate::worker::Worker;
@@ -20,6 +20,7 @@ const LINGER: Duration = Duration::from_micros(500);
 pub(super) async fn write_replies(worker: Rc<Worker>) {
     let clients = &worker.clients;
     let (mut batch, mut lingering) = (VecDeque::new(), VecDeque::<(Instant, Rc<Connection>)>::new());
+    let stint = Stint::default();
     loop {
         let wanted = clients.write_wanted.until(|| !clients.to_write.borrow().is_empty());
         match lingering.front() {
@@ -30,6 +31,9 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
         let now = now();
         std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
         for connection in batch.drain(..) {
+            if stint.is_over() {
+                stint.next().await;
+            }
             connection.awaits_write.set(false);
             if !connection.output.borrow().has_only_part_of_a_burst() {
                 write(&worker, &connection);
@@ -42,6 +46,9 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
             if connection.lingers_until.get() == Some(*deadline) {
                 if now < *deadline {
                     break;
+                }
+                if stint.is_over() {
+                    stint.next().await;
                 }
                 write(&worker, connection);
             }
@@ -58,9 +65,11 @@ fn write(worker: &Worker, connection: &Rc<Connection>) {
         return;
     }
     charge(worker, connection, connection.bytes());
-    if connection.output.borrow().socket_is_full() && connection.is_writable() {
+    let output = connection.output.borrow();
+    if output.socket_is_full() && (connection.is_writable() || output.has_more_to_copy()) {
         clients.want_write(connection);
     }
+    drop(output);
     if connection.paused.get() && (connection.takes_requests() || connection.should_read_ahead()) {
         connection.paused.set(false);
         clients.want_visit(connection);

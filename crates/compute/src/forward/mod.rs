@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tenure_control::NodeId;
-use tenure_host::spawn;
+use tenure_host::{Stint, spawn};
 
 pub use channel::{Channel, Requester};
 pub use message::Message;
@@ -30,6 +30,8 @@ pub struct Channels {
     peers: RefCell<BTreeMap<NodeId, Rc<Channel>>>,
     /// The store session of reads that are asked for several connections.
     pub shared_session: u64,
+    /// One for all peers, so that a turn does not grow with the fleet.
+    receiving: Stint,
 }
 
 impl Channels {
@@ -38,6 +40,7 @@ impl Channels {
             siblings: (0..threads).map(|_| Rc::new(Channel::to_sibling())).collect(),
             peers: RefCell::default(),
             shared_session: tenure_host::random() as u64,
+            receiving: Stint::default(),
         }
     }
 

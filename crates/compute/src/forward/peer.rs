@@ -183,13 +183,16 @@ async fn write(stream: &Stream, output: &mut BytesMut) -> Result<(), Failure> {
 }
 
 async fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
-    let (mut input, mut since_yield) = (BytesMut::new(), 0);
+    let (mut input, mut since_yield, stint) = (BytesMut::new(), 0, &worker.channels.receiving);
     loop {
         if input.capacity() - input.len() < READ_BYTES / 8 {
             input.reserve(READ_BYTES);
         }
         since_yield += stream.read(&mut input).await?;
         while let Some(message) = wire::decode(&mut input)? {
+            if stint.seems_over() {
+                stint.next().await;
+            }
             channel.receive(worker, message);
             channel.activity.until(|| channel.outgoing_bytes() < BACKLOG_BYTES).await;
         }

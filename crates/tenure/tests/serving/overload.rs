@@ -88,6 +88,30 @@ fn endless_pipelines_starve_nobody_and_cause_no_takeover() {
     assert_eq!(wire.counter("takeovers") + cluster.connect(0).counter("takeovers"), 0);
 }
 
+/// Neither kind of input is long or counts as many requests, but both take long to get through.
+#[test]
+fn costly_input_causes_no_takeover() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut wire = cluster.connect(0);
+    assert_eq!(wire.call(&format!("SET large {}", "x".repeat(4_000_000))), ok());
+    cluster.fleet.add_compute().unwrap();
+    cluster.wait_until_all_have_slots();
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let (mut wire, blank_lines) = (Wire::connect(port), vec![b'\n'; 16 << 20]);
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                let mut wire = Wire::connect(port);
+                wire.stream.write_all(&blank_lines).unwrap();
+                assert_serves(&mut wire);
+            });
+        }
+    });
+    let replies = wire.pipeline(&["APPEND large x"; 1000]).unwrap();
+    assert_eq!(replies.last(), Some(&tenure_resp::Value::Integer(4_001_000)));
+    assert_eq!((0..3).map(|node| cluster.connect(node).counter("takeovers")).sum::<u64>(), 0);
+}
+
 #[test]
 fn a_flood_of_uncached_reads_at_a_slow_memory_node_stops_no_join_and_causes_no_takeover() {
     const CONNECTIONS: usize = 16;

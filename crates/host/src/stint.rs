@@ -1,0 +1,109 @@
+//! A limit on how long one kind of work may hold up a turn.
+//!
+//! Heartbeats and lease renewals wait for the turn to end, and load alone must never cause a takeover. Counting
+//! requests or bytes cannot ensure that, since a client chooses what each one costs.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use crate::{Instant, end_of_turn, hooks, next_turn, runtime};
+
+/// Longer than ordinary turns take, so that they lose no batching.
+const STINT: Duration = Duration::from_millis(4);
+/// A look at the clock costs a few percent of what a request does.
+const REQUESTS_PER_LOOK: u32 = 8;
+
+/// Begins at its first look at the clock in each turn, so other work cannot use it up beforehand.
+#[derive(Default)]
+pub struct Stint {
+    turn: Cell<Option<u64>>,
+    ends: Cell<Instant>,
+    requests_until_look: Cell<u32>,
+}
+
+impl Stint {
+    pub fn is_over(&self) -> bool {
+        let (turn, now) = runtime::with(|core| (Some(core.turns.get()), core.host.now()));
+        if self.turn.replace(turn) != turn {
+            self.ends.set(now + STINT);
+        } else if hooks::provoke("host: a stint ends early") {
+            self.ends.set(now);
+        }
+        let is_over = now >= self.ends.get();
+        self.requests_until_look.set(if is_over { 0 } else { REQUESTS_PER_LOOK - 1 });
+        is_over
+    }
+
+    /// As [`Self::is_over`], but cheap enough to ask for each request. It may notice a few requests late.
+    #[inline]
+    pub fn seems_over(&self) -> bool {
+        let left = self.requests_until_look.get();
+        self.requests_until_look.set(left.saturating_sub(1));
+        left == 0 && self.is_over()
+    }
+
+    /// Waits for a turn in which the stint is not over. Tasks that share one have it in rotation.
+    pub async fn next(&self) {
+        // Those that were already waiting take their places first.
+        end_of_turn().await;
+        next_turn().await;
+        while self.is_over() {
+            next_turn().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::os::block_on;
+    use crate::spawn;
+
+    /// Each piece of the work outlasts a stint. Returns the task and the turn of each.
+    fn share_a_stint(tasks: usize, pieces: usize) -> Vec<(usize, u64)> {
+        let test = async move {
+            let shared = Rc::new((Stint::default(), RefCell::new(Vec::new())));
+            for task in 0..tasks {
+                let shared = shared.clone();
+                spawn(async move {
+                    for _ in 0..pieces {
+                        if shared.0.is_over() {
+                            shared.0.next().await;
+                        }
+                        std::thread::sleep(2 * STINT);
+                        shared.1.borrow_mut().push((task, runtime::with(|core| core.turns.get())));
+                    }
+                });
+            }
+            while shared.1.borrow().len() < tasks * pieces {
+                next_turn().await;
+            }
+            shared.1.take()
+        };
+        block_on(test).unwrap()
+    }
+
+    #[test]
+    fn long_work_gets_one_piece_a_turn_and_its_tasks_alternate() {
+        let pieces = share_a_stint(3, 4);
+        assert!(pieces.windows(2).all(|pair| pair[0].1 < pair[1].1), "{pieces:?}");
+        // The first to be stopped waits with the others, so it may get a second piece before them.
+        assert!(pieces[1..].windows(2).all(|pair| pair[0].0 != pair[1].0), "{pieces:?}");
+    }
+
+    #[test]
+    fn a_stint_that_is_over_is_noticed_within_a_few_requests_and_stays_so() {
+        let test = async {
+            let stint = Stint::default();
+            assert!(!stint.seems_over());
+            std::thread::sleep(2 * STINT);
+            assert!((0..REQUESTS_PER_LOOK).any(|_| stint.seems_over()) && stint.seems_over());
+            next_turn().await;
+            assert!(!stint.seems_over());
+        };
+        block_on(test).unwrap();
+    }
+}
