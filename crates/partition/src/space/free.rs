@@ -48,13 +48,8 @@ impl Space {
         // If the node has lost data, an older root that needs the segment may come back into force (S15).
         while !self.segments.pool.failure(member).is_some_and(|failure| failure.is_permanent()) {
             if let Some((link, headers)) = self.read_headers(member, &[index]).await {
-                // S8: only the very use of the segment that was judged dead. `accept-loss` adopts under a later
-                // epoch those that an older root needs again.
-                let is_it = |header: &Header| {
-                    matches!(header.state, State::Claimed { epoch, .. } if epoch <= judged_in || hooks::sabotaged("S8.generation"))
-                        && (header.generation() == generation || hooks::sabotaged("S8.generation"))
-                };
-                let Some(header) = headers[0].filter(is_it) else {
+                let Some(header) = headers[0].filter(|&header| is_judged(header, generation, judged_in))
+                else {
                     let condemned = State::Condemned { boot: link.greeting().boot };
                     if was_tried && headers[0].is_some_and(|header| header.state == condemned) {
                         stranding.note_own(self.segments.pool.segment_count(member));
@@ -146,4 +141,11 @@ impl Space {
             self.note_freed(member, index, header);
         }
     }
+}
+
+/// S8: whether this is still the very use of the segment that was judged dead. `accept-loss` adopts under a later
+/// epoch those that an older root needs again.
+fn is_judged(header: Header, generation: u64, judged_in: u32) -> bool {
+    let State::Claimed { epoch, .. } = header.state else { return false };
+    epoch <= judged_in && header.generation() == generation || hooks::sabotaged("S8.generation")
 }

@@ -170,7 +170,7 @@ impl Space {
     }
 
     /// S8: only a segment of an earlier epoch that the fenced log and its checkpoint do not reach. No later
-    /// owner can reach it either, since none adopts anything.
+    /// owner can reach it either: only `accept-loss` adopts segments, and it ends this lease first.
     fn is_orphan(&self, header: Header) -> bool {
         let State::Claimed { partition, epoch } = header.state else { return false };
         let owned = self.fenced.borrow().get(&partition).and_then(Weak::upgrade);
