@@ -20,6 +20,8 @@ use crate::segments::RETRY_PAUSE;
 const MOST_FREEING: usize = 64;
 /// Nor may one crash strand more than one in this many of a small node's segments.
 const SEGMENTS_PER_FREEING: usize = 32;
+/// Whole segments on their way back take memory, and delay checkpoints and takeovers on the same link.
+const MOST_SWAPPING_BYTES: usize = 2 << 20;
 
 impl Space {
     /// Frees segments that were judged dead in `epoch`, in the background. The reserve is repaid first (S10).
@@ -94,7 +96,8 @@ impl Space {
             let condemned = encoded(Header::fresh(State::Condemned { boot: link.greeting().boot }));
             link.cas(address, HEADER_BYTES as u32, &seen.encode(member, index), condemned).await
         };
-        if self.in_turn(member, condemn).await? {
+        let share = self.segments.pool.segment_count(member) as usize / SEGMENTS_PER_FREEING;
+        if self.in_turn(share, condemn).await? {
             let header = Header::fresh(state);
             link.write(address, self.segments.geometry.segment_bytes as u32, encoded(header)).await?;
             self.count_freed(member, index, header);
@@ -117,7 +120,7 @@ impl Space {
             let new = Bytes::copy_from_slice(&header.encode(member, index));
             link.cas(self.segments.address(segment, 0), length as u32, &bytes, new).await.ok()
         };
-        let is_freed = self.in_turn(member, swap).await == Some(true);
+        let is_freed = self.in_turn(MOST_SWAPPING_BYTES / length, swap).await == Some(true);
         if is_freed {
             hooks::probe("space: a segment was freed by one CAS");
             self.count_freed(member, index, header);
@@ -125,9 +128,9 @@ impl Space {
         is_freed
     }
 
-    async fn in_turn<T>(&self, member: MemberId, free: impl AsyncFnOnce() -> T) -> T {
-        let share = self.segments.pool.segment_count(member) as usize / SEGMENTS_PER_FREEING;
-        self.freeing_ended.until(|| self.freeing.get() < share.clamp(1, MOST_FREEING)).await;
+    /// Runs `free` once fewer than `most` others are under way.
+    async fn in_turn<T>(&self, most: usize, free: impl AsyncFnOnce() -> T) -> T {
+        self.freeing_ended.until(|| self.freeing.get() < most.clamp(1, MOST_FREEING)).await;
         self.freeing.update(|count| count + 1);
         let outcome = free().await;
         self.freeing.update(|count| count - 1);

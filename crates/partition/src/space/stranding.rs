@@ -25,6 +25,7 @@ pub(super) struct Stranding {
     sampled_share: Cell<f32>,
     /// Left by this worker's lost connections. Its surveys, which run ahead of its claims, see these a lap late.
     own_share: Cell<f32>,
+    was_reported: Cell<bool>,
 }
 
 impl Stranding {
@@ -38,6 +39,11 @@ impl Stranding {
         self.share() > tolerated && !hooks::sabotaged("S9.bound") || hooks::provoke("space: much is stranded")
     }
 
+    /// True once in a boot, when a full window first shows too much.
+    fn is_news(&self) -> bool {
+        self.sampled.get() >= WINDOW && self.share() > TOLERATED_SHARE && !self.was_reported.replace(true)
+    }
+
     /// This worker's free of one of `total` segments was cut short.
     pub fn note_own(&self, total: u32) {
         self.own_share.update(|share| share + 1.0 / total as f32);
@@ -49,6 +55,7 @@ impl Stranding {
         if self.boot.replace(boot) != boot {
             self.sampled.set(0);
             self.own_share.set(0.0);
+            self.was_reported.set(false);
             self.sampled_share.set(suspects as f32 / among as f32);
         }
     }
@@ -83,6 +90,9 @@ impl Space {
                 let unchanged =
                     before.into_iter().zip(after).filter(|&(before, after)| Some(before) == after);
                 knowledge.stranding.confirm(boot, unchanged.count(), among);
+                if knowledge.stranding.is_news() {
+                    tracing::warn!(%member, "crashes have stranded space; writes cost more until this memory node restarts");
+                }
             }
         });
     }
@@ -118,6 +128,8 @@ mod tests {
         stranding.suspect(1, 40, 512);
         stranding.confirm(1, 40, 512);
         assert!(stranding.is_excessive());
+        stranding.confirm(1, 40, WINDOW);
+        assert!(stranding.is_news() && !stranding.is_news());
         stranding.suspect(2, 0, 32);
         stranding.confirm(1, 40, 512);
         assert_eq!(stranding.share(), 0.0);
