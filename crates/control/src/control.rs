@@ -16,7 +16,7 @@ use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
 use crate::{
     CellId, Holder, Identity, MAX_ADDRESS_BYTES, Node, NodeId, PartitionId, Report, State, View, Worker,
-    follower, meter, planner,
+    follower, meter, planner, stalls,
 };
 
 /// Long enough to outlast a verdict, and short enough not to catch a beat that is late for another reason.
@@ -151,6 +151,7 @@ impl Control {
         spawn(planner::serve_when_elected(shared.clone()));
         spawn(meter::measure_load(shared.clone(), holder.clone()));
         spawn(meter::measure_reach(shared.clone(), holder.clone()));
+        spawn(stalls::measure_stalls(shared.clone(), holder.clone()));
         spawn(Steward::run(shared.clone(), holder));
         Ok(Control(shared))
     }

@@ -18,6 +18,7 @@ mod inspect;
 mod meter;
 mod plan;
 mod planner;
+mod stalls;
 mod steward;
 #[cfg(test)]
 mod testing;
@@ -26,7 +27,7 @@ mod view;
 mod vigil;
 mod worker;
 
-pub use board::report::{Rate, Report};
+pub use board::report::{Rate, Report, Stall, StallLevel};
 pub use control::{AddressTooLong, Control, Stats};
 pub use holder::Holder;
 pub use inspect::{Overview, inspect};

@@ -11,7 +11,7 @@ use tenure_host::{Instant, hooks, now, random_below, spawn};
 use crate::control::{Shared, Stats};
 use crate::plan::{Placement, Transfer};
 use crate::ticker::BEAT;
-use crate::{CellId, Holder, PartitionId, State, View, vigil};
+use crate::{CellId, Holder, PartitionId, StallLevel, State, View, vigil};
 
 /// How long each side of a move waits for the other before it looks at the plan again.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -138,7 +138,10 @@ impl<H: Holder> Steward<H> {
         let (shared, view) = (&self.shared, self.shared.log.view());
         let (owner, home) = (view.plan.placements[usize::from(partition)].owner, shared.pool.home(partition));
         let is_replaced = owner.zip(shared.me_in(&view)).is_some_and(|(owner, me)| owner != me.seat.cell);
-        if is_replaced && shared.heartbeat.report.borrow().unreachable.contains(&(home.0, home.0)) {
+        let report = shared.heartbeat.report.borrow();
+        let is_cut_off = report.unreachable.contains(&(home.0, home.0))
+            || report.stall_level(home).stands_out_from(StallLevel::NONE);
+        if is_replaced && is_cut_off {
             shared.leases.give_up_if_lapsed(home);
         }
     }

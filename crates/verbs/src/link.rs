@@ -150,6 +150,16 @@ impl Link {
         self.0.connection.is_owed_replies()
     }
 
+    /// Whether so much is unanswered that even a read may wait, for the link's bandwidth or the node's disk.
+    pub fn is_laden(&self) -> bool {
+        self.0.connection.is_laden()
+    }
+
+    /// Counts heartbeats, and parts of replies.
+    pub fn received_bytes(&self) -> u64 {
+        self.0.connection.received_bytes.get()
+    }
+
     /// When a verb was last answered. A heartbeat is no answer.
     pub fn answered_at(&self) -> Instant {
         self.0.connection.window.answered_at()

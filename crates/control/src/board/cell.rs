@@ -99,7 +99,7 @@ impl BoardCell {
     }
 
     pub fn report(&self) -> Option<Report> {
-        postcard::from_bytes(self.bytes.get(size_of::<Header>()..)?.get(..self.report_length)?).ok()
+        Report::decode(self.bytes.get(size_of::<Header>()..)?.get(..self.report_length)?)
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a worker says in its cell.
 
 use serde::{Deserialize, Serialize};
+use tenure_pool::MemberId;
 
 use super::cell::REPORT_BYTES;
 use crate::{CellId, Identity, PartitionId, State};
@@ -19,6 +20,47 @@ impl Rate {
 
     pub fn per_second(self) -> f32 {
         self.0.checked_sub(1).map_or(0.0, |step| (f32::from(step) / 10.0).exp2())
+    }
+}
+
+/// The time that a worker's links to one member have lately been silent, in quarters of a beat. It fades a quarter
+/// as fast as it grows, so it falls only while the links work for four fifths of the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StallLevel(u8);
+
+impl StallLevel {
+    const A_BEAT: u8 = 4;
+    pub const NONE: StallLevel = StallLevel(0);
+    const HARMFUL: StallLevel = StallLevel(6 * Self::A_BEAT);
+    pub(crate) const MOST: StallLevel = StallLevel(15 * Self::A_BEAT);
+
+    pub(crate) fn after_a_beat(self, lost_beats: u8) -> StallLevel {
+        match lost_beats {
+            0 => StallLevel(self.0.saturating_sub(1)),
+            _ => StallLevel(self.0 + lost_beats * Self::A_BEAT).min(Self::MOST),
+        }
+    }
+
+    /// Whether it is harmful, and far above what another worker has seen. A member's own faults stall everyone.
+    pub(crate) fn stands_out_from(self, other: StallLevel) -> bool {
+        self.0 >= Self::HARMFUL.0.saturating_add(other.0.saturating_mul(2))
+    }
+}
+
+/// This worker's partitions of `home` need `member`, and its links there have stalled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub home: u16,
+    pub member: u16,
+    pub level: StallLevel,
+    /// How long ago the latest stall ended.
+    pub calm_beats: u8,
+}
+
+impl Stall {
+    /// A level that is only fading keeps a node from being given partitions, but costs it nothing more.
+    pub(crate) fn is_recent(self) -> bool {
+        self.calm_beats <= 3
     }
 }
 
@@ -44,6 +86,9 @@ pub struct Report {
     pub other_rate: Rate,
     /// Busiest first. A cell takes as many as fit.
     pub busiest: Vec<(PartitionId, Rate)>,
+    /// Worst first. Stored after the rest, and only if there are any: releases up to 0.2.0 stop reading before it.
+    #[serde(skip)]
+    pub stalls: Vec<Stall>,
 }
 
 impl Report {
@@ -61,7 +106,21 @@ impl Report {
             disputed: Vec::new(),
             other_rate: Rate::default(),
             busiest: Vec::new(),
+            stalls: Vec::new(),
         }
+    }
+
+    pub(crate) fn stall(&self, member: MemberId) -> Option<Stall> {
+        self.stalls.iter().copied().find(|stall| stall.member == member.0)
+    }
+
+    pub(crate) fn stall_level(&self, member: MemberId) -> StallLevel {
+        self.stall(member).map_or(StallLevel::NONE, |stall| stall.level)
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
+        let (report, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Report { stalls: postcard::from_bytes(rest).unwrap_or_default(), ..report })
     }
 
     /// How many entries of `busiest` a cell usually has room for.
@@ -71,13 +130,19 @@ impl Report {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(self).expect("a report has only plain fields");
+        let bytes = match &self.stalls[..] {
+            [] => postcard::to_stdvec(self),
+            stalls => postcard::to_stdvec(&(self, stalls)),
+        };
+        let bytes = bytes.expect("a report has only plain fields");
         if bytes.len() <= REPORT_BYTES {
             return bytes;
         }
-        // An entry takes two bytes or more.
         let mut shorter = self.clone();
-        assert!(!shorter.busiest.is_empty(), "the other fields are bounded");
+        if shorter.busiest.is_empty() {
+            shorter.stalls.pop().expect("the other fields are bounded");
+        }
+        // An entry takes two bytes or more.
         shorter.busiest.truncate(self.busiest.len().saturating_sub((bytes.len() - REPORT_BYTES).div_ceil(2)));
         shorter.encode()
     }
@@ -87,6 +152,9 @@ impl Report {
 pub(crate) mod tests {
     use super::*;
     use crate::{MAX_ADDRESS_BYTES, NodeId};
+
+    const STALLS: [Stall; LIST_LIMIT] =
+        [Stall { home: 4095, member: 4095, level: StallLevel::MOST, calm_beats: 0 }; LIST_LIMIT];
 
     pub fn largest_report() -> Report {
         let address = "a".repeat(MAX_ADDRESS_BYTES);
@@ -107,6 +175,16 @@ pub(crate) mod tests {
     #[test]
     fn the_largest_report_is_cut_to_fit() {
         assert!(largest_report().encode().len() <= REPORT_BYTES);
+        assert!(Report { stalls: STALLS.into(), ..largest_report() }.encode().len() <= REPORT_BYTES);
+    }
+
+    #[test]
+    fn stalls_are_read_back_and_earlier_releases_pass_over_them() {
+        let plain = Report::new(largest_report().identity);
+        let stalled = Report { stalls: STALLS.into(), ..plain.clone() };
+        assert_eq!(Report::decode(&stalled.encode()), Some(stalled.clone()));
+        assert_eq!(postcard::from_bytes(&stalled.encode()), Ok(plain.clone()));
+        assert_eq!(Report::decode(&postcard::to_stdvec(&plain).unwrap()), Some(plain));
     }
 
     #[test]

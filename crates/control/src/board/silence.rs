@@ -13,7 +13,7 @@ pub const SUSPECT_SILENCE: Duration = Duration::from_millis(120);
 /// The same for a worker that may only be short of CPU. Taking its partitions would add to the load.
 const STRAINED_SILENCE: Duration = Duration::from_millis(1500);
 /// A worker that beats again after this long a silence counts as strained, for [`STRAIN_LASTS`].
-const LATE: Duration = Duration::from_millis(300);
+pub const LATE: Duration = Duration::from_millis(300);
 const STRAIN_LASTS: Duration = Duration::from_secs(3);
 /// The most that the clock runs on without a beat landing.
 const COAST: Duration = Duration::from_millis(125);

@@ -8,7 +8,7 @@ use tenure_host::Instant;
 use tenure_pool::MemberId;
 
 use crate::board::cell::Mark;
-use crate::board::silence::{BeatTime, Hearing, fatal_silence};
+use crate::board::silence::{BeatTime, Hearing, LATE, fatal_silence};
 use crate::plan::Workers;
 use crate::{CellId, NodeId, PartitionId, Report, Seat, State, Worker};
 
@@ -214,6 +214,11 @@ impl Census {
         alive.filter_map(|(&cell, entry)| Some((cell, entry.report.as_ref()?)))
     }
 
+    /// Of the workers whose beats are not late.
+    pub fn recent_reports(&self, time: BeatTime) -> impl Iterator<Item = (CellId, &Report)> {
+        self.reports().filter(move |(cell, _)| self.entries[cell].hearing.silence_until(time) < LATE)
+    }
+
     pub fn report(&self, cell: CellId) -> Option<&Report> {
         self.entries.get(&cell).filter(|entry| entry.worker.is_alive())?.report.as_ref()
     }
@@ -228,7 +233,9 @@ impl Census {
     }
 
     pub fn troubled_members(&self) -> BTreeSet<MemberId> {
-        self.complaints().map(|(_, complaint)| complaint.member).collect()
+        let stalled =
+            self.reports().flat_map(|(_, report)| &report.stalls).map(|stall| MemberId(stall.member));
+        self.complaints().map(|(_, complaint)| complaint.member).chain(stalled).collect()
     }
 }
 

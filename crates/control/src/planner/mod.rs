@@ -10,6 +10,7 @@ mod census;
 mod ledger;
 mod pace;
 mod publisher;
+mod quarantine;
 mod relays;
 mod roll_call;
 mod survey;
@@ -26,10 +27,11 @@ use crate::State;
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
 use crate::ticker::TICK;
-use crate::{CellId, Report};
+use crate::{NodeId, Report, Stall, StallLevel};
 use ledger::{Fleet, Ledger};
 use pace::Pace;
 use publisher::Publisher;
+use quarantine::{Quarantine, Witness};
 use relays::HotSlots;
 use roll_call::RollCall;
 use survey::Survey;
@@ -86,6 +88,7 @@ struct Planner {
     ledger: Ledger,
     pace: Pace,
     hot_slots: HotSlots,
+    quarantine: Quarantine,
     fleet: Fleet,
     fleet_changed_at: Instant,
     balanced_at: Option<Instant>,
@@ -110,6 +113,7 @@ impl Planner {
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
+            quarantine: Quarantine::default(),
             fleet: Fleet::new(&view.plan.workers, BTreeSet::new()),
             fleet_changed_at: now(),
             balanced_at: None,
@@ -225,13 +229,22 @@ impl Planner {
                 );
             }
         });
-        // A node's workers share its network, so none of them should be the heir.
-        let node = |cell: CellId| workers.get(&cell).map(|worker| worker.identity.node);
-        let cuts: BTreeSet<_> = cuts.map(|(cell, complaint)| (node(cell), complaint.home)).collect();
-        let cuts = cuts.iter().flat_map(|&(cut, home)| {
-            workers.keys().filter(move |&&cell| node(cell) == cut).map(move |&cell| (cell, home))
-        });
-        let fleet = Fleet::new(&workers, cuts.collect());
+        let cuts =
+            cuts.filter_map(|(cell, complaint)| Some((workers.get(&cell)?.identity.node, complaint.home)));
+        let cuts = BTreeSet::from_iter(cuts);
+
+        let own = self.shared.heartbeat.report.borrow();
+        let witness = |member| {
+            Some(Witness { since: self.survey.reachable_since(member)?, level: own.stall_level(member) })
+        };
+        self.quarantine.review(census.reports().map(|(_, report)| report), witness, now());
+        let nodes = BTreeSet::from_iter(census.reports().map(|(_, report)| report.identity.node)).len();
+        let stalling = self.quarantine.cuts(nodes, &self.shared.pool.members());
+        let mut fleet = fleet_without(&workers, &(&cuts | &stalling));
+        // A node whose links stall is better than none.
+        if fleet.receivers().is_empty() {
+            fleet = fleet_without(&workers, &cuts);
+        }
         if fleet != self.fleet {
             (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
         }
@@ -290,14 +303,46 @@ impl Planner {
             }
         };
         let failing =
-            |home: &MemberId| self.survey.failing_since(*home).is_some_and(|since| since.elapsed() > CUT_OFF);
-        let Some(home) =
-            self.shared.pool.members().into_iter().filter(failing).find(|&home| others_reach(home))
-        else {
+            |home: MemberId| self.survey.failing_since(home).is_some_and(|since| since.elapsed() > CUT_OFF);
+        let is_blind = |&home: &MemberId| failing(home) && others_reach(home) || self.stalls_alone(home);
+        let Some(home) = self.shared.pool.members().into_iter().find(is_blind) else {
             return false;
         };
         hooks::probe("control: a planner resigned");
         tracing::warn!(member = %home, "resigning as planner: others may reach a memory node that this worker cannot");
         true
     }
+
+    /// Whether this worker's links to `home` stall, and those of most other nodes that use it do not.
+    fn stalls_alone(&self, home: MemberId) -> bool {
+        let stall = self.shared.heartbeat.report.borrow().stall(home);
+        let Some(Stall { level, .. }) = stall.filter(|stall| stall.is_recent()) else { return false };
+        // A new planner cannot yet tell a good report from a dead worker's last one.
+        if !level.stands_out_from(StallLevel::NONE) || self.elected_at.elapsed() < CUT_OFF {
+            return false;
+        }
+        let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
+        let (owners, census) = (BTreeSet::from_iter(owners), self.roll_call.census());
+        let (own, others): (Vec<_>, Vec<_>) = census
+            .recent_reports(self.shared.heartbeat.time())
+            .partition(|(_, report)| report.identity.node == self.shared.node);
+        let users = others.iter().filter_map(|(cell, report)| {
+            Some(report.stall_level(home)).filter(|&level| level != StallLevel::NONE || owners.contains(cell))
+        });
+        match users.partition::<Vec<_>, _>(|&other| level.stands_out_from(other)) {
+            (better, alike) if better.is_empty() && alike.is_empty() => {
+                !others.is_empty() && own.iter().any(|(cell, _)| owners.contains(cell))
+            }
+            (better, alike) => better.len() >= alike.len(),
+        }
+    }
+}
+
+/// A node's workers share its network, so if one is cut off from a home, none of them should be the heir.
+fn fleet_without(workers: &Workers, cuts: &BTreeSet<(NodeId, MemberId)>) -> Fleet {
+    let cuts = cuts.iter().flat_map(|&(node, home)| {
+        let cells = workers.iter().filter(move |(_, worker)| worker.identity.node == node);
+        cells.map(move |(&cell, _)| (cell, home))
+    });
+    Fleet::new(workers, cuts.collect())
 }

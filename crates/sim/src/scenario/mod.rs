@@ -1,5 +1,6 @@
 //! One run, from `init` to the last check.
 
+mod bad_links;
 mod cluster;
 mod damage;
 mod drills;
@@ -132,7 +133,10 @@ impl Cluster {
         if self.setup.theme == Theme::FullPool {
             spawn(self.clone().fill_the_pool(shift.clone()));
         }
-        self.make_trouble(self.setup.trouble).await;
+        match self.setup.theme {
+            Theme::Flapping => self.serves_while_links_flap().await?,
+            _ => self.make_trouble(self.setup.trouble).await,
+        }
         self.calm();
         self.serves_again().await?;
         if self.setup.theme == Theme::Plain && self.world.dice.one_in(self.setup.lasting_fault_odds) {
@@ -141,7 +145,7 @@ impl Cluster {
             self.calm();
         }
         let lost = match self.setup.theme {
-            Theme::Plain | Theme::FullPool => Vec::new(),
+            Theme::Plain | Theme::FullPool | Theme::Flapping => Vec::new(),
             _ => self.damage_a_disk().await,
         };
         shift.set(false);
@@ -189,6 +193,7 @@ impl Cluster {
             reads_percent: dice.pick(self.setup.reads_percents),
             stubborn: dice.one_in(self.setup.stubborn_odds),
             any_key: dice.one_in(self.setup.any_key_odds),
+            asks_in_turn: false,
         };
         let (machine, busy_groups) = (self.new_machine(), self.setup.busy_groups as u64);
         let (world, mut client) = (self.world.clone(), Client::new(self.workload.clone(), habits));

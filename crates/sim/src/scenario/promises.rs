@@ -14,7 +14,7 @@ use super::setup::Theme;
 use crate::workload::{Action, Client, Family, Habits};
 use crate::world::Death;
 
-const SERVICE_DEADLINE: Duration = Duration::from_secs(5);
+pub const SERVICE_DEADLINE: Duration = Duration::from_secs(5);
 /// For work that has no promised time.
 const GENEROUS_DEADLINE: Duration = Duration::from_secs(20);
 /// An idle worker reads few segment headers a second.
@@ -40,7 +40,7 @@ impl Cluster {
         try_join_all((0..ERRAND_CLIENTS).map(errand)).await.map(drop)
     }
 
-    fn one_in_each_partition(&self, groups: Range<usize>) -> Vec<usize> {
+    pub fn one_in_each_partition(&self, groups: Range<usize>) -> Vec<usize> {
         let width = u32::from(SLOT_COUNT) / self.setup.pool.partitions.unwrap_or(1);
         let partition = |group: usize| u32::from(key_slot(&self.workload.groups[group].key(0))) / width;
         groups.map(|group| (partition(group), group)).collect::<BTreeMap<_, _>>().into_values().collect()

@@ -9,6 +9,7 @@ use super::drills::Drill;
 use super::faults::Fault::*;
 use super::setup::{MIXED_CACHE, Setup, Theme};
 
+const DEFAULT_LEASE: Duration = Duration::from_millis(250);
 const RIVALS: &str = "control: a rival takes a partition";
 const RELAYS: &str = "control: the busiest slot counts as hot";
 const SHARED_READS: &str = "compute: share a read of a cool key";
@@ -47,6 +48,8 @@ pub enum Recipe {
     Spilled,
     /// The same, and then the new memory node loses its last moments
     SpilledOldDisk,
+    /// One node's links to the pool fail and return for 25 s, and its keys must be served meanwhile
+    Flapping,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -149,6 +152,12 @@ impl Recipe {
             Recipe::SpilledOldDisk => {
                 Recipe::Spilled.apply(setup);
                 (setup.theme, setup.damaged_member) = (Theme::OldDisk, 1);
+            }
+            Recipe::Flapping => {
+                (setup.theme, setup.pool.lease) = (Theme::Flapping, setup.pool.lease.min(DEFAULT_LEASE));
+                (setup.pool.partitions, setup.busy_groups) = (Some(8), 32);
+                (setup.clients, setup.pause_ms) = (2, 50..=200);
+                setup.member_bytes += 128 * u64::from(setup.pool.segment_bytes.unwrap_or(0));
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {

@@ -28,6 +28,8 @@ pub enum Theme {
     FlippedBits,
     OldDisk,
     EmptyDisk,
+    /// In place of the other faults.
+    Flapping,
 }
 
 #[derive(Clone, Debug)]

@@ -30,6 +30,8 @@ pub struct Habits {
     pub stubborn: bool,
     /// Uses the port that serves any key.
     pub any_key: bool,
+    /// Fetches each slot map from the next node, and not from any.
+    pub asks_in_turn: bool,
 }
 
 impl Default for Habits {
@@ -41,6 +43,7 @@ impl Default for Habits {
             reads_percent: 0,
             stubborn: false,
             any_key: false,
+            asks_in_turn: false,
         }
     }
 }
@@ -57,6 +60,7 @@ pub struct Client {
     habits: Habits,
     /// The newest belief first.
     map: Vec<(RangeInclusive<u16>, String)>,
+    turn: Option<usize>,
     connections: BTreeMap<String, Connection>,
     pub last_failure: String,
 }
@@ -67,6 +71,7 @@ impl Client {
 
     pub fn new(workload: Rc<Workload>, habits: Habits) -> Client {
         Client {
+            turn: habits.asks_in_turn.then(|| workload.world.dice.below(1 << 16)),
             workload,
             habits,
             map: Vec::new(),
@@ -141,13 +146,17 @@ impl Client {
         let slot = key_slot(&self.workload.groups[group].key(0));
         if !self.map.iter().any(|(slots, _)| slots.contains(&slot)) {
             let port = if self.habits.any_key { Client::ANY_KEY_PORT } else { Client::PORT };
-            self.map.push((0..=u16::MAX, self.any_address().replace(Client::PORT, port)));
+            let address = self.any_address().replace(Client::PORT, port);
+            self.map.push((0..=u16::MAX, address));
         }
         self.map.iter().find(|(slots, _)| slots.contains(&slot)).expect("just added").1.clone()
     }
 
-    fn any_address(&self) -> String {
-        self.workload.world.dice.pick(&self.workload.addresses.borrow())
+    fn any_address(&mut self) -> String {
+        let addresses = self.workload.addresses.borrow();
+        let Some(turn) = &mut self.turn else { return self.workload.world.dice.pick(&addresses) };
+        *turn += 1;
+        addresses[*turn % addresses.len()].clone()
     }
 
     pub async fn fetch_map(&mut self) {
@@ -162,9 +171,12 @@ impl Client {
             ))
         };
         self.map.clear();
-        if !self.habits.any_key
-            && let [Value::Array(ranges)] =
-                &self.exchange(&self.any_address(), vec![vec!["CLUSTER".into(), "SLOTS".into()]]).await[..]
+        if self.habits.any_key {
+            return;
+        }
+        let address = self.any_address();
+        if let [Value::Array(ranges)] =
+            &self.exchange(&address, vec![vec!["CLUSTER".into(), "SLOTS".into()]]).await[..]
         {
             self.map = ranges.iter().filter_map(entry).collect();
         }

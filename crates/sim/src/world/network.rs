@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddrV4;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -33,6 +34,25 @@ pub struct Weather {
     pub split_odds: usize,
     /// One packet in this many is up to [`LONGEST_SPIKE_NS`] late, so that connections overtake each other.
     pub spike_odds: usize,
+}
+
+/// A link that loses every packet, both ways, during each of its outages.
+pub struct Flapping {
+    pub outages: Vec<Range<Duration>>,
+    /// As over TCP, a lost packet is sent again after pauses that double, so it can miss many of the link's
+    /// returns while other connections work. Otherwise it leaves as soon as the link is back.
+    pub backs_off: bool,
+}
+
+impl Flapping {
+    fn departure(&self, mut time: Duration, packet: &Packet) -> Duration {
+        let mut pause = Duration::from_millis(if matches!(packet, Packet::Open(_)) { 1000 } else { 200 });
+        while let Some(outage) = self.outages.iter().find(|outage| outage.contains(&time)) {
+            time = if self.backs_off { time + pause } else { outage.end };
+            pause *= 2;
+        }
+        time
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +91,8 @@ struct State {
     listeners: BTreeMap<String, BTreeMap<Endpoint, VecDeque<PipeId>>>,
     /// When each one-way cut heals.
     cuts: BTreeMap<(MachineId, MachineId), u64>,
+    /// By the lesser machine, and then the greater.
+    flapping: BTreeMap<(MachineId, MachineId), Flapping>,
     unpowered: BTreeSet<MachineId>,
 }
 
@@ -89,6 +111,10 @@ impl Network {
     /// Nothing passes from `from` to `to` for `span`; then it all arrives.
     pub fn cut(&self, world: &World, from: MachineId, to: MachineId, span: Duration) {
         self.state.borrow_mut().cuts.insert((from, to), world.now.get() + span.as_nanos() as u64);
+    }
+
+    pub fn flap(&self, one: MachineId, other: MachineId, flapping: Flapping) {
+        self.state.borrow_mut().flapping.insert((one.min(other), one.max(other)), flapping);
     }
 
     /// What `from` sends to `to` on the connections that it has now arrives after `span`. New ones work.
@@ -113,6 +139,7 @@ impl Network {
     pub(super) fn heal(&self, world: &World) {
         let mut state = self.state.borrow_mut();
         state.cuts.clear();
+        state.flapping.clear();
         state.pipes.iter_mut().for_each(|pipe| pipe.held_until = 0);
         state.retry_deliveries(world);
     }
@@ -283,6 +310,12 @@ impl State {
         let spikes = !world.is_calm() && world.dice.one_in(spike_odds);
         let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
         let time = world.now.get() + world.dice.between(latency / 2..=latency);
+        let pipe = &mut self.pipes[id];
+        if let Some(flapping) = self.flapping.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
+            && pipe.held_until <= world.now.get()
+        {
+            pipe.hold(world, flapping.departure(world.now(), &packet) - world.now());
+        }
         if self.pipes[id].in_flight.is_empty() {
             world.schedule(time, Due::Delivery(id));
         }

@@ -9,6 +9,7 @@ mod faults;
 mod frees;
 mod gateways;
 mod handovers;
+mod links;
 mod members;
 mod overload;
 mod owners;

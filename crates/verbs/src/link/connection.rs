@@ -26,6 +26,8 @@ const SILENT_TICKS: u32 = 8;
 /// After receiving this much in a row, a link lets the thread's other sockets have their turn.
 const RECEIVE_QUANTUM: usize = 512 << 10;
 
+const LADEN_BYTES: usize = 128 << 10;
+
 pub struct Answer {
     /// False for a `CAS` that found other bytes.
     pub done: bool,
@@ -34,8 +36,8 @@ pub struct Answer {
 
 /// A slot's index is its verb's tag, so it is not reused before the reply has come.
 enum Slot {
-    Waiting { read_bytes: u32, waker: Option<Waker> },
-    Abandoned { read_bytes: u32 },
+    Waiting { read_bytes: u32, sent_bytes: u32, waker: Option<Waker> },
+    Abandoned { read_bytes: u32, sent_bytes: u32 },
     Answered(Result<Answer, LinkLost>),
 }
 
@@ -43,11 +45,14 @@ enum Slot {
 pub struct Connection {
     pub traffic: Rc<Traffic>,
     pub synced_count: Cell<u64>,
+    pub received_bytes: Cell<u64>,
     pub window: Window,
     slots: RefCell<Slab<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
     unanswered: Cell<usize>,
+    /// What the unanswered verbs took to send.
+    unanswered_bytes: Cell<usize>,
     heard: Cell<bool>,
     loss: Cell<Option<LinkLost>>,
     /// Notified when an empty outbox gains a verb.
@@ -87,6 +92,10 @@ impl Connection {
 
     pub fn is_owed_replies(&self) -> bool {
         self.unanswered.get() > 0
+    }
+
+    pub fn is_laden(&self) -> bool {
+        self.unanswered_bytes.get() >= LADEN_BYTES
     }
 
     async fn lost(&self) {
@@ -130,7 +139,9 @@ impl Connection {
             return slots.insert(Slot::Answered(Err(loss))) as u32;
         }
         let read_bytes = if verb == Verb::Read { length } else { 0 };
-        slots.insert(Slot::Waiting { read_bytes, waker: None });
+        let sent_bytes = request.message_bytes() as u32;
+        slots.insert(Slot::Waiting { read_bytes, sent_bytes, waker: None });
+        self.unanswered_bytes.update(|bytes| bytes + sent_bytes as usize);
         self.window.note_asked(read_bytes);
         self.unanswered.update(|count| count + 1);
         self.traffic.verbs.update(|count| count + 1);
@@ -162,7 +173,9 @@ impl Connection {
     pub fn abandon(&self, tag: u32) {
         let mut slots = self.slots.borrow_mut();
         match slots[tag as usize] {
-            Slot::Waiting { read_bytes, .. } => slots[tag as usize] = Slot::Abandoned { read_bytes },
+            Slot::Waiting { read_bytes, sent_bytes, .. } => {
+                slots[tag as usize] = Slot::Abandoned { read_bytes, sent_bytes }
+            }
             _ => drop(slots.remove(tag as usize)),
         }
     }
@@ -188,6 +201,7 @@ impl Connection {
             let received =
                 self.inbox.borrow_mut().fill(stream, message_bytes).map_err(|_| LinkLost::Closed)?;
             self.traffic.bytes_in.update(|count| count + received as u64);
+            self.received_bytes.update(|count| count + received as u64);
             self.heard.update(|heard| heard || received > 0);
             let drained = self.inbox.borrow().has_room();
             message_bytes = self.deliver_all(&mut self.inbox.borrow_mut().bytes)?;
@@ -216,7 +230,8 @@ impl Connection {
             }
             let (tag, payload_bytes) = (reply.tag.get() as usize, reply.payload_bytes.get());
             match slots.get_mut(tag).ok_or(LinkLost::Garbled)? {
-                Slot::Waiting { read_bytes, waker } if payload_bytes <= *read_bytes => {
+                Slot::Waiting { read_bytes, sent_bytes, waker } if payload_bytes <= *read_bytes => {
+                    self.unanswered_bytes.update(|bytes| bytes - *sent_bytes as usize);
                     answered_bytes += *read_bytes as usize;
                     waker.take().into_iter().for_each(Waker::wake);
                     slots[tag] = Slot::Answered(match status {
@@ -227,7 +242,8 @@ impl Connection {
                         }),
                     });
                 }
-                Slot::Abandoned { read_bytes } => {
+                Slot::Abandoned { read_bytes, sent_bytes } => {
+                    self.unanswered_bytes.update(|bytes| bytes - *sent_bytes as usize);
                     answered_bytes += *read_bytes as usize;
                     slots.remove(tag);
                     bytes.advance(payload_bytes as usize);

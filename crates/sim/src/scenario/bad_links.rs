@@ -1,0 +1,71 @@
+//! Promise 4 while links stay bad for far longer than 5 s, and other nodes could serve.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tenure_host::sleep;
+
+use super::cluster::Cluster;
+use super::promises::SERVICE_DEADLINE;
+use crate::workload::{Client, Habits};
+use crate::world::Flapping;
+
+const SPAN: Duration = Duration::from_secs(25);
+/// Long enough for the fleet to be balanced.
+const PRELUDE: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(50);
+
+impl Cluster {
+    /// One compute node's links to one memory node, or to all, fail and return.
+    pub async fn serves_while_links_flap(&self) -> Result<(), String> {
+        let (world, dice) = (&self.world, &self.world.dice);
+        sleep(PRELUDE).await;
+        let node = dice.pick(&self.compute_nodes()).process.clone();
+        let mut members: Vec<_> = self.memory_nodes().iter().map(|member| member.machine).collect();
+        if dice.one_in(2) {
+            members = vec![dice.pick(&members)];
+        }
+        let (down_ms, up_ms) =
+            (dice.pick(&[100, 300, 500, 500, 1000, 2000]), dice.pick(&[50, 200, 500, 500, 1500]));
+        let (is_regular, backs_off) = (dice.one_in(3), !dice.one_in(4));
+        world.note(format_args!(
+            "FLAPPING: {} and {members:?}, {down_ms} ms down, {up_ms} up, regular {is_regular}, back-off {backs_off}",
+            node.name
+        ));
+        let draw = |most: u64| Duration::from_millis(if is_regular { most } else { dice.between(1..=most) });
+        let (mut outages, mut time) = (Vec::<Range<Duration>>::new(), world.now());
+        while time < world.now() + SPAN + SERVICE_DEADLINE {
+            let end = time + draw(down_ms);
+            outages.push(time..end);
+            time = end + draw(up_ms);
+        }
+        for member in members {
+            world.network.flap(node.machine, member, Flapping { outages: outages.clone(), backs_off });
+        }
+        self.keeps_serving()
+            .await
+            .map_err(|failure| format!("no service for 5 s while links flapped: {failure}"))
+    }
+
+    /// Each partition has a client that reads and then writes, again and again.
+    async fn keeps_serving(&self) -> Result<(), String> {
+        let (world, end) = (&self.world, self.world.now() + SPAN);
+        let watch = async |group| {
+            let mut client =
+                Client::new(self.workload.clone(), Habits { asks_in_turn: true, ..Habits::default() });
+            client.fetch_map().await;
+            while world.now() < end {
+                let began = world.now();
+                client.insist(began + SERVICE_DEADLINE, || self.workload.read(group, 0)).await?;
+                client.insist(began + SERVICE_DEADLINE, || self.workload.write(group, 0)).await?;
+                self.slowest_recovery.update(|slowest| slowest.max(world.now() - began));
+                sleep(PAUSE).await;
+            }
+            Ok(())
+        };
+        try_join_all(self.one_in_each_partition(0..self.setup.busy_groups).into_iter().map(watch))
+            .await
+            .map(drop)
+    }
+}
