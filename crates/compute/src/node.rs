@@ -1,10 +1,12 @@
 //! What a node's threads have in common, and how they are handed out.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use tenure_control::NodeId;
 use tenure_host::{Mailbox, Postbox};
+use tenure_pool::MemberId;
 
 use crate::routing::Servers;
 use crate::worker::Letter;
@@ -16,6 +18,8 @@ pub(crate) struct Shared {
     id: OnceLock<NodeId>,
     pub postboxes: Vec<Postbox<Letter>>,
     pub servers: Servers,
+    /// For each thread, the memory nodes that have long been silent to it.
+    pub silences: Mutex<Vec<BTreeSet<MemberId>>>,
     pub clients: AtomicUsize,
     /// Threads that have not yet reached each stage of leaving.
     pub still_needed: AtomicUsize,
@@ -57,6 +61,7 @@ impl Node {
             id: OnceLock::new(),
             postboxes: mailboxes.iter().map(Mailbox::postbox).collect(),
             servers: Servers::default(),
+            silences: Mutex::new(vec![BTreeSet::new(); config.threads]),
             clients: AtomicUsize::new(0),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),

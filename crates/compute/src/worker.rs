@@ -70,7 +70,7 @@ impl Worker {
         let options = tenure_store::Options { cache_bytes, ..config.store.clone() };
         let store = Store::new(pool.clone(), leases.clone(), options);
         let heat = Rc::new(Heat::default());
-        let holder = StoreHolder { store: store.clone(), heat: heat.clone() };
+        let holder = StoreHolder { store: store.clone(), heat: heat.clone(), node: node.clone(), thread };
         let identity = Identity { node: node.id(), address: config.advertise.clone(), thread, threads };
         let takeover_wait = leases.takeover_wait();
         let control = Control::start(pool.clone(), leases, holder, identity)?;

@@ -12,6 +12,7 @@ use tenure_pool::{Lane, Leases, MemberId, Pool, ROOT_BYTES};
 use crate::board::heartbeat::Heartbeat;
 use crate::board::report::LIST_LIMIT;
 use crate::plan::log::PlanLog;
+use crate::split::{self, FarSide};
 use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
 use crate::{
@@ -54,6 +55,7 @@ pub(crate) struct Shared {
     pub releasing: Cell<bool>,
     /// Partitions held and changes of hands under way, when the steward last looked.
     pub unfinished: Cell<usize>,
+    pub far_side: RefCell<FarSide>,
     suspicions: RefCell<BTreeMap<NodeId, Instant>>,
     stats: Cell<Stats>,
 }
@@ -144,6 +146,7 @@ impl Control {
             wanted: RefCell::default(),
             releasing: Cell::new(false),
             unfinished: Cell::new(0),
+            far_side: RefCell::default(),
             suspicions: RefCell::default(),
             stats: Cell::default(),
         });
@@ -152,6 +155,7 @@ impl Control {
         spawn(meter::measure_load(shared.clone(), holder.clone()));
         spawn(meter::measure_reach(shared.clone(), holder.clone()));
         spawn(stalls::measure_stalls(shared.clone(), holder.clone()));
+        spawn(split::watch_plans(shared.clone()));
         spawn(Steward::run(shared.clone(), holder));
         Ok(Control(shared))
     }
@@ -196,6 +200,13 @@ impl Control {
     /// mends that, this worker takes it.
     pub fn wanted(&self, partition: PartitionId) {
         self.0.wanted.borrow_mut().insert(partition);
+    }
+
+    /// If the network seems to have split between this worker and the slot's home, the address of a node that
+    /// may be on the home's side.
+    #[inline]
+    pub fn node_beyond_split(&self, slot: u16) -> Option<String> {
+        self.0.far_side.borrow().node_near(|| self.0.pool.home(self.0.pool.partition_of(slot)))
     }
 
     /// Hands every partition over, or releases them if nobody is staying, and frees the cell. It gives up on

@@ -1,7 +1,10 @@
 //! What the control plane asks of the worker that it steers.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
+
+use tenure_pool::MemberId;
 
 use crate::PartitionId;
 
@@ -25,6 +28,12 @@ pub trait Holder: 'static {
     /// `(slot, requests)` that clients sent to this worker since the last call, whether it served, relayed
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;
+
+    /// Adds to the members that have long been silent to this worker those that have been to its node's other
+    /// threads, which share its network but not its links.
+    fn share_silences(&self, own: BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        own
+    }
 
     /// Takes the partition from a dead owner or from none. Fails if its root is past `seen_epoch`.
     fn take_over(

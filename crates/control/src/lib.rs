@@ -18,6 +18,7 @@ mod inspect;
 mod meter;
 mod plan;
 mod planner;
+mod split;
 mod stalls;
 mod steward;
 #[cfg(test)]

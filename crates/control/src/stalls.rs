@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use tenure_host::spawn;
+use tenure_host::{now, spawn};
 use tenure_pool::{Lane, MemberId, Pool};
 use tenure_verbs::{Link, LinkLost};
 
@@ -94,6 +94,9 @@ pub async fn measure_stalls(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         let mut troubled =
             Vec::from_iter(watches.iter().filter(|(_, watch)| watch.level != StallLevel::NONE));
         troubled.sort_by_key(|(_, watch)| std::cmp::Reverse(watch.level));
+        let silent = troubled.iter().filter(|(_, watch)| watch.level == StallLevel::MOST);
+        let silent = holder.share_silences(silent.map(|&(&member, _)| member).collect());
+        shared.far_side.borrow_mut().note_silent_homes(silent, now());
         let stall = |home: MemberId, (member, watch): &(&MemberId, &MemberWatch)| Stall {
             home: home.0,
             member: member.0,

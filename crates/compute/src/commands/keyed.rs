@@ -58,10 +58,15 @@ pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Optio
     }
     worker.counters.cluster_requests.add();
     connection.follows_map.set(true);
-    let address = worker.placement.redirect(worker, slot, connection.address)?;
-    worker.counters.redirects.add();
-    let (host, port) = super::cluster::host_and_port(&address);
-    Some(worker.encode_error(format_args!("MOVED {slot} {host}:{port}")))
+    let moved = |address: &str| {
+        worker.counters.redirects.add();
+        let (host, port) = super::cluster::host_and_port(address);
+        worker.encode_error(format_args!("MOVED {slot} {host}:{port}"))
+    };
+    match worker.placement.redirect(worker, slot, connection.address) {
+        Some(address) => Some(moved(&address)),
+        None => worker.control.node_beyond_split(slot).map(|address| moved(&address)),
+    }
 }
 
 #[inline]

@@ -9,7 +9,7 @@ use tenure_host::sleep;
 use super::cluster::Cluster;
 use super::promises::SERVICE_DEADLINE;
 use crate::workload::{Client, Habits};
-use crate::world::Flapping;
+use crate::world::{Flapping, MachineId};
 
 const SPAN: Duration = Duration::from_secs(25);
 /// Long enough for the fleet to be balanced.
@@ -46,6 +46,35 @@ impl Cluster {
         self.keeps_serving()
             .await
             .map_err(|failure| format!("no service for 5 s while links flapped: {failure}"))
+    }
+
+    /// The network splits, with a keeper of the board and a compute node on each side. Clients reach both.
+    pub async fn serves_while_split(&self) -> Result<(), String> {
+        let (world, dice) = (&self.world, &self.world.dice);
+        sleep(PRELUDE).await;
+        let divide = |mut machines: Vec<MachineId>, first_side: usize| {
+            let second_side = machines.split_off(first_side);
+            [machines, second_side]
+        };
+        let members = Vec::from_iter(self.memory_nodes().iter().map(|member| member.machine));
+        let mut fleet = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
+        fleet.rotate_left(dice.below(self.setup.compute_nodes));
+        let members = divide(members, 1 + dice.below(self.setup.members.min(3) - 1));
+        let fleet = divide(fleet, 1 + dice.below(self.setup.compute_nodes - 1));
+        let splits_the_fleet = !dice.one_in(4);
+        world.note(format_args!("SPLIT: {members:?} and {fleet:?}, among themselves {splits_the_fleet}"));
+        for (near, far) in [(0, 1), (1, 0)] {
+            let peers = fleet[far].iter().filter(|_| splits_the_fleet);
+            for (&node, &other) in members[far]
+                .iter()
+                .chain(peers)
+                .flat_map(|other| fleet[near].iter().map(move |node| (node, other)))
+            {
+                world.network.cut(world, node, other, SPAN + SERVICE_DEADLINE);
+                world.network.cut(world, other, node, SPAN + SERVICE_DEADLINE);
+            }
+        }
+        self.keeps_serving().await.map_err(|failure| format!("no service for 5 s during a split: {failure}"))
     }
 
     /// Each partition has a client that reads and then writes, again and again.

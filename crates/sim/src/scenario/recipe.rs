@@ -50,6 +50,8 @@ pub enum Recipe {
     SpilledOldDisk,
     /// One node's links to the pool fail and return for 25 s, and its keys must be served meanwhile
     Flapping,
+    /// The network divides the keepers and the fleet for 25 s, and clients that reach both sides must be served
+    Split,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -158,6 +160,12 @@ impl Recipe {
                 (setup.pool.partitions, setup.busy_groups) = (Some(8), 32);
                 (setup.clients, setup.pause_ms) = (2, 50..=200);
                 setup.member_bytes += 128 * u64::from(setup.pool.segment_bytes.unwrap_or(0));
+            }
+            Recipe::Split => {
+                Recipe::Flapping.apply(setup);
+                (setup.theme, setup.members) = (Theme::Split, setup.members.max(2));
+                (setup.compute_nodes, setup.most_threads) =
+                    (2 * setup.compute_nodes - 2, setup.most_threads.min(2));
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {

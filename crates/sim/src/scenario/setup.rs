@@ -30,6 +30,8 @@ pub enum Theme {
     EmptyDisk,
     /// In place of the other faults.
     Flapping,
+    /// Likewise.
+    Split,
 }
 
 #[derive(Clone, Debug)]
