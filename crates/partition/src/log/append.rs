@@ -93,6 +93,8 @@ impl Partition {
             if missing == 0 {
                 return Ok(());
             }
+            // Claims take turns. One for a home that is out of reach would hold up those for every other.
+            self.segments().clear_to_send(std::iter::empty(), Lane::Request, &self.lease, deadline).await?;
             let claimed = match has_puts || hooks::sabotaged("S10") {
                 true => space.claim_for_puts(self.claimant(), missing, deadline).await?,
                 false => space.claim_for_deletes(self.claimant(), missing, deadline).await?,
