@@ -69,6 +69,23 @@ fn every_recipe_keeps_the_promises() {
 }
 
 #[test]
+fn a_slow_disk_is_not_taken_for_a_stalled_link() {
+    const STALLED: &str = "control: a node's links stalled";
+    assert!(hook_names::probes().unwrap().contains(STALLED));
+    let mut blamed = Vec::new();
+    run_seeds(
+        0..16,
+        cores(),
+        |seed| Run { recipe: Some(Recipe::SlowDisks), ..Run::new(seed) }.simulate(),
+        |report| {
+            blamed.extend(report.probes.contains_key(STALLED).then_some(report.seed));
+            ControlFlow::Continue(())
+        },
+    );
+    assert_eq!(blamed, [0; 0]);
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let mut reports = Vec::new();
     run_seeds(

@@ -27,7 +27,7 @@ impl Cluster {
             members = vec![dice.pick(&members)];
         }
         let (down_ms, up_ms) =
-            (dice.pick(&[100, 300, 500, 500, 1000, 2000]), dice.pick(&[50, 200, 500, 500, 1500]));
+            (dice.pick(&[20, 100, 300, 500, 500, 1000, 2000]), dice.pick(&[50, 200, 500, 500, 1500]));
         let (is_regular, backs_off) = (dice.one_in(3), !dice.one_in(4));
         world.note(format_args!(
             "FLAPPING: {} and {members:?}, {down_ms} ms down, {up_ms} up, regular {is_regular}, back-off {backs_off}",

@@ -42,6 +42,8 @@ pub enum Recipe {
     PowerLoss,
     /// Memory nodes stay down for longer than anyone waits
     LongOutage,
+    /// Disks stall again and again, and nothing else goes wrong
+    SlowDisks,
     /// The pool stays about two thirds full
     Crowded,
     /// A crowded pool gains memory nodes, so that partitions have segments away from home
@@ -143,6 +145,10 @@ impl Recipe {
             Recipe::LongOutage => {
                 press(&[KillMemory, Leave, Join, KillCompute], 1500, &[]);
                 (setup.trouble, setup.outage_ms) = (Duration::from_secs(16), 10_000..=14_000);
+            }
+            Recipe::SlowDisks => {
+                press(&[StallDisk], 1000, &[]);
+                setup.lasting_fault_odds = usize::MAX;
             }
             Recipe::Crowded => (setup.fill_percent, setup.busy_groups) = (65, 400),
             Recipe::Spilled => {
