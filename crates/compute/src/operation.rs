@@ -143,7 +143,7 @@ impl tenure_store::Operation for Box<Operation> {
         self.work.key_count()
     }
 
-    #[inline]
+    #[inline(always)]
     fn key(&self, key: usize) -> &[u8] {
         self.work.key(key)
     }

@@ -1,51 +1,18 @@
-//! Running one job against the newest state of its keys.
+//! Running one job against its `view` of its keys, and staging what it writes.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use bytes::Bytes;
-use smallvec::SmallVec;
-use tenure_cache::Values;
 use tenure_host::hooks;
-use tenure_partition::{Error, KeyHash, Partition};
+use tenure_partition::Partition;
 
 use crate::budget::Cache;
 use crate::job::Job;
-use crate::keys::{Change, Entry, Keys, Stored, entry_of};
+use crate::keys::{Change, Entry, Keys, Stored};
 use crate::stats::count;
 use crate::tenancy::{Book, Finished, Tenancy};
+use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, View};
 use crate::{Access, Operation, Refusal};
-
-/// A shorter value costs less to copy into a reply than to send as a piece of its own. Nor is it dear to load.
-const LONG_VALUE_BYTES: usize = 16 << 10;
-
-/// The batch that a job's answer depends on (S4).
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Dependency {
-    None,
-    Flying,
-    Staged,
-}
-
-/// The numbers of keys whose values must be loaded first.
-pub(crate) type Missing = SmallVec<[u32; 2]>;
-
-enum State<'a> {
-    /// With the batch that wrote it, if that is not committed yet.
-    Known(Option<Entry<'a>>, Dependency),
-    /// The committed value of a key that has a pending write.
-    Outgoing(Option<Entry<'a>>),
-    Unreadable(&'a Error),
-    Missing,
-}
-
-/// Where a job finds its keys' cached values.
-#[derive(Clone, Copy)]
-enum Cached<'a> {
-    /// Its only key has just been looked up.
-    Seen(Option<Entry<'a>>),
-    In(&'a Values),
-}
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
 macro_rules! per_key {
@@ -89,39 +56,8 @@ impl<O: Operation> Tenancy<O> {
         per_key!(let stored = [Stored::default(); key_count]);
         per_key!(let changes = [Change::None; key_count]);
         let (mut missing, now_ms) = (Missing::new(), OnceCell::new());
-        let earlier = job.hashes.iter().map(|&hash| book.last_involving(job.session, hash));
-        let mut dependency = earlier.fold(Dependency::None, Ord::max);
-        let has_expired = |entry: &Entry<'_>| {
-            entry
-                .deadline_ms
-                .is_some_and(|deadline_ms| deadline_ms <= *now_ms.get_or_init(tenure_host::wall_ms))
-        };
-        // A read need not wait for other sessions' writes: it takes effect before them.
-        let mut may_precede = job.access == Access::Read && dependency == Dependency::None;
-        loop {
-            for (number, (&hash, stored)) in job.hashes.iter().zip(&mut *stored).enumerate() {
-                stored.identity = Some(self.identity(hash));
-                if job.access != Access::Overwrite && job.is_first(number) && job.refusal.is_none() {
-                    match self.state(book, cached, hash, job.work.key(number), may_precede, has_expired) {
-                        State::Known(entry, written_by) => {
-                            (stored.entry, dependency) = (entry, dependency.max(written_by))
-                        }
-                        State::Outgoing(entry) => *stored = Stored { entry, identity: None },
-                        State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
-                        State::Missing => missing.push(number as u32),
-                    }
-                }
-            }
-            // S4: it sees the pending writes of all its keys or of none, or it could see half an `MSET`. A key's
-            // expiry counts as the newest of them, since a pending transaction may have found that key alive.
-            let follows_a_write = dependency != Dependency::None
-                || stored.iter().any(|stored| stored.entry.as_ref().is_some_and(has_expired));
-            if !(may_precede && follows_a_write) || hooks::sabotaged("S4.half") {
-                break;
-            }
-            hooks::probe("store: a read could not precede a pending write");
-            (may_precede, missing) = (false, Missing::new());
-        }
+        let view = View { tenancy: self, book, cached, now_ms: &now_ms };
+        let dependency = view.look_up(job, stored, &mut missing);
         if job.refusal.is_some() {
             return Ok(dependency);
         }
@@ -129,7 +65,7 @@ impl<O: Operation> Tenancy<O> {
             return Err(missing);
         }
         for (stored, change) in stored.iter_mut().zip(&mut *changes) {
-            if stored.entry.take_if(|entry| has_expired(entry)).is_some() {
+            if stored.entry.take_if(|entry| view.has_expired(entry)).is_some() {
                 // S11: the job now writes a tombstone, so its answer waits until no owner can revive the key.
                 *change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
                 stored.identity.inspect(|&identity| self.shared.versions.borrow_mut().forget(identity));
@@ -148,43 +84,6 @@ impl<O: Operation> Tenancy<O> {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
         Ok(if self.stage(book, job, changes) { Dependency::Staged } else { dependency })
-    }
-
-    #[inline]
-    fn state<'a>(
-        &self,
-        book: &'a Book<O>,
-        cached: Cached<'a>,
-        hash: KeyHash,
-        key: &[u8],
-        may_precede: bool,
-        has_expired: impl Fn(&Entry<'_>) -> bool,
-    ) -> State<'a> {
-        let cached = || match cached {
-            Cached::Seen(entry) => entry,
-            Cached::In(values) => values.peek(self.number, hash.full, key),
-        };
-        let committed = match book.lines.loaded(hash, key) {
-            Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),
-            Some(Err(error)) => State::Unreadable(error),
-            None => cached().map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
-        };
-        let staged = book.staged.find(hash, key).map(|write| (write, Dependency::Staged));
-        let flying = || Some((book.flying.find(hash, key)?, Dependency::Flying));
-        let Some((write, batch)) = staged.or_else(flying) else { return committed };
-        let pending = write.value.as_ref().map(entry_of);
-        match committed {
-            State::Known(entry, _) if may_precede && !entry.as_ref().is_some_and(has_expired) => {
-                State::Outgoing(entry)
-            }
-            // A load is far quicker than a sync, and all the replies behind this one would wait too.
-            State::Missing
-                if may_precede && pending.is_none_or(|entry| entry.value.len() < LONG_VALUE_BYTES) =>
-            {
-                State::Missing
-            }
-            _ => State::Known(pending, batch),
-        }
     }
 
     /// Adds all of a job's changes to the next batch, or refuses it and adds none.
@@ -249,32 +148,11 @@ fn is_worth_sharing(value: &[u8]) -> bool {
 }
 
 impl<O: Operation> Book<O> {
-    /// The pending write or the load that `value`, a state of this key, lies in.
-    #[cold]
-    fn holder_of(&self, hash: KeyHash, key: &[u8], value: &[u8]) -> Option<&Bytes> {
-        let written = [&self.staged, &self.flying].map(|batch| batch.find(hash, key)?.value.as_ref());
-        let loaded = self.lines.loaded(hash, key).and_then(|loaded| loaded.as_ref().ok()?.as_ref());
-        let mut holders = written.into_iter().chain([loaded]).flatten().map(|held| &held.bytes);
-        holders.find(|bytes| std::ptr::eq(&bytes[..], value))
-    }
-
     /// Another write of a staged key replaces the first, so it always has room.
     #[inline]
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
         self.staged.bytes >= self.batch_bytes
             && job.access != Access::Read
             && job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none())
-    }
-
-    /// The later batch in which this session has a job on this key. Its next must not finish before that.
-    #[inline]
-    fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {
-        if self.staged.involves(session, hash) {
-            Dependency::Staged
-        } else if self.flying.involves(session, hash) {
-            Dependency::Flying
-        } else {
-            Dependency::None
-        }
     }
 }

@@ -110,7 +110,7 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn key(&self, number: usize) -> &[u8] {
         match self {
             Work::Client(operation) => operation.key(number),

@@ -4,7 +4,7 @@
 //! last reach the pool through `tenure_partition`.
 //!
 //! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`, `loads`).
-//! 2. It is executed against the newest state of those keys, pending writes included (`execute`).
+//! 2. It is executed against the newest state of those keys, pending writes included (`view`, `execute`).
 //! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
 //!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
 //!
@@ -29,6 +29,7 @@ mod store;
 mod tenancy;
 mod upkeep;
 mod versions;
+mod view;
 
 pub use keys::{Entry, Keys};
 pub use moves::MoveError;

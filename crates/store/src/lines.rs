@@ -16,9 +16,9 @@ use smallvec::SmallVec;
 use tenure_host::{hooks, next_turn, spawn};
 use tenure_partition::{Error, Key, KeyHash, Partition, Value, Write};
 
-use crate::execute::Missing;
 use crate::job::Job;
 use crate::tenancy::{Book, Finished, Tenancy};
+use crate::view::Missing;
 use crate::{Access, Operation};
 
 type Loaded = Result<Option<Value>, Error>;

@@ -1,0 +1,178 @@
+//! Which state of its keys a job sees: the pending writes, or else the committed values, loaded or cached.
+//!
+//! A read need not wait for other sessions' pending writes. It may *precede* them, and see the committed values.
+
+use std::cell::OnceCell;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tenure_cache::Values;
+use tenure_host::hooks;
+use tenure_partition::{Error, KeyHash};
+
+use crate::job::Job;
+use crate::keys::{Entry, Stored, entry_of};
+use crate::tenancy::{Book, Tenancy};
+use crate::{Access, Operation};
+
+/// A shorter value costs less to copy into a reply than to send as a piece of its own. Nor is it dear to load.
+pub(crate) const LONG_VALUE_BYTES: usize = 16 << 10;
+
+/// The batch that a job's answer depends on (S4).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Dependency {
+    None,
+    Flying,
+    Staged,
+}
+
+/// The numbers of keys whose values must be loaded first.
+pub(crate) type Missing = SmallVec<[u32; 2]>;
+
+enum State<'a> {
+    /// With the batch that wrote it, if that is not committed yet.
+    Known(Option<Entry<'a>>, Dependency),
+    /// The committed value of a key that has a pending write.
+    Outgoing(Option<Entry<'a>>),
+    Unreadable(&'a Error),
+    Missing,
+}
+
+/// Where a job finds its keys' cached values.
+#[derive(Clone, Copy)]
+pub(crate) enum Cached<'a> {
+    /// Its only key has just been looked up.
+    Seen(Option<Entry<'a>>),
+    In(&'a Values),
+}
+
+/// For one execution of one job.
+pub(crate) struct View<'a, 'clock, O> {
+    pub tenancy: &'a Tenancy<O>,
+    pub book: &'a Book<O>,
+    pub cached: Cached<'a>,
+    /// Read only if a key has a deadline.
+    pub now_ms: &'clock OnceCell<u64>,
+}
+
+impl<'a, O: Operation> View<'a, '_, O> {
+    #[inline(always)]
+    pub fn has_expired(&self, entry: &Entry<'_>) -> bool {
+        entry
+            .deadline_ms
+            .is_some_and(|deadline_ms| deadline_ms <= *self.now_ms.get_or_init(tenure_host::wall_ms))
+    }
+
+    /// Puts each of the job's keys in `stored` or in `missing`, and refuses the job if one is unreadable.
+    #[inline(always)]
+    pub fn look_up(&self, job: &mut Job<O>, stored: &mut [Stored<'a>], missing: &mut Missing) -> Dependency {
+        let earlier = job.hashes.iter().map(|&hash| self.last_involving(job.session, hash));
+        let earlier = earlier.fold(Dependency::None, Ord::max);
+        let may_precede = job.access == Access::Read && earlier == Dependency::None;
+        let dependency = self.fill(job, stored, missing, may_precede).max(earlier);
+        // S4: it sees the pending writes of all its keys or of none, or it could see half an `MSET`. A key's
+        // expiry counts as the newest of them, since a pending transaction may have found that key alive.
+        let has_expired =
+            |stored: &Stored<'_>| stored.entry.as_ref().is_some_and(|entry| self.has_expired(entry));
+        if may_precede
+            && (dependency != Dependency::None || stored.iter().any(has_expired))
+            && !hooks::sabotaged("S4.half")
+        {
+            return self.follow_writes(job, stored, missing).max(dependency);
+        }
+        dependency
+    }
+
+    #[cold]
+    fn follow_writes(
+        &self,
+        job: &mut Job<O>,
+        stored: &mut [Stored<'a>],
+        missing: &mut Missing,
+    ) -> Dependency {
+        hooks::probe("store: a read could not precede a pending write");
+        missing.clear();
+        self.fill(job, stored, missing, false)
+    }
+
+    #[inline(always)]
+    fn fill(
+        &self,
+        job: &mut Job<O>,
+        stored: &mut [Stored<'a>],
+        missing: &mut Missing,
+        may_precede: bool,
+    ) -> Dependency {
+        let mut dependency = Dependency::None;
+        for (number, (&hash, stored)) in job.hashes.iter().zip(stored).enumerate() {
+            stored.identity = Some(self.tenancy.identity(hash));
+            if job.access == Access::Overwrite || !job.is_first(number) || job.refusal.is_some() {
+                continue;
+            }
+            match self.state(hash, job.work.key(number), may_precede) {
+                State::Known(entry, written_by) => {
+                    (stored.entry, dependency) = (entry, written_by.max(dependency))
+                }
+                State::Outgoing(entry) => *stored = Stored { entry, identity: None },
+                State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
+                State::Missing => missing.push(number as u32),
+            }
+        }
+        dependency
+    }
+
+    #[inline(always)]
+    fn state(&self, hash: KeyHash, key: &[u8], may_precede: bool) -> State<'a> {
+        let book = self.book;
+        let cached = || match self.cached {
+            Cached::Seen(entry) => entry,
+            Cached::In(values) => values.peek(self.tenancy.number, hash.full, key),
+        };
+        let committed = match book.lines.loaded(hash, key) {
+            Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),
+            Some(Err(error)) => State::Unreadable(error),
+            None => cached().map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
+        };
+        let staged = book.staged.find(hash, key).map(|write| (write, Dependency::Staged));
+        let flying = || Some((book.flying.find(hash, key)?, Dependency::Flying));
+        let Some((write, batch)) = staged.or_else(flying) else { return committed };
+        let pending = write.value.as_ref().map(entry_of);
+        match committed {
+            State::Known(entry, _)
+                if may_precede && !entry.as_ref().is_some_and(|entry| self.has_expired(entry)) =>
+            {
+                State::Outgoing(entry)
+            }
+            // A load is far quicker than a sync, and all the replies behind this one would wait too.
+            State::Missing
+                if may_precede && pending.is_none_or(|entry| entry.value.len() < LONG_VALUE_BYTES) =>
+            {
+                State::Missing
+            }
+            _ => State::Known(pending, batch),
+        }
+    }
+
+    /// The later batch in which this session has a job on this key. Its next must not finish before that.
+    #[inline(always)]
+    fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {
+        if self.book.staged.involves(session, hash) {
+            Dependency::Staged
+        } else if self.book.flying.involves(session, hash) {
+            Dependency::Flying
+        } else {
+            Dependency::None
+        }
+    }
+}
+
+impl<O: Operation> Book<O> {
+    /// The pending write or the load that `value`, a state of this key, lies in.
+    #[cold]
+    pub fn holder_of(&self, hash: KeyHash, key: &[u8], value: &[u8]) -> Option<&Bytes> {
+        let written = [&self.staged, &self.flying].map(|batch| batch.find(hash, key)?.value.as_ref());
+        let loaded = self.lines.loaded(hash, key).and_then(|loaded| loaded.as_ref().ok()?.as_ref());
+        let mut holders = written.into_iter().chain([loaded]).flatten().map(|held| &held.bytes);
+        holders.find(|bytes| std::ptr::eq(&bytes[..], value))
+    }
+}
