@@ -86,17 +86,10 @@ impl Pool {
         if member.excused.get() {
             return Ok(());
         }
-        let Some(own_entry) = Entry::decode(&own_entry) else {
-            // A new disk has no directory until `accept-loss` is nearly done.
-            let is_new = member.entry.borrow().disk != link.greeting().disk;
-            return Err(member.refused(if is_new { Refusal::WrongDisk } else { Refusal::Damaged }));
-        };
-        let history = History::of(link, own_entry.incarnation);
-        self.learn(member.id, own_entry);
-        let entry = member.entry.borrow().clone();
-        if entry.disk != link.greeting().disk {
-            return Err(member.refused(Refusal::WrongDisk));
-        }
+        let history = self
+            .identify(member, link, Entry::decode(&own_entry))
+            .map_err(|refusal| member.refused(refusal))?;
+        let incarnation = member.entry.borrow().incarnation;
 
         // Links to an earlier run close first, so that nothing more can be witnessed through them.
         member.doubt();
@@ -105,7 +98,7 @@ impl Pool {
             .await
             .map_err(|lost| member.unreachable(lost))?;
         let covers_all = notes.into_iter().chain([objection]).flatten().all(|point| history.covers(point));
-        let is_latest = covers_all && history.incarnation == entry.incarnation;
+        let is_latest = covers_all && history.incarnation == incarnation;
         if !is_latest && !hooks::sabotaged("S15") {
             hooks::probe("pool: refused an old disk");
             return Err(member.refused(Refusal::OldCopy));
@@ -123,6 +116,19 @@ impl Pool {
         }
         member.vouch(history);
         Ok(())
+    }
+
+    /// The disk's history, if it is the disk that the latest entry names. `own_entry` is its own copy of that.
+    fn identify(&self, member: &Member, link: &Link, own_entry: Option<Entry>) -> Result<History, Refusal> {
+        let disk = link.greeting().disk;
+        own_entry.iter().for_each(|entry| self.learn(member.id, entry.clone()));
+        match (own_entry, member.entry.borrow().disk == disk) {
+            (Some(own_entry), true) => Ok(History::of(link, own_entry.incarnation)),
+            (None, true) => Err(Refusal::Damaged),
+            (Some(own_entry), false) if own_entry.disk == disk => Err(Refusal::WrongDisk),
+            // `accept-loss` has begun to format it, and names it in its directory only as the last step.
+            (_, false) => Err(Refusal::Empty),
+        }
     }
 
     /// Ends only if the disk lacks what this worker saw itself. Its objection must not wait for a silent keeper.

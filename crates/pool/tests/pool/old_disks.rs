@@ -110,6 +110,26 @@ fn honest_restarts_are_never_refused() {
     });
 }
 
+/// A new reason would be logged as a new error, while the operator is mending the first.
+#[test]
+fn an_empty_disk_is_refused_for_the_same_reason_until_its_loss_is_accepted() {
+    run(async {
+        let mut nodes = initialised(2).await;
+        let running = open(&nodes).await;
+        replace_disk(&mut nodes[1], &TempDir::new().unwrap());
+        assert_eq!(verdict(&running, VICTIM).await, Some(Refusal::Empty));
+        let meanwhile = async |_: &Pool, _| {
+            let newcomer = open(&nodes).await;
+            assert_eq!(verdict(&newcomer, VICTIM).await, Some(Refusal::Empty));
+            Ok(())
+        };
+        accept_loss(&open(&nodes).await, VICTIM, None, async |_, _| Ok(false), format, meanwhile)
+            .await
+            .unwrap();
+        assert_eq!(verdict(&running, VICTIM).await, None);
+    });
+}
+
 #[test]
 fn accepting_a_loss_begins_a_new_history() {
     for (empty, refusal) in [(false, Refusal::OldCopy), (true, Refusal::Empty)] {
