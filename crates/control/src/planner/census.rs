@@ -208,6 +208,11 @@ impl Census {
         listed.map(|(&cell, entry)| (cell, entry.worker.clone())).collect()
     }
 
+    /// Of the dead too: a new planner has no other measure of its predecessor's partitions.
+    pub fn last_reports(&self) -> impl Iterator<Item = (CellId, &Report)> + Clone {
+        self.entries.iter().filter_map(|(&cell, entry)| Some((cell, entry.report.as_ref()?)))
+    }
+
     /// Of live workers only, as are the lists below.
     pub fn reports(&self) -> impl Iterator<Item = (CellId, &Report)> + Clone {
         let alive = self.entries.iter().filter(|(_, entry)| entry.worker.is_alive());

@@ -256,7 +256,8 @@ impl Planner {
         let layout = *self.shared.pool.layout();
         {
             let census = self.roll_call.census();
-            self.ledger.note_loads(census.reports(), now());
+            self.ledger.note_loads(census.last_reports(), now());
+            self.ledger.note_deaths(workers, now());
             self.pace.note_traffic(census.reports().map(|(_, report)| report));
             let owner = |slot| self.ledger.owner(layout.partition_of(slot));
             self.hot_slots.revise(census.reports(), workers, owner, now());

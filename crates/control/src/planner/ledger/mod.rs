@@ -16,7 +16,7 @@ use tenure_pool::MemberId;
 
 use super::balance::{Balancer, Spot};
 use super::pace::Pace;
-use crate::plan::{Placement, Plan, Transfer};
+use crate::plan::{Placement, Plan, Transfer, Workers};
 use crate::{CellId, PartitionId, Report};
 pub use fleet::Fleet;
 
@@ -36,6 +36,11 @@ const IDLE_LOAD: f64 = 300.0;
 const PAUSED_LOAD: f64 = IDLE_LOAD / 3.0;
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const RESUMING: Duration = Duration::from_millis(1200);
+/// When one worker in this many has died under load, the rest may be saturated. Their rates then show what they
+/// can serve, not what is asked of them, so balancing would feed the slowest, and never settle. Each move would
+/// also send waiting requests to the back of another queue. So for [`AFTERMATH`] the last loads stand.
+const HEAVY_LOSS: usize = 4;
+const AFTERMATH: Duration = Duration::from_secs(30);
 /// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
 /// several times a second, and must not be misled by this many standard deviations of their difference.
 const DEVIATIONS: f64 = 4.0;
@@ -97,6 +102,8 @@ pub struct Ledger {
     settled: bool,
     busy_at: Option<Instant>,
     paused_at: Option<Instant>,
+    dead_workers: usize,
+    heavy_loss_at: Option<Instant>,
 }
 
 impl Ledger {
@@ -116,6 +123,8 @@ impl Ledger {
             settled: false,
             busy_at: None,
             paused_at: None,
+            dead_workers: 0,
+            heavy_loss_at: None,
         }
     }
 
@@ -189,7 +198,8 @@ impl Ledger {
         } else if self.busy_at.is_some_and(|then| now - then < LONGEST_PAUSE) {
             self.paused_at = Some(now);
         }
-        if self.paused_at.is_some_and(|then| now - then < RESUMING) {
+        let is_within = |span, since: Option<Instant>| since.is_some_and(|then| now - then < span);
+        if is_within(RESUMING, self.paused_at) || is_within(AFTERMATH, self.heavy_loss_at) {
             return;
         }
         let mut other_rates = Vec::new();
@@ -212,6 +222,16 @@ impl Ledger {
                     line.load = rate.per_second();
                 }
             }
+        }
+    }
+
+    /// Call it after [`Self::note_loads`], so that a new planner has loads to keep.
+    pub fn note_deaths(&mut self, workers: &Workers, now: Instant) {
+        let dead = workers.values().filter(|worker| !worker.is_alive()).count();
+        let is_news = dead > std::mem::replace(&mut self.dead_workers, dead);
+        let was_busy = self.busy_at.is_some_and(|then| now - then < RESUMING);
+        if is_news && was_busy && dead * HEAVY_LOSS >= workers.len() {
+            self.heavy_loss_at = Some(now);
         }
     }
 

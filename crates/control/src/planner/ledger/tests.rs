@@ -32,8 +32,7 @@ impl Bench {
     /// Plans once, a tenth of a second later, and returns the transfers with their partitions' owners.
     fn plan(&mut self, states: &[State]) -> Vec<(PartitionId, CellId, Transfer)> {
         self.now = self.now + Duration::from_millis(100);
-        let workers = (0..).zip(states).map(|(cell, &state)| (cell, Rc::new(worker(cell, state)))).collect();
-        let fleet = Fleet::new(&workers, self.cuts.iter().copied().collect());
+        let fleet = Fleet::new(&workers(states), self.cuts.iter().copied().collect());
         if let Some(mut balancer) = self.ledger.balancer(&fleet, &BTreeMap::new()) {
             while balancer.step() {}
             self.ledger.set_goals(&fleet, &balancer.into_spots());
@@ -58,6 +57,10 @@ impl Bench {
             .map(|cell| owners.iter().filter(|it| it.owner == Some(cell)).count())
             .collect()
     }
+}
+
+fn workers(states: &[State]) -> Workers {
+    (0..).zip(states).map(|(cell, &state)| (cell, Rc::new(worker(cell, state)))).collect()
 }
 
 fn is_takeover(transfer: &Transfer) -> bool {
@@ -199,4 +202,36 @@ fn a_pause_in_traffic_moves_nothing_until_it_has_lasted() {
     }
     bench.now = bench.now + LONGEST_PAUSE;
     assert!(run(&mut bench, 0)[0] > 27);
+}
+
+/// Returns each worker's partitions, once it has reported `rate(cell)` for each of them.
+fn settle_at(bench: &mut Bench, states: &[State], rate: fn(CellId) -> f32) -> Vec<usize> {
+    let report = |cell| Report {
+        requests_per_second: 50_000,
+        other_rate: Rate::new(rate(cell)),
+        ..Report::new(worker(cell, Active).identity)
+    };
+    let reports = Vec::from_iter((0..states.len() as CellId).map(report));
+    bench.ledger.note_loads((0..).zip(&reports), bench.now);
+    bench.ledger.note_deaths(&workers(states), bench.now);
+    bench.settle(states)
+}
+
+#[test]
+fn after_a_heavy_loss_a_survivor_that_serves_less_is_not_given_more() {
+    let (even, first_is_slow) = (|_| 4000.0, |cell| if cell == 0 { 1000.0 } else { 4000.0 });
+    let (mut bench, states) = (Bench::new(4), [Active, Active, Dead, Dead]);
+    assert_eq!(settle_at(&mut bench, &states, even), [32, 32, 0, 0]);
+    assert_eq!(settle_at(&mut bench, &states, first_is_slow), [32, 32, 0, 0]);
+    let replaced = settle_at(&mut bench, &[Active; 4], first_is_slow);
+    assert!(replaced.iter().all(|count| (14..=18).contains(count)), "{replaced:?}");
+    assert!(settle_at(&mut bench, &[Active; 4], first_is_slow)[0] > 20, "the aftermath never ended");
+}
+
+#[test]
+fn after_a_light_loss_loads_are_still_believed() {
+    let (mut bench, mut states) = (Bench::new(8), [Active; 8]);
+    states[7] = Dead;
+    settle_at(&mut bench, &states, |_| 4000.0);
+    assert!(settle_at(&mut bench, &states, |cell| if cell == 0 { 1000.0 } else { 4000.0 })[0] > 12);
 }
