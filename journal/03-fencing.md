@@ -23,7 +23,9 @@ space to be zero.
 
 Zeroing is the one thing that a CAS does badly: comparing a whole dead segment means sending it. So a free is a CAS of the
 header to "condemned" followed by one plain write, and nobody may reuse the segment until that write has landed or the
-memory node has restarted. A crash between the two strands the segment, so a worker has at most 64 in that state (the first cap, four, made freeing the limit on writes: see 04).
+memory node has restarted. A crash between the two strands the segment, so a worker has at most 64 in that state.
+The first cap, four, [made freeing the limit on writes](04-space-and-cleaning.md#what-failed). The total is
+[bounded in another way](stranded-space.md).
 
 We considered keeping the headers in a table of their own, which one verb could read whole. The write would then have to
 be two, in order. We kept the headers in the segments and sample them instead; a sample of a few hundred gives the fill to

@@ -71,6 +71,7 @@ What remains is flat again: executing a job 460, checksums 440 (fewer with AVX-5
 
 A closed loop piles its requests up at the slowest node: the median `GET` takes 4 ms and the p99 90. So the slowest core sets the
 rate. Each figure is one run of 5 s on 16 cores of an idle machine, 12 for compute nodes unless it says otherwise.
+The weight of a miss and the ways of polling are in `experiments/saturation-variants.patch`.
 
 | change | requests a second | kept |
 |---|---|---|

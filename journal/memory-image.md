@@ -60,7 +60,7 @@ with 256 MiB nodes and a load average of 8:
 
 So the image gained a block map, in which a zeroed block costs one bit; and write-back uses one writer until the journal
 is half full. Spacing commits saved up to a tenth of the CPU, but puts a floor under every closed-loop writer's latency,
-and was left out.
+and was left out. It [came back later](#less-time-on-the-disk), for busy nodes only.
 
 ## Where the CPU goes
 
@@ -75,6 +75,21 @@ A read in a full frame costs about 1.1 µs, and a read nearly alone about 21 µs
 core was the largest item in a profile of the mixed load, at a fifth of all samples. So fuller frames matter more than
 anything inside the node. The aim of 2.5 million reads/s with 1 GB/s of appends on five cores was not reached: the
 journal and the image together would take 2 GB/s of this disk's 2.4, and no quiet run was made after the block map.
+
+## Less time on the disk
+
+In a saturated cluster, the disk threads took 36% of a memory node, mostly in notifying the device and in being woken. Commit
+2837c92 changed four things. No figure was kept for any one of them.
+
+| Change | Why in this way |
+|---|---|
+| Write-back submits its extents together, by Linux's native asynchronous I/O | Containers allow those calls, and often block io_uring. |
+| Commits are up to 1 ms apart, in proportion to the rate of reads | A fixed gap would slow a lone writer. A node with few reads has time to spare. |
+| Zeroing a block only marks it | Every segment is zeroed between its uses, and every append compares with zeros. |
+| Batches are applied in slices | A large commit had held up reads. |
+
+Commit 66c60ed then sent long reads straight from the array, and had short reads' addresses translated in bursts. That halved
+the time that a node stalls in prefetches.
 
 ## Wrong guesses
 

@@ -1,0 +1,68 @@
+# Journal
+
+Why Tenure is built as it is. Each file takes one decision: the problem, the options, what was measured, and what failed.
+Its figures are of the commits that it names; [docs/](../docs) has the present ones. The sides that lost are patches in
+[experiments/](../experiments), and each begins with the commit that it applies to.
+
+## The design
+
+Read these first, in order.
+
+| File | Decides |
+|---|---|
+| [01-the-job](01-the-job.md) | The workload, and which measure matters |
+| [02-the-bottleneck-in-dinomo](02-the-bottleneck-in-dinomo.md) | A log, index and cleaner for each partition, not one shared index |
+| [03-fencing](03-fencing.md) | How a paused owner is stopped with only read, write and CAS |
+| [04-space-and-cleaning](04-space-and-cleaning.md) | Finding free space, and when to clean, with no allocator |
+| [05-cpu-per-request](05-cpu-per-request.md) | Where CPU time goes; epoll or io_uring |
+| [06-baseline](06-baseline.md) | The commit that later work is measured against |
+
+## The pool
+
+| File | Decides |
+|---|---|
+| [memory-image](memory-image.md) | Where a memory node keeps its array, and how it writes it back |
+| [init](init.md) | An `init` that can be raced or repeated |
+| [homes](homes.md) | Which memory node is a partition's home |
+| [segments-and-checkpoints](segments-and-checkpoints.md) | Segment size and checkpoint interval |
+| [stranded-space](stranded-space.md) | What bounds the space that crashes strand |
+| [old-disks](old-disks.md) | Noticing that a memory node has come back with an old disk |
+
+## A compute node
+
+| File | Decides |
+|---|---|
+| [cache](cache.md) | Which values to keep, and how to divide the budget |
+| [overwriting-cold-keys](overwriting-cold-keys.md) | Whether a write reads the old record first |
+| [reads-and-pending-writes](reads-and-pending-writes.md) | Whether a read waits for other clients' writes |
+| [request-order](request-order.md) | Keeping a pipeline in order while its partitions move |
+| [threads](threads.md) | Messages or locks between a node's threads |
+| [allocator](allocator.md) | Keeping resident memory near the cache's budget |
+| [floods](floods.md) | Keeping overload from causing takeovers |
+
+## The fleet
+
+| File | Decides |
+|---|---|
+| [control-plane](control-plane.md) | Noticing deaths, electing a planner and publishing plans |
+| [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
+| [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
+| [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
+
+## Clients and tools
+
+| File | Decides |
+|---|---|
+| [commands](commands.md) | A parser of our own, and Valkey as the specification |
+| [clients](clients.md) | Who is slow after a crash |
+| [tls](tls.md) | Where TLS goes |
+| [transfer](transfer.md) | Backup, restore and import as ordinary clients |
+
+## Testing
+
+| File | Decides |
+|---|---|
+| [simulation](simulation.md) | How the simulator is built, and every bug that it found |
+| [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
+| [generating-load](generating-load.md) | Load that measures the server and not the generator |
+| [checking-every-answer](checking-every-answer.md) | Checking linearizability at a benchmark's rates |
