@@ -177,7 +177,7 @@ have no footer yet. Smaller segments would shrink that, and were not tried.
 
 - With half the fleet dead at the peak, the longest wait was 5.9 s on the first cluster. With a machine for each node it has
   since been 1.7 s (1.3 and 2.3 s with 40 million keys), and 7.0 s with two nodes to a machine. The takeovers were over in 2 s each time. The rest is a
-  queue at saturated survivors, and nothing was tried against it.
+  queue at saturated survivors, which [the planner made worse](floods.md#half-the-fleet-dies-and-the-rest-are-saturated).
 - In an evening with 40 million keys, requests waited up to 3.3 s with no event under way. One compute machine's packet
   rate halved in those seconds, with retransmissions, and no node logged anything. We did not find the cause.
 - One put of 56 million got `OOM` while 40 million keys were loaded and overwritten at `32d18aa`. Cleaning has changed since,
