@@ -1,7 +1,7 @@
 //! The compute node: everything between a client's socket and the store.
 //!
 //! A node is one [`Seed`] a thread. Each grows into a worker with its own runtime, pool links, store and share
-//! of the client connections. Workers share only their mailboxes and a table of who serves which partition.
+//! of the client connections. Workers share only their mailboxes and a few tables (`node`).
 //!
 //! A request's path:
 //!

@@ -35,7 +35,7 @@ pub struct Layout {
     /// The members that `init` was given. Only they are homes.
     pub founders: u32,
     pub member_limit: u32,
-    /// True of pools that release 0.1.0 made. See [`Layout::homes`].
+    /// True of pools that release 0.1.0 made, which deal their partitions round stripes of homes.
     pub is_striped: bool,
 }
 

@@ -1,8 +1,8 @@
 //! Keeping heirs off a partition while `accept-loss` mends it.
 //!
 //! The command is not on the board, so the planner takes it for dead at once, and an heir would take a large
-//! partition back every time before it had been read. So the root names a lease that nobody can hold, and the command
-//! keeps changing the offer word. This is only advice: the root decides, as ever.
+//! partition back every time before it had been read. So the root names a lease that nobody can hold, and the
+//! command keeps changing the offer word. This is only advice: the root decides, as ever.
 
 use std::pin::pin;
 use std::time::Duration;
