@@ -38,7 +38,8 @@ Read these first, in order.
 | [request-order](request-order.md) | Keeping a pipeline in order while its partitions move |
 | [threads](threads.md) | Messages or locks between a node's threads |
 | [allocator](allocator.md) | Keeping resident memory near the cache's budget |
-| [floods](floods.md) | Keeping overload from causing takeovers |
+| [read-window](read-window.md) | Where a flood of uncached reads waits |
+| [floods](floods.md) | Keeping overload from causing takeovers, or lengthening them |
 
 ## The fleet
 

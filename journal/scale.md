@@ -110,7 +110,7 @@ from 52 ms. Each generator's own exact check was clean both times.
 Reading all keys back with 48 generators failed twice. We first blamed the 72 nodes that were joining at the time, but it
 failed again without them. Of the 25 partitions with the most trouble, 17 had one home. A
 closed loop sends its whole window to wherever the queue is longest, and a move's polls wait in the same queue as
-clients' reads. A worker now keeps only a window of reads at each memory node. With that, 56 generators read
+clients' reads. A worker now keeps only [a window of reads](read-window.md) at each memory node. With that, 56 generators read
 all 400 million keys with no failure and no takeover. That was on faster machines, where the old build's flood was not
 repeated, and no nodes were joining.
 
