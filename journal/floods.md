@@ -57,7 +57,8 @@ tenure-audit run --nodes "$NODES" --duration 14s --pause 20ms    # beside it: cl
 ```
 
 Verdicts came after 0.12 to 0.15 s of silence, and the last heir served 0.4 to 0.6 s after the first verdict. The audit's longest wait, which
-includes the slot map, was 0.5 to 1.1 s in all 14 runs of either build. The rest was the generator's backlog, which the planner made worse.
+includes the slot map, was 0.5 to 1.1 s in all 18 runs of either build, with the pool in RAM. One earlier run, on a shared disk where writes also stalled, had 1.7 s.
+The rest was the generator's backlog, which the planner made worse.
 
 A saturated worker's rate is what it can serve. It does not fall when partitions are taken away, and a slow worker looks idle. So the
 planner never settled, and in one run left a node with 536 partitions and another with 101. Each move also sent requests that had queued at the
