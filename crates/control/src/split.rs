@@ -3,6 +3,9 @@
 //! Each side then has a planner of its own, finds the other side's nodes dead, and takes over the partitions whose
 //! homes it can reach. Neither can learn who has the rest. But if a home and some nodes fell silent together, they
 //! may be on the same side, and a client that reaches both is better off asking one of those nodes than waiting here.
+//!
+//! Both sides may reach a home that keeps no board, and would take its partitions from each other for ever. The side
+//! without the first keeper gives way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -17,8 +20,14 @@ use crate::{NodeId, State, View};
 /// A node fell silent with a home if it was found dead at most this long before the home was given up.
 const TOGETHER: Duration = Duration::from_secs(3);
 
+/// How long a home is left to the other side. Its owners there may really die, and nothing here would show that.
+const CESSION: Duration = Duration::from_millis(2500);
+const FIRST_KEEPER: MemberId = MemberId(0);
+
 #[derive(Default)]
 pub struct FarSide {
+    /// Until when.
+    ceded_homes: BTreeMap<MemberId, Instant>,
     silent_homes: BTreeSet<MemberId>,
     /// The addresses that no live node has, and since when.
     vanished: BTreeMap<String, Instant>,
@@ -30,6 +39,19 @@ impl FarSide {
             self.vanished.retain(|_, since| now - *since < TOGETHER);
         }
         self.silent_homes = homes;
+    }
+
+    /// A partition that this worker took over has been taken from it in turn.
+    pub fn note_loss(&mut self, home: MemberId, now: Instant) {
+        if !self.vanished.is_empty() && self.silent_homes.contains(&FIRST_KEEPER) {
+            hooks::probe("control: a home was left to the other side of a split");
+            self.ceded_homes.insert(home, now + CESSION);
+        }
+    }
+
+    pub fn ceded_homes(&self, now: Instant) -> impl Iterator<Item = MemberId> {
+        let is_split = !self.vanished.is_empty();
+        self.ceded_homes.iter().filter(move |&(_, &until)| is_split && now < until).map(|(&home, _)| home)
     }
 
     /// A node that was leaving, or whose connection broke, `has_ended` and is on no side.
@@ -87,6 +109,17 @@ mod tests {
         far_side.note_silent_homes([].into(), later);
         far_side.note_silent_homes([HOME].into(), later);
         far_side
+    }
+
+    #[test]
+    fn only_the_side_without_the_first_keeper_gives_way_and_only_for_a_while() {
+        let (mut split, shared_home) = (far_side(State::Active, false, 0), MemberId(3));
+        split.note_loss(shared_home, Instant(0));
+        assert_eq!(split.ceded_homes(Instant(0)).count(), 0);
+        split.note_silent_homes([FIRST_KEEPER].into(), Instant(0));
+        split.note_loss(shared_home, Instant(0));
+        assert_eq!(Vec::from_iter(split.ceded_homes(Instant(0))), [shared_home]);
+        assert_eq!(split.ceded_homes(Instant(0) + CESSION).count(), 0);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! watched by itself, and its silences add up.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tenure_host::{now, spawn};
@@ -95,7 +95,9 @@ pub async fn measure_stalls(shared: Rc<Shared>, holder: Rc<impl Holder>) {
             Vec::from_iter(watches.iter().filter(|(_, watch)| watch.level != StallLevel::NONE));
         troubled.sort_by_key(|(_, watch)| std::cmp::Reverse(watch.level));
         let silent = troubled.iter().filter(|(_, watch)| watch.level == StallLevel::MOST);
-        let silent = holder.share_silences(silent.map(|&(&member, _)| member).collect());
+        let mut silent = BTreeSet::from_iter(silent.map(|&(&member, _)| member));
+        silent.extend(shared.far_side.borrow().ceded_homes(now()));
+        let silent = holder.share_silences(silent);
         shared.far_side.borrow_mut().note_silent_homes(silent, now());
         let stall = |home: MemberId, (member, watch): &(&MemberId, &MemberWatch)| Stall {
             home: home.0,

@@ -61,12 +61,14 @@ pub struct Steward<H> {
     holder: Rc<H>,
     attempts: RefCell<BTreeMap<PartitionId, Attempt>>,
     vigils: RefCell<BTreeSet<PartitionId>>,
+    /// Taken over, and not handed on since.
+    seized: RefCell<BTreeSet<PartitionId>>,
 }
 
 impl<H: Holder> Steward<H> {
     pub async fn run(shared: Rc<Shared>, holder: Rc<H>) {
-        let (attempts, vigils) = Default::default();
-        let steward = Rc::new(Steward { shared: shared.clone(), holder, attempts, vigils });
+        let (attempts, vigils, seized) = Default::default();
+        let steward = Rc::new(Steward { shared: shared.clone(), holder, attempts, vigils, seized });
         let (mut seen, mut duties) = (None, Vec::new());
         while !shared.heartbeat.is_retired() {
             let view = shared.log.view();
@@ -102,6 +104,9 @@ impl<H: Holder> Steward<H> {
         let recent =
             |attempt: &Attempt| attempt.ended.is_none_or(|ended| ended.elapsed() < 2 * SLOWEST_RETRY);
         self.attempts.borrow_mut().retain(|_, attempt| recent(attempt));
+        for lost in self.seized.borrow_mut().extract_if(.., |&partition| !self.holder.holds(partition)) {
+            shared.far_side.borrow_mut().note_loss(shared.pool.home(lost), now());
+        }
         if shared.releasing.get() {
             held.iter().for_each(|&partition| self.start(partition, Duty::Release));
         } else {
@@ -163,6 +168,11 @@ impl<H: Holder> Steward<H> {
 
     /// Does nothing if the partition has an attempt running, or this duty was tried a moment ago.
     fn start(self: &Rc<Self>, partition: PartitionId, duty: Duty) {
+        let home = self.shared.pool.home(partition);
+        let seizes = matches!(duty, Duty::TakeOver { .. } | Duty::Keep | Duty::Rescue { .. });
+        if seizes && self.shared.far_side.borrow().ceded_homes(now()).any(|ceded| ceded == home) {
+            return;
+        }
         let mut attempts = self.attempts.borrow_mut();
         let pause = match attempts.get(&partition) {
             Some(Attempt { ended: None, .. }) => return,
@@ -237,6 +247,7 @@ impl<H: Holder> Steward<H> {
                 tracing::debug!(partition, bytes, "received a partition");
             }
             Duty::HandOver => {
+                self.seized.borrow_mut().remove(&partition);
                 self.holder.hand_over(partition, PATIENCE).await?;
                 shared.count(|stats| Stats { moves_out: stats.moves_out + 1, ..stats });
             }
@@ -251,6 +262,7 @@ impl<H: Holder> Steward<H> {
         let address = owner.and_then(|cell| view.worker(cell)).map(|worker| worker.identity.address.clone());
         drop(view);
         self.holder.take_over(partition, epoch).await?;
+        self.seized.borrow_mut().insert(partition);
         self.shared.count(|stats| Stats { takeovers: stats.takeovers + 1, ..stats });
         let took_ms = began.elapsed().as_millis() as u64;
         tracing::info!(

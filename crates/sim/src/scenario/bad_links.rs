@@ -14,6 +14,7 @@ use crate::world::{Flapping, MachineId};
 const SPAN: Duration = Duration::from_secs(25);
 /// Long enough for the fleet to be balanced.
 const PRELUDE: Duration = Duration::from_secs(2);
+const KEEPERS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(50);
 
 impl Cluster {
@@ -56,10 +57,12 @@ impl Cluster {
             let second_side = machines.split_off(first_side);
             [machines, second_side]
         };
-        let members = Vec::from_iter(self.memory_nodes().iter().map(|member| member.machine));
+        let mut members = Vec::from_iter(self.memory_nodes().iter().map(|member| member.machine));
+        // Both sides may still reach one that keeps no board.
+        members.truncate(dice.pick(&[KEEPERS, usize::MAX]));
         let mut fleet = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
         fleet.rotate_left(dice.below(self.setup.compute_nodes));
-        let members = divide(members, 1 + dice.below(self.setup.members.min(3) - 1));
+        let members = divide(members, 1 + dice.below(self.setup.members.min(KEEPERS) - 1));
         let fleet = divide(fleet, 1 + dice.below(self.setup.compute_nodes - 1));
         let splits_the_fleet = !dice.one_in(4);
         world.note(format_args!("SPLIT: {members:?} and {fleet:?}, among themselves {splits_the_fleet}"));
