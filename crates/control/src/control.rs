@@ -206,7 +206,12 @@ impl Control {
     /// may be on the home's side.
     #[inline]
     pub fn node_beyond_split(&self, slot: u16) -> Option<String> {
-        self.0.far_side.borrow().node_near(|| self.0.pool.home(self.0.pool.partition_of(slot)))
+        let (pool, far_side) = (&self.0.pool, self.0.far_side.borrow());
+        if far_side.is_deserted() {
+            return None;
+        }
+        let home = pool.home(pool.partition_of(slot));
+        far_side.node_near(home, &pool.address(home)?).map(str::to_owned)
     }
 
     /// Hands every partition over, or releases them if nobody is staying, and frees the cell. It gives up on

@@ -69,14 +69,21 @@ impl FarSide {
         }
     }
 
-    /// Any of them, because some may really be dead.
     #[inline]
-    pub fn node_near(&self, home: impl FnOnce() -> MemberId) -> Option<String> {
-        if self.vanished.is_empty() || !self.silent_homes.contains(&home()) {
+    pub fn is_deserted(&self) -> bool {
+        self.vanished.is_empty()
+    }
+
+    /// Any of them, because some may really be dead. One on the home's own host most likely died with it.
+    pub fn node_near(&self, home: MemberId, home_address: &str) -> Option<&str> {
+        fn host(address: &str) -> Option<&str> {
+            Some(address.rsplit_once(':')?.0)
+        }
+        if !self.silent_homes.contains(&home) {
             return None;
         }
-        hooks::probe("control: a client was sent across a split");
-        self.vanished.keys().nth(random_below(self.vanished.len() as u64) as usize).cloned()
+        let nodes = Vec::from_iter(self.vanished.keys().filter(|node| host(node) != host(home_address)));
+        nodes.get(random_below(nodes.len().max(1) as u64) as usize).map(|node| node.as_str())
     }
 }
 
@@ -127,14 +134,15 @@ mod tests {
         tenure_host::os::block_on(async {
             let mut split = far_side(State::Active, false, 1);
             split.note_silent_homes([HOME].into(), Instant(0) + 100 * TOGETHER);
-            assert_eq!(split.node_near(|| HOME).as_deref(), Some("n7:7000"));
-            assert_eq!(split.node_near(|| MemberId(0)), None);
+            assert_eq!(split.node_near(HOME, "m:7100"), Some("n7:7000"));
+            assert_eq!(split.node_near(MemberId(0), "m:7100"), None);
+            assert_eq!(split.node_near(HOME, "n7:7100"), None);
             split.note_plan(&view(State::Dead), &view(State::Active), |_| false, Instant(0));
-            assert_eq!(split.node_near(|| HOME), None);
+            assert_eq!(split.node_near(HOME, "m:7100"), None);
 
-            assert_eq!(far_side(State::Active, false, 4).node_near(|| HOME), None);
-            assert_eq!(far_side(State::Active, true, 1).node_near(|| HOME), None);
-            assert_eq!(far_side(State::Leaving, false, 1).node_near(|| HOME), None);
+            assert_eq!(far_side(State::Active, false, 4).node_near(HOME, "m:7100"), None);
+            assert_eq!(far_side(State::Active, true, 1).node_near(HOME, "m:7100"), None);
+            assert_eq!(far_side(State::Leaving, false, 1).node_near(HOME, "m:7100"), None);
         })
         .unwrap();
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::{Access, Call};
-use tenure_host::hooks;
+use tenure_host::{hooks, random_below};
 
 use crate::client::{self, Connection, Port};
 use crate::operation::{Operation, Origin};
@@ -50,7 +50,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     routing::submit(worker, operation);
 }
 
-/// The `MOVED` reply, if this client should take the slot's requests elsewhere.
+/// The refusal, usually `MOVED`, if this client should take the slot's requests elsewhere.
 #[inline]
 pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Option<Bytes> {
     if connection.port == Port::AnyKey {
@@ -58,14 +58,29 @@ pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Optio
     }
     worker.counters.cluster_requests.add();
     connection.follows_map.set(true);
-    let moved = |address: &str| {
-        worker.counters.redirects.add();
-        let (host, port) = super::cluster::host_and_port(address);
-        worker.encode_error(format_args!("MOVED {slot} {host}:{port}"))
-    };
     match worker.placement.redirect(worker, slot, connection.address) {
-        Some(address) => Some(moved(&address)),
-        None => worker.control.node_beyond_split(slot).map(|address| moved(&address)),
+        Some(address) => Some(moved(worker, slot, &address)),
+        None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
+    }
+}
+
+fn moved(worker: &Worker, slot: u16, address: &str) -> Bytes {
+    worker.counters.redirects.add();
+    let (host, port) = super::cluster::host_and_port(address);
+    worker.encode_error(format_args!("MOVED {slot} {host}:{port}"))
+}
+
+/// A dead rack looks the same as a split, so some requests are told the cause instead.
+#[cold]
+fn across_split(worker: &Worker, slot: u16, address: &str) -> Bytes {
+    const EXPLAINED_ONE_IN: u64 = 3;
+    let failure = worker.pool.failure(worker.pool.home(worker.pool.partition_of(slot)));
+    match failure.filter(|_| random_below(EXPLAINED_ONE_IN) == 0) {
+        Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
+        None => {
+            hooks::probe("compute: a client was sent across a split");
+            moved(worker, slot, address)
+        }
     }
 }
 

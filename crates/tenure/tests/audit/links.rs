@@ -4,8 +4,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
-use tenure_audit::SlotMap;
-use tenure_fleet::NodeId::Memory;
+use tenure_audit::{Reply, SlotMap};
+use tenure_fleet::NodeId::{Compute, Memory};
 
 use crate::trial::*;
 
@@ -58,4 +58,35 @@ fn a_memory_node_that_keeps_freezing_is_held_against_no_owner() {
     if trial.compute_logs().contains("keep stalling") {
         trial.fail(&record, "a node was blamed for a memory node's pauses");
     }
+}
+
+/// To the others this looks like a split, but there is nobody on the far side to send clients to.
+#[test]
+fn when_a_host_of_both_kinds_of_node_falls_silent_clients_are_told_the_cause() {
+    let mut trial = Trial::start(3, |config| config.memory_nodes = 3);
+    trial.settle();
+    let (survivor, victim) = (Compute(0), Compute(2));
+    let map = trial.map();
+    let keys = (0..200).map(|key| key.to_string());
+    let keys = Vec::from_iter(keys.filter(|key| map.node_for(key) == Some(trial.address(survivor))));
+    let dead_end = trial.address(victim).to_string();
+    for member in [0, 1, 2].map(Memory) {
+        [victim, member].into_iter().for_each(|node| trial.fleet.freeze(node).unwrap());
+        sleep(Duration::from_secs(5));
+        let mut client = trial.connect(survivor);
+        keys.iter().for_each(|key| client.queue(&["GET", key]));
+        client.flush().unwrap();
+        let errors = keys.iter().filter_map(|_| match client.receive().unwrap() {
+            Reply::Error(error) => Some(error),
+            _ => None,
+        });
+        let errors = Vec::from_iter(errors);
+        [victim, member].into_iter().for_each(|node| trial.fleet.thaw(node).unwrap());
+        assert!(!errors.iter().any(|error| error.ends_with(&dead_end)), "{errors:?}");
+        if errors.iter().any(|error| error.starts_with("TRYAGAIN") && error.contains("memory node")) {
+            return;
+        }
+        trial.settle();
+    }
+    panic!("no error named a memory node");
 }
