@@ -8,6 +8,7 @@ use tenure_host::sleep;
 
 use super::cluster::Cluster;
 use super::promises::SERVICE_DEADLINE;
+use super::setup::Theme;
 use crate::workload::{Client, Habits};
 use crate::world::{Flapping, MachineId};
 
@@ -58,8 +59,9 @@ impl Cluster {
             [machines, second_side]
         };
         let mut members = Vec::from_iter(self.memory_nodes().iter().map(|member| member.machine));
-        // Both sides may still reach one that keeps no board.
-        members.truncate(dice.pick(&[KEEPERS, usize::MAX]));
+        if self.setup.theme == Theme::SharedHome {
+            members.truncate(KEEPERS);
+        }
         let mut fleet = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
         fleet.rotate_left(dice.below(self.setup.compute_nodes));
         let members = divide(members, 1 + dice.below(self.setup.members.min(KEEPERS) - 1));

@@ -135,7 +135,7 @@ impl Cluster {
         }
         match self.setup.theme {
             Theme::Flapping => self.serves_while_links_flap().await?,
-            Theme::Split => self.serves_while_split().await?,
+            Theme::Split | Theme::SharedHome => self.serves_while_split().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }
         self.calm();
@@ -146,7 +146,7 @@ impl Cluster {
             self.calm();
         }
         let lost = match self.setup.theme {
-            Theme::Plain | Theme::FullPool | Theme::Flapping | Theme::Split => Vec::new(),
+            Theme::Plain | Theme::FullPool | Theme::Flapping | Theme::Split | Theme::SharedHome => Vec::new(),
             _ => self.damage_a_disk().await,
         };
         shift.set(false);

@@ -54,6 +54,8 @@ pub enum Recipe {
     Flapping,
     /// The network divides the keepers and the fleet for 25 s, and clients that reach both sides must be served
     Split,
+    /// The same, but both sides reach a home that keeps no board, and is nobody's outpost
+    SharedHome,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -172,6 +174,12 @@ impl Recipe {
                 (setup.theme, setup.members) = (Theme::Split, setup.members.max(2));
                 (setup.compute_nodes, setup.most_threads) =
                     (2 * setup.compute_nodes - 2, setup.most_threads.min(2));
+            }
+            Recipe::SharedHome => {
+                Recipe::Split.apply(setup);
+                (setup.theme, setup.members, setup.pool.cells) = (Theme::SharedHome, 4, Some(256));
+                // `init` writes the board at once.
+                setup.journal_bytes = 512 << 10;
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {

@@ -32,6 +32,8 @@ pub enum Theme {
     Flapping,
     /// Likewise.
     Split,
+    /// A split that spares the links to one memory node.
+    SharedHome,
 }
 
 #[derive(Clone, Debug)]
