@@ -38,12 +38,16 @@ impl FarSide {
         if homes.is_empty() {
             self.vanished.retain(|_, since| now - *since < TOGETHER);
         }
+        if !homes.contains(&FIRST_KEEPER) {
+            self.ceded_homes.clear();
+        }
         self.silent_homes = homes;
     }
 
     /// A partition that this worker took over has been taken from it in turn.
     pub fn note_loss(&mut self, home: MemberId, now: Instant) {
-        if !self.vanished.is_empty() && self.silent_homes.contains(&FIRST_KEEPER) {
+        let is_outranked = !self.vanished.is_empty() && self.silent_homes.contains(&FIRST_KEEPER);
+        if is_outranked && home != FIRST_KEEPER {
             hooks::probe("control: a home was left to the other side of a split");
             self.ceded_homes.insert(home, now + CESSION);
         }
@@ -127,6 +131,8 @@ mod tests {
         split.note_loss(shared_home, Instant(0));
         assert_eq!(Vec::from_iter(split.ceded_homes(Instant(0))), [shared_home]);
         assert_eq!(split.ceded_homes(Instant(0) + CESSION).count(), 0);
+        split.note_silent_homes([shared_home].into(), Instant(0));
+        assert_eq!(split.ceded_homes(Instant(0)).count(), 0);
     }
 
     #[test]
