@@ -66,6 +66,7 @@ ordinary Zipf load got relays as traffic began. Both are now instantaneous, and 
 
 ## What will break first
 
-Each of the three board members answers about 17 frames a second for every worker (10 beats, and 7 polls), so 17,000
+[Outposts](../docs/control-plane.md#large-fleets) have since relieved this, in pools of more than three memory nodes.
+Without them, each of the three board members answers about 17 frames a second for every worker (10 beats, and 7 polls), so 17,000
 at 1,000 workers, on top of its share of the data. Memory nodes on the test machine were 70% busy at about 14,000. Beating
 on two members, or keeping the board on memory nodes that hold no data, would relieve that.
