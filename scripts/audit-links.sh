@@ -4,18 +4,26 @@
 #
 #   scripts/audit-links.sh DIRECTORY_WITH_BINARIES [CUTS] [KINDS]
 #
-# KINDS is a list such as "9 10", of the cases at the end of this file. The default is all of them, in turn.
+# KINDS is a list such as "9 10", of the cases at the end of this file. The default is 0 to 13, in turn.
 set -euo pipefail
 if [ $$ != 1 ]; then
     # As the first process of its own PID namespace, this script takes every node with it when it ends.
     exec unshare --map-root-user --net --mount --pid --fork --kill-child "$0" "$@"
 fi
-binaries=$1 cuts=${2:-15} work=$(mktemp -d)
+binaries=$1 cuts=${2:-14} work=$(mktemp -d)
 net=192.0.2 founders=(1 2 3) added=4 compute=(11 12 13 14)
 memory=("${founders[@]}" "$added")
 # Longer than the promised 5 s, so that the cluster must work round a cut and cannot sit it out.
 short_cut_seconds=7 long_cut_seconds=21 calm_seconds=3
-read -ra kinds <<<"${3:-$(echo {0..14})}"
+read -ra kinds <<<"${3:-$(echo {0..13})}"
+# Full founders spill onto one another, and nobody can serve a value that a split parts from its home.
+# So a split is timed only where they have room. Where they have not, its answers are still checked.
+founder_mib=48 audit_flags=()
+case " ${kinds[*]} " in
+    " 14 ") founder_mib=384 ;;
+    " 15 ") audit_flags=(--outages) ;;
+    *" 14 "* | *" 15 "*) echo "kinds 14 and 15 each need a run of their own" >&2 && exit 2 ;;
+esac
 
 mount -t tmpfs none /run
 ip link add switch up type bridge
@@ -74,8 +82,7 @@ flap() {
     done
 }
 
-# Leaves two compute nodes with one founder, and two with the others. All reach the added member, or some
-# partitions could be served by nobody.
+# Leaves two compute nodes with one founder, and two with the others.
 split() {
     local host near="$node $peer $member" far=
     for host in "${founders[@]}" "${compute[@]}"; do
@@ -93,7 +100,7 @@ export TENURE_SECRET_FILE=$work/secret
 pool=$(addresses 7100 "${founders[@]}")
 for host in "${memory[@]}"; do
     start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" \
-        --size $((host == added ? 384 : 48))MiB
+        --size $((host == added ? 384 : founder_mib))MiB
 done
 "$binaries/tenure" init --pool "$pool"
 for host in "${compute[@]}"; do
@@ -101,7 +108,7 @@ for host in "${compute[@]}"; do
         --no-password --cache 2MiB --threads $((host % 2 + 1))
 done
 sleep $calm_seconds
-# More than the founders hold, so that partitions also depend on a memory node that is not their home.
+# More than small founders hold, so that partitions also depend on a memory node that is not their home.
 "$binaries/tenure" add-memory --pool "$pool" --address "$net.$added:7100"
 sleep $calm_seconds
 "$binaries/tenure" bench load --address "$net.${compute[0]}:7000" --keys 180k --out "$work/load" >"$work/load.log"
@@ -111,7 +118,7 @@ for ((cut = 0; cut < cuts; cut++)); do
     ((duration += calm_seconds + $(seconds_of "${kinds[cut % ${#kinds[@]}]}")))
 done
 "$binaries/tenure-audit" run --nodes "$(addresses 7000 "${compute[@]}")" --out "$work/record.json" \
-    --any-key "$(addresses 7001 "${compute[@]}")" --sentries 16 --duration ${duration}s &
+    --any-key "$(addresses 7001 "${compute[@]}")" --sentries 16 --duration ${duration}s "${audit_flags[@]}" &
 audit=$!
 for ((cut = 0; cut < cuts; cut++)); do
     sleep $calm_seconds
@@ -134,7 +141,7 @@ for ((cut = 0; cut < cuts; cut++)); do
         9 | 11) flap "$node" "${memory[*]}" ;;
         10 | 12) flap "$node" "$member" ;;
         13) flap "$node" "${memory[RANDOM % 4]}" $((RANDOM % 12 + 2)) $((RANDOM % 12 + 2)) ;;
-        14) split ;;
+        14 | 15) split ;;
     esac
     wait $!
     mend

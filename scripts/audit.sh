@@ -10,4 +10,7 @@ export AUDIT_ROUNDS=${1:-3}
 cargo test --release -p tenure-audit
 cargo test --release -p tenure --test audit -- --nocapture --include-ignored
 cargo build --release -p tenure -p tenure-audit
-scripts/audit-links.sh "${CARGO_TARGET_DIR:-target}/release" $((AUDIT_ROUNDS * 15))
+binaries=${CARGO_TARGET_DIR:-target}/release
+scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 14))
+scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 14
+scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 15
