@@ -202,7 +202,7 @@ A fresh clone, the README and the operations guide tripped only on the false ref
 **`scripts/audit.sh` failed in this scenario, with one wait of 6.1 s** (seed 5876337004896407517). Its link cuts were then run separately. The
 scenario asks for eight cores, and shared them with other scenarios and with a bulk load that the checker had started. The load average was about 115.
 
-A memory node restarted, and a compute node was killed. Other workers took 1 to 2 s to reconnect, so some 20 partitions were taken from live
+A memory node restarted, and a compute node was killed. Other workers took 1 to 2 s to reconnect, so 17 partitions were taken from live
 owners, nearly all by one node, and many of those takeovers took about 2 s. The client's partition was lost at once, and taken again 1.7 s later.
 
 To compare the releases, the scenario then ran alone on idle machines, alternately. This was no second try: the failure stands.
