@@ -57,8 +57,8 @@ struct Follower {
     /// The other workers of the planner's node, while the planner is late.
     siblings: RefCell<BTreeMap<CellId, Hearing>>,
     last_in_office: Cell<Option<Instant>>,
-    /// And since when this worker has known of it.
-    latest_term: Cell<(u32, Instant)>,
+    /// Its term and ballot, and since when this worker has known of it.
+    latest_election: Cell<((u32, u32), Instant)>,
     standing: Cell<bool>,
     has_read_every_keeper: Cell<bool>,
     /// The planner's latest beat at this worker's outpost, and when one was last seen to follow another.
@@ -74,7 +74,7 @@ pub async fn follow(shared: Rc<Shared>) {
         hearing: Cell::default(),
         siblings: RefCell::default(),
         last_in_office: Cell::default(),
-        latest_term: Cell::default(),
+        latest_election: Cell::default(),
         standing: Cell::default(),
         has_read_every_keeper: Cell::default(),
         outpost_mark: Cell::default(),
@@ -155,7 +155,7 @@ impl Follower {
     async fn visit_outpost(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
         let planner = self.shared.log.view().plan.planner;
         let cell = board::read_one(&self.shared.pool, member, planner.map_or(0, |seat| seat.cell));
-        let mark = try_join(self.shared.log.catch_up(member), cell).await?.1.mark();
+        let mark = try_join(self.read_plan(member), cell).await?.1.mark();
         let last = self.outpost_mark.replace(mark);
         if planner.is_some_and(|seat| [last.generation, mark.generation] == [seat.generation; 2])
             && mark > last
@@ -202,15 +202,17 @@ impl Follower {
         Ok(())
     }
 
-    /// An election may land on one member after its winner has lost sight of that member. The winner then beats
-    /// but never plans, until somebody copies the result to a member that it does read.
+    /// An election may land on one member after its winner has lost sight of that member, or has settled at an
+    /// outpost under a rival of the same term. The winner then beats but never plans, until somebody copies the
+    /// result to a member that it does read.
     fn should_spread(&self, plan: &Plan, copy: Version) -> bool {
-        let (term, known_since) = self.latest_term.get();
-        if term != plan.version.term {
-            self.latest_term.set((plan.version.term, now()));
+        let election = |version: Version| (version.term, version.ballot);
+        let (latest, known_since) = self.latest_election.get();
+        if latest != election(plan.version) {
+            self.latest_election.set((election(plan.version), now()));
             return false;
         }
-        copy.term < term
+        election(copy) < latest
             && known_since.elapsed() > SPREAD_AFTER
             && random_below(plan.workers.len().max(1) as u64) < SPREADERS
     }
