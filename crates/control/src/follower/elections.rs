@@ -9,7 +9,7 @@ use tenure_pool::{Leases, Pool};
 use super::*;
 use crate::board::cell::BoardCell;
 use crate::plan::log::PlanLog;
-use crate::testing::with_pool;
+use crate::testing::{with_members, with_pool};
 use crate::worker::tests::worker;
 use crate::{Control, Holder, PartitionId, Report};
 
@@ -79,7 +79,7 @@ async fn elect(pool: &Pool, generation: u64, members: &[MemberId]) -> Version {
 async fn beat(pool: Pool, generation: u64) {
     let report = Report::new(worker(CELL, State::Joining).identity);
     for beat in 1.. {
-        for member in pool.board_members() {
+        for member in pool.members() {
             let old = board::read_one(&pool, member, CELL).await.unwrap();
             let new = BoardCell::encode(Mark { generation, beat }, Some(&report));
             board::replace(&pool, member, CELL, &old, &new).await.unwrap();
@@ -113,6 +113,34 @@ fn an_election_that_landed_on_one_member_reaches_the_others_without_its_winner()
                 sleep(TICK).await;
             }
             assert_eq!(winner.view().plan.version, election);
+        }
+    });
+}
+
+#[test]
+fn the_higher_ballot_of_a_term_reaches_a_winner_that_reads_only_its_outpost() {
+    with_members::<4>(CELL + 1, async |pool, _| {
+        let (log, outposts) = (PlanLog::new(pool.clone()), Outposts::of(&pool));
+        let outpost = outposts.member(CELL).unwrap();
+        let mut plans = [CELL - 1, CELL]
+            .map(|cell| candidacy(&log.view().plan, Seat { cell, generation: 1 << 32 }, |_| false));
+        (plans[0].version.ballot, plans[1].version.ballot) = (1, 2);
+        for member in pool.members() {
+            let (log, plan) = (PlanLog::new(pool.clone()), &plans[usize::from(member != outpost)]);
+            assert!(log.extend(member, log.catch_up(member).await.unwrap(), plan).await.unwrap());
+            // With the first block taken, the follower gets a cell that has an outpost.
+            for cell in (0..CELL).filter(|&cell| outposts.is_in_first_block(cell)) {
+                let report = Report::new(worker(cell, State::Joining).identity);
+                let new = BoardCell::encode(Mark { generation: 1 << 32, beat: 1 }, Some(&report));
+                let old = board::read_one(&pool, member, cell).await.unwrap();
+                board::replace(&pool, member, cell, &old, &new).await.unwrap();
+            }
+        }
+        spawn(beat(pool.clone(), 1 << 32));
+        let (_follower, began) = (start_follower(&pool), now());
+        while log.catch_up(outpost).await.unwrap().version != plans[1].version {
+            assert!(began.elapsed() < PATIENCE, "the winner cannot learn at its outpost that it has won");
+            sleep(TICK).await;
         }
     });
 }
