@@ -102,6 +102,23 @@ switches then shows two nodes alternating every 30 to 200 µs, and no wait over 
 2.2 and 9.7 ms, against 2.7, 2.8, 5.9 and 113. A short scheduler slice added nothing. A node stops yielding if its neighbour keeps the
 core for 2 ms, since yielding to one that does not take turns would starve it.
 
+## What the fixes of 0.2.1 cost
+
+Turns were cut short at 4 ms ([floods.md](floods.md)), which might have cost batching. Three alternating runs on a quiet machine:
+
+| | 0.2.0 | b7fd6c2 |
+|---|---|---|
+| Pipelined, million a second | 3.50, 3.44, 2.93 | 3.58, 3.63, 3.56 |
+| Unpipelined, thousand a second | 759, 749, 673 | 724, 679, 700 |
+
+The ranges of the unpipelined runs overlap. In four alternating evenings at 1 million, 0.2.0 had 3, 7, 3 and 4 late seconds, and
+5973526 had 10, 6, 11 and 1. With doubled limits it was 1, 5, 1, 1 against 1, 1, 1, 1, and the CPU a request was the same. The peak's
+p99 sits at the 2 ms limit, so these runs neither show a loss nor rule one out.
+
+The comparison with Valkey ran twice within an hour, on nearly the same code. At 5973526 the medians were 3.34 against 2.62 million
+pipelined, and 726,000 against 487,000 unpipelined, with one run of 392,000 in a round when the host withheld CPU time. The docs give the
+second run, which is lower, because it is of the final code. The 3.62 million of 0.2.0 was another day's host: Valkey had 2.88 then.
+
 ## What is left
 
 - Twice durable Valkey is about 3.2 µs a request for all 16 cores. The kernel's TCP alone takes about two thirds of that, since

@@ -104,6 +104,7 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 38 | **An old value was read after a restart and then a rollback** | The fix for bug 28 kept the owner from noting the new run for 1.5 s. See [old-disks.md](old-disks.md#a-witness-just-after-another-fault) | drill `cut-witness` |
 | 39 | **The same, with a hanging connection or a silent keeper** | The witness waited for that before it noted or objected | drill `cut-witness` |
 | 40 | **A full pool refused deletes for ever** | A survey listed reserved segments again while their claims were in flight. The list looked full, so nobody repaid it. We first guessed that cycles had eroded the reserve; logging the list's length showed that it never shrank | 400111487 at bd1c961; tests in `space/reserve.rs` |
+| 41 | Nobody planned, and the slot map named a dead node for good | Bug 27 again, past its fix. Two workers won one term on different keepers. The higher ballot's owner had settled at an outpost under its rival, and followers passed on only higher terms, and only to keepers. With the fix, the seed's trace is the same until the last fault has ended | 801002600 at 5973526; `the_higher_ballot_of_a_term_…` |
 
 Bugs 26 to 31 were the seven failures of the long run at `3b95897`. Two first guesses about them were wrong. Bug 30 was filed as a
 segment freed while in use, because the check said so; nothing had been freed, and the claim had been rolled back. Bug 31 was
@@ -175,6 +176,15 @@ Before release 0.2.0, these ran on a changing tree. About two thirds were under 
 
 Few seeds reach a cell that beats at an outpost. So 6,142 more ran with blocks of two cells and four or five memory nodes, and
 all passed.
+
+Long runs of fresh seeds before the releases:
+
+| Commit | Seeds | Core-hours | Failures |
+|---|---|---|---|
+| bd1c961 | 376,500 | 26.4 | Bug 40 |
+| bb2e2e1 | 127,500 | 9.2 | None |
+| bffe629 | 70,000 | 4.4 | None |
+| 5973526 | 249,000 | 17.3 | Bug 41 |
 
 ## The model check
 

@@ -23,7 +23,7 @@ One run each, on a busy machine with a shared disk. Only the two marked † ran 
 | Release 0.2.0 † | 2.47% | |
 | Always free by one CAS over the whole segment (`experiments/always-whole-frees.patch`) | None, by construction | See below |
 | That CAS once 0.4% of a worker's samples are stranded † | 0.93% | None until then |
-| **The same, but sooner while the sample is small (75ee765)** | **0.50%** | None until then |
+| **The same, but sooner while the sample is small (75ee765, and again at c184ba2)** | **0.50%, 0.56%** | None until then |
 
 What the whole-segment CAS costs, saturated on 16 cores of a quiet machine, in three alternating runs:
 
