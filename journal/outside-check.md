@@ -173,11 +173,12 @@ rule it out. The script skips `tenure check` after a failed audit, so that pool 
 ### The check of 0.2.1
 
 A model that had not read the implementation pressed on each fix as it landed, and then repeated the whole check on 5973526.
-[The results](../docs/promises.md#results) have those runs. No answer was wrong in any. The one machine's load average was 30 to 160.
+That gave 37 million answers and the two failures below. The simulator then found a way to be left with no planner, so the check was repeated on
+its fix, c184ba2; [the results](../docs/promises.md#results) have those runs. No answer was wrong in any. The one machine's load average was 30 to 160.
 The separate machines were four memory nodes of one core, four compute nodes of two, and one for the clients. Beside the audit they
 served `tenure bench` at 3,000 requests a second, half of them writes, of 3 KB values. `tenure check` found the pool sound after each run.
 
-| Longest wait | 0.2.0 | 0.2.1 |
+| Longest wait | 0.2.0 | 5973526 |
 |---|---|---|
 | Links flap for 21 s | 6.1 s | 2.1 s |
 | 25% of one node's packets are lost (0.2.0's compute nodes had one core) | 9.5 s | 2.1 s |
@@ -195,6 +196,7 @@ These variations also ran on 5973526, and are not in the repository:
 It found one claim too strong. The changelog had stranded space stopping under 1% of any memory node, but `frees` left 2.5% of one of 32 MiB.
 
 No existing fault test was eased since ba80f98. The simulator's drills were moved, not changed, and the model check gained an action.
+But the new `shared-home` recipe lost its outposts after it had failed with them. That is a narrower test, not one as strict, so the case is a known limit.
 A fresh clone, the README and the operations guide tripped only on the false refusal above.
 
 #### Eighty starved workers
@@ -212,7 +214,9 @@ To compare the releases, the scenario then ran alone on idle machines, alternate
 | 4 | 0.9, 0.9, 1.0 | 0.9, 1.1, 1.3 |
 | 2, on four machines | 1.7, 2.1, 2.1, 2.3, 2.3, 3.3, 3.4, 4.9, **5.8** | 1.1, 1.8, 2.2, 2.7, 3.0, 4.1, **6.4, 7.2, 7.3, 7.5** |
 
-A time limit cut three more runs short. The runs are too few to show that 0.2.1 is worse, but they point that way.
+A time limit cut three more runs of the comparison short. The runs are too few to show that 0.2.1 is worse, but they point that way.
+
+On c184ba2, beside only the other scenarios, its longest wait was 1.5 s. That fix is unrelated, so this clears nothing.
 
 #### A split that asked too much
 
