@@ -185,6 +185,7 @@ Long runs of fresh seeds before the releases:
 | bb2e2e1 | 127,500 | 9.2 | None |
 | bffe629 | 70,000 | 4.4 | None |
 | 5973526 | 249,000 | 17.3 | Bug 41 |
+| c184ba2 | 337,000 | 20.3 | None |
 
 ## The model check
 
