@@ -17,7 +17,7 @@ use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
 use crate::{
     CellId, Holder, Identity, MAX_ADDRESS_BYTES, Node, NodeId, PartitionId, Report, State, View, Worker,
-    follower, meter, planner, stalls,
+    follower, meter, planner, reach, stalls,
 };
 
 /// Long enough to outlast a verdict, and short enough not to catch a beat that is late for another reason.
@@ -153,7 +153,7 @@ impl Control {
         spawn(follower::follow(shared.clone()));
         spawn(planner::serve_when_elected(shared.clone()));
         spawn(meter::measure_load(shared.clone(), holder.clone()));
-        spawn(meter::measure_reach(shared.clone(), holder.clone()));
+        spawn(reach::measure_reach(shared.clone(), holder.clone()));
         spawn(stalls::measure_stalls(shared.clone(), holder.clone()));
         spawn(split::watch_plans(shared.clone()));
         spawn(Steward::run(shared.clone(), holder));

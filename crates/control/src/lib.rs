@@ -18,6 +18,7 @@ mod inspect;
 mod meter;
 mod plan;
 mod planner;
+mod reach;
 mod split;
 mod stalls;
 mod steward;

@@ -1,21 +1,16 @@
-//! Measures what a worker reports: its load, and the memory nodes that it cannot reach.
+//! Measures the load that a worker reports.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{now, spawn, timeout};
-use tenure_pool::{Lane, Lease, MemberId, Pool};
+use tenure_host::now;
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
 use crate::ticker::{BEAT, TICK};
 use crate::{Holder, PartitionId, Rate, Report};
 
-const PERIOD: Duration = Duration::from_millis(200);
-const NO_REPLY: Duration = Duration::from_millis(500);
 /// The weight of the newest sample in a running mean. There is one for each beat.
 const SMOOTHING: f32 = 0.16;
 /// A partition's load has surged if it has doubled, and grown by this share of its worker's...
@@ -152,75 +147,10 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
     report.other_rate = Rate::new(sum(others) / others.len().max(1) as f32);
 }
 
-/// Each home that the plan gives this worker partitions on has a task, so that a silent one delays no other.
-/// A partition always needs its home. One that is stuck may be waiting for any member that owes this worker
-/// an answer, since its segments can be anywhere. Asking the rest too would add to an overload.
-pub async fn measure_reach(shared: Rc<Shared>, holder: Rc<impl Holder>) {
-    let watched: Rc<RefCell<BTreeSet<(MemberId, MemberId)>>> = Rc::default();
-    while !shared.heartbeat.is_retired() {
-        shared.ticker.next(PERIOD).await;
-        let mut needs: Vec<_> = shared.needed_homes.borrow().iter().map(|&home| (home, home)).collect();
-        for home in
-            BTreeSet::from_iter(holder.stuck().into_iter().map(|partition| shared.pool.home(partition)))
-        {
-            let awaited = shared.pool.members().into_iter().filter(|&member| shared.pool.awaits(member));
-            needs.extend(awaited.map(|member| (home, member)));
-        }
-        for (home, member) in needs.into_iter().filter(|&need| watched.borrow_mut().insert(need)) {
-            let (shared, watched) = (shared.clone(), watched.clone());
-            spawn(async move {
-                watch(&shared, home, member).await;
-                watched.borrow_mut().remove(&(home, member));
-            });
-        }
-    }
-}
-
-/// Ends once the member answers, unless it is a home that is still needed.
-async fn watch(shared: &Shared, home: MemberId, member: MemberId) {
-    loop {
-        // Without a seat, the lease word is somebody else's, and claiming it would revoke their lease.
-        let has_lease = member == home && shared.heartbeat.seat().is_some();
-        // Asking for a lease that is being renewed is free. Load can delay that, so only a member that gives
-        // no reply at all counts as out of reach.
-        let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
-        let reached = has_lease
-            && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
-            || answers(&shared.pool, member).await;
-        {
-            let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;
-            unreachable.retain(|&need| need != (home.0, member.0));
-            if !reached && unreachable.len() < LIST_LIMIT {
-                unreachable.push((home.0, member.0));
-            }
-        }
-        shared.ticker.next(PERIOD).await;
-        if reached && !(member == home && shared.needed_homes.borrow().contains(&home)) {
-            return;
-        }
-    }
-}
-
-/// A member that is answering other verbs is merely busy, and would be as busy for an heir.
-async fn answers(pool: &Pool, member: MemberId) -> bool {
-    let asked_at = now();
-    answers_a_read(pool, member).await
-        || pool.answered_at(member).is_some_and(|then| then > asked_at && then.elapsed() < PERIOD)
-}
-
-/// Making a link takes many round trips to several members, so that is not held to [`NO_REPLY`].
-async fn answers_a_read(pool: &Pool, member: MemberId) -> bool {
-    let lanes = [Lane::Lease, Lane::Request];
-    let lane = lanes.into_iter().find(|&lane| pool.live_link(member, lane).is_some());
-    let Ok(link) = pool.link(member, lane.unwrap_or(Lane::Lease)).await else { return false };
-    matches!(timeout(NO_REPLY, link.read(0, 1)).await, Some(Ok(_)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::State;
-    use crate::testing::with_pool;
     use crate::worker::tests::worker;
 
     #[test]
@@ -240,22 +170,6 @@ mod tests {
         assert_eq!(after(&[500]), 5000.0);
         assert_eq!(after(&[500, 900]), 9000.0);
         assert_eq!(after(&[200]), 1160.0);
-    }
-
-    #[test]
-    fn a_member_is_within_reach_while_it_works_through_a_long_queue() {
-        with_pool(async |pool, nodes| {
-            let member = MemberId(0);
-            nodes[0].config.bandwidth_bits = Some(1_000_000);
-            nodes[0].restart();
-            // The first read may find the old connection closed.
-            pool.read(member, Lane::Request, 0, 1).await.unwrap();
-            let link = pool.link(member, Lane::Request).await.unwrap();
-            let _a_minute_of_reads = Vec::from_iter((0..8000).map(|_| link.read(0, 1000)));
-            assert!(answers(&pool, member).await && !answers_a_read(&pool, member).await);
-            nodes[0].stop();
-            assert!(!answers(&pool, member).await);
-        });
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod pace;
 mod publisher;
 mod quarantine;
 mod relays;
+mod resignation;
 mod roll_call;
 mod survey;
 
@@ -23,11 +24,10 @@ use futures_util::future::select;
 use tenure_host::{Instant, Signal, hooks, next_turn, now, random_below};
 use tenure_pool::MemberId;
 
-use crate::State;
+use crate::NodeId;
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
 use crate::ticker::TICK;
-use crate::{NodeId, Report, Stall, StallLevel};
 use ledger::{Fleet, Ledger};
 use pace::Pace;
 use publisher::Publisher;
@@ -194,7 +194,7 @@ impl Planner {
         );
         let plan = Plan {
             version: view.plan.version,
-            planner: view.plan.planner.filter(|_| !(due && self.is_cut_off())),
+            planner: view.plan.planner.filter(|_| !(due && self.should_resign())),
             workers,
             placements: self.ledger.placements(),
             relays: self.hot_slots.relays(),
@@ -224,9 +224,7 @@ impl Planner {
         });
         let cuts = cuts.inspect(|(_, complaint)| {
             if complaint.home != complaint.member {
-                tenure_host::hooks::probe(
-                    "control: a stuck partition's owner was cut off from another member",
-                );
+                hooks::probe("control: a stuck partition's owner was cut off from another member");
             }
         });
         let cuts =
@@ -273,69 +271,6 @@ impl Planner {
             next_turn().await;
         }
         self.ledger.set_goals(&self.fleet, &balancer.into_spots());
-    }
-
-    /// A planner that cannot read roots which others can is blind, and should resign. So should one whose own
-    /// node has all of those partitions, because then nobody else has looked.
-    fn is_cut_off(&self) -> bool {
-        // The dead still report that all is well, and the next planner would count their silence afresh.
-        if !self.roll_call.overdue().is_empty() {
-            return false;
-        }
-        let census = self.roll_call.census();
-        let is_elsewhere =
-            |report: &Report| report.state == State::Active && report.identity.node != self.shared.node;
-        let others_reach = |home: MemberId| {
-            let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
-            let (others, own): (Vec<_>, Vec<_>) =
-                owners.filter_map(|cell| census.report(cell)).partition(|report| is_elsewhere(report));
-            match others.is_empty() {
-                // A home that is slow for most is overloaded, and another planner would see no more of it.
-                false => {
-                    2 * others.iter().filter(|report| report.unreachable.is_empty()).count() >= others.len()
-                }
-                true => {
-                    let needs_it = |report: &Report| {
-                        !is_elsewhere(report) && report.unreachable.iter().any(|need| need.1 == home.0)
-                    };
-                    (!own.is_empty() || census.reports().any(|(_, report)| needs_it(report)))
-                        && census.reports().any(|(_, report)| is_elsewhere(report))
-                }
-            }
-        };
-        let failing =
-            |home: MemberId| self.survey.failing_since(home).is_some_and(|since| since.elapsed() > CUT_OFF);
-        let is_blind = |&home: &MemberId| failing(home) && others_reach(home) || self.stalls_alone(home);
-        let Some(home) = self.shared.pool.members().into_iter().find(is_blind) else {
-            return false;
-        };
-        hooks::probe("control: a planner resigned");
-        tracing::warn!(member = %home, "resigning as planner: others may reach a memory node that this worker cannot");
-        true
-    }
-
-    /// Whether this worker's links to `home` stall, and those of most other nodes that use it do not.
-    fn stalls_alone(&self, home: MemberId) -> bool {
-        let stall = self.shared.heartbeat.report.borrow().stall(home);
-        let Some(Stall { level, .. }) = stall.filter(|stall| stall.is_recent()) else { return false };
-        // A new planner cannot yet tell a good report from a dead worker's last one.
-        if !level.stands_out_from(StallLevel::NONE) || self.elected_at.elapsed() < CUT_OFF {
-            return false;
-        }
-        let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
-        let (owners, census) = (BTreeSet::from_iter(owners), self.roll_call.census());
-        let (own, others): (Vec<_>, Vec<_>) = census
-            .recent_reports(self.shared.heartbeat.time())
-            .partition(|(_, report)| report.identity.node == self.shared.node);
-        let users = others.iter().filter_map(|(cell, report)| {
-            Some(report.stall_level(home)).filter(|&level| level != StallLevel::NONE || owners.contains(cell))
-        });
-        match users.partition::<Vec<_>, _>(|&other| level.stands_out_from(other)) {
-            (better, alike) if better.is_empty() && alike.is_empty() => {
-                !others.is_empty() && own.iter().any(|(cell, _)| owners.contains(cell))
-            }
-            (better, alike) => better.len() >= alike.len(),
-        }
     }
 }
 
