@@ -4,54 +4,34 @@
 //! transfer (what the plan orders now). Goals are private, so they can change freely until ordered.
 
 mod fleet;
+mod moves;
 #[cfg(test)]
 mod tests;
+mod traffic;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
 use tenure_pool::MemberId;
 
 use super::balance::{Balancer, Spot};
-use super::pace::Pace;
 use crate::plan::{Placement, Plan, Transfer, Workers};
 use crate::{CellId, PartitionId, Report};
 pub use fleet::Fleet;
+use moves::{FLEET_WINDOW, SLOW};
+use traffic::Traffic;
 
-/// A partition that has arrived is not moved on for this long: its heir may still be waiting out a lease.
-const REST: Duration = Duration::from_millis(350);
-/// Nor is its new owner's measure of its load believed for this long.
+/// A new owner's measure of a partition's load is not believed for this long.
 const UNMEASURED: Duration = Duration::from_millis(800);
 /// A move is withdrawn after this long. The root of any withdrawn transfer is watched for as long again.
 const STUCK: Duration = Duration::from_secs(3);
-/// A takeover holds up moves for at most this long.
-const PRECEDENCE: Duration = Duration::from_secs(1);
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
 /// balanced by count, and a trickle of requests moves nothing.
 const IDLE_LOAD: f64 = 300.0;
-/// Below this many requests a second a worker, traffic has paused. It will likely resume as it was, so for
-/// [`LONGEST_PAUSE`] the last loads stand, and then until the workers' running means have caught up.
-const PAUSED_LOAD: f64 = IDLE_LOAD / 3.0;
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
-const RESUMING: Duration = Duration::from_millis(1200);
-/// When one worker in this many has died under load, the rest may be saturated. Their rates then show what they
-/// can serve, not what is asked of them, so balancing would feed the slowest, and never settle. Each move would
-/// also send waiting requests to the back of another queue. So for [`AFTERMATH`] the last loads stand.
-const HEAVY_LOSS: usize = 4;
-const AFTERMATH: Duration = Duration::from_secs(30);
 /// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
 /// several times a second, and must not be misled by this many standard deviations of their difference.
 const DEVIATIONS: f64 = 4.0;
-/// A worker gives or receives an eighth of a fair share of partitions at a time, or a thousandth of all of
-/// them, or an eighth of what it has yet to give, whichever is most, within these bounds.
-const WINDOW: Range<usize> = 8..256;
-/// Moves under way in the whole fleet. Both ends of a move poll the pool quickly, so too many slow one another
-/// until none finishes in time. The limit falls with each move that is [`SLOW`], and rises with each other.
-/// A large fleet may always have one for each worker, or a slow network would hold it to a small fleet's pace.
-const FLEET_WINDOW: Range<usize> = 32..512;
-const SLOW: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Root {
@@ -89,10 +69,6 @@ impl Line {
     fn is_orphan(&self, fleet: &Fleet) -> bool {
         !self.placement.owner.is_some_and(|owner| fleet.serves(owner, self.home))
     }
-
-    fn awaits_move(&self) -> bool {
-        self.placement.transfer.is_none() && self.goal.is_some() && self.goal != self.placement.owner
-    }
 }
 
 pub struct Ledger {
@@ -100,10 +76,7 @@ pub struct Ledger {
     fleet_window: usize,
     /// No partition had a transfer or needed one, when moves were last ordered.
     settled: bool,
-    busy_at: Option<Instant>,
-    paused_at: Option<Instant>,
-    dead_workers: usize,
-    heavy_loss_at: Option<Instant>,
+    traffic: Traffic,
 }
 
 impl Ledger {
@@ -121,10 +94,7 @@ impl Ledger {
             lines: lines.collect(),
             fleet_window: FLEET_WINDOW.end / 4,
             settled: false,
-            busy_at: None,
-            paused_at: None,
-            dead_workers: 0,
-            heavy_loss_at: None,
+            traffic: Traffic::default(),
         }
     }
 
@@ -192,14 +162,8 @@ impl Ledger {
         reports: impl Iterator<Item = (CellId, &'a Report)> + Clone,
         now: Instant,
     ) {
-        let total: f64 = reports.clone().map(|(_, report)| f64::from(report.requests_per_second)).sum();
-        if total > PAUSED_LOAD * reports.clone().count() as f64 {
-            self.busy_at = Some(now);
-        } else if self.busy_at.is_some_and(|then| now - then < LONGEST_PAUSE) {
-            self.paused_at = Some(now);
-        }
-        let is_within = |span, since: Option<Instant>| since.is_some_and(|then| now - then < span);
-        if is_within(RESUMING, self.paused_at) || is_within(AFTERMATH, self.heavy_loss_at) {
+        self.traffic.note_reports(reports.clone().map(|(_, report)| report), now);
+        if self.traffic.is_misleading(now) {
             return;
         }
         let mut other_rates = Vec::new();
@@ -227,12 +191,7 @@ impl Ledger {
 
     /// Call it after [`Self::note_loads`], so that a new planner has loads to keep.
     pub fn note_deaths(&mut self, workers: &Workers, now: Instant) {
-        let dead = workers.values().filter(|worker| !worker.is_alive()).count();
-        let is_news = dead > std::mem::replace(&mut self.dead_workers, dead);
-        let was_busy = self.busy_at.is_some_and(|then| now - then < RESUMING);
-        if is_news && was_busy && dead * HEAVY_LOSS >= workers.len() {
-            self.heavy_loss_at = Some(now);
-        }
+        self.traffic.note_deaths(workers, now);
     }
 
     pub fn raise_load(&mut self, partition: PartitionId, rate: f64) {
@@ -294,74 +253,6 @@ impl Ledger {
                 hooks::probe("control: a transfer was withdrawn");
                 line.order(None, now);
                 line.goal = None;
-            }
-        }
-    }
-
-    /// Starts the moves that the windows and the pace allow, unless takeovers are under way. It fills one
-    /// pair's window before the next, beginning at run number `turn`, so that their verbs share frames.
-    pub fn order_moves(
-        &mut self,
-        fleet: &Fleet,
-        pace: &mut Pace,
-        reachable: impl Fn(MemberId) -> bool,
-        turn: usize,
-        now: Instant,
-    ) {
-        let (mut busy, mut runs) = (BTreeMap::<CellId, usize>::new(), VecDeque::<Range<usize>>::new());
-        let (mut transfers, mut takeovers) = (false, false);
-        for (index, line) in self.lines.iter().enumerate() {
-            let ends = |line: &Line| (line.placement.owner, line.goal);
-            transfers |= line.placement.transfer.is_some() || line.is_orphan(fleet);
-            match (line.placement.transfer, runs.back_mut()) {
-                (Some(_), _) if !reachable(line.home) => {}
-                (Some(Transfer::Takeover { .. }), _) => takeovers |= line.ordered_within(PRECEDENCE, now),
-                (Some(Transfer::Move { to }), _) => {
-                    line.placement
-                        .owner
-                        .into_iter()
-                        .chain([to])
-                        .for_each(|cell| *busy.entry(cell).or_default() += 1);
-                }
-                (None, _) if !line.awaits_move() || line.is_orphan(fleet) => {}
-                (None, Some(run)) if run.end == index && ends(&self.lines[run.start]) == ends(line) => {
-                    run.end += 1
-                }
-                (None, _) => runs.push_back(index..index + 1),
-            }
-        }
-        self.settled = !transfers && runs.is_empty();
-        pace.refill(runs.iter().map(Range::len).sum(), now);
-        if takeovers || runs.is_empty() {
-            return;
-        }
-
-        let mut to_give = BTreeMap::new();
-        for run in &runs {
-            *to_give.entry(self.lines[run.start].placement.owner).or_default() += run.len();
-        }
-        let usual = self.lines.len() / (8 * fleet.len()).clamp(1, 1024);
-        let window = |cell| {
-            usual
-                .max(to_give.get(&Some(cell)).map_or(0, |count: &usize| count / 8))
-                .clamp(WINDOW.start, WINDOW.end)
-        };
-        runs.rotate_left(turn % runs.len());
-        let mut moves = busy.values().sum::<usize>() / 2;
-        while let Some(mut run) = runs.pop_front().filter(|_| moves < self.fleet_window.max(fleet.len())) {
-            let ready = |&index: &usize| {
-                reachable(self.lines[index].home) && !self.lines[index].arrived_within(REST, now)
-            };
-            let Some(index) = run.find(ready) else { continue };
-            let line = &mut self.lines[index];
-            let (Some(from), Some(to)) = (line.placement.owner, line.goal) else { continue };
-            let has_room =
-                [from, to].iter().all(|cell| busy.get(cell).is_none_or(|&moves| moves < window(*cell)));
-            if has_room && fleet.bin(to).is_some() && pace.admit(line.load.into(), fleet.is_leaving(from)) {
-                line.order(Some(Transfer::Move { to }), now);
-                [from, to].into_iter().for_each(|cell| *busy.entry(cell).or_default() += 1);
-                runs.push_front(run);
-                moves += 1;
             }
         }
     }

@@ -3,9 +3,12 @@ use std::rc::Rc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::moves::WINDOW;
+use super::traffic::LONGEST_PAUSE;
 use super::*;
 use crate::Rate;
 use crate::State::{self, Active, Dead, Joining, Leaving};
+use crate::planner::pace::Pace;
 use crate::worker::tests::worker;
 
 const PARTITIONS: usize = 64;
