@@ -99,8 +99,38 @@ impl HotSlots {
         let relayed_loads = self.sample_relayed_loads(reports.clone(), &owner);
         let relayed: f64 = relayed_loads.values().sum();
         self.smooth_relayed_loads(relayed_loads);
+        let rates = self.rates_worth_a_look(reports.clone().map(|(_, report)| report));
+        if rates.is_empty() {
+            return;
+        }
+        let mut loads = possible_relays(reports, workers);
+        // Owners do not count the reads that relays answer.
+        let mean = (loads.values().sum::<f64>() + relayed) / loads.len().max(1) as f64;
+
+        for (slot, rate) in rates {
+            if rate >= hot_rate(mean) && self.slots.len() < MOST_HOT_SLOTS && loads.len() > 1 {
+                self.slots.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
+            }
+            let Some(hot) = self.slots.get_mut(&slot) else { continue };
+            let Some(wanted) = hot.relays_wanted(rate, mean, now) else { continue };
+            let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
+            let before = hot.relays.clone();
+            hot.rate = rate;
+            hot.resize(wanted, owner, &mut loads, now);
+            if hot.relays != before {
+                let (rate, relays) = (rate as u64, hot.relays.len());
+                tracing::info!(slot, rate, relays, "a hot slot's relays changed");
+            }
+            if hot.relays.is_empty() {
+                self.slots.remove(&slot);
+            }
+        }
+    }
+
+    /// Requests a second from all clients, for each slot that is hot or busy enough to be.
+    fn rates_worth_a_look<'a>(&self, reports: impl Iterator<Item = &'a Report>) -> BTreeMap<u16, f64> {
         let mut rates: BTreeMap<u16, f64> = self.slots.keys().map(|&slot| (slot, 0.0)).collect();
-        for &(slot, rate) in reports.clone().flat_map(|(_, report)| &report.busy_slots) {
+        for &(slot, rate) in reports.flat_map(|report| &report.busy_slots) {
             *rates.entry(slot).or_default() += f64::from(rate);
         }
         if let Some(rate) = rates.values_mut().max_by(|a, b| a.total_cmp(b)).filter(|rate| **rate > 0.0)
@@ -109,58 +139,43 @@ impl HotSlots {
             *rate = rate.max(PLAINLY_HOT * LEAST_HOT_RATE);
         }
         rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.slots.contains_key(slot));
-        if rates.is_empty() {
-            return;
-        }
-
-        // A node can relay if clients can find it, which they do by a slot of its own.
-        let mut loads: BTreeMap<NodeId, f64> = BTreeMap::new();
-        let active = |cell: &CellId| workers.get(cell).is_some_and(|worker| worker.state == State::Active);
-        for (_, report) in reports.clone().filter(|(cell, report)| active(cell) && report.partitions > 0) {
-            *loads.entry(report.identity.node).or_default() += f64::from(report.requests_per_second);
-        }
-        // Owners do not count the reads that relays answer.
-        let mean = (loads.values().sum::<f64>() + relayed) / loads.len().max(1) as f64;
-        let hot_rate = (HOT * mean).max(LEAST_HOT_RATE);
-
-        for (slot, rate) in rates {
-            if rate >= hot_rate && self.slots.len() < MOST_HOT_SLOTS && loads.len() > 1 {
-                self.slots.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
-            }
-            let Some(hot) = self.slots.get_mut(&slot) else { continue };
-            if hot.relays.is_empty()
-                && (hot_rate..PLAINLY_HOT * HOT * mean).contains(&rate)
-                && now - hot.hot_at < WARMING
-            {
-                continue;
-            }
-            let before = hot.relays.clone();
-            let least = if before.is_empty() { hot_rate } else { COOL * hot_rate };
-            let wanted = match rate >= least {
-                false => 0,
-                // A lone owner reports what it can answer, and the demand may be any multiple of that.
-                true if before.is_empty() => MOST_RELAYS,
-                true => (rate / (RELAY_SHARE * hot_rate)).ceil() as usize,
-            };
-            let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
-            hot.rate = rate;
-            hot.resize(wanted.min(MOST_RELAYS), owner, &mut loads, now);
-            if hot.relays != before {
-                tracing::info!(
-                    slot,
-                    rate = rate as u64,
-                    relays = hot.relays.len(),
-                    "a hot slot's relays changed"
-                );
-            }
-            if hot.relays.is_empty() {
-                self.slots.remove(&slot);
-            }
-        }
+        rates
     }
 }
 
+/// With their loads. A node can relay if clients can find it, which they do by a slot of its own.
+fn possible_relays<'a>(
+    reports: impl Iterator<Item = (CellId, &'a Report)>,
+    workers: &Workers,
+) -> BTreeMap<NodeId, f64> {
+    let mut loads = BTreeMap::new();
+    let active = |cell: &CellId| workers.get(cell).is_some_and(|worker| worker.state == State::Active);
+    for (_, report) in reports.filter(|(cell, report)| active(cell) && report.partitions > 0) {
+        *loads.entry(report.identity.node).or_default() += f64::from(report.requests_per_second);
+    }
+    loads
+}
+
+/// The rate at which a slot is hot, when nodes have this mean load.
+fn hot_rate(mean: f64) -> f64 {
+    (HOT * mean).max(LEAST_HOT_RATE)
+}
+
 impl HotSlot {
+    /// `None` while a slot that is barely hot has yet to stay so.
+    fn relays_wanted(&self, rate: f64, mean: f64, now: Instant) -> Option<usize> {
+        let hot_rate = hot_rate(mean);
+        if !self.relays.is_empty() {
+            let needed = (rate / (RELAY_SHARE * hot_rate)).ceil() as usize;
+            Some(if rate >= COOL * hot_rate { needed.min(MOST_RELAYS) } else { 0 })
+        } else if rate < hot_rate {
+            Some(0)
+        } else {
+            // A lone owner reports what it can answer, and the demand may be any multiple of that.
+            (rate >= PLAINLY_HOT * HOT * mean || now - self.hot_at >= WARMING).then_some(MOST_RELAYS)
+        }
+    }
+
     /// Grows at once and shrinks late, because each change sends some clients elsewhere. The owner has the
     /// writes to do, so it is the last choice, and only in a small fleet.
     fn resize(
