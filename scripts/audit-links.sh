@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Audits a cluster whose nodes each have a network namespace, while links drop packets, one way or both.
-# Needs `ip`, and either root or user namespaces. It touches none of the machine's own network.
+# Needs `ip`, either root or user namespaces, and for packet loss `nft`.
+# It touches none of the machine's own network.
 #
 #   scripts/audit-links.sh DIRECTORY_WITH_BINARIES [CUTS] [KINDS]
 #
@@ -11,19 +12,22 @@ if [ $$ != 1 ]; then
     exec unshare --map-root-user --net --mount --pid --fork --kill-child "$0" "$@"
 fi
 binaries=$1 cuts=${2:-14} work=$(mktemp -d)
-net=192.0.2 founders=(1 2 3) added=4 compute=(11 12 13 14)
-memory=("${founders[@]}" "$added")
+net=192.0.2 keepers=(1 2 3) added=4 fourth=5 compute=(11 12 13 14)
 # Longer than the promised 5 s, so that the cluster must work round a cut and cannot sit it out.
 short_cut_seconds=7 long_cut_seconds=21 calm_seconds=3
 read -ra kinds <<<"${3:-$(echo {0..13})}"
 # Full founders spill onto one another, and nobody can serve a value that a split parts from its home.
 # So a split is timed only where they have room. Where they have not, its answers are still checked.
-founder_mib=48 audit_flags=()
+founders=("${keepers[@]}") founder_mib=48 least_threads=1 sentries=16 init_flags=() audit_flags=()
 case " ${kinds[*]} " in
     " 14 ") founder_mib=384 ;;
     " 15 ") audit_flags=(--outages) ;;
-    *" 14 "* | *" 15 "*) echo "kinds 14 and 15 each need a run of their own" >&2 && exit 2 ;;
+    " 16 ") founders+=("$fourth") founder_mib=384 sentries=128 ;;
+    # Workers after the 64th make the fourth founder an outpost.
+    " 17 ") founders+=("$fourth") founder_mib=384 sentries=128 least_threads=20 init_flags=(--partitions 128) ;;
+    *" "1[4-7]" "*) echo "kinds 14 to 17 each need a run of their own" >&2 && exit 2 ;;
 esac
+memory=("${founders[@]}" "$added")
 
 mount -t tmpfs none /run
 ip link add switch up type bridge
@@ -68,6 +72,18 @@ mend() {
     for host in "${memory[@]}" "${compute[@]}"; do
         ip -n "host$host" neighbour flush dev wire nud permanent
     done
+    [ ! -v is_lossy ] || ip -all netns exec nft flush ruleset >/dev/null
+    unset is_lossy
+}
+
+# Loses a percentage of the packets from the first hosts to the second. They are lost on arrival, so no sender knows.
+lose() {
+    echo "$(date +%s) losing $3% from $1 to $2"
+    is_lossy=1
+    for to in $2; do
+        ip netns exec "host$to" nft "table ip loss { chain input { type filter hook input priority 0
+            ip saddr { $(for from in $1; do echo "$net.$from,"; done) } numgen random mod 100 < $3 drop; }; }"
+    done
 }
 
 # Breaks a link for about a lease at a time, so that packets come late and verdicts are borderline.
@@ -82,13 +98,17 @@ flap() {
     done
 }
 
-# Leaves two compute nodes with one founder, and two with the others.
-split() {
-    local host near="$node $peer $member" far=
-    for host in "${founders[@]}" "${compute[@]}"; do
-        [[ " $near " == *" $host "* ]] || far+=" $host"
+# The hosts of the second list that are not in the first.
+except() {
+    local host
+    for host in $2; do
+        [[ " $1 " == *" $host "* ]] || echo -n "$host "
     done
-    sever "$near" "$far"
+}
+
+# Parts the first hosts from the rest of the second. Both sides reach any host that is in neither list.
+split() {
+    sever "$1" "$(except "$1" "$2")"
 }
 
 seconds_of() {
@@ -102,10 +122,10 @@ for host in "${memory[@]}"; do
     start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" \
         --size $((host == added ? 384 : founder_mib))MiB
 done
-"$binaries/tenure" init --pool "$pool"
+"$binaries/tenure" init --pool "$pool" "${init_flags[@]}"
 for host in "${compute[@]}"; do
     start "$host" compute --listen "$net.$host:7000" --any-key-listen "$net.$host:7001" --pool "$pool" \
-        --no-password --cache 2MiB --threads $((host % 2 + 1))
+        --no-password --cache 2MiB --threads $((host % 2 + least_threads))
 done
 sleep $calm_seconds
 # More than small founders hold, so that partitions also depend on a memory node that is not their home.
@@ -118,12 +138,12 @@ for ((cut = 0; cut < cuts; cut++)); do
     ((duration += calm_seconds + $(seconds_of "${kinds[cut % ${#kinds[@]}]}")))
 done
 "$binaries/tenure-audit" run --nodes "$(addresses 7000 "${compute[@]}")" --out "$work/record.json" \
-    --any-key "$(addresses 7001 "${compute[@]}")" --sentries 16 --duration ${duration}s "${audit_flags[@]}" &
+    --any-key "$(addresses 7001 "${compute[@]}")" --sentries $sentries --duration ${duration}s "${audit_flags[@]}" &
 audit=$!
 for ((cut = 0; cut < cuts; cut++)); do
     sleep $calm_seconds
     index=$((RANDOM % 4))
-    node=${compute[index]} peer=${compute[(index + 1) % 4]} member=${founders[RANDOM % 3]}
+    node=${compute[index]} peer=${compute[(index + 1) % 4]} member=${keepers[RANDOM % 3]}
     kind=${kinds[cut % ${#kinds[@]}]}
     cut_seconds=$(seconds_of "$kind")
     echo "$(date +%s) cut of kind $kind"
@@ -141,7 +161,13 @@ for ((cut = 0; cut < cuts; cut++)); do
         9 | 11) flap "$node" "${memory[*]}" ;;
         10 | 12) flap "$node" "$member" ;;
         13) flap "$node" "${memory[RANDOM % 4]}" $((RANDOM % 12 + 2)) $((RANDOM % 12 + 2)) ;;
-        14 | 15) split ;;
+        14 | 15 | 17) split "$node $peer $member" "${keepers[*]} ${compute[*]}" ;;
+        16) split "$node $fourth" "${memory[*]} ${compute[*]}" ;;
+        18) lose "$node" "${memory[*]} ${compute[*]}" 25 ;;
+        19)
+            lose "$(except "$node" "${compute[*]}")" "${memory[*]}" 15
+            lose "${memory[*]}" "$(except "$node" "${compute[*]}")" 15
+            ;;
     esac
     wait $!
     mend

@@ -14,3 +14,6 @@ binaries=${CARGO_TARGET_DIR:-target}/release
 scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 14))
 scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 14
 scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 15
+scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 16
+scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 17
+scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) "18 19"
