@@ -4,6 +4,7 @@
 //! which act on the thread's current [`Runtime`]. A runtime runs tasks on one thread over a [`Host`]:
 //! [`os`] in production, a seeded world in the simulator.
 
+mod address;
 mod clock;
 pub mod hooks;
 mod mailbox;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 
+pub use address::host_and_port;
 pub use clock::{Instant, now, sleep, sleep_until, timeout, wall_ms};
 pub use mailbox::{Mailbox, Postbox};
 pub use net::{Listener, Stream};

@@ -11,7 +11,7 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
-use tenure_host::Reloaded;
+use tenure_host::{Reloaded, host_and_port};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -133,8 +133,8 @@ impl Trust {
     }
 
     fn name_at(&self, address: &str) -> io::Result<ServerName<'static>> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        self.name.clone().map_or_else(|| server_name(host.trim_matches(['[', ']'])), Ok)
+        let host = host_and_port(address).map_or(address, |(host, _)| host);
+        self.name.clone().map_or_else(|| server_name(host), Ok)
     }
 }
 

@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use tenure_host::host_and_port;
 use tenure_resp::Value;
 
 use crate::connection::{Connection, Endpoint, printable};
@@ -42,11 +43,11 @@ impl SlotMap {
 fn parse_range(range: &Value, asked: &str) -> Option<(u16, String)> {
     let [Value::Integer(first), _, Value::Array(node), ..] = range.as_array()? else { return None };
     let [host, Value::Integer(port), ..] = &node[..] else { return None };
-    let address = match host.as_text().unwrap_or_default() {
-        "" => format!("{}:{port}", asked.rsplit_once(':')?.0),
-        host if host.contains(':') => format!("[{host}]:{port}"),
-        host => format!("{host}:{port}"),
+    let host = match host.as_text().unwrap_or_default() {
+        "" => host_and_port(asked)?.0,
+        host => host,
     };
+    let address = if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
     Some((u16::try_from(*first).ok()?, printable(address.as_bytes())))
 }
 

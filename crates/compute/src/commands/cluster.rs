@@ -98,8 +98,7 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
 
 /// Clients expect an IPv6 host without its brackets.
 pub fn host_and_port(address: &str) -> (&str, u16) {
-    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
-    (host.trim_matches(['[', ']']), port.parse().unwrap_or_default())
+    tenure_host::host_and_port(address).unwrap_or((address, 0))
 }
 
 /// Both ends are included.
