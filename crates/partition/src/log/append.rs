@@ -196,3 +196,45 @@ struct Encoded {
     pointers: Vec<Pointer>,
     end: crate::segments::Cursor,
 }
+
+#[cfg(test)]
+mod tests {
+    use tenure_host::os::block_on;
+    use tenure_memory::testing::TestNode;
+    use tenure_pool::{Leases, Options, Pool, init};
+    use tenure_verbs::Secrets;
+
+    use super::*;
+    use crate::{Site, Value, format_member, used_segments};
+
+    #[test]
+    fn an_append_whose_lease_has_lapsed_claims_no_space() {
+        let mut nodes = [(); 2].map(|()| TestNode::start(16 << 20));
+        let (addresses, secrets) =
+            (nodes.each_ref().map(|node| node.address().to_string()), Secrets::default());
+        let test = async move {
+            init(&addresses, &secrets, &Options::default(), format_member).await.unwrap();
+            let pool = Pool::open(&addresses, &secrets).await.unwrap();
+            let leases = Leases::new(pool.clone());
+            leases.set_cell(0);
+            let site = Site::new(pool.clone(), leases);
+            let partition = site.take_over(0, 0).await.unwrap().settle().await.unwrap();
+            let [home, other] = pool.members()[..] else { panic!("the pool has two members") };
+            assert_eq!(pool.home(0), home);
+            let used = used_segments(&pool, other).await.unwrap();
+
+            nodes[0].stop();
+            while partition.lease().is_valid() {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let bytes = vec![1; 2 * site.segments.geometry.segment_bytes].into();
+            let value = Some(Value { kind: 0, deadline_ms: None, bytes });
+            let write = Write { key: b"large"[..].into(), hash: site.hash(b"large"), value };
+            let outcome = partition.append(&[write], Duration::from_millis(300), |_| false).await;
+            assert_eq!(outcome, Err(Error::TimedOut("the lease")));
+            assert_eq!(used_segments(&pool, other).await.unwrap(), used);
+            assert_eq!(site.counters().segments_freed.get(), 0);
+        };
+        block_on(test).unwrap();
+    }
+}
