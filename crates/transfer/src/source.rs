@@ -13,6 +13,9 @@ use crate::record::{Omission, Record};
 const SCAN_KEYS: &str = "1000";
 /// More fields than this cannot fit in a request, so the source is not asked to send them.
 const MAX_FIELDS: i64 = Limits::DEFAULT.request_bytes as i64 / 8;
+const HASH_ATTEMPTS: usize = 4;
+/// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
+const LASTING: Value = Value::Integer(-1);
 
 pub(crate) struct Source {
     connection: Connection,
@@ -80,8 +83,11 @@ impl Source {
                 }
             }
         }
-        let hashes = self.keep_hashes(others, &mut batch)?;
-        self.read_hashes(&hashes, &mut batch)?;
+        let mut hashes = self.keep_hashes(others, &mut batch)?;
+        for _ in 0..HASH_ATTEMPTS {
+            hashes = self.read_hashes(&hashes, &mut batch)?;
+        }
+        hashes.into_iter().for_each(|key| batch.omit(key, "it kept losing fields while it was read"));
         Ok(batch)
     }
 
@@ -104,7 +110,9 @@ impl Source {
         Ok(hashes)
     }
 
-    fn read_hashes(&mut self, keys: &[Bytes], batch: &mut Batch) -> Result<()> {
+    /// Returns the keys to read again. Their fields' deadlines take a second round trip, and a field that is gone by
+    /// then may have expired: copied as it was read, it would last for ever.
+    fn read_hashes(&mut self, keys: &[Bytes], batch: &mut Batch) -> Result<Vec<Bytes>> {
         let mut hashes = Vec::new();
         let groups: Vec<_> = keys.chunks(1).collect();
         for (key, (deadlines, reply)) in keys.iter().cloned().zip(self.with_deadlines("HGETALL", &groups)?) {
@@ -113,6 +121,10 @@ impl Source {
                 batch.omit(key, "its type changed while it was read");
                 continue;
             };
+            // All its fields have expired, and the source has yet to remove it.
+            if items.is_empty() {
+                continue;
+            }
             let items: Vec<&[u8]> = items.iter().filter_map(Value::as_bytes).map(|item| &item[..]).collect();
             let pairs = items.as_chunks().0.iter().map(|&[name, value]| (name, value));
             if self.has_field_deadlines {
@@ -123,19 +135,22 @@ impl Source {
             }
             hashes.push(Record { key, kind: HASH, deadline_ms, value: encode_hash(pairs) });
         }
+        if !self.has_field_deadlines {
+            batch.records.append(&mut hashes);
+        }
+        let mut changed = Vec::new();
         for hash in hashes {
-            if self.has_field_deadlines && self.receive_any_deadline()? {
+            let deadlines = self.receive()?;
+            let deadlines = deadlines.as_array().unwrap_or_default();
+            if deadlines.iter().any(|deadline| deadline.as_integer() >= Some(0)) {
                 batch.omit(hash.key, "some of its fields have deadlines of their own");
-            } else {
+            } else if !deadlines.is_empty() && deadlines.iter().all(|deadline| *deadline == LASTING) {
                 batch.records.push(hash);
+            } else {
+                changed.push(hash.key);
             }
         }
-        Ok(())
-    }
-
-    fn receive_any_deadline(&mut self) -> Result<bool> {
-        let deadlines = self.receive()?;
-        Ok(deadlines.as_array().unwrap_or_default().iter().any(|deadline| deadline.as_integer() >= Some(0)))
+        Ok(changed)
     }
 
     /// Runs `command` on each group of keys, in one transaction with reads of their deadlines. A deadline is

@@ -1,6 +1,9 @@
 //! The tests that need `valkey-server` on PATH.
 
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, LazyLock};
+use std::{fs, thread};
 
 use tenure_conformance::{Connection, Script, Server, Valkey, compare};
 use tenure_fleet::Client;
@@ -63,6 +66,61 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
         ["GET plain", "TTL plain", "GET expiring", "PEXPIRETIME expiring", "HGETALL trip", "PEXPIRETIME trip"]
     {
         assert_eq!(imported.say(question), source.say(question), "{question}");
+    }
+}
+
+#[test]
+fn an_import_skips_a_hash_whose_fields_have_all_expired() {
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&["--enable-debug-command", "yes"]));
+    let mut source = valkey.connect();
+    for command in
+        ["DEBUG SET-ACTIVE-EXPIRE 0", "HSETEX gone PX 50 FIELDS 1 name value", "HSET trip rider ana"]
+    {
+        assert!(!matches!(source.say(command), Value::Error(_)), "{command}");
+    }
+    while source.say("HEXISTS gone name") != Value::Integer(0) {}
+    assert_ends(&cluster.run(&["import", "--from", &valkey.address().to_string()]), 0, "Imported 1 keys");
+}
+
+#[test]
+fn a_field_that_expires_during_an_import_is_not_copied_as_a_lasting_one() {
+    const HASHES: usize = 20;
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
+    let mut source = valkey.connect();
+    for number in 0..HASHES {
+        source.say(&format!("HSET trip{number} rider ana"));
+        source.say(&format!("HSETEX trip{number} PX 100000000 FIELDS 1 offer open"));
+    }
+    // Every offer expires just before the import first asks about any deadline of a field.
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (from, address) = (relay.local_addr().unwrap().to_string(), valkey.address());
+    let expire = Arc::new(LazyLock::new(move || {
+        let mut source = Connection::open(address);
+        (0..HASHES).for_each(|number| drop(source.say(&format!("HPEXPIREAT trip{number} 1 FIELDS 1 offer"))));
+    }));
+    let trigger = expire.clone();
+    thread::spawn(move || {
+        for mut near in relay.incoming().flatten() {
+            let (mut far, trigger) = (TcpStream::connect(address).unwrap(), trigger.clone());
+            let (mut replies, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut replies, &mut back));
+            thread::spawn(move || {
+                let mut chunk = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = near.read(&mut chunk) {
+                    if chunk[..length].windows(6).any(|word| word == b"FIELDS") {
+                        LazyLock::force(&trigger);
+                    }
+                    far.write_all(&chunk[..length]).unwrap();
+                }
+            });
+        }
+    });
+
+    assert_ends(&cluster.run(&["import", "--from", &from]), 0, "Imported 20 keys");
+    assert!(LazyLock::get(&expire).is_some());
+    let mut imported = cluster.connect();
+    for question in (0..HASHES).map(|number| format!("HGETALL trip{number}")) {
+        assert_eq!(imported.say(&question), source.say(&question), "{question}");
     }
 }
 
