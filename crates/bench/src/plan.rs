@@ -3,12 +3,14 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use rustix::system::sysinfo;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 
 use crate::args::{Args, Workload};
 use crate::client::Tuning;
-use crate::history::{MILLISECOND, Micros, SECOND, WriteId, seconds};
+use crate::history::{MILLISECOND, Micros, Record, SECOND, WriteId, seconds};
 use crate::load::{Keys, Mix, Pace, Part, Profile, Values};
 use crate::scenario::{Action, Event, Preset};
 
@@ -109,6 +111,9 @@ impl Plan {
                 Pace::Open { peak, profile: Profile(points.collect()) }
             }
         };
+        if args.workload != Workload::Load {
+            check_room_for_history(pace.expected_records(&keys, &mix, end))?;
+        }
         Ok(Self {
             workload: args.workload,
             seed,
@@ -139,6 +144,19 @@ impl Plan {
     pub fn measured_seconds(&self, time: Micros) -> f64 {
         seconds(time) - seconds(self.warmup)
     }
+}
+
+/// The history's memory is touched before the run starts, so too much would bring out the kernel's OOM killer.
+fn check_room_for_history(records: usize) -> Result<()> {
+    let machine = sysinfo();
+    let needed = ByteSize(records.saturating_mul(size_of::<Record>()) as u64);
+    let installed = ByteSize(machine.totalram * u64::from(machine.mem_unit));
+    ensure!(
+        needed < installed,
+        "checking every answer would take {needed} of memory, and this machine has {installed}; \
+         lower --rate or --duration, or share the run between machines with --part"
+    );
+    Ok(())
 }
 
 fn script(args: &Args, preset: &Preset, duration: Micros, seed: u64) -> Result<Vec<Event>> {

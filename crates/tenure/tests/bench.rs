@@ -186,6 +186,7 @@ fn bad_flags_are_refused_before_anything_starts() {
         ("--skew NaN", "--skew must"),
         ("--rate fast", "expected a count"),
         ("--duration 1500ms", "whole number of seconds"),
+        ("--rate 10000M --duration 50m", "of memory"),
         ("load", "needs an --address"),
         ("--skip-load", "--address"),
     ];

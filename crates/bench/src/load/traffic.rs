@@ -39,6 +39,17 @@ pub enum Pace {
     Closed { outstanding: usize },
 }
 
+impl Pace {
+    /// A little more than one generator's open loop will make. A closed loop's count cannot be known.
+    pub fn expected_records(&self, keys: &Keys, mix: &Mix, end: Micros) -> usize {
+        let Pace::Open { peak, profile } = self else { return 0 };
+        let per_request = f64::from(keys.group) * (1.0 + mix.stray_reads);
+        let rate_at = |time| peak * profile.share_at(time) * per_request + mix.hot_rate;
+        let requests: f64 = (0..end).step_by(SECOND as usize).map(rate_at).sum();
+        (1.05 * requests / f64::from(keys.part.count)) as usize
+    }
+}
+
 /// The share of the peak rate over time: straight lines between points, level before and after them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile(pub Vec<(Micros, f64)>);
@@ -85,21 +96,11 @@ impl<'a> Traffic<'a> {
             next_ordinary: 0.0,
             next_hot: mix.hot_period.start as f64,
             stray_owed: false,
-            history: History::default(),
+            history: History::with_room_for(pace.expected_records(&keys, mix, end) / threads),
         };
-        traffic.history = History::with_room_for(traffic.expected_records());
         traffic.schedule_hot();
         traffic.schedule_ordinary();
         traffic
-    }
-
-    /// A little more than an open loop will make. A closed loop's count cannot be known.
-    fn expected_records(&self) -> usize {
-        let Pace::Open { peak, profile } = self.pace else { return 0 };
-        let per_request = f64::from(self.keys.group) * (1.0 + self.mix.stray_reads);
-        let rate_at = |time| peak * profile.share_at(time) * per_request + self.mix.hot_rate;
-        let requests: f64 = (0..self.end).step_by(SECOND as usize).map(rate_at).sum();
-        (1.05 * requests * self.rate_share * SECOND as f64) as usize
     }
 
     fn gap(&mut self, rate: f64) -> f64 {
