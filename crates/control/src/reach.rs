@@ -2,15 +2,19 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::select;
 use tenure_host::{now, spawn, timeout};
 use tenure_pool::{Lane, Lease, MemberId, Pool};
 
 use crate::Holder;
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
+use crate::ticker::BEAT;
 
 const PERIOD: Duration = Duration::from_millis(200);
 const NO_REPLY: Duration = Duration::from_millis(500);
@@ -41,27 +45,44 @@ pub async fn measure_reach(shared: Rc<Shared>, holder: Rc<impl Holder>) {
 
 /// Ends once the member answers, unless it is a home that is still needed.
 async fn watch(shared: &Shared, home: MemberId, member: MemberId) {
-    loop {
-        // Without a seat, the lease word is somebody else's, and claiming it would revoke their lease.
-        let has_lease = member == home && shared.heartbeat.seat().is_some();
-        // Asking for a lease that is being renewed is free. Load can delay that, so only a member that gives
-        // no reply at all counts as out of reach.
-        let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
-        let reached = has_lease
-            && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
-            || answers(&shared.pool, member).await;
-        {
-            let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;
-            unreachable.retain(|&need| need != (home.0, member.0));
-            if !reached && unreachable.len() < LIST_LIMIT {
-                unreachable.push((home.0, member.0));
-            }
+    let complain = |is_due: bool| {
+        let unreachable = &mut shared.heartbeat.report.borrow_mut().unreachable;
+        unreachable.retain(|&need| need != (home.0, member.0));
+        if is_due && unreachable.len() < LIST_LIMIT {
+            unreachable.push((home.0, member.0));
         }
+    };
+    let mut failed_at = None;
+    loop {
+        // When a member restarts, every worker must link to it anew, and a busy one takes seconds over that.
+        let withdrawal = async {
+            if let Some(failed_at) = failed_at {
+                while shared.pool.greeted_at(member).is_none_or(|then| then <= failed_at) {
+                    shared.ticker.next(BEAT).await;
+                }
+                complain(false);
+            }
+            pending().await
+        };
+        let reached = select(pin!(reaches(shared, home, member)), pin!(withdrawal)).await.factor_first().0;
+        complain(!reached);
+        failed_at = (!reached).then(now);
         shared.ticker.next(PERIOD).await;
         if reached && !(member == home && shared.needed_homes.borrow().contains(&home)) {
             return;
         }
     }
+}
+
+async fn reaches(shared: &Shared, home: MemberId, member: MemberId) -> bool {
+    // Without a seat, the lease word is somebody else's, and claiming it would revoke their lease.
+    let has_lease = member == home && shared.heartbeat.seat().is_some();
+    // Asking for a lease that is being renewed is free. Load can delay that, so only a member that gives
+    // no reply at all counts as out of reach.
+    let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
+    has_lease
+        && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
+        || answers(&shared.pool, member).await
 }
 
 /// A member that is answering other verbs is merely busy, and would be as busy for an heir.

@@ -42,7 +42,7 @@ impl LaneWatch {
         let is_laden = link.as_ref().is_some_and(Link::is_laden);
         self.silent_beats =
             if is_quiet && self.is_sounding.get() { self.silent_beats.saturating_add(1) } else { 0 };
-        if let Some(link) = link.filter(|link| is_doubted || is_quiet && link.is_owed_replies())
+        if let Some(link) = link.filter(|link| is_quiet && (is_doubted || link.is_owed_replies()))
             && !self.is_sounding.replace(true)
         {
             let (pool, is_sounding) = (pool.clone(), self.is_sounding.clone());

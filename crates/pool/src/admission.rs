@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::{join, join_all, select};
-use tenure_host::hooks;
+use tenure_host::{hooks, now};
 use tenure_verbs::{Link, Read};
 
 use crate::member::{History, Member};
@@ -17,6 +17,9 @@ impl Pool {
         let outcome = async {
             let seen = member.witnessed().map(|history| history.end());
             let link = self.connect(&member, member.admitted.last(lane as usize)).await?;
+            if !member.admitted.failure().is_some_and(|failure| failure.is_permanent()) {
+                member.greeted_at.set(Some(now()));
+            }
             let greeting = link.greeting();
             let same_run =
                 seen.is_some_and(|seen| seen.boot == greeting.boot && seen.count <= greeting.synced_count);

@@ -23,6 +23,7 @@ pub(crate) struct Member {
     pub admitted: Rc<Line>,
     /// A link for notes and the directory only. It needs no admission, which itself depends on them.
     pub side: Rc<Line>,
+    pub greeted_at: Cell<Option<Instant>>,
     history: RefCell<Option<History>>,
     /// Whether `history` was checked against every note seen so far.
     pub vouched: Cell<bool>,
@@ -71,6 +72,7 @@ impl Member {
             entry: RefCell::new(entry),
             admitted: Rc::default(),
             side: Rc::default(),
+            greeted_at: Cell::default(),
             history: RefCell::default(),
             vouched: Cell::default(),
             notes: Default::default(),

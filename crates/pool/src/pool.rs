@@ -109,6 +109,12 @@ impl Pool {
         self.member(member).ok()?.last_answer()
     }
 
+    /// When the member last greeted a new link, which may be several round trips short of admission. A disk that
+    /// stands refused does not count.
+    pub fn greeted_at(&self, member: MemberId) -> Option<Instant> {
+        self.member(member).ok()?.greeted_at.get()
+    }
+
     pub fn partition_of(&self, slot: u16) -> PartitionId {
         self.0.layout.partition_of(slot)
     }
