@@ -1,9 +1,12 @@
 //! What a worker says in its cell.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tenure_pool::MemberId;
 
 use super::cell::REPORT_BYTES;
+use crate::ticker::BEAT;
 use crate::{CellId, Identity, PartitionId, State};
 
 /// The most entries in each of a report's short lists.
@@ -39,6 +42,10 @@ impl StallLevel {
             0 => StallLevel(self.0.saturating_sub(1)),
             _ => StallLevel(self.0 + lost_beats * Self::A_BEAT).min(Self::MOST),
         }
+    }
+
+    pub(crate) fn lost_time(self) -> Duration {
+        BEAT * self.0.into() / Self::A_BEAT.into()
     }
 
     /// Whether it is harmful, and far above what another worker has seen. A member's own faults stall everyone.

@@ -16,7 +16,7 @@ mod resignation;
 mod roll_call;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -24,14 +24,14 @@ use futures_util::future::select;
 use tenure_host::{Instant, Signal, hooks, next_turn, now, random_below};
 use tenure_pool::MemberId;
 
-use crate::NodeId;
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
 use crate::ticker::TICK;
+use crate::{NodeId, StallLevel};
 use ledger::{Fleet, Ledger};
 use pace::Pace;
 use publisher::Publisher;
-use quarantine::{Quarantine, Witness};
+use quarantine::{Quarantine, Witness, common_level};
 use relays::HotSlots;
 use roll_call::RollCall;
 use survey::Survey;
@@ -89,6 +89,10 @@ struct Planner {
     pace: Pace,
     hot_slots: HotSlots,
     quarantine: Quarantine,
+    /// See [`common_level`].
+    common_level: StallLevel,
+    /// When each member last failed both the planner and most of those who use it.
+    excused_at: BTreeMap<MemberId, Instant>,
     fleet: Fleet,
     fleet_changed_at: Instant,
     balanced_at: Option<Instant>,
@@ -114,6 +118,8 @@ impl Planner {
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
             quarantine: Quarantine::default(),
+            common_level: StallLevel::NONE,
+            excused_at: BTreeMap::new(),
             fleet: Fleet::new(&view.plan.workers, BTreeSet::new()),
             fleet_changed_at: now(),
             balanced_at: None,
@@ -218,9 +224,11 @@ impl Planner {
         self.roll_call.reclaim_unless(|cell| named[cell as usize]);
         let census = self.roll_call.census();
         let workers = census.workers(|cell| named[cell as usize]);
+        let down = |member| self.survey.failing_since(member).is_some_and(|since| since.elapsed() > CUT_OFF);
+        self.common_level = common_level(census.reports().map(|(_, report)| report), down);
         let cuts = census.complaints().filter(|(_, complaint)| {
             let reachable = self.survey.reachable_since(complaint.member);
-            reachable.is_some_and(|reachable| reachable.max(complaint.since).elapsed() > CUT_OFF)
+            reachable.is_some_and(|reachable| reachable.max(complaint.since).elapsed() > self.patience())
         });
         let cuts = cuts.inspect(|(_, complaint)| {
             if complaint.home != complaint.member {
@@ -235,7 +243,7 @@ impl Planner {
         let witness = |member| {
             Some(Witness { since: self.survey.reachable_since(member)?, level: own.stall_level(member) })
         };
-        self.quarantine.review(census.reports().map(|(_, report)| report), witness, now());
+        self.quarantine.review(census.reports().map(|(_, report)| report), witness, self.common_level, now());
         let nodes = BTreeSet::from_iter(census.reports().map(|(_, report)| report.identity.node)).len();
         let stalling = self.quarantine.cuts(nodes, &self.shared.pool.members());
         let mut fleet = fleet_without(&workers, &(&cuts | &stalling));
@@ -247,6 +255,11 @@ impl Planner {
             (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
         }
         if workers == *published { published } else { Rc::new(workers) }
+    }
+
+    /// How long a member must fail to answer a worker before that worker is blamed.
+    fn patience(&self) -> Duration {
+        CUT_OFF + self.common_level.lost_time()
     }
 
     async fn balance(&mut self, workers: &Workers) {

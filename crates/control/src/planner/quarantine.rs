@@ -1,4 +1,4 @@
-//! The nodes whose links to a memory node stall while the planner's do not. Pure.
+//! The nodes whose links to a memory node stall, while the planner's and those of the best nodes do not. Pure.
 //!
 //! Such a node loses the partitions that need that member, and is given none until its stalls have faded.
 
@@ -16,6 +16,31 @@ use crate::{NodeId, Report};
 const REPORTING_LAG: Duration = Duration::from_millis(300);
 /// A report names only a few members. A node that stalls on this many is taken to stall on all.
 const MANY_MEMBERS: usize = 3;
+
+/// One node in this many is trusted to carry the load of all. A fleet grows and shrinks by as much each day.
+const BEST: usize = 4;
+
+/// Whether `some` nodes of `all` are enough to take the others' partitions.
+pub fn are_enough(some: usize, all: usize) -> bool {
+    BEST * some >= all
+}
+
+/// How badly even the best nodes stall, each at its worst link. That much is down to load, or to a fault that no
+/// takeover would escape, so it is held against nobody. Members that are `down` say nothing about any node.
+pub fn common_level<'a>(
+    reports: impl Iterator<Item = &'a Report>,
+    down: impl Fn(MemberId) -> bool,
+) -> StallLevel {
+    let mut nodes = BTreeMap::<NodeId, StallLevel>::new();
+    for report in reports {
+        let worst = nodes.entry(report.identity.node).or_default();
+        let stalls = report.stalls.iter().filter(|stall| !down(MemberId(stall.member)));
+        *worst = stalls.map(|stall| stall.level).fold(*worst, StallLevel::max);
+    }
+    let mut levels = Vec::from_iter(nodes.into_values());
+    levels.sort_unstable();
+    levels[..levels.len().div_ceil(BEST)].last().copied().unwrap_or_default()
+}
 
 /// What the planner knows at first hand of a member that is answering it.
 #[derive(Clone, Copy)]
@@ -35,16 +60,17 @@ impl Quarantine {
         &mut self,
         reports: impl Iterator<Item = &'a Report>,
         witness: impl Fn(MemberId) -> Option<Witness>,
+        common: StallLevel,
         now: Instant,
     ) {
         let mut troubled = BTreeSet::new();
         for report in reports {
-            for stall in &report.stalls {
+            for stall in report.stalls.iter().filter(|stall| stall.level > common) {
                 let member = MemberId(stall.member);
                 troubled.insert((report.identity.node, member));
                 let is_its_own = witness(member).is_some_and(|witness| {
                     now - witness.since > REPORTING_LAG + BEAT * stall.calm_beats.into()
-                        && stall.level.stands_out_from(witness.level)
+                        && stall.level.stands_out_from(witness.level.max(common))
                 });
                 if stall.is_recent() && is_its_own {
                     self.admit(report, member, MemberId(stall.home));
@@ -67,13 +93,12 @@ impl Quarantine {
         homes.insert(home);
     }
 
-    /// Each node, and a home that it should not serve. None if most of the `nodes` are here: then the fault is not
-    /// theirs, and the rest could not carry the load.
+    /// Each node, and a home that it should not serve. None if too few of the `nodes` would be left.
     pub fn cuts(&self, nodes: usize, members: &[MemberId]) -> BTreeSet<(NodeId, MemberId)> {
         let mut by_node = BTreeMap::<NodeId, Vec<&BTreeSet<MemberId>>>::new();
         self.homes.iter().for_each(|(&(node, _), homes)| by_node.entry(node).or_default().push(homes));
         let mut cuts = BTreeSet::new();
-        for (&node, homes) in by_node.iter().filter(|_| 2 * by_node.len() <= nodes) {
+        for (&node, homes) in by_node.iter().filter(|_| are_enough(nodes - by_node.len(), nodes)) {
             match homes.len() {
                 MANY_MEMBERS.. => cuts.extend(members.iter().map(|&home| (node, home))),
                 _ => cuts.extend(homes.iter().copied().flatten().map(|&home| (node, home))),
@@ -110,7 +135,8 @@ mod tests {
     fn cuts(quarantine: &mut Quarantine, reports: &[Report], answered_ms: u64, lost_beats: u8) -> usize {
         let witness = |_| Some(Witness { since: Instant(0), level: level(lost_beats) });
         let now = Instant(0) + Duration::from_millis(answered_ms);
-        quarantine.review(reports.iter(), witness, now);
+        let calm = Vec::from_iter((reports.len()..4).map(|cell| report(10 + cell as CellId, &[], 0)));
+        quarantine.review(reports.iter(), witness, common_level(reports.iter().chain(&calm), |_| false), now);
         quarantine.cuts(4, &MEMBERS).len()
     }
 
@@ -129,10 +155,29 @@ mod tests {
     }
 
     #[test]
+    fn most_nodes_are_at_fault_only_if_the_rest_are_far_better() {
+        let fleet = |best| [(1, &[2], 9), (2, &[2], 9), (3, &[2], 9), (4, &[0], best)];
+        let fleet = |best| fleet(best).map(|(cell, members, lost_beats)| report(cell, members, lost_beats));
+        assert_eq!(cuts(&mut Quarantine::default(), &fleet(2), 1000, 0), 0);
+        let quarantine = &mut Quarantine::default();
+        assert_eq!(cuts(quarantine, &fleet(1), 1000, 0), 3);
+        assert_eq!(cuts(quarantine, &fleet(8), 1000, 0), 3);
+        assert_eq!(cuts(quarantine, &fleet(9), 1000, 0), 0);
+    }
+
+    #[test]
+    fn the_common_level_is_that_of_the_best_quarter_at_members_that_are_up() {
+        let fleet = |calm| Vec::from_iter((0..96).map(|cell| report(cell, &[2], 9 * u8::from(cell >= calm))));
+        assert_eq!(common_level(fleet(24).iter(), |_| false), StallLevel::NONE);
+        assert_eq!(common_level(fleet(23).iter(), |_| false), level(9));
+        assert_eq!(common_level(fleet(0).iter(), |member| member == MemberId(2)), StallLevel::NONE);
+    }
+
+    #[test]
     fn a_members_own_fault_is_held_against_nobody() {
         assert_eq!(cuts(&mut Quarantine::default(), &[report(1, &[2], 15)], 1000, 5), 0);
-        let most = [1, 2, 3].map(|cell| report(cell, &[2], 15));
-        assert_eq!(cuts(&mut Quarantine::default(), &most, 1000, 0), 0);
+        let all = [0, 1, 2, 3].map(|cell| report(cell, &[2], 15));
+        assert_eq!(cuts(&mut Quarantine::default(), &all, 1000, 0), 0);
         // The planner had no link to the member until it came back.
         let quarantine = &mut Quarantine::default();
         assert_eq!(cuts(quarantine, &[report(1, &[2], 15)], 100, 0), 0);

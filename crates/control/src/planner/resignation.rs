@@ -1,25 +1,38 @@
 //! When a planner gives up its office, because another would see more of the pool.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tenure_host::hooks;
+use tenure_host::{Instant, hooks, now};
 use tenure_pool::MemberId;
 
+use super::quarantine::are_enough;
 use super::{CUT_OFF, Planner};
 use crate::{Report, Stall, StallLevel, State};
 
 impl Planner {
     /// A planner that cannot read roots which others can is blind, and should resign. So should one whose own
     /// node has all of those partitions, because then nobody else has looked.
-    pub(super) fn should_resign(&self) -> bool {
+    pub(super) fn should_resign(&mut self) -> bool {
+        let members = self.shared.pool.members();
+        let failing = members.iter().filter_map(|&home| Some((home, self.survey.failing_since(home)?)));
+        let failing = BTreeMap::from_iter(failing);
+        // When a member comes back, somebody must be the first to reach it. The planner gets as long as any worker.
+        for &home in failing.keys() {
+            if !self.others_reach(home) {
+                self.excused_at.insert(home, now());
+            }
+        }
         // The dead still report that all is well, and the next planner would count their silence afresh.
         if !self.roll_call.overdue().is_empty() {
             return false;
         }
-        let failing =
-            |home: MemberId| self.survey.failing_since(home).is_some_and(|since| since.elapsed() > CUT_OFF);
-        let is_blind = |&home: &MemberId| failing(home) && self.others_reach(home) || self.stalls_alone(home);
-        let Some(home) = self.shared.pool.members().into_iter().find(is_blind) else {
+        let is_blind = |&home: &MemberId| {
+            let excuses = [self.excused_at.get(&home).copied(), self.shared.pool.greeted_at(home)];
+            let since =
+                failing.get(&home).map(|&since| excuses.into_iter().flatten().fold(since, Instant::max));
+            since.is_some_and(|since| since.elapsed() > self.patience()) || self.stalls_alone(home)
+        };
+        let Some(home) = members.into_iter().find(is_blind) else {
             return false;
         };
         hooks::probe("control: a planner resigned");
@@ -48,12 +61,12 @@ impl Planner {
         }
     }
 
-    /// Whether this worker's links to `home` stall, and those of most other nodes that use it do not.
+    /// Whether this worker's links to `home` stall, and those of enough other nodes that use it do not.
     fn stalls_alone(&self, home: MemberId) -> bool {
         let stall = self.shared.heartbeat.report.borrow().stall(home);
         let Some(Stall { level, .. }) = stall.filter(|stall| stall.is_recent()) else { return false };
         // A new planner cannot yet tell a good report from a dead worker's last one.
-        if !level.stands_out_from(StallLevel::NONE) || self.elected_at.elapsed() < CUT_OFF {
+        if !level.stands_out_from(self.common_level) || self.elected_at.elapsed() < CUT_OFF {
             return false;
         }
         let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
@@ -68,7 +81,7 @@ impl Planner {
             (better, alike) if better.is_empty() && alike.is_empty() => {
                 !others.is_empty() && own.iter().any(|(cell, _)| owners.contains(cell))
             }
-            (better, alike) => better.len() >= alike.len(),
+            (better, alike) => are_enough(better.len(), better.len() + alike.len()),
         }
     }
 }

@@ -10,7 +10,7 @@ use super::cluster::Cluster;
 use super::promises::SERVICE_DEADLINE;
 use super::setup::Theme;
 use crate::workload::{Client, Habits};
-use crate::world::{Flapping, MachineId};
+use crate::world::{BadLink, MachineId};
 
 const SPAN: Duration = Duration::from_secs(25);
 /// Long enough for the fleet to be balanced.
@@ -43,11 +43,36 @@ impl Cluster {
             time = end + draw(up_ms);
         }
         for member in members {
-            world.network.flap(node.machine, member, Flapping { outages: outages.clone(), backs_off });
+            world.network.spoil(
+                node.machine,
+                member,
+                BadLink { outages: outages.clone(), loss_percent: 0, backs_off },
+            );
         }
         self.keeps_serving()
             .await
             .map_err(|failure| format!("no service for 5 s while links flapped: {failure}"))
+    }
+
+    /// Up to three compute nodes in four lose packets to and from the whole pool.
+    pub async fn serves_while_packets_are_lost(&self) -> Result<(), String> {
+        let (world, dice) = (&self.world, &self.world.dice);
+        sleep(PRELUDE).await;
+        let mut nodes = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
+        nodes.rotate_left(dice.below(self.setup.compute_nodes));
+        let most = nodes.len() * 3 / 4;
+        nodes.truncate(if dice.one_in(3) { 1 + dice.below(most) } else { most });
+        let loss_percent = dice.pick(&[5, 15, 15, 25]);
+        world.note(format_args!("LOSS: {loss_percent}% at {nodes:?}"));
+        for member in self.memory_nodes().iter() {
+            for &node in &nodes {
+                let link = BadLink { outages: Vec::new(), loss_percent, backs_off: true };
+                world.network.spoil(node, member.machine, link);
+            }
+        }
+        self.keeps_serving()
+            .await
+            .map_err(|failure| format!("no service for 5 s while packets were lost: {failure}"))
     }
 
     /// The network splits, with a keeper of the board and a compute node on each side. Clients reach both.

@@ -135,6 +135,7 @@ impl Cluster {
         }
         match self.setup.theme {
             Theme::Flapping => self.serves_while_links_flap().await?,
+            Theme::Lossy => self.serves_while_packets_are_lost().await?,
             Theme::Split | Theme::SharedHome => self.serves_while_split().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }
@@ -146,7 +147,12 @@ impl Cluster {
             self.calm();
         }
         let lost = match self.setup.theme {
-            Theme::Plain | Theme::FullPool | Theme::Flapping | Theme::Split | Theme::SharedHome => Vec::new(),
+            Theme::Plain
+            | Theme::FullPool
+            | Theme::Flapping
+            | Theme::Lossy
+            | Theme::Split
+            | Theme::SharedHome => Vec::new(),
             _ => self.damage_a_disk().await,
         };
         shift.set(false);

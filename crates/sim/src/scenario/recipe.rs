@@ -52,6 +52,8 @@ pub enum Recipe {
     SpilledOldDisk,
     /// One node's links to the pool fail and return for 25 s, and its keys must be served meanwhile
     Flapping,
+    /// Up to three nodes in four lose packets to and from the pool for 25 s, and their keys must be served
+    Lossy,
     /// The network divides the keepers and the fleet for 25 s, and clients that reach both sides must be served
     Split,
     /// The same, but both sides reach a home that keeps no board, and is nobody's outpost
@@ -168,6 +170,10 @@ impl Recipe {
                 (setup.pool.partitions, setup.busy_groups) = (Some(8), 32);
                 (setup.clients, setup.pause_ms) = (2, 50..=200);
                 setup.member_bytes += 128 * u64::from(setup.pool.segment_bytes.unwrap_or(0));
+            }
+            Recipe::Lossy => {
+                Recipe::Flapping.apply(setup);
+                (setup.theme, setup.compute_nodes) = (Theme::Lossy, setup.compute_nodes.max(3) + 1);
             }
             Recipe::Split => {
                 Recipe::Flapping.apply(setup);

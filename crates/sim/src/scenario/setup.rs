@@ -31,6 +31,8 @@ pub enum Theme {
     /// In place of the other faults.
     Flapping,
     /// Likewise.
+    Lossy,
+    /// Likewise.
     Split,
     /// A split that spares the links to one memory node.
     SharedHome,

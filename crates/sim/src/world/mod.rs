@@ -20,7 +20,7 @@ use std::time::Duration;
 
 pub use disk::{Drive, Mounted, Platters};
 pub use hooks::Hooks;
-pub use network::{Flapping, Network, Weather};
+pub use network::{BadLink, Network, Weather};
 pub use process::{Clock, Death, MachineId, Process};
 pub use trap::{Effect, Step, Trap};
 

@@ -36,22 +36,28 @@ pub struct Weather {
     pub spike_odds: usize,
 }
 
-/// A link that loses every packet, both ways, during each of its outages.
-pub struct Flapping {
+/// A link that loses every packet, both ways, during each of its outages, and some at other times.
+pub struct BadLink {
     pub outages: Vec<Range<Duration>>,
+    pub loss_percent: usize,
     /// As over TCP, a lost packet is sent again after pauses that double, so it can miss many of the link's
     /// returns while other connections work. Otherwise it leaves as soon as the link is back.
     pub backs_off: bool,
 }
 
-impl Flapping {
-    fn departure(&self, mut time: Duration, packet: &Packet) -> Duration {
+impl BadLink {
+    fn departure(&self, world: &World, packet: &Packet) -> Duration {
+        let mut time = world.now();
         let mut pause = Duration::from_millis(if matches!(packet, Packet::Open(_)) { 1000 } else { 200 });
-        while let Some(outage) = self.outages.iter().find(|outage| outage.contains(&time)) {
-            time = if self.backs_off { time + pause } else { outage.end };
+        loop {
+            time = match self.outages.iter().find(|outage| outage.contains(&time)) {
+                Some(outage) if !self.backs_off => outage.end,
+                Some(_) => time + pause,
+                None if self.loss_percent > 0 && world.dice.below(100) < self.loss_percent => time + pause,
+                None => return time,
+            };
             pause *= 2;
         }
-        time
     }
 }
 
@@ -92,7 +98,7 @@ struct State {
     /// When each one-way cut heals.
     cuts: BTreeMap<(MachineId, MachineId), u64>,
     /// By the lesser machine, and then the greater.
-    flapping: BTreeMap<(MachineId, MachineId), Flapping>,
+    bad_links: BTreeMap<(MachineId, MachineId), BadLink>,
     unpowered: BTreeSet<MachineId>,
 }
 
@@ -113,8 +119,8 @@ impl Network {
         self.state.borrow_mut().cuts.insert((from, to), world.now.get() + span.as_nanos() as u64);
     }
 
-    pub fn flap(&self, one: MachineId, other: MachineId, flapping: Flapping) {
-        self.state.borrow_mut().flapping.insert((one.min(other), one.max(other)), flapping);
+    pub fn spoil(&self, one: MachineId, other: MachineId, link: BadLink) {
+        self.state.borrow_mut().bad_links.insert((one.min(other), one.max(other)), link);
     }
 
     /// What `from` sends to `to` on the connections that it has now arrives after `span`. New ones work.
@@ -139,7 +145,7 @@ impl Network {
     pub(super) fn heal(&self, world: &World) {
         let mut state = self.state.borrow_mut();
         state.cuts.clear();
-        state.flapping.clear();
+        state.bad_links.clear();
         state.pipes.iter_mut().for_each(|pipe| pipe.held_until = 0);
         state.retry_deliveries(world);
     }
@@ -311,10 +317,10 @@ impl State {
         let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
         let time = world.now.get() + world.dice.between(latency / 2..=latency);
         let pipe = &mut self.pipes[id];
-        if let Some(flapping) = self.flapping.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
+        if let Some(link) = self.bad_links.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
             && pipe.held_until <= world.now.get()
         {
-            pipe.hold(world, flapping.departure(world.now(), &packet) - world.now());
+            pipe.hold(world, link.departure(world, &packet) - world.now());
         }
         if self.pipes[id].in_flight.is_empty() {
             world.schedule(time, Due::Delivery(id));
