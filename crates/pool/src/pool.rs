@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_host::{Instant, Signal};
@@ -16,6 +17,8 @@ use crate::{Layout, MemberId, PartitionId, PoolError};
 /// The first members keep the board, the notes on all members, and the copies of the directory that
 /// running workers follow.
 pub(crate) const KEEPERS: usize = 3;
+/// A member that has answered nothing for this long is named to the clients that wait.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// Each lane is a connection of its own, so that none queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +116,19 @@ impl Pool {
     /// stands refused does not count.
     pub fn greeted_at(&self, member: MemberId) -> Option<Instant> {
         self.member(member).ok()?.greeted_at.get()
+    }
+
+    /// What most likely holds up a partition of this home, whose segments may be on any member.
+    pub fn silence(&self, home: MemberId) -> Option<PoolError> {
+        let is_silent = |&member: &MemberId| {
+            self.awaits(member) && self.answered_at(member).is_none_or(|then| then.elapsed() >= SILENCE)
+        };
+        let owes_requests =
+            |member| self.live_link(member, Lane::Request).is_some_and(|link| link.is_owed_replies());
+        let is_refused = |member| self.failure(member).is_some_and(|failure| failure.is_permanent());
+        let silent = self.members().into_iter().filter(is_silent).filter(|&member| !is_refused(member));
+        let member = silent.min_by_key(|&member| (member != home, !owes_requests(member)))?;
+        Some(self.failure(member).unwrap_or_else(|| self.unreachable(member, "it does not answer")))
     }
 
     pub fn partition_of(&self, slot: u16) -> PartitionId {

@@ -106,13 +106,17 @@ impl<O: Operation> Tenancy<O> {
             let unsent =
                 book.held.front().into_iter().chain(book.staged.jobs.first()).chain(book.lines.jobs());
             let Some(oldest) = unsent.map(age).max().or(sent_too_long.then_some(0)) else { return };
-            let failure = self.shared.pool.failure(self.shared.pool.home(self.id)).map(Error::Pool);
-            let cause = failure.or(book.obstacle.clone()).unwrap_or(Error::TimedOut("the key's partition"));
+            let (pool, home) = (&self.shared.pool, self.shared.pool.home(self.id));
+            let is_overdue = oldest > UNSENT_PATIENCE || sent_too_long;
+            let cause = match pool.failure(home).map(Error::Pool).or(book.obstacle.clone()) {
+                vague @ (None | Some(Error::TimedOut(_))) if is_overdue => {
+                    pool.silence(home).map(Error::Pool).or(vague)
+                }
+                cause => cause,
+            };
+            let cause = cause.unwrap_or(Error::TimedOut("the key's partition"));
             let refusal = if cause == Error::Full { Refusal::Busy(cause) } else { Refusal::from(cause) };
-            if oldest <= UNSENT_PATIENCE
-                && !sent_too_long
-                && !matches!(refusal, Refusal::Broken(Error::Pool(_)))
-            {
+            if !is_overdue && !matches!(refusal, Refusal::Broken(Error::Pool(_))) {
                 return;
             }
             hooks::probe("store: held jobs were refused");

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tenure_commands::Access;
-use tenure_host::{Signal, end_of_turn, hooks};
+use tenure_host::{Instant, Signal, end_of_turn, hooks};
 use tenure_pool::PartitionId;
 
 use super::message::{Message, Order};
@@ -34,6 +34,8 @@ pub struct Channel {
     /// For each partition, the last generation of the other end's lane that had work not applied.
     shut_out: RefCell<FxHashMap<PartitionId, u32>>,
     answers_received: Cell<u64>,
+    /// Since when the other end has owed answers and given none, as of the last check.
+    pub(super) quiet_since: Cell<Option<Instant>>,
     closed: Cell<bool>,
     to_sibling: bool,
     /// Asks whoever dialled it to close it.
@@ -172,7 +174,9 @@ impl Channel {
                 Pending::One(operation) => vec![operation],
                 Pending::Question(asked) => asked.readers,
             };
-            for operation in operations {
+            for mut operation in operations {
+                // Else each try at a node beyond a split would add seconds to the time for which work is held.
+                operation.held_since = operation.held_since.or(self.quiet_since.get());
                 // S16: a write that may have arrived is neither sent again nor refused. Its connection is
                 // closed here, before any of that connection's reads is sent again.
                 let is_harmless = !reached || operation.work.access() == Access::Read;

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use futures_util::future::select;
 use tenure_control::NodeId;
-use tenure_host::{Stream, hooks, next_turn, random, sleep, timeout};
+use tenure_host::{Stream, hooks, next_turn, now, random, sleep, timeout};
 use tenure_resp::{Request, parse_integer, write_request};
 use tenure_verbs::{Proof, Secrets};
 
@@ -208,9 +208,11 @@ async fn notice_silence(worker: &Worker, channel: &Channel, node: NodeId) -> Res
     loop {
         channel.activity.until(|| channel.is_waiting()).await;
         let before = channel.answers_received();
+        channel.quiet_since.update(|since| since.or(Some(now())));
         sleep(SILENCE_CHECK).await;
         // Counted in checks, so that this worker's own pause is not held against the other node.
         silence = if channel.answers_received() == before { silence + SILENCE_CHECK } else { Duration::ZERO };
+        channel.quiet_since.update(|since| since.filter(|_| !silence.is_zero()));
         let is_alive = worker.placement.view().node(node).is_some_and(|node| node.alive);
         if channel.given_up.get() || silence >= if is_alive { SILENCE_PATIENCE } else { SILENCE_CHECK } {
             return Err(Failure::Silent);

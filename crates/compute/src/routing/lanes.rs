@@ -289,7 +289,8 @@ fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
     let pool = &worker.pool;
     let refused =
         || pool.members().into_iter().find_map(|member| pool.failure(member).filter(PoolError::is_permanent));
-    match pool.failure(pool.home(partition)).or_else(refused) {
+    let home = pool.home(partition);
+    match pool.failure(home).or_else(refused).or_else(|| pool.silence(home)) {
         Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
         None => TRY_AGAIN,
     }
