@@ -16,7 +16,7 @@ use crate::worker::{Letter, Worker};
 /// A node that was only slow reads a new plan within this time.
 const CATCH_UP: Duration = Duration::from_millis(200);
 const REPEAT: Duration = Duration::from_secs(1);
-/// An exile ends with a new plan, or when the news is not repeated.
+/// An exile ends with a new plan, with a beat that lands, or when the news is not repeated.
 const TERM: Duration = Duration::from_secs(3);
 
 /// Tells the node at `address` whenever the plan has no live one there. It goes by the address, because the

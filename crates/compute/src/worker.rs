@@ -104,7 +104,7 @@ impl Worker {
 
     /// See [`crate::exile`].
     pub fn is_exiled(&self) -> bool {
-        now() < self.exiled_until.get()
+        now() < self.exiled_until.get() && self.control.has_fallen_silent()
     }
 
     /// Encodes a reply, in the worker's arena.

@@ -12,7 +12,7 @@ use tenure_pool::{Lane, Leases, MemberId, Pool, ROOT_BYTES};
 use crate::board::heartbeat::Heartbeat;
 use crate::board::report::LIST_LIMIT;
 use crate::plan::log::PlanLog;
-use crate::split::{self, FarSide};
+use crate::split::{self, FarSide, Lookout};
 use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
 use crate::{
@@ -56,11 +56,17 @@ pub(crate) struct Shared {
     /// Partitions held and changes of hands under way, when the steward last looked.
     pub unfinished: Cell<usize>,
     pub far_side: RefCell<FarSide>,
+    pub lookout: Lookout,
     suspicions: RefCell<BTreeMap<NodeId, Instant>>,
     stats: Cell<Stats>,
 }
 
 impl Shared {
+    /// The plan as this worker acts on it.
+    pub fn view(&self) -> Rc<View> {
+        self.lookout.amend(self.log.view())
+    }
+
     pub fn me_in<'a>(&self, view: &'a View) -> Option<&'a Worker> {
         let seat = self.heartbeat.seat()?;
         view.worker(seat.cell).filter(|worker| worker.seat == seat)
@@ -147,6 +153,7 @@ impl Control {
             releasing: Cell::new(false),
             unfinished: Cell::new(0),
             far_side: RefCell::default(),
+            lookout: Lookout::default(),
             suspicions: RefCell::default(),
             stats: Cell::default(),
         });
@@ -156,13 +163,14 @@ impl Control {
         spawn(reach::measure_reach(shared.clone(), holder.clone()));
         spawn(stalls::measure_stalls(shared.clone(), holder.clone()));
         spawn(split::watch_plans(shared.clone()));
+        spawn(split::look_out(shared.clone(), holder.clone()));
         spawn(Steward::run(shared.clone(), holder));
         Ok(Control(shared))
     }
 
     /// Empty until the first plan has been read.
     pub fn view(&self) -> Rc<View> {
-        self.0.log.view()
+        self.0.view()
     }
 
     /// Notified when there is a new view.
@@ -200,18 +208,34 @@ impl Control {
     /// mends that, this worker takes it.
     pub fn wanted(&self, partition: PartitionId) {
         self.0.wanted.borrow_mut().insert(partition);
+        self.doubt(partition);
+    }
+
+    /// A client's request for the partition is going to another node. If no keeper is in reach, the plan that
+    /// says so is checked against the partition's root.
+    pub fn doubt(&self, partition: PartitionId) {
+        split::doubt(&self.0, partition);
+    }
+
+    /// The same for a request that may be served here or forwarded, at no cost in a network that is whole.
+    #[inline]
+    pub fn doubt_if_split(&self, slot: u16) {
+        if !self.0.far_side.borrow().is_deserted() {
+            self.doubt(self.0.pool.partition_of(slot));
+        }
     }
 
     /// If the network seems to have split between this worker and the slot's home, the address of a node that
     /// may be on the home's side.
     #[inline]
     pub fn node_beyond_split(&self, slot: u16) -> Option<String> {
-        let (pool, far_side) = (&self.0.pool, self.0.far_side.borrow());
-        if far_side.is_deserted() {
+        if self.0.far_side.borrow().is_deserted() {
             return None;
         }
+        let pool = &self.0.pool;
         let home = pool.home(pool.partition_of(slot));
-        far_side.node_near(home, &pool.address(home)?).map(str::to_owned)
+        split::watch(&self.0, home);
+        self.0.far_side.borrow().node_near(home, &pool.address(home)?).map(str::to_owned)
     }
 
     /// Hands every partition over, or releases them if nobody is staying, and frees the cell. It gives up on

@@ -1,5 +1,7 @@
 //! Every worker polls the plan, listens for the planner's beat, and stands for election when it stops.
 
+mod outpost;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -17,6 +19,7 @@ use crate::control::Shared;
 use crate::plan::{Plan, Version};
 use crate::ticker::{BEAT, RESPITE, Rota, TICK};
 use crate::{CellId, Seat, State, View, Worker, board};
+use outpost::{Pulse, Trust};
 
 /// How long the workers of a node whose planner has resigned leave the post to others.
 const ABSTENTION: Duration = Duration::from_secs(1);
@@ -24,11 +27,6 @@ const ABSTENTION: Duration = Duration::from_secs(1);
 /// One plan is usually followed by another, so for this long a worker polls every tick, not every other. So
 /// do the workers that would be first to notice the planner's death.
 const ALERT: Duration = Duration::from_millis(500);
-
-/// Once the planner's beat has not shown at its outpost for this long, a worker beats and listens on the keepers.
-const OUTPOST_DOUBTED: Duration = Duration::from_millis(300);
-/// After this long it reads the plan there too. That costs them far more, and an election is over sooner.
-const OUTPOST_ABANDONED: Duration = Duration::from_secs(1);
 
 /// Once the planner has been silent this long, the other workers of its node are listened to as well. Any
 /// that is then as long silent falls with it, since a process usually freezes whole.
@@ -61,69 +59,55 @@ struct Follower {
     latest_election: Cell<((u32, u32), Instant)>,
     standing: Cell<bool>,
     has_read_every_keeper: Cell<bool>,
-    /// The planner's latest beat at this worker's outpost, and when one was last seen to follow another.
-    outpost_mark: Cell<Mark>,
-    outpost_heard_at: Cell<Option<Instant>>,
+    trust: Trust,
+}
+
+/// How closely a worker follows the planner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rank {
+    /// Its node would be among the first to notice the planner's death.
+    Watchful,
+    /// It is the planner, or in the board's first block.
+    Central,
+    Outlying,
+    Unseated,
 }
 
 pub async fn follow(shared: Rc<Shared>) {
     read_first_plan(&shared).await;
     suspect_predecessors(&shared);
-    let follower = Rc::new(Follower {
-        shared: shared.clone(),
-        hearing: Cell::default(),
-        siblings: RefCell::default(),
-        last_in_office: Cell::default(),
-        latest_election: Cell::default(),
-        standing: Cell::default(),
-        has_read_every_keeper: Cell::default(),
-        outpost_mark: Cell::default(),
-        outpost_heard_at: Cell::default(),
-    });
-    let (outposts, mut keepers) = (Outposts::of(&shared.pool), Rota::new(shared.pool.board_members()));
-    let (mut cell, mut outpost, mut seated_at) = (None, Rota::new(Vec::new()), now());
+    let follower = Rc::new(Follower::new(shared.clone()));
+    let mut keepers = Rota::new(shared.pool.board_members());
+    let (mut cell, mut outpost, mut visits) = (None, None, Rota::new(Vec::new()));
     let (mut version, mut changed_at) = (0, now());
     // A worker that has left goes on redirecting clients for a while, and needs the plan for that.
     loop {
         if let Some(seat) = shared.heartbeat.seat().filter(|seat| Some(seat.cell) != cell) {
-            (cell, seated_at) = (Some(seat.cell), now());
-            outpost = Rota::new(Vec::from_iter(outposts.member(seat.cell)));
-            follower.outpost_heard_at.set(None);
+            (cell, outpost) = (Some(seat.cell), Outposts::of(&shared.pool).member(seat.cell));
+            visits = Rota::new(Vec::from_iter(outpost));
+            follower.trust.begin();
         }
-        let view = shared.log.view();
-        if std::mem::replace(&mut version, view.version()) != version {
+        let latest = shared.log.view().version();
+        if std::mem::replace(&mut version, latest) != latest {
             changed_at = now();
         }
-        let watchful = view
-            .planner()
-            .is_some_and(|planner| shared.watched(&view).any(|node| node.id == planner.identity.node));
-        drop(view);
-        // Each follower reads one copy of the planner's cell, so the planner beats on all.
-        let is_central =
-            watchful || shared.is_planner() || cell.is_some_and(|cell| outposts.is_in_first_block(cell));
-        let heard_at = follower.outpost_heard_at.get();
-        let audience = match heard_at {
-            _ if is_central => Audience::EveryKeeper,
-            Some(heard_at) if heard_at.elapsed() < OUTPOST_DOUBTED => Audience::Outpost,
-            _ => Audience::KeepersInTurn,
-        };
-        shared.heartbeat.audience.set(audience);
-        outpost.visit_next(|member| follower.clone().visit_outpost(member));
-        if audience == Audience::Outpost {
-            follower.hearing.set(None);
-        } else {
-            let reads_plan = is_central
-                || cell.is_some_and(|cell| outposts.member(cell).is_none())
-                || heard_at.unwrap_or(seated_at).elapsed() >= OUTPOST_ABANDONED;
-            keepers.visit_next(|member| follower.clone().visit(member, reads_plan));
+        let rank = follower.rank(cell);
+        if !shared.heartbeat.has_no_keeper() {
+            visits.visit_next(|member| follower.clone().visit_outpost(member));
         }
-        let ticks = if changed_at.elapsed() < ALERT { 1 } else { 2 };
-        let period = match cell {
-            _ if watchful => TICK,
-            Some(_) if !is_central => TICK * 2 * ticks,
-            _ => TICK * ticks,
-        };
-        shared.ticker.next(period).await;
+        follower.attend_keepers(&mut keepers, rank, outpost);
+        shared.ticker.next(rank.period(changed_at.elapsed() < ALERT)).await;
+    }
+}
+
+impl Rank {
+    fn period(self, is_alert: bool) -> Duration {
+        let usual = if is_alert { TICK } else { 2 * TICK };
+        match self {
+            Rank::Watchful => TICK,
+            Rank::Central | Rank::Unseated => usual,
+            Rank::Outlying => 2 * usual,
+        }
     }
 }
 
@@ -152,18 +136,72 @@ fn suspect_predecessors(shared: &Shared) {
 }
 
 impl Follower {
+    fn new(shared: Rc<Shared>) -> Follower {
+        Follower {
+            shared,
+            hearing: Cell::default(),
+            siblings: RefCell::default(),
+            last_in_office: Cell::default(),
+            latest_election: Cell::default(),
+            standing: Cell::default(),
+            has_read_every_keeper: Cell::default(),
+            trust: Trust::default(),
+        }
+    }
+
+    fn rank(&self, cell: Option<CellId>) -> Rank {
+        let (shared, view) = (&self.shared, self.shared.log.view());
+        let is_watched =
+            |planner: &Worker| shared.watched(&view).any(|node| node.id == planner.identity.node);
+        match cell {
+            _ if view.planner().is_some_and(is_watched) => Rank::Watchful,
+            Some(cell) if shared.is_planner() || Outposts::of(&shared.pool).is_in_first_block(cell) => {
+                Rank::Central
+            }
+            Some(_) => Rank::Outlying,
+            None => Rank::Unseated,
+        }
+    }
+
+    /// Tells the heartbeat where to beat, and asks of the next keeper what the outpost cannot tell.
+    fn attend_keepers(self: &Rc<Self>, keepers: &mut Rota, rank: Rank, outpost: Option<MemberId>) {
+        let heartbeat = &self.shared.heartbeat;
+        let is_rivals = outpost.is_some_and(|outpost| self.shared.log.is_rivals(outpost));
+        // Each follower reads one copy of the planner's cell, so the planner beats on all.
+        let audience = match rank {
+            Rank::Watchful | Rank::Central => Audience::EveryKeeper,
+            _ if !is_rivals && self.trust.review() => Audience::Outpost,
+            _ => Audience::KeepersInTurn,
+        };
+        heartbeat.audience.set(audience);
+        heartbeat.rivals_outposts.replace(self.shared.log.rivals_outposts());
+        if audience == Audience::Outpost {
+            self.hearing.set(None);
+            if self.trust.needs_confirming() {
+                keepers.visit_next(|keeper| self.clone().confirm(keeper));
+            }
+        } else {
+            let has_no_outpost = rank == Rank::Outlying && outpost.is_none();
+            let reads_plan =
+                audience == Audience::EveryKeeper || has_no_outpost || is_rivals || self.trust.is_abandoned();
+            keepers.visit_next(|keeper| self.clone().visit(keeper, reads_plan));
+        }
+    }
+
     async fn visit_outpost(self: Rc<Self>, member: MemberId) -> Result<(), PoolError> {
-        let planner = self.shared.log.view().plan.planner;
-        let cell = board::read_one(&self.shared.pool, member, planner.map_or(0, |seat| seat.cell));
-        let mark = try_join(self.read_plan(member), cell).await?.1.mark();
-        let last = self.outpost_mark.replace(mark);
-        if planner.is_some_and(|seat| [last.generation, mark.generation] == [seat.generation; 2])
-            && mark > last
-        {
+        if try_join(self.read_plan(member), self.feel(&self.trust.at_outpost, member)).await?.1 {
             hooks::probe("control: the planner was heard at an outpost");
-            self.outpost_heard_at.set(Some(now()));
         }
         Ok(())
+    }
+
+    async fn confirm(self: Rc<Self>, keeper: MemberId) -> Result<(), PoolError> {
+        self.feel(&self.trust.on_keepers, keeper).await.map(drop)
+    }
+
+    async fn feel(&self, pulse: &Pulse, member: MemberId) -> Result<bool, PoolError> {
+        let Some(planner) = self.shared.log.view().plan.planner else { return Ok(false) };
+        Ok(pulse.observe(planner, board::read_one(&self.shared.pool, member, planner.cell).await?.mark()))
     }
 
     async fn visit(self: Rc<Self>, member: MemberId, reads_plan: bool) -> Result<(), PoolError> {
@@ -206,13 +244,12 @@ impl Follower {
     /// outpost under a rival of the same term. The winner then beats but never plans, until somebody copies the
     /// result to a member that it does read.
     fn should_spread(&self, plan: &Plan, copy: Version) -> bool {
-        let election = |version: Version| (version.term, version.ballot);
         let (latest, known_since) = self.latest_election.get();
-        if latest != election(plan.version) {
-            self.latest_election.set((election(plan.version), now()));
+        if latest != plan.version.election() {
+            self.latest_election.set((plan.version.election(), now()));
             return false;
         }
-        election(copy) < latest
+        copy.election() < latest
             && known_since.elapsed() > SPREAD_AFTER
             && random_below(plan.workers.len().max(1) as u64) < SPREADERS
     }
@@ -241,6 +278,7 @@ impl Follower {
         if mark.generation > planner.generation {
             return Ok(Some(Vacancy::Departed));
         }
+        self.trust.on_keepers.observe(planner, mark);
         let mut hearing = latest();
         // A damaged cell counts its occupants afresh, so a lesser generation may be a newcomer's, and beating.
         if mark.generation == planner.generation {

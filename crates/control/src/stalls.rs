@@ -5,10 +5,10 @@
 //! watched by itself, and its silences add up.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use tenure_host::{now, spawn};
+use tenure_host::spawn;
 use tenure_pool::{Lane, MemberId, Pool};
 use tenure_verbs::{Link, LinkLost};
 
@@ -94,11 +94,6 @@ pub async fn measure_stalls(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         let mut troubled =
             Vec::from_iter(watches.iter().filter(|(_, watch)| watch.level != StallLevel::NONE));
         troubled.sort_by_key(|(_, watch)| std::cmp::Reverse(watch.level));
-        let silent = troubled.iter().filter(|(_, watch)| watch.level == StallLevel::MOST);
-        let mut silent = BTreeSet::from_iter(silent.map(|&(&member, _)| member));
-        silent.extend(shared.far_side.borrow().ceded_homes(now()));
-        let silent = holder.share_silences(silent);
-        shared.far_side.borrow_mut().note_silent_homes(silent, now());
         let stall = |home: MemberId, (member, watch): &(&MemberId, &MemberWatch)| Stall {
             home: home.0,
             member: member.0,

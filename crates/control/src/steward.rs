@@ -11,7 +11,7 @@ use tenure_host::{Instant, hooks, now, random_below, spawn};
 use crate::control::{Shared, Stats};
 use crate::plan::{Placement, Transfer};
 use crate::ticker::BEAT;
-use crate::{CellId, Holder, PartitionId, StallLevel, State, View, vigil};
+use crate::{CellId, Holder, PartitionId, StallLevel, State, View, split, vigil};
 
 /// How long each side of a move waits for the other before it looks at the plan again.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -61,22 +61,20 @@ pub struct Steward<H> {
     holder: Rc<H>,
     attempts: RefCell<BTreeMap<PartitionId, Attempt>>,
     vigils: RefCell<BTreeSet<PartitionId>>,
-    /// Taken over, and not handed on since.
-    seized: RefCell<BTreeSet<PartitionId>>,
 }
 
 impl<H: Holder> Steward<H> {
     pub async fn run(shared: Rc<Shared>, holder: Rc<H>) {
-        let (attempts, vigils, seized) = Default::default();
-        let steward = Rc::new(Steward { shared: shared.clone(), holder, attempts, vigils, seized });
+        let (attempts, vigils) = Default::default();
+        let steward = Rc::new(Steward { shared: shared.clone(), holder, attempts, vigils });
         let (mut seen, mut duties) = (None, Vec::new());
         while !shared.heartbeat.is_retired() {
-            let view = shared.log.view();
-            let current = Some((view.plan.version, shared.heartbeat.seat()));
-            if std::mem::replace(&mut seen, current) != current {
+            let (view, standing) = (shared.view(), (shared.heartbeat.seat(), shared.lookout.ceded_homes()));
+            if seen.as_ref().is_none_or(|(old, stood)| !Rc::ptr_eq(old, &view) || *stood != standing) {
                 duties = steward.read_duties(&view);
+                steward.note_needs(&duties);
             }
-            drop(view);
+            seen = Some((view, standing));
             steward.attend(&duties);
             select(std::pin::pin!(shared.log.changed.notified()), shared.ticker.next(BEAT)).await;
         }
@@ -92,11 +90,16 @@ impl<H: Holder> Steward<H> {
             .plan
             .placements()
             .filter_map(|(at, placement)| Some((at, Duty::of(placement, me.seat.cell)?)));
-        let duties: Vec<_> = duties.collect();
-        let mut homes = self.shared.needed_homes.borrow_mut();
-        homes.clear();
-        homes.extend(duties.iter().map(|&(partition, _)| self.shared.pool.home(partition)));
-        duties
+        duties.collect()
+    }
+
+    /// A lease is kept ready on each needed home. On a ceded one its word may be another worker's by now, because
+    /// the other side frees this worker's cell.
+    fn note_needs(&self, duties: &[(PartitionId, Duty)]) {
+        let mut homes =
+            BTreeSet::from_iter(duties.iter().map(|&(partition, _)| self.shared.pool.home(partition)));
+        homes.retain(|&home| !self.shared.lookout.has_ceded(home));
+        self.shared.needed_homes.replace(homes);
     }
 
     fn attend(self: &Rc<Self>, duties: &[(PartitionId, Duty)]) {
@@ -104,9 +107,6 @@ impl<H: Holder> Steward<H> {
         let recent =
             |attempt: &Attempt| attempt.ended.is_none_or(|ended| ended.elapsed() < 2 * SLOWEST_RETRY);
         self.attempts.borrow_mut().retain(|_, attempt| recent(attempt));
-        for lost in self.seized.borrow_mut().extract_if(.., |&partition| !self.holder.holds(partition)) {
-            shared.far_side.borrow_mut().note_loss(shared.pool.home(lost), now());
-        }
         if shared.releasing.get() {
             held.iter().for_each(|&partition| self.start(partition, Duty::Release));
         } else {
@@ -170,7 +170,7 @@ impl<H: Holder> Steward<H> {
     fn start(self: &Rc<Self>, partition: PartitionId, duty: Duty) {
         let home = self.shared.pool.home(partition);
         let seizes = matches!(duty, Duty::TakeOver { .. } | Duty::Keep | Duty::Rescue { .. });
-        if seizes && self.shared.far_side.borrow().ceded_homes(now()).any(|ceded| ceded == home) {
+        if seizes && self.shared.lookout.has_ceded(home) {
             return;
         }
         let mut attempts = self.attempts.borrow_mut();
@@ -209,6 +209,7 @@ impl<H: Holder> Steward<H> {
             }
             Duty::TakeOver { epoch, from: Some(cell) } => {
                 let cause = match shared.log.view().worker(cell) {
+                    _ if shared.heartbeat.has_no_keeper() => "no keeper is in reach, and its owner is silent",
                     Some(owner) if owner.is_alive() => "its owner cannot reach a memory node that it needs",
                     _ => "the planner found its owner dead",
                 };
@@ -229,14 +230,17 @@ impl<H: Holder> Steward<H> {
                     )
                     .await?;
                 }
-                Some(_) => drop(shared.disputed.borrow_mut().insert(partition)),
+                Some(_) => {
+                    shared.disputed.borrow_mut().insert(partition);
+                    split::doubt(shared, partition);
+                }
                 // If the root is damaged, somebody must hold the partition to tell its clients so.
                 None => self.holder.take_over(partition, 0).await?,
             },
             Duty::Receive => {
                 // Once the giver is given up, this worker may be the only heir that there is.
                 let is_wanted = || {
-                    let transfer = shared.log.view().plan.placements[usize::from(partition)].transfer;
+                    let transfer = shared.view().plan.placements[usize::from(partition)].transfer;
                     !matches!(transfer, Some(Transfer::Takeover { .. }))
                 };
                 let bytes = self.holder.receive(partition, PATIENCE, is_wanted).await?;
@@ -247,7 +251,6 @@ impl<H: Holder> Steward<H> {
                 tracing::debug!(partition, bytes, "received a partition");
             }
             Duty::HandOver => {
-                self.seized.borrow_mut().remove(&partition);
                 self.holder.hand_over(partition, PATIENCE).await?;
                 shared.count(|stats| Stats { moves_out: stats.moves_out + 1, ..stats });
             }
@@ -257,12 +260,11 @@ impl<H: Holder> Steward<H> {
     }
 
     async fn take_over(&self, partition: PartitionId, epoch: u32, cause: &str) -> Result<(), H::Error> {
-        let (began, view) = (now(), self.shared.log.view());
+        let (began, view) = (now(), self.shared.view());
         let owner = view.plan.placements[usize::from(partition)].owner;
         let address = owner.and_then(|cell| view.worker(cell)).map(|worker| worker.identity.address.clone());
         drop(view);
         self.holder.take_over(partition, epoch).await?;
-        self.seized.borrow_mut().insert(partition);
         self.shared.count(|stats| Stats { takeovers: stats.takeovers + 1, ..stats });
         let took_ms = began.elapsed().as_millis() as u64;
         tracing::info!(

@@ -54,12 +54,16 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
 #[inline]
 pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Option<Bytes> {
     if connection.port == Port::AnyKey {
+        worker.control.doubt_if_split(slot);
         return None;
     }
     worker.counters.cluster_requests.add();
     connection.follows_map.set(true);
     match worker.placement.redirect(worker, slot, connection.address) {
-        Some(address) => Some(moved(worker, slot, &address)),
+        Some(address) => {
+            worker.control.doubt(worker.pool.partition_of(slot));
+            Some(moved(worker, slot, &address))
+        }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
     }
 }

@@ -21,6 +21,8 @@ const FAREWELL: Duration = Duration::from_secs(2);
 /// A worker that is heard at its outpost still sends one beat in this many to a keeper. There it learns of its
 /// eviction, and is seen by those who judge silences of a second or more.
 const BEATS_A_KEEPER_VISIT: u32 = 5;
+/// Well over the gap between those visits.
+const NO_KEEPER: Duration = Duration::from_millis(700);
 
 /// Where routine beats must go, besides any outposts, for this worker to be heard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +55,8 @@ pub struct Heartbeat {
     /// Longest without a turn first.
     keepers: RefCell<VecDeque<MemberId>>,
     pub audience: Cell<Audience>,
+    /// The outposts that serve another side's planner.
+    pub rivals_outposts: RefCell<Vec<MemberId>>,
     /// The outposts that this worker reads as the planner. It beats on them all.
     pub tended: RefCell<BTreeSet<MemberId>>,
     /// The next beat must go to a keeper, because only those keep the clock running.
@@ -60,6 +64,7 @@ pub struct Heartbeat {
     retired: Cell<bool>,
     clock: Cell<BeatClock>,
     landed_at: Cell<Option<Instant>>,
+    landed_on_keeper_at: Cell<Option<Instant>>,
     /// Notified when a beat is due or has landed, and when the seat changes.
     progress: Signal,
 }
@@ -75,11 +80,13 @@ impl Heartbeat {
             beat: Cell::new(0),
             posts: RefCell::default(),
             audience: Cell::new(Audience::EveryKeeper),
+            rivals_outposts: RefCell::default(),
             tended: RefCell::default(),
             needs_clock: Cell::new(false),
             retired: Cell::new(false),
             clock: Cell::default(),
             landed_at: Cell::new(None),
+            landed_on_keeper_at: Cell::new(None),
             progress: Signal::default(),
         });
         spawn(heartbeat.clone().keep_seat(leases, ticker));
@@ -104,6 +111,19 @@ impl Heartbeat {
 
     pub fn has_stopped_landing(&self) -> bool {
         self.landed_at.get().is_some_and(|then| then.elapsed() >= FATAL_SILENCE)
+    }
+
+    /// Whether no keeper has taken a beat lately, or answered anything else. A slow disk still answers reads.
+    pub fn has_no_keeper(&self) -> bool {
+        let is_old = |then: Instant| then.elapsed() >= NO_KEEPER;
+        self.landed_on_keeper_at.get().is_some_and(is_old)
+            && self.keepers.borrow().iter().all(|&keeper| self.pool.answered_at(keeper).is_none_or(is_old))
+    }
+
+    /// A planner must not count on a worker that follows another, or that cannot replace it.
+    pub fn shuns(&self, member: MemberId) -> bool {
+        self.rivals_outposts.borrow().contains(&member)
+            || !self.keepers.borrow().contains(&member) && self.has_no_keeper()
     }
 
     /// On every member.
@@ -149,6 +169,10 @@ impl Heartbeat {
     }
 
     fn next_beat(self: &Rc<Self>, members: impl IntoIterator<Item = MemberId>) {
+        self.next_beat_on_all(members.into_iter().filter(|&member| !self.shuns(member)));
+    }
+
+    fn next_beat_on_all(self: &Rc<Self>, members: impl IntoIterator<Item = MemberId>) {
         self.beat.set(self.beat.get().wrapping_add(1));
         for member in members {
             if !self.posts.borrow().contains_key(&member) {
@@ -162,12 +186,17 @@ impl Heartbeat {
     /// A time by which a healthy worker's beat would have reached `member`, because one of ours has. A read
     /// sent after this call proves silence until then. If a verdict is `urgent`, beats first to make it late.
     pub async fn witness(self: &Rc<Self>, member: MemberId, urgent: bool) -> BeatTime {
-        if urgent {
-            self.next_beat([member]);
-            let beat = self.beat.get();
-            timeout(TICK, self.progress.until(|| self.post(member).landed >= beat)).await;
+        if urgent && !self.shuns(member) {
+            self.beat_at(member, TICK).await;
         }
         self.post(member).sent
+    }
+
+    /// Beats on one member, and returns once that has landed. `None` if it takes longer than `patience`.
+    pub async fn beat_at(self: &Rc<Self>, member: MemberId, patience: Duration) -> Option<()> {
+        self.next_beat_on_all([member]);
+        let beat = self.beat.get();
+        timeout(patience, self.progress.until(|| self.post(member).landed >= beat)).await
     }
 
     /// Frees the cell and stops for good.
@@ -274,6 +303,7 @@ impl Heartbeat {
                 let wind =
                     if reconnecting { BeatClock::after_reconnecting } else { BeatClock::after_landing };
                 self.clock.set(wind(self.clock.get(), now()));
+                self.landed_on_keeper_at.set(Some(now()));
             }
             self.update_post(member, |post| Post { landed: beat, sent, ..post });
             self.landed_at.set(Some(now()));

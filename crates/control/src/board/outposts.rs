@@ -3,7 +3,7 @@
 //! Every member has room for a board and a plan log. The first block of cells uses the keepers' alone. Each
 //! later block also has an **outpost**: another founder, on which its workers beat and the planner keeps a copy
 //! of the plan. An outpost decides nothing. Cells are claimed and freed, and elections held, on the keepers,
-//! and a worker goes back to them whenever it does not see the planner beating at its outpost.
+//! and a worker goes back to them whenever it does not see the planner beating at its outpost and on a keeper.
 
 use std::ops::Range;
 

@@ -22,6 +22,12 @@ pub struct Version {
     pub sequence: u64,
 }
 
+impl Version {
+    pub fn election(self) -> (u32, u32) {
+        (self.term, self.ballot)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transfer {
     /// The owner is to hand the partition over.

@@ -1,4 +1,4 @@
-//! Keeps each member's plan log level with the planner's plan.
+//! Keeps each member's plan log level with the planner's plan, and its flag on the homes that keep no board.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -10,6 +10,7 @@ use tenure_pool::{MemberId, PoolError};
 
 use super::Term;
 use crate::control::Shared;
+use crate::split;
 use crate::ticker::RESPITE;
 
 /// After this long without a new plan every reader is at the tail, and a snapshot costs them nothing.
@@ -24,6 +25,12 @@ pub struct Publisher {
 
 impl Publisher {
     pub fn new(shared: Rc<Shared>, term: Term) -> Rc<Publisher> {
+        for home in split::plain_homes(&shared.pool) {
+            let shared = shared.clone();
+            spawn(async move {
+                split::fly(&shared, home, || term.is_current(&shared) && shared.is_planner()).await
+            });
+        }
         Rc::new(Publisher { shared, term, served: RefCell::default() })
     }
 
@@ -62,7 +69,7 @@ impl Publisher {
 async fn publish(shared: &Shared, member: MemberId, term: Term, quiet: bool) -> Result<bool, PoolError> {
     let cursor = shared.log.catch_up(member).await?;
     let plan = &shared.log.view().plan;
-    if !term.is_current(shared) {
+    if !term.is_current(shared) || shared.log.is_rivals(member) {
         Ok(true)
     } else if cursor.version < plan.version || cursor.is_damaged() {
         shared.log.extend(member, cursor, plan).await

@@ -140,6 +140,11 @@ impl Reader {
         block: Range<CellId>,
         urgent: bool,
     ) -> Result<(), PoolError> {
+        // Those who still beat at a rival's outpost follow the rival, so no verdict waits for it.
+        if self.shared.log.is_rivals(member) {
+            self.blocks.borrow_mut().insert(block.start, self.shared.heartbeat.time());
+            return Ok(());
+        }
         let witnessed = self.shared.heartbeat.witness(member, urgent).await;
         let cells = board::read(&self.shared.pool, member, block.clone()).await?;
         let (time, now, mut changed) = (self.shared.heartbeat.time(), now(), false);

@@ -4,58 +4,49 @@
 //! homes it can reach. Neither can learn who has the rest. But if a home and some nodes fell silent together, they
 //! may be on the same side, and a client that reaches both is better off asking one of those nodes than waiting here.
 //!
-//! Both sides may reach a home that keeps no board, and would take its partitions from each other for ever. The side
-//! without the first keeper gives way.
+//! Both sides may reach a home that keeps no board, and would take its partitions from each other for ever. So each
+//! planner flies a [`flag`] there, and the side with the lesser plan, whose [`lookout`]s see that, gives way.
+//!
+//! A side with no keeper has no planner. Its workers serve the homes where no flag flies: see [`stand_in`].
+
+mod flag;
+mod lookout;
+mod stand_in;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, now, random_below};
+use tenure_host::{Instant, host_and_port, now, random_below};
 use tenure_pool::MemberId;
 
 use crate::control::Shared;
 use crate::{NodeId, State, View};
+pub use flag::fly;
+pub use lookout::{Lookout, doubt, look_out, plain_homes, watch};
 
 /// A node fell silent with a home if it was found dead at most this long before the home was given up.
 const TOGETHER: Duration = Duration::from_secs(3);
 
-/// How long a home is left to the other side. Its owners there may really die, and nothing here would show that.
-const CESSION: Duration = Duration::from_millis(2500);
-const FIRST_KEEPER: MemberId = MemberId(0);
-
 #[derive(Default)]
 pub struct FarSide {
-    /// Until when.
-    ceded_homes: BTreeMap<MemberId, Instant>,
     silent_homes: BTreeSet<MemberId>,
     /// The addresses that no live node has, and since when.
     vanished: BTreeMap<String, Instant>,
+    /// Every other node's, while this worker reaches a home but no keeper, and so hears of nobody's silence.
+    unheard: Vec<String>,
 }
 
 impl FarSide {
-    pub fn note_silent_homes(&mut self, homes: BTreeSet<MemberId>, now: Instant) {
+    fn note_silent_homes(&mut self, homes: BTreeSet<MemberId>, now: Instant) {
         if homes.is_empty() {
             self.vanished.retain(|_, since| now - *since < TOGETHER);
-        }
-        if !homes.contains(&FIRST_KEEPER) {
-            self.ceded_homes.clear();
         }
         self.silent_homes = homes;
     }
 
-    /// A partition that this worker took over has been taken from it in turn.
-    pub fn note_loss(&mut self, home: MemberId, now: Instant) {
-        let is_outranked = !self.vanished.is_empty() && self.silent_homes.contains(&FIRST_KEEPER);
-        if is_outranked && home != FIRST_KEEPER {
-            hooks::probe("control: a home was left to the other side of a split");
-            self.ceded_homes.insert(home, now + CESSION);
-        }
-    }
-
-    pub fn ceded_homes(&self, now: Instant) -> impl Iterator<Item = MemberId> {
-        let is_split = !self.vanished.is_empty();
-        self.ceded_homes.iter().filter(move |&(_, &until)| is_split && now < until).map(|(&home, _)| home)
+    fn note_unheard(&mut self, addresses: Vec<String>) {
+        self.unheard = addresses;
     }
 
     /// A node that was leaving, or whose connection broke, `has_ended` and is on no side.
@@ -75,18 +66,18 @@ impl FarSide {
 
     #[inline]
     pub fn is_deserted(&self) -> bool {
-        self.vanished.is_empty()
+        self.vanished.is_empty() && self.unheard.is_empty()
     }
 
     /// Any of them, because some may really be dead. One on the home's own host most likely died with it.
     pub fn node_near(&self, home: MemberId, home_address: &str) -> Option<&str> {
-        fn host(address: &str) -> Option<&str> {
-            Some(address.rsplit_once(':')?.0)
-        }
+        let host = |address| host_and_port(address).map(|(host, _)| host);
         if !self.silent_homes.contains(&home) {
             return None;
         }
-        let nodes = Vec::from_iter(self.vanished.keys().filter(|node| host(node) != host(home_address)));
+        let nodes = Vec::from_iter(
+            self.vanished.keys().chain(&self.unheard).filter(|node| host(node) != host(home_address)),
+        );
         nodes.get(random_below(nodes.len().max(1) as u64) as usize).map(|node| node.as_str())
     }
 }
@@ -120,19 +111,6 @@ mod tests {
         far_side.note_silent_homes([].into(), later);
         far_side.note_silent_homes([HOME].into(), later);
         far_side
-    }
-
-    #[test]
-    fn only_the_side_without_the_first_keeper_gives_way_and_only_for_a_while() {
-        let (mut split, shared_home) = (far_side(State::Active, false, 0), MemberId(3));
-        split.note_loss(shared_home, Instant(0));
-        assert_eq!(split.ceded_homes(Instant(0)).count(), 0);
-        split.note_silent_homes([FIRST_KEEPER].into(), Instant(0));
-        split.note_loss(shared_home, Instant(0));
-        assert_eq!(Vec::from_iter(split.ceded_homes(Instant(0))), [shared_home]);
-        assert_eq!(split.ceded_homes(Instant(0) + CESSION).count(), 0);
-        split.note_silent_homes([shared_home].into(), Instant(0));
-        assert_eq!(split.ceded_homes(Instant(0)).count(), 0);
     }
 
     #[test]
