@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use tenure_host::sleep;
+use tenure_pool::MemberId;
+use tenure_resp::key_slot;
 
 use super::cluster::Cluster;
 use super::promises::SERVICE_DEADLINE;
@@ -17,6 +19,12 @@ const SPAN: Duration = Duration::from_secs(25);
 const PRELUDE: Duration = Duration::from_secs(2);
 const KEEPERS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Side {
+    members: Vec<MachineId>,
+    fleet: Vec<MachineId>,
+}
 
 impl Cluster {
     /// One compute node's links to one memory node, or to all, fail and return.
@@ -77,54 +85,149 @@ impl Cluster {
 
     /// The network splits, with a keeper of the board and a compute node on each side. Clients reach both.
     pub async fn serves_while_split(&self) -> Result<(), String> {
-        let (world, dice) = (&self.world, &self.world.dice);
+        let dice = &self.world.dice;
         sleep(PRELUDE).await;
-        let divide = |mut machines: Vec<MachineId>, first_side: usize| {
-            let second_side = machines.split_off(first_side);
-            [machines, second_side]
-        };
-        let mut members = Vec::from_iter(self.memory_nodes().iter().map(|member| member.machine));
+        let (mut members, mut fleet) = self.machines();
         if self.setup.theme == Theme::SharedHome {
             members.truncate(KEEPERS);
         }
-        let mut fleet = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
-        fleet.rotate_left(dice.below(self.setup.compute_nodes));
-        let members = divide(members, 1 + dice.below(self.setup.members.min(KEEPERS) - 1));
-        let fleet = divide(fleet, 1 + dice.below(self.setup.compute_nodes - 1));
-        let splits_the_fleet = !dice.one_in(4);
-        world.note(format_args!("SPLIT: {members:?} and {fleet:?}, among themselves {splits_the_fleet}"));
-        for (near, far) in [(0, 1), (1, 0)] {
-            let peers = fleet[far].iter().filter(|_| splits_the_fleet);
-            for (&node, &other) in members[far]
-                .iter()
-                .chain(peers)
-                .flat_map(|other| fleet[near].iter().map(move |node| (node, other)))
-            {
-                world.network.cut(world, node, other, SPAN + SERVICE_DEADLINE);
-                world.network.cut(world, other, node, SPAN + SERVICE_DEADLINE);
-            }
-        }
-        self.keeps_serving().await.map_err(|failure| format!("no service for 5 s during a split: {failure}"))
+        let far = Side {
+            members: members.split_off(1 + dice.below(self.setup.members.min(KEEPERS) - 1)),
+            fleet: fleet.split_off(1 + dice.below(self.setup.compute_nodes - 1)),
+        };
+        let sides = [Side { members, fleet }, far];
+        self.serves_across(&sides)
+            .await
+            .map_err(|failure| format!("no service for 5 s during a split: {failure}"))
     }
 
-    /// Each partition has a client that reads and then writes, again and again.
-    async fn keeps_serving(&self) -> Result<(), String> {
-        let (world, end) = (&self.world, self.world.now() + SPAN);
-        let watch = async |group| {
-            let mut client =
-                Client::new(self.workload.clone(), Habits { asks_in_turn: true, ..Habits::default() });
-            client.fetch_map().await;
-            while world.now() < end {
-                let began = world.now();
-                client.insist(began + SERVICE_DEADLINE, || self.workload.read(group, 0)).await?;
-                client.insist(began + SERVICE_DEADLINE, || self.workload.write(group, 0)).await?;
-                self.slowest_recovery.update(|slowest| slowest.max(world.now() - began));
-                sleep(PAUSE).await;
-            }
+    /// The network splits up to four ways, and the first side has no keeper. A node may join another side once
+    /// the first side's cells have been freed there.
+    pub async fn serves_while_a_side_has_no_keeper(&self) -> Result<(), String> {
+        let dice = &self.world.dice;
+        sleep(PRELUDE).await;
+        let (members, fleet) = self.machines();
+        let count = dice.pick(&[2, 2, 3, 4]).min(fleet.len());
+        let mut sides = vec![Side::default(); count];
+        for (index, node) in fleet.into_iter().enumerate() {
+            sides[if index < count { index } else { dice.below(count) }].fleet.push(node);
+        }
+        for (index, member) in members.into_iter().enumerate() {
+            let side = match index {
+                _ if index + 1 < count => index + 1,
+                ..KEEPERS => 1 + dice.below(count - 1),
+                // Every side reaches it.
+                _ if dice.one_in(4) => continue,
+                KEEPERS => 0,
+                _ => dice.below(count),
+            };
+            sides[side].members.push(member);
+        }
+        let joiner = dice.one_in(2).then(|| self.new_machine());
+        sides[1].fleet.extend(joiner);
+        let join = async {
+            sleep(dice.millis(3000..=10_000)).await;
+            joiner.into_iter().for_each(|machine| self.start_compute_node(Some(machine)));
             Ok(())
         };
-        try_join_all(self.one_in_each_partition(0..self.setup.busy_groups).into_iter().map(watch))
-            .await
+        let served = try_join(self.serves_across(&sides), join).await;
+        served
             .map(drop)
+            .map_err(|failure| format!("no service for 5 s while a side had no keeper: {failure}"))
+    }
+
+    /// The memory nodes in order, and the compute nodes from any one on.
+    fn machines(&self) -> (Vec<MachineId>, Vec<MachineId>) {
+        let mut fleet = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
+        fleet.rotate_left(self.world.dice.below(self.setup.compute_nodes));
+        (self.memory_nodes().iter().map(|member| member.machine).collect(), fleet)
+    }
+
+    async fn serves_across(&self, sides: &[Side]) -> Result<(), String> {
+        let dice = &self.world.dice;
+        let (splits_the_fleet, pool) = (!dice.one_in(4), self.open_pool().await?);
+        self.split(sides, splits_the_fleet);
+        let mut gateways = Vec::new();
+        for group in self.watched_groups().into_iter().filter(|_| dice.one_in(4)) {
+            let home = pool.home(pool.partition_of(key_slot(&self.workload.groups[group].key(0))));
+            let machine = self.memory_nodes()[usize::from(home.0)].machine;
+            if let Some(near) = sides.iter().find(|side| side.members.contains(&machine)) {
+                let far = sides.iter().find(|&side| side != near).expect("a split has two sides");
+                gateways.push(self.serves_any_key(group, home, near, far));
+            }
+        }
+        try_join(self.keeps_serving(), try_join_all(gateways)).await.map(drop)
+    }
+
+    /// The any-key port serves a key on its home's side, and elsewhere says which memory node is missing.
+    async fn serves_any_key(
+        &self,
+        group: usize,
+        home: MemberId,
+        near: &Side,
+        far: &Side,
+    ) -> Result<(), String> {
+        let client = |side: &Side, patience| {
+            let gateway = Some(format!("{}{}", side.fleet[0].ip(), Client::ANY_KEY_PORT));
+            Client::new(
+                self.workload.clone(),
+                Habits { any_key: true, gateway, patience, ..Habits::default() },
+            )
+        };
+        let is_told = async {
+            sleep(SERVICE_DEADLINE).await;
+            let mut client = client(far, SERVICE_DEADLINE);
+            let is_served = client.attempt(self.workload.read(group, 0)).await;
+            // A node that has no memory node to serve may turn all its clients away instead.
+            let is_turned_away = far.members.is_empty() && !client.last_failure.contains("timed out");
+            match is_served || is_turned_away || client.last_failure.contains(&format!("memory node {home} "))
+            {
+                true => Ok(()),
+                false => Err(format!("the error did not name memory node {home}: {}", client.last_failure)),
+            }
+        };
+        let served = try_join(self.keeps_answering(client(near, Habits::default().patience), group), is_told);
+        served.await.map(drop).map_err(|failure| format!("on the any-key port, {failure}"))
+    }
+
+    fn split(&self, sides: &[Side], splits_the_fleet: bool) {
+        let world = &self.world;
+        world.note(format_args!("SPLIT: {sides:?}, the fleet too {splits_the_fleet}"));
+        for near in sides {
+            for far in sides.iter().filter(|&far| far != near) {
+                for &other in far.members.iter().chain(far.fleet.iter().filter(|_| splits_the_fleet)) {
+                    for &node in &near.fleet {
+                        world.network.cut(world, node, other, SPAN + SERVICE_DEADLINE);
+                        world.network.cut(world, other, node, SPAN + SERVICE_DEADLINE);
+                    }
+                }
+            }
+        }
+    }
+
+    fn watched_groups(&self) -> Vec<usize> {
+        self.one_in_each_partition(0..self.setup.busy_groups)
+    }
+
+    /// Each partition has a cluster client of its own.
+    async fn keeps_serving(&self) -> Result<(), String> {
+        let client =
+            || Client::new(self.workload.clone(), Habits { asks_in_turn: true, ..Habits::default() });
+        let watches = self.watched_groups().into_iter().map(|group| self.keeps_answering(client(), group));
+        try_join_all(watches).await.map(drop)
+    }
+
+    /// The client reads and then writes, again and again.
+    async fn keeps_answering(&self, mut client: Client, group: usize) -> Result<(), String> {
+        let (world, end) = (&self.world, self.world.now() + SPAN);
+        client.fetch_map().await;
+        while world.now() < end {
+            let began = world.now();
+            client.insist(began + SERVICE_DEADLINE, || self.workload.read(group, 0)).await?;
+            client.insist(began + SERVICE_DEADLINE, || self.workload.write(group, 0)).await?;
+            self.slowest_recovery.update(|slowest| slowest.max(world.now() - began));
+            sleep(PAUSE).await;
+        }
+        Ok(())
     }
 }

@@ -137,6 +137,7 @@ impl Cluster {
             Theme::Flapping => self.serves_while_links_flap().await?,
             Theme::Lossy => self.serves_while_packets_are_lost().await?,
             Theme::Split | Theme::SharedHome => self.serves_while_split().await?,
+            Theme::LoneHome => self.serves_while_a_side_has_no_keeper().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }
         self.calm();
@@ -147,13 +148,8 @@ impl Cluster {
             self.calm();
         }
         let lost = match self.setup.theme {
-            Theme::Plain
-            | Theme::FullPool
-            | Theme::Flapping
-            | Theme::Lossy
-            | Theme::Split
-            | Theme::SharedHome => Vec::new(),
-            _ => self.damage_a_disk().await,
+            Theme::FlippedBits | Theme::OldDisk | Theme::EmptyDisk => self.damage_a_disk().await,
+            _ => Vec::new(),
         };
         shift.set(false);
         while Rc::strong_count(&shift) > 1 {
@@ -200,7 +196,7 @@ impl Cluster {
             reads_percent: dice.pick(self.setup.reads_percents),
             stubborn: dice.one_in(self.setup.stubborn_odds),
             any_key: dice.one_in(self.setup.any_key_odds),
-            asks_in_turn: false,
+            ..Habits::default()
         };
         let (machine, busy_groups) = (self.new_machine(), self.setup.busy_groups as u64);
         let (world, mut client) = (self.world.clone(), Client::new(self.workload.clone(), habits));

@@ -58,6 +58,10 @@ pub enum Recipe {
     Split,
     /// The same, but both sides reach a home that keeps no board, and is nobody's outpost
     SharedHome,
+    /// The same, but that home is an outpost
+    SharedOutpost,
+    /// The network splits up to four ways for 25 s, and one side has compute nodes but no keeper
+    LoneHome,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -186,6 +190,14 @@ impl Recipe {
                 (setup.theme, setup.members, setup.pool.cells) = (Theme::SharedHome, 4, Some(256));
                 // `init` writes the board at once.
                 setup.journal_bytes = 512 << 10;
+            }
+            Recipe::SharedOutpost => {
+                Recipe::SharedHome.apply(setup);
+                setup.pool.cells = Some(64);
+            }
+            Recipe::LoneHome => {
+                Recipe::Split.apply(setup);
+                (setup.theme, setup.members) = (Theme::LoneHome, 4 + setup.members % 2);
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {

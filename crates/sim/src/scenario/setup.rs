@@ -36,6 +36,8 @@ pub enum Theme {
     Split,
     /// A split that spares the links to one memory node.
     SharedHome,
+    /// A split that leaves one side without a keeper.
+    LoneHome,
 }
 
 #[derive(Clone, Debug)]

@@ -30,6 +30,8 @@ pub struct Habits {
     pub stubborn: bool,
     /// Uses the port that serves any key.
     pub any_key: bool,
+    /// Uses that port at this address only.
+    pub gateway: Option<String>,
     /// Fetches each slot map from the next node, and not from any.
     pub asks_in_turn: bool,
 }
@@ -43,6 +45,7 @@ impl Default for Habits {
             reads_percent: 0,
             stubborn: false,
             any_key: false,
+            gateway: None,
             asks_in_turn: false,
         }
     }
@@ -146,7 +149,8 @@ impl Client {
         let slot = key_slot(&self.workload.groups[group].key(0));
         if !self.map.iter().any(|(slots, _)| slots.contains(&slot)) {
             let port = if self.habits.any_key { Client::ANY_KEY_PORT } else { Client::PORT };
-            let address = self.any_address().replace(Client::PORT, port);
+            let gateway = self.habits.gateway.clone();
+            let address = gateway.unwrap_or_else(|| self.any_address().replace(Client::PORT, port));
             self.map.push((0..=u16::MAX, address));
         }
         self.map.iter().find(|(slots, _)| slots.contains(&slot)).expect("just added").1.clone()
