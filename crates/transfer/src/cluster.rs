@@ -1,55 +1,20 @@
 //! A cluster client for commands that are safe to repeat.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tenure_host::host_and_port;
 use tenure_resp::Value;
 
 use crate::connection::{Connection, Endpoint, printable};
+use crate::slot_map::SlotMap;
 
 /// How long one batch is retried.
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRIED_ERRORS: [&[u8]; 4] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING"];
-
-/// Each range's first slot, and its owner's address.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) struct SlotMap(BTreeMap<u16, String>);
-
-impl SlotMap {
-    pub fn fetch(connection: &mut Connection, asked: &str) -> Result<SlotMap> {
-        let reply = connection.call(&["CLUSTER", "SLOTS"])?;
-        let ranges = reply
-            .as_array()
-            .and_then(|ranges| ranges.iter().map(|range| parse_range(range, asked)).collect());
-        let map = SlotMap(ranges.with_context(|| format!("{asked} sent a malformed slot map"))?);
-        ensure!(map.0.contains_key(&0), "the cluster at {asked} is not ready: it does not serve every slot");
-        Ok(map)
-    }
-
-    pub fn nodes(&self) -> BTreeSet<&str> {
-        self.0.values().map(String::as_str).collect()
-    }
-
-    fn owner(&self, slot: u16) -> &str {
-        self.0.range(..=slot).next_back().expect("a range starts at slot 0").1
-    }
-}
-
-fn parse_range(range: &Value, asked: &str) -> Option<(u16, String)> {
-    let [Value::Integer(first), _, Value::Array(node), ..] = range.as_array()? else { return None };
-    let [host, Value::Integer(port), ..] = &node[..] else { return None };
-    let host = match host.as_text().unwrap_or_default() {
-        "" => host_and_port(asked)?.0,
-        host => host,
-    };
-    let address = if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
-    Some((u16::try_from(*first).ok()?, printable(address.as_bytes())))
-}
 
 pub(crate) struct Cluster {
     seed: Endpoint,

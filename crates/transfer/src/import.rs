@@ -10,12 +10,13 @@ use bytes::Bytes;
 use tenure_tls::Trust;
 use tenure_verbs::read_password;
 
-use crate::cluster::{Cluster, SlotMap};
+use crate::cluster::Cluster;
 use crate::connection::{Connection, Endpoint};
 use crate::destination::{Loader, open_destination};
 use crate::listing::{Job, list_ahead};
 use crate::options::Options;
 use crate::pace::{Batcher, Pace};
+use crate::slot_map::SlotMap;
 use crate::source::Source;
 use crate::workers::run_jobs;
 

@@ -14,5 +14,6 @@ mod options;
 mod pace;
 mod record;
 pub mod restore;
+mod slot_map;
 mod source;
 mod workers;
