@@ -69,13 +69,8 @@ impl Plan {
         let end = warmup + duration * Micros::from(args.schedule.repeat);
         ensure!(duration > 0 && duration % SECOND == 0, "--duration must be a whole number of seconds");
         ensure!(end <= LONGEST_RUN, "a run can last an hour at most");
-        let rounds = (0..args.schedule.repeat).map(|round| warmup + duration * Micros::from(round));
 
-        let script = script(args, &preset, duration, seed)?;
-        let events = rounds
-            .clone()
-            .flat_map(|start| script.iter().map(move |event| Event { at: start + event.at, ..*event }));
-        let events: Vec<_> = events.collect();
+        let events = events(args, &preset, duration, seed)?;
         let mix = mix(args, &preset, &events)?;
         let keys = keys(args, &preset, &mix)?;
         let value_size = args.traffic.value_size;
@@ -102,14 +97,7 @@ impl Plan {
             Some(total) => {
                 Pace::Closed { outstanding: (total as usize).div_ceil(threads * keys.part.count as usize) }
             }
-            None => {
-                let Profile(points) =
-                    args.schedule.profile.clone().unwrap_or_else(|| preset.profile(duration));
-                ensure!(points.iter().all(|point| point.0 <= duration), "--profile goes on after --duration");
-                let points =
-                    rounds.flat_map(|start| points.iter().map(move |&(at, share)| (start + at, share)));
-                Pace::Open { peak, profile: Profile(points.collect()) }
-            }
+            None => Pace::Open { peak, profile: profile(args, &preset, duration)? },
         };
         if args.workload != Workload::Load {
             check_room_for_history(pace.expected_records(&keys, &mix, end))?;
@@ -159,7 +147,19 @@ fn check_room_for_history(records: usize) -> Result<()> {
     Ok(())
 }
 
-fn script(args: &Args, preset: &Preset, duration: Micros, seed: u64) -> Result<Vec<Event>> {
+/// When each repetition starts.
+fn rounds(args: &Args, duration: Micros) -> impl Iterator<Item = Micros> {
+    (0..args.schedule.repeat).map(move |round| args.schedule.warmup + duration * Micros::from(round))
+}
+
+fn profile(args: &Args, preset: &Preset, duration: Micros) -> Result<Profile> {
+    let Profile(points) = args.schedule.profile.clone().unwrap_or_else(|| preset.profile(duration));
+    ensure!(points.iter().all(|point| point.0 <= duration), "--profile goes on after --duration");
+    let round = |start| points.iter().map(move |&(at, share)| (start + at, share));
+    Ok(Profile(rounds(args, duration).flat_map(round).collect()))
+}
+
+fn events(args: &Args, preset: &Preset, duration: Micros, seed: u64) -> Result<Vec<Event>> {
     let faults = !args.schedule.no_faults;
     let mut events = match &args.schedule.events {
         Some(script) => script.0.clone(),
@@ -168,7 +168,8 @@ fn script(args: &Args, preset: &Preset, duration: Micros, seed: u64) -> Result<V
     events.retain(|event| faults || !event.action.is_fault());
     events.sort_by_key(|event| event.at);
     ensure!(events.iter().all(|event| event.at < duration), "an event comes after the end of --duration");
-    Ok(events)
+    let round = |start| events.iter().map(move |event| Event { at: start + event.at, ..*event });
+    Ok(rounds(args, duration).flat_map(round).collect())
 }
 
 fn mix(args: &Args, preset: &Preset, events: &[Event]) -> Result<Mix> {
