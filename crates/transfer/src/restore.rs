@@ -30,6 +30,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let unusable = || format!("cannot restore {}", args.file.display());
     let mut file = File::open(&args.file).with_context(unusable)?;
+    if !args.check {
+        file.rewind().context("it is read twice, so it cannot be a pipe").with_context(unusable)?;
+    }
     // The destination is looked at first, because checking a large file takes a while.
     let cluster = if args.check { None } else { Some(open_destination(&args.options, args.overwrite)?) };
     let keys = check(&file).with_context(unusable)?;

@@ -81,6 +81,8 @@ fn nothing_is_overwritten_unasked_or_from_a_bad_file() {
         fs::write(cluster.directory.path().join("bad"), bytes).unwrap();
         assert_ends(&cluster.run(&["restore", "bad", "--overwrite"]), 1, message);
     }
+    let mut piped = cluster.command(&["restore", "/dev/stdin", "--overwrite"]);
+    assert_ends(&piped.stdin(Stdio::piped()).output().unwrap(), 1, "cannot be a pipe");
     assert_eq!(connection.say("GET trip"), Value::Bulk("new".into()));
 
     assert_ends(&cluster.run(&["restore", "saved", "--overwrite"]), 0, "Restored 1 keys");
