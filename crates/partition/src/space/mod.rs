@@ -128,21 +128,17 @@ impl Space {
         self.full.get()
     }
 
-    /// The home first while it has room, then the others, emptiest first.
+    /// The home first while it has room, then the others, emptiest first. Those that have yet to be sampled tie, and
+    /// then the newest goes first: members are added when the older ones fill.
     fn preferred_members(&self, claimant: Claimant) -> Vec<MemberId> {
         let home = self.segments.pool.home(claimant.partition);
         let mut members = self.segments.pool.members();
         let preference = |&member: &MemberId| match self.free_share(member) {
-            free if member == home => {
-                if free < CROWDED {
-                    PLENTY
-                } else {
-                    f32::INFINITY
-                }
-            }
-            free => free,
+            free if member != home => free,
+            free if free < CROWDED => PLENTY,
+            _ => f32::INFINITY,
         };
-        members.sort_by(|left, right| preference(right).total_cmp(&preference(left)));
+        members.sort_by(|left, right| preference(right).total_cmp(&preference(left)).then(right.cmp(left)));
         members
     }
 
@@ -241,5 +237,38 @@ impl Space {
             }
         });
         timeout(CLAIM_PATIENCE, receiver).await?.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_host::os::block_on;
+    use tenure_memory::testing::TestNode;
+    use tenure_pool::{Options, Pool, add_member, init};
+    use tenure_verbs::Secrets;
+
+    use super::testing::CLAIMANT;
+    use super::*;
+    use crate::format_member;
+
+    #[test]
+    fn a_new_worker_spills_to_the_member_that_was_added() {
+        let nodes = [(); 3].map(|()| TestNode::start(16 << 20));
+        let (addresses, secrets) =
+            (nodes.each_ref().map(|node| node.address().to_string()), Secrets::default());
+        let test = async move {
+            let founders = &addresses[..2];
+            init(founders, &secrets, &Options::default(), format_member).await.unwrap();
+            let pool = Pool::open(founders, &secrets).await.unwrap();
+            let added = add_member(&pool, &addresses[2], format_member).await.unwrap();
+            let space = Space::start(Rc::new(Segments::new(pool.clone())));
+            space
+                .knowledge(pool.home(CLAIMANT.partition))
+                .exhausted_at
+                .set(Some(now() + Duration::from_secs(60)));
+            let claimed = space.claim_anywhere(CLAIMANT, 1).await;
+            assert_eq!(claimed[0].cursor().segment.member, added);
+        };
+        block_on(test).unwrap();
     }
 }
