@@ -12,6 +12,7 @@ use tenure_pool::{Lane, Leases, MemberId, Pool, ROOT_BYTES};
 use crate::board::heartbeat::Heartbeat;
 use crate::board::report::LIST_LIMIT;
 use crate::plan::log::PlanLog;
+use crate::second_opinion::SecondOpinion;
 use crate::split::{self, FarSide, Lookout};
 use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub ticker: Ticker,
     pub heartbeat: Rc<Heartbeat>,
     pub log: PlanLog,
+    pub second_opinion: SecondOpinion,
     /// The homes of the partitions that the plan gives this worker.
     pub needed_homes: RefCell<BTreeSet<MemberId>>,
     pub disputed: RefCell<BTreeSet<PartitionId>>,
@@ -147,6 +149,7 @@ impl Control {
             pool,
             leases,
             ticker,
+            second_opinion: SecondOpinion::default(),
             needed_homes: RefCell::default(),
             disputed: RefCell::default(),
             wanted: RefCell::default(),

@@ -201,7 +201,12 @@ impl Follower {
 
     async fn feel(&self, pulse: &Pulse, member: MemberId) -> Result<bool, PoolError> {
         let Some(planner) = self.shared.log.view().plan.planner else { return Ok(false) };
-        Ok(pulse.observe(planner, board::read_one(&self.shared.pool, member, planner.cell).await?.mark()))
+        Ok(pulse.observe(planner, self.read_planners_mark(member, planner).await?))
+    }
+
+    async fn read_planners_mark(&self, member: MemberId, planner: Seat) -> Result<Mark, PoolError> {
+        let cell = board::read_one(&self.shared.pool, member, planner.cell).await?;
+        Ok(self.shared.second_opinion.note_planners_cell(cell))
     }
 
     async fn visit(self: Rc<Self>, member: MemberId, reads_plan: bool) -> Result<(), PoolError> {
@@ -258,7 +263,8 @@ impl Follower {
         let (view, heartbeat) = (self.shared.log.view(), &self.shared.heartbeat);
         let Some(planner) = view.plan.planner else {
             let abstaining = self.last_in_office.get().is_some_and(|then| then.elapsed() < ABSTENTION);
-            return Ok((!abstaining).then_some(Vacancy::NoPlanner));
+            let defers = self.shared.second_opinion.defers(&heartbeat.report.borrow());
+            return Ok((!abstaining && !defers).then_some(Vacancy::NoPlanner));
         };
         if view.planner().is_some_and(|worker| worker.identity.node == self.shared.node) {
             self.last_in_office.set(Some(now()));
@@ -274,7 +280,7 @@ impl Follower {
         let suspected = view.planner().is_some_and(|worker| self.shared.suspects(worker.identity.node));
         let limit = fatal_silence(suspected, latest().is_strained(heartbeat.time()));
         let witnessed = heartbeat.witness(member, latest().silence_until(heartbeat.time()) >= limit).await;
-        let mark = board::read_one(&self.shared.pool, member, planner.cell).await?.mark();
+        let mark = self.read_planners_mark(member, planner).await?;
         if mark.generation > planner.generation {
             return Ok(Some(Vacancy::Departed));
         }

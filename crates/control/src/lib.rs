@@ -19,6 +19,7 @@ mod meter;
 mod plan;
 mod planner;
 mod reach;
+mod second_opinion;
 mod split;
 mod stalls;
 mod steward;

@@ -23,6 +23,8 @@ const LANES: [Lane; 3] = [Lane::Request, Lane::Lease, Lane::Control];
 const SILENT_BEATS: u8 = 2;
 /// A memory node may stop reading a link that has sent it much, and then says so only with its heartbeats.
 const LADEN_SILENT_BEATS: u8 = 9;
+/// A member that is tested for the planner's sake is reported as sound only after this many beats.
+const VOUCHING_BEATS: u8 = 4;
 
 #[derive(Default)]
 struct LaneWatch {
@@ -34,7 +36,7 @@ struct LaneWatch {
 
 impl LaneWatch {
     /// Called at each beat. Returns how many beats have newly proved to be lost.
-    fn look(&mut self, pool: &Pool, member: MemberId, lane: Lane, is_doubted: bool) -> u8 {
+    fn look(&mut self, pool: &Pool, member: MemberId, lane: Lane, is_doubted: bool, is_asked: bool) -> u8 {
         let link = pool.live_link(member, lane);
         let received_bytes = link.as_ref().map(Link::received_bytes);
         let is_quiet =
@@ -42,9 +44,8 @@ impl LaneWatch {
         let is_laden = link.as_ref().is_some_and(Link::is_laden);
         self.silent_beats =
             if is_quiet && self.is_sounding.get() { self.silent_beats.saturating_add(1) } else { 0 };
-        if let Some(link) = link.filter(|link| is_quiet && (is_doubted || link.is_owed_replies()))
-            && !self.is_sounding.replace(true)
-        {
+        let is_due = is_asked || link.as_ref().is_some_and(|link| is_doubted || link.is_owed_replies());
+        if is_quiet && is_due && !self.is_sounding.replace(true) {
             let (pool, is_sounding) = (pool.clone(), self.is_sounding.clone());
             spawn(async move {
                 sound(&pool, member, lane, link).await;
@@ -60,10 +61,13 @@ impl LaneWatch {
 }
 
 /// Ends when the lane answers, or is closed from the other end. One that is lost to silence must be remade.
-async fn sound(pool: &Pool, member: MemberId, lane: Lane, link: Link) {
-    if link.read(0, 1).await == Err(LinkLost::Silent) {
-        while pool.link(member, lane).await.is_err_and(|error| !error.is_permanent()) {}
+async fn sound(pool: &Pool, member: MemberId, lane: Lane, link: Option<Link>) {
+    if let Some(link) = link
+        && link.read(0, 1).await != Err(LinkLost::Silent)
+    {
+        return;
     }
+    while pool.link(member, lane).await.is_err_and(|error| !error.is_permanent()) {}
 }
 
 #[derive(Default)]
@@ -71,16 +75,27 @@ struct MemberWatch {
     lanes: [LaneWatch; LANES.len()],
     level: StallLevel,
     calm_beats: u8,
+    /// For how long the planner has wanted this worker's opinion of the member.
+    asked_beats: u8,
 }
 
 impl MemberWatch {
     /// A member is tested for as long as its level lasts, so that the level outlives the partitions there.
-    fn look(&mut self, pool: &Pool, member: MemberId) {
+    fn look(&mut self, pool: &Pool, member: MemberId, is_asked: bool) {
+        self.asked_beats = if is_asked { self.asked_beats.saturating_add(1) } else { 0 };
         let is_doubted = self.level != StallLevel::NONE;
         let lanes = self.lanes.iter_mut().zip(LANES);
-        let lost_beats = lanes.map(|(watch, lane)| watch.look(pool, member, lane, is_doubted)).max();
+        let lost_beats = lanes
+            .map(|(watch, lane)| {
+                watch.look(pool, member, lane, is_doubted, is_asked && lane == Lane::Control)
+            })
+            .max();
         self.calm_beats = if lost_beats > Some(0) { 0 } else { self.calm_beats.saturating_add(1) };
         self.level = self.level.after_a_beat(lost_beats.unwrap_or(0));
+    }
+
+    fn is_reported(&self) -> bool {
+        self.level != StallLevel::NONE || self.asked_beats > VOUCHING_BEATS
     }
 }
 
@@ -88,11 +103,14 @@ pub async fn measure_stalls(shared: Rc<Shared>, holder: Rc<impl Holder>) {
     let (pool, mut watches) = (&shared.pool, BTreeMap::<MemberId, MemberWatch>::new());
     while !shared.heartbeat.is_retired() {
         shared.ticker.next(BEAT).await;
+        let asked = shared.second_opinion.wanted_of(&shared.heartbeat.report.borrow());
+        let asking = shared.second_opinion.asking_about();
         for member in pool.members() {
-            watches.entry(member).or_default().look(pool, member);
+            watches.entry(member).or_default().look(pool, member, asked.or(asking) == Some(member));
         }
-        let mut troubled =
-            Vec::from_iter(watches.iter().filter(|(_, watch)| watch.level != StallLevel::NONE));
+        let mut troubled = Vec::from_iter(
+            watches.iter().filter(|&(&member, watch)| watch.is_reported() || asking == Some(member)),
+        );
         troubled.sort_by_key(|(_, watch)| std::cmp::Reverse(watch.level));
         let stall = |home: MemberId, (member, watch): &(&MemberId, &MemberWatch)| Stall {
             home: home.0,

@@ -101,7 +101,8 @@ impl Os {
         // Where BBR is the default, it paces bursts by a timer. Reno is the one that every kernel allows.
         socket.set_tcp_congestion(b"reno")?;
         // With few packets in flight, the first six retransmissions come at equal gaps, and not at doubling ones.
-        socket.set_tcp_thin_linear_timeouts(true)?;
+        // That is only tuning, so a kernel that lacks it will do.
+        _ = socket.set_tcp_thin_linear_timeouts(true);
         // Otherwise an idle connection to a machine that lost power would stay open for ever.
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
         let mut sockets = self.sockets.borrow_mut();

@@ -54,7 +54,8 @@ impl StallLevel {
     }
 }
 
-/// This worker's partitions of `home` need `member`, and its links there have stalled.
+/// This worker's partitions of `home` need `member`, and its links there have stalled. With no level, it is
+/// testing the member for the planner, and finds it sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stall {
     pub home: u16,

@@ -246,10 +246,13 @@ impl Planner {
         self.quarantine.review(census.reports().map(|(_, report)| report), witness, self.common_level, now());
         let nodes = BTreeSet::from_iter(census.reports().map(|(_, report)| report.identity.node)).len();
         let stalling = self.quarantine.cuts(nodes, &self.shared.pool.members());
-        let mut fleet = fleet_without(&workers, &(&cuts | &stalling));
+        self.shared.second_opinion.ask_about(self.quarantine.members().first().copied());
+        let mut fleet = fleet_without(&workers, &(&cuts | &stalling), &self.quarantine.doubted(nodes));
         // A node whose links stall is better than none.
-        if fleet.receivers().is_empty() {
-            fleet = fleet_without(&workers, &cuts);
+        for cuts in [&(&cuts | &stalling), &cuts] {
+            if fleet.receivers().is_empty() {
+                fleet = fleet_without(&workers, cuts, &BTreeSet::new());
+            }
         }
         if fleet != self.fleet {
             (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
@@ -288,10 +291,14 @@ impl Planner {
 }
 
 /// A node's workers share its network, so if one is cut off from a home, none of them should be the heir.
-fn fleet_without(workers: &Workers, cuts: &BTreeSet<(NodeId, MemberId)>) -> Fleet {
+fn fleet_without(
+    workers: &Workers,
+    cuts: &BTreeSet<(NodeId, MemberId)>,
+    doubted: &BTreeSet<NodeId>,
+) -> Fleet {
     let cuts = cuts.iter().flat_map(|&(node, home)| {
         let cells = workers.iter().filter(move |(_, worker)| worker.identity.node == node);
         cells.map(move |(&cell, _)| (cell, home))
     });
-    Fleet::new(workers, cuts.collect())
+    Fleet::with_doubts(workers, cuts.collect(), |worker| doubted.contains(&worker.identity.node))
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks};
 use tenure_pool::MemberId;
 
+use super::CUT_OFF;
 use crate::board::report::StallLevel;
 use crate::ticker::BEAT;
 use crate::{NodeId, Report};
@@ -26,7 +27,8 @@ pub fn are_enough(some: usize, all: usize) -> bool {
 }
 
 /// How badly even the best nodes stall, each at its worst link. That much is down to load, or to a fault that no
-/// takeover would escape, so it is held against nobody. Members that are `down` say nothing about any node.
+/// takeover would escape, so it is held against nobody. Members that are `down` say nothing about any node. Nor do
+/// stalls that ended [`CUT_OFF`] ago, so a member's past pause delays no verdict.
 pub fn common_level<'a>(
     reports: impl Iterator<Item = &'a Report>,
     down: impl Fn(MemberId) -> bool,
@@ -34,7 +36,10 @@ pub fn common_level<'a>(
     let mut nodes = BTreeMap::<NodeId, StallLevel>::new();
     for report in reports {
         let worst = nodes.entry(report.identity.node).or_default();
-        let stalls = report.stalls.iter().filter(|stall| !down(MemberId(stall.member)));
+        let stalls = report
+            .stalls
+            .iter()
+            .filter(|stall| BEAT * stall.calm_beats.into() < CUT_OFF && !down(MemberId(stall.member)));
         *worst = stalls.map(|stall| stall.level).fold(*worst, StallLevel::max);
     }
     let mut levels = Vec::from_iter(nodes.into_values());
@@ -53,6 +58,8 @@ pub struct Witness {
 pub struct Quarantine {
     /// The homes whose partitions a node has lost because of each member.
     homes: BTreeMap<(NodeId, MemberId), BTreeSet<MemberId>>,
+    /// The links that stall more than is common, however little.
+    troubled: BTreeSet<(NodeId, MemberId)>,
 }
 
 impl Quarantine {
@@ -63,11 +70,11 @@ impl Quarantine {
         common: StallLevel,
         now: Instant,
     ) {
-        let mut troubled = BTreeSet::new();
+        self.troubled.clear();
         for report in reports {
             for stall in report.stalls.iter().filter(|stall| stall.level > common) {
                 let member = MemberId(stall.member);
-                troubled.insert((report.identity.node, member));
+                self.troubled.insert((report.identity.node, member));
                 let is_its_own = witness(member).is_some_and(|witness| {
                     now - witness.since > REPORTING_LAG + BEAT * stall.calm_beats.into()
                         && stall.level.stands_out_from(witness.level.max(common))
@@ -77,7 +84,7 @@ impl Quarantine {
                 }
             }
         }
-        self.homes.retain(|link, _| troubled.contains(link));
+        self.homes.retain(|link, _| self.troubled.contains(link));
     }
 
     fn admit(&mut self, report: &Report, member: MemberId, home: MemberId) {
@@ -91,6 +98,20 @@ impl Quarantine {
             BTreeSet::new()
         });
         homes.insert(home);
+    }
+
+    /// The members at which some node is held.
+    pub fn members(&self) -> BTreeSet<MemberId> {
+        self.homes.keys().map(|&(_, member)| member).collect()
+    }
+
+    /// The nodes that stall at all where another is held. They may share its fault, and then a client would wait
+    /// for two verdicts, so they are no heirs. None if too few of the `nodes` would be left.
+    pub fn doubted(&self, nodes: usize) -> BTreeSet<NodeId> {
+        let members = self.members();
+        let links = self.troubled.iter().filter(|(_, member)| members.contains(member));
+        let doubted = BTreeSet::from_iter(links.map(|&(node, _)| node));
+        if are_enough(nodes - doubted.len(), nodes) { doubted } else { BTreeSet::new() }
     }
 
     /// Each node, and a home that it should not serve. None if too few of the `nodes` would be left.
@@ -166,11 +187,24 @@ mod tests {
     }
 
     #[test]
+    fn a_slight_stall_is_doubted_only_where_another_node_is_held() {
+        let doubted = |worst| {
+            let quarantine = &mut Quarantine::default();
+            cuts(quarantine, &[report(1, &[2], worst), report(2, &[2], 2), report(3, &[0], 2)], 1000, 0);
+            quarantine.doubted(4).len()
+        };
+        assert_eq!((doubted(5), doubted(6)), (0, 2));
+    }
+
+    #[test]
     fn the_common_level_is_that_of_the_best_quarter_at_members_that_are_up() {
         let fleet = |calm| Vec::from_iter((0..96).map(|cell| report(cell, &[2], 9 * u8::from(cell >= calm))));
         assert_eq!(common_level(fleet(24).iter(), |_| false), StallLevel::NONE);
         assert_eq!(common_level(fleet(23).iter(), |_| false), level(9));
         assert_eq!(common_level(fleet(0).iter(), |member| member == MemberId(2)), StallLevel::NONE);
+        let mut fading = fleet(0);
+        fading.iter_mut().for_each(|report| report.stalls[0].calm_beats = 7);
+        assert_eq!(common_level(fading.iter(), |_| false), StallLevel::NONE);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use tenure_pool::MemberId;
 
 use super::quarantine::are_enough;
 use super::{CUT_OFF, Planner};
-use crate::{Report, Stall, StallLevel, State};
+use crate::{NodeId, Report, Stall, StallLevel, State};
 
 impl Planner {
     /// A planner that cannot read roots which others can is blind, and should resign. So should one whose own
@@ -61,7 +61,7 @@ impl Planner {
         }
     }
 
-    /// Whether this worker's links to `home` stall, and those of enough other nodes that use it do not.
+    /// Whether this worker's links to `home` stall, and those of enough other nodes that use or test it do not.
     fn stalls_alone(&self, home: MemberId) -> bool {
         let stall = self.shared.heartbeat.report.borrow().stall(home);
         let Some(Stall { level, .. }) = stall.filter(|stall| stall.is_recent()) else { return false };
@@ -74,14 +74,16 @@ impl Planner {
         let (own, others): (Vec<_>, Vec<_>) = census
             .recent_reports(self.shared.heartbeat.time())
             .partition(|(_, report)| report.identity.node == self.shared.node);
-        let users = others.iter().filter_map(|(cell, report)| {
-            Some(report.stall_level(home)).filter(|&level| level != StallLevel::NONE || owners.contains(cell))
-        });
-        match users.partition::<Vec<_>, _>(|&other| level.stands_out_from(other)) {
-            (better, alike) if better.is_empty() && alike.is_empty() => {
-                !others.is_empty() && own.iter().any(|(cell, _)| owners.contains(cell))
+        let mut users = BTreeMap::<NodeId, StallLevel>::new();
+        for &(cell, report) in &others {
+            if owners.contains(&cell) || report.stall(home).is_some() {
+                let worst = users.entry(report.identity.node).or_default();
+                *worst = report.stall_level(home).max(*worst);
             }
-            (better, alike) => are_enough(better.len(), better.len() + alike.len()),
         }
+        if users.is_empty() {
+            return !others.is_empty() && own.iter().any(|(cell, _)| owners.contains(cell));
+        }
+        are_enough(users.values().filter(|&&other| level.stands_out_from(other)).count(), users.len())
     }
 }

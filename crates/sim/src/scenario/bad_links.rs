@@ -32,10 +32,7 @@ impl Cluster {
         let (world, dice) = (&self.world, &self.world.dice);
         sleep(PRELUDE).await;
         let node = dice.pick(&self.compute_nodes()).process.clone();
-        let mut members: Vec<_> = self.memory_nodes().iter().map(|member| member.machine).collect();
-        if dice.one_in(2) {
-            members = vec![dice.pick(&members)];
-        }
+        let members = self.one_member_or_all();
         let (down_ms, up_ms) =
             (dice.pick(&[20, 100, 300, 500, 500, 1000, 2000]), dice.pick(&[50, 200, 500, 500, 1500]));
         let (is_regular, backs_off) = (dice.one_in(3), !dice.one_in(4));
@@ -62,7 +59,7 @@ impl Cluster {
             .map_err(|failure| format!("no service for 5 s while links flapped: {failure}"))
     }
 
-    /// Up to three compute nodes in four lose packets to and from the whole pool.
+    /// Up to three compute nodes in four lose packets to and from one memory node, or all.
     pub async fn serves_while_packets_are_lost(&self) -> Result<(), String> {
         let (world, dice) = (&self.world, &self.world.dice);
         sleep(PRELUDE).await;
@@ -71,11 +68,12 @@ impl Cluster {
         let most = nodes.len() * 3 / 4;
         nodes.truncate(if dice.one_in(3) { 1 + dice.below(most) } else { most });
         let loss_percent = dice.pick(&[5, 15, 15, 25]);
-        world.note(format_args!("LOSS: {loss_percent}% at {nodes:?}"));
-        for member in self.memory_nodes().iter() {
+        let members = self.one_member_or_all();
+        world.note(format_args!("LOSS: {loss_percent}% between {nodes:?} and {members:?}"));
+        for member in members {
             for &node in &nodes {
                 let link = BadLink { outages: Vec::new(), loss_percent, backs_off: true };
-                world.network.spoil(node, member.machine, link);
+                world.network.spoil(node, member, link);
             }
         }
         self.keeps_serving()
@@ -134,6 +132,11 @@ impl Cluster {
         served
             .map(drop)
             .map_err(|failure| format!("no service for 5 s while a side had no keeper: {failure}"))
+    }
+
+    fn one_member_or_all(&self) -> Vec<MachineId> {
+        let members = Vec::from_iter(self.memory_nodes().iter().map(|member| member.machine));
+        if self.world.dice.one_in(2) { vec![self.world.dice.pick(&members)] } else { members }
     }
 
     /// The memory nodes in order, and the compute nodes from any one on.

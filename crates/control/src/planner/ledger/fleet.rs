@@ -6,14 +6,14 @@ use tenure_pool::MemberId;
 
 use crate::plan::Workers;
 use crate::planner::balance::Bin;
-use crate::{CellId, State};
+use crate::{CellId, State, Worker};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Absent,
     Receiver(Bin),
     Leaver,
-    /// Keeps what it can serve, but is given nothing: it is joining, or cut off from a home.
+    /// Keeps what it can serve, but is given nothing: it is joining, doubted, or cut off from a home.
     Bystander,
 }
 
@@ -28,12 +28,21 @@ pub struct Fleet {
 impl Fleet {
     /// `cuts` are homes that a worker cannot reach though others can.
     pub fn new(workers: &Workers, cuts: BTreeSet<(CellId, MemberId)>) -> Fleet {
+        Fleet::with_doubts(workers, cuts, |_| false)
+    }
+
+    /// A worker that `is_doubted` keeps what it has, and is given nothing.
+    pub fn with_doubts(
+        workers: &Workers,
+        cuts: BTreeSet<(CellId, MemberId)>,
+        is_doubted: impl Fn(&Worker) -> bool,
+    ) -> Fleet {
         let mut fleet = Fleet { cuts, ..Fleet::default() };
         for (&cell, worker) in workers.iter().filter(|(_, worker)| worker.is_alive()) {
             let whole = fleet.cuts.range((cell, MemberId(0))..=(cell, MemberId(u16::MAX))).next().is_none();
             fleet.roles.resize(cell as usize, Role::Absent);
             fleet.roles.push(match worker.state {
-                State::Active if whole => {
+                State::Active if whole && !is_doubted(worker) => {
                     fleet.receivers.push(cell);
                     Role::Receiver(fleet.receivers.len() - 1)
                 }
