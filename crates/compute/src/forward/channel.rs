@@ -35,7 +35,7 @@ pub struct Channel {
     shut_out: RefCell<FxHashMap<PartitionId, u32>>,
     answers_received: Cell<u64>,
     /// Since when the other end has owed answers and given none, as of the last check.
-    pub(super) quiet_since: Cell<Option<Instant>>,
+    pub quiet_since: Cell<Option<Instant>>,
     closed: Cell<bool>,
     to_sibling: bool,
     /// Asks whoever dialled it to close it.

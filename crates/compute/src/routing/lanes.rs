@@ -230,9 +230,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
         }
     }
 
-    if now - stall.began >= DRAIN_PATIENCE {
-        stop_waiting_for_a_former_owner(worker, partition);
-    }
+    stop_waiting_for_a_former_owner(worker, partition, stall.began);
     let is_ready = lanes.with(partition, |lane| lane.in_flight == 0) && now >= stall.not_before;
     if !is_ready || !held.is_empty() && way_for(worker, partition).is_none() {
         lanes.stalls.borrow_mut().insert(partition, Stall { held, ..stall });
@@ -253,9 +251,11 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
 }
 
 /// One that is cut off from a memory node may take seconds to answer, and its heir's clients would wait too.
-fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId) {
+fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId, stalled_at: Instant) {
     let awaited = worker.lanes.with(partition, |lane| (lane.in_flight > 0).then(|| lane.way.clone()));
     if let Some(awaited @ Way::Through(channel)) = &awaited
+        && channel.quiet_since.get().map_or(stalled_at, |since| since.min(stalled_at)).elapsed()
+            >= DRAIN_PATIENCE
         && way_for(worker, partition).is_some_and(|way| !way.is(awaited))
     {
         channel.given_up.set(true);

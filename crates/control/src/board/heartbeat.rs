@@ -294,7 +294,9 @@ impl Heartbeat {
             return Ok(true);
         }
         let sent = self.time();
-        let new = BoardCell::encode(Mark { generation: seat.generation, beat }, Some(&self.report.borrow()));
+        // Beat 0 is no news to a planner. Workers that stand in for one go by the stamp.
+        let mark = Mark { generation: seat.generation, beat: if self.shuns(member) { 0 } else { beat } };
+        let new = BoardCell::encode(mark, Some(&self.report.borrow()));
         let landed = board::replace(&self.pool, member, seat.cell, &old, &new).await?;
         if landed {
             *written = Some((seat.cell, new));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use tenure_host::{Instant, hooks, now, spawn};
-use tenure_pool::{MemberId, Pool};
+use tenure_pool::{MemberId, Pool, PoolError};
 
 use super::flag::Flag;
 use super::stand_in::{Amendments, StandIn};
@@ -20,8 +20,8 @@ use crate::plan::Version;
 use crate::ticker::BEAT;
 use crate::{Holder, PartitionId, StallLevel, State, View, board};
 
-/// If a pool has more homes than this, a worker watches only those that it or its clients need.
-const FEW_HOMES: u32 = 12;
+/// A worker watches the homes that it or its clients need, and others until this many answer.
+const FEW_HOMES: usize = 8;
 /// A home is silent once it has answered nothing for this long, which is less than a client's usual time-out...
 const SILENCE: Duration = Duration::from_millis(700);
 /// ...and a read of its flag has been out for this long. One that refuses connections is down, not beyond a split.
@@ -82,6 +82,12 @@ struct Home {
     amendments: Amendments,
 }
 
+impl Home {
+    fn is_overdue(&self) -> bool {
+        self.unanswered_since.is_some_and(|since| since.elapsed() >= NO_REPLY)
+    }
+}
+
 #[derive(Default)]
 pub struct Lookout {
     homes: RefCell<BTreeMap<MemberId, Home>>,
@@ -119,23 +125,25 @@ impl Lookout {
     }
 }
 
-fn suspects_a_split(shared: &Shared) -> bool {
+fn a_keeper_stalls(shared: &Shared) -> bool {
     let report = shared.heartbeat.report.borrow();
-    let is_doubted =
-        |keeper| report.stall_level(keeper) != StallLevel::NONE || shared.pool.failure(keeper).is_some();
+    shared.pool.board_members().into_iter().any(|keeper| report.stall_level(keeper) != StallLevel::NONE)
+}
+
+fn suspects_a_split(shared: &Shared) -> bool {
     shared.heartbeat.has_no_keeper()
         || !shared.far_side.borrow().is_deserted()
-        || shared.pool.board_members().into_iter().any(is_doubted)
+        || a_keeper_stalls(shared)
+        || shared.pool.board_members().into_iter().any(|keeper| shared.pool.failure(keeper).is_some())
 }
 
 pub async fn look_out(shared: Rc<Shared>, holder: Rc<impl Holder>) {
-    let (homes, mut before) = (shared.pool.layout().founders, BTreeSet::new());
+    let mut before = BTreeSet::new();
     while !shared.heartbeat.is_retired() {
         shared.ticker.next(BEAT).await;
-        if homes <= FEW_HOMES {
-            (0..homes as u16).for_each(|home| watch(&shared, MemberId(home)));
-        } else {
+        if suspects_a_split(&shared) {
             shared.needed_homes.borrow().iter().for_each(|&home| watch(&shared, home));
+            explore(&shared);
         }
         // Twice in a row, because after this worker's own pause the answers may only be unread.
         let elsewhere = homes_elsewhere(&shared);
@@ -147,11 +155,26 @@ pub async fn look_out(shared: Rc<Shared>, holder: Rc<impl Holder>) {
     }
 }
 
-/// Those that are silent or ceded.
+/// A small side of a large pool may have none of the homes that its workers used. The search doubles as it fails.
+fn explore(shared: &Rc<Shared>) {
+    let unwatched: Vec<_> = {
+        let (homes, founders) = (shared.lookout.homes.borrow(), shared.pool.layout().founders);
+        let silent = homes.values().filter(|home| home.is_overdue()).count();
+        let missing = FEW_HOMES.saturating_sub(homes.len() - silent);
+        let first = shared.heartbeat.seat().map_or(0, |seat| seat.cell);
+        let ring = (first..first + founders).map(|turn| MemberId((turn % founders) as u16));
+        let count = if missing == 0 { 0 } else { missing.max(silent) };
+        ring.filter(|home| !homes.contains_key(home)).take(count).collect()
+    };
+    unwatched.into_iter().for_each(|home| watch(shared, home));
+}
+
+/// Those that are silent or ceded. A refused disk is neither, and its clients need to hear why.
 fn homes_elsewhere(shared: &Shared) -> BTreeSet<MemberId> {
     let is_elsewhere = |&(&member, home): &(&MemberId, &Home)| {
         home.flag.is_foreign()
-            || home.unanswered_since.is_some_and(|since| since.elapsed() >= NO_REPLY)
+            || home.is_overdue()
+                && !shared.pool.failure(member).is_some_and(|failure| failure.is_permanent())
                 && shared.pool.answered_at(member).is_none_or(|then| then.elapsed() >= SILENCE)
     };
     shared.lookout.homes.borrow().iter().filter(is_elsewhere).map(|(&member, _)| member).collect()
@@ -195,11 +218,12 @@ pub fn watch(shared: &Rc<Shared>, home: MemberId) {
 }
 
 async fn look(shared: &Shared, member: MemberId) {
-    let asked_at = now();
-    shared.lookout.with(member, |home| _ = home.unanswered_since.get_or_insert(asked_at));
+    shared.lookout.with(member, |home| _ = home.unanswered_since.get_or_insert(now()));
     let flag = Flag::read(&shared.pool, member).await;
+    let has_answered = flag.as_ref().err().is_none_or(PoolError::is_permanent);
     let stands_in = shared.lookout.with(member, |home| {
-        home.unanswered_since.take_if(|_| flag.is_ok() || asked_at.elapsed() < NO_REPLY);
+        // Once a link has been lost to silence, the network may fail new ones at once.
+        home.unanswered_since.take_if(|since| has_answered || since.elapsed() < NO_REPLY);
         match flag {
             Ok(flag) => home.flag.observe(flag, shared.log.view().plan.version),
             Err(_) => home.flag = FlagWatch::default(),
@@ -222,14 +246,21 @@ async fn stand_in(shared: &Shared, member: MemberId) -> Option<Amendments> {
     let (pool, lookout) = (&shared.pool, &shared.lookout);
     shared.heartbeat.beat_at(member, FATAL_SILENCE).await?;
     let homed = pool.homed_on(member);
-    let doubts = lookout.with(member, |home| home.stand_in.take_doubts(&homed, &shared.log.view().plan));
+    let doubts = lookout.with(member, |home| {
+        let plan = &shared.log.view().plan;
+        // Keepers that refuse connections are down for everyone, and owners of older releases do not beat here.
+        if a_keeper_stalls(shared) {
+            home.stand_in.watch_owners(&homed, plan);
+        }
+        home.stand_in.take_doubts(&homed, plan)
+    });
     let claims = join_all(doubts.iter().map(|&partition| shared.claim(partition))).await;
     let cells = lookout.with(member, |home| {
         for (partition, claim) in doubts.into_iter().zip(claims).filter_map(|(at, claim)| Some((at, claim?)))
         {
             home.stand_in.note_root(partition, claim, pool.layout().cells);
         }
-        home.stand_in.cells()
+        home.stand_in.cells_to_read()
     });
     let copies = try_join_all(cells.iter().map(|&cell| board::read_one(pool, member, cell))).await.ok()?;
     let me = shared.heartbeat.seat().filter(|_| shared.heartbeat.state() == State::Active);

@@ -1,24 +1,27 @@
 //! What a worker makes of a home that it reaches while it reaches no keeper, and no planner reaches the home.
 //!
 //! All such workers beat on the home itself. So the home alone can tell who owns a partition, by its root, and
-//! whether that owner is alive, by its cell. From those a worker amends its own copy of the last plan, for the
-//! partitions that its clients ask about, and names itself heir to the silent. The root decides between rival heirs.
+//! whether that owner is alive, by its cell. From those a worker amends its own copy of the last plan, and names
+//! itself heir to the silent. The root decides between rival heirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use bytes::Bytes;
 use tenure_partition::Claim;
 
-use crate::board::cell::{BoardCell, Mark};
+use crate::board::cell::BoardCell;
 use crate::plan::{Placement, Plan, Transfer};
 use crate::{CellId, PartitionId, Seat, Worker};
 
 /// An owner is silent once this many of this worker's beats have landed on the home, and none of its own.
 const SILENT_LOOKS: u32 = 6;
+/// The cell of an owner that was beating is read at one look in this many.
+const LOOKS_A_VISIT: u32 = 3;
 
 #[derive(Default)]
 struct Owner {
-    mark: Option<Mark>,
+    copy: Option<Bytes>,
     still: u32,
     /// As its latest beat describes it.
     worker: Option<Rc<Worker>>,
@@ -47,6 +50,7 @@ pub struct StandIn {
     /// The epoch and the owner in each root, as last read.
     roots: BTreeMap<PartitionId, (u32, Option<CellId>)>,
     owners: BTreeMap<CellId, Owner>,
+    looks: u32,
 }
 
 impl StandIn {
@@ -54,6 +58,17 @@ impl StandIn {
     pub fn forget(&mut self) {
         self.roots.clear();
         self.owners.clear();
+    }
+
+    /// Some clients go only where a slot map sends them, so nobody may ever ask here for these owners' keys.
+    pub fn watch_owners(&mut self, homed: &[PartitionId], plan: &Plan) {
+        for &partition in homed {
+            match plan.placements[usize::from(partition)].owner {
+                Some(cell) => _ = self.owners.entry(cell).or_default(),
+                None if self.roots.contains_key(&partition) => {}
+                None => _ = self.wanted.insert(partition),
+            }
+        }
     }
 
     /// The roots to read: those that clients have asked about, and the rest of a silent owner's.
@@ -73,18 +88,20 @@ impl StandIn {
         owner.into_iter().for_each(|cell| _ = self.owners.entry(cell).or_default());
     }
 
-    pub fn cells(&self) -> Vec<CellId> {
-        self.owners.keys().copied().collect()
+    pub fn cells_to_read(&mut self) -> Vec<CellId> {
+        self.looks = (self.looks + 1) % LOOKS_A_VISIT;
+        let is_due = |owner: &Owner| self.looks == 0 || owner.copy.is_none() || owner.still > 0;
+        self.owners.iter().filter(|(_, owner)| is_due(owner)).map(|(&cell, _)| cell).collect()
     }
 
     /// For a read that was sent once one of this worker's own beats had landed on the home.
     pub fn note_cell(&mut self, cell: CellId, copy: &BoardCell) {
-        let (owner, mark) = (self.owners.entry(cell).or_default(), copy.mark());
-        if owner.mark.replace(mark).is_none_or(|last| last == mark) {
+        let owner = self.owners.entry(cell).or_default();
+        if owner.copy.replace(Bytes::copy_from_slice(copy.bytes())).is_none_or(|last| last == copy.bytes()) {
             owner.still = owner.still.saturating_add(1);
             return;
         }
-        let seat = Seat { cell, generation: mark.generation };
+        let seat = Seat { cell, generation: copy.mark().generation };
         owner.still = 0;
         owner.worker = copy
             .report()
@@ -111,6 +128,7 @@ impl StandIn {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::board::cell::Mark;
     use crate::worker::tests::worker;
     use crate::{Report, State};
 
@@ -123,14 +141,17 @@ mod tests {
                 placement.owner = Some(cell);
             }
             stand_in.roots.extend([(0, (5, Some(1))), (1, (5, Some(2)))]);
-            let copy = |cell, beat| {
+            let copy = |cell| {
                 let Worker { seat, identity, .. } = worker(cell, State::Active);
-                BoardCell::encode(Mark { generation: seat.generation, beat }, Some(&Report::new(identity)))
+                BoardCell::encode(Mark { generation: seat.generation, beat: 0 }, Some(&Report::new(identity)))
             };
-            for beat in 0..=SILENT_LOOKS {
+            stand_in.watch_owners(&[0, 1, 2, 3], &plan);
+            assert_eq!(stand_in.cells_to_read(), [1, 2]);
+            let last_beat = copy(1);
+            for _ in 0..=SILENT_LOOKS {
                 assert!(stand_in.take_doubts(&[0, 1, 2, 3], &plan).is_empty());
-                stand_in.note_cell(1, &copy(1, 0));
-                stand_in.note_cell(2, &copy(2, beat));
+                stand_in.note_cell(1, &last_beat);
+                stand_in.note_cell(2, &copy(2));
             }
             assert_eq!(stand_in.take_doubts(&[0, 1, 2, 3], &plan), [0, 2].into());
             stand_in.amendments(Some(ME)).apply(&mut plan);

@@ -214,8 +214,13 @@ impl Cluster {
 
     /// Each partition has a cluster client of its own.
     async fn keeps_serving(&self) -> Result<(), String> {
-        let client =
-            || Client::new(self.workload.clone(), Habits { asks_in_turn: true, ..Habits::default() });
+        let client = || {
+            let trusts_only_maps = self.world.dice.one_in(2);
+            Client::new(
+                self.workload.clone(),
+                Habits { asks_in_turn: true, trusts_only_maps, ..Habits::default() },
+            )
+        };
         let watches = self.watched_groups().into_iter().map(|group| self.keeps_answering(client(), group));
         try_join_all(watches).await.map(drop)
     }

@@ -32,6 +32,8 @@ pub struct Habits {
     pub any_key: bool,
     /// Uses that port at this address only.
     pub gateway: Option<String>,
+    /// Answers `MOVED` by fetching a slot map, and goes where that says.
+    pub trusts_only_maps: bool,
     /// Fetches each slot map from the next node, and not from any.
     pub asks_in_turn: bool,
 }
@@ -46,6 +48,7 @@ impl Default for Habits {
             stubborn: false,
             any_key: false,
             gateway: None,
+            trusts_only_maps: false,
             asks_in_turn: false,
         }
     }
@@ -233,7 +236,7 @@ impl Client {
             && let Ok(slot) = slot.parse()
         {
             self.map.insert(0, (slot..=slot, address.to_owned()));
-            return self.workload.world.dice.one_in(8);
+            return self.habits.trusts_only_maps || self.workload.world.dice.one_in(8);
         }
         if !REFUSALS.contains(&words[0]) && !self.workload.damaged.get() {
             self.workload
