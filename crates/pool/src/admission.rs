@@ -109,6 +109,7 @@ impl Pool {
         let boot = history.greeting.boot;
         let boot_before = member.witnessed().map(|before| before.greeting.boot);
         if boot_before != Some(boot) {
+            member.restarted_at.set(boot_before.map(|_| now()));
             let is_unnoted = notes.iter().flatten().all(|note| note.boot != boot);
             if is_unnoted {
                 self.begin_probation(member);

@@ -24,6 +24,7 @@ pub(crate) struct Member {
     /// A link for notes and the directory only. It needs no admission, which itself depends on them.
     pub side: Rc<Line>,
     pub greeted_at: Cell<Option<Instant>>,
+    pub restarted_at: Cell<Option<Instant>>,
     history: RefCell<Option<History>>,
     /// Whether `history` was checked against every note seen so far.
     pub vouched: Cell<bool>,
@@ -73,6 +74,7 @@ impl Member {
             admitted: Rc::default(),
             side: Rc::default(),
             greeted_at: Cell::default(),
+            restarted_at: Cell::default(),
             history: RefCell::default(),
             vouched: Cell::default(),
             notes: Default::default(),

@@ -118,6 +118,11 @@ impl Pool {
         self.member(member).ok()?.greeted_at.get()
     }
 
+    /// When this worker admitted the member's present run, if it knew an earlier one.
+    pub fn restarted_at(&self, member: MemberId) -> Option<Instant> {
+        self.member(member).ok()?.restarted_at.get()
+    }
+
     /// What most likely holds up a partition of this home, whose segments may be on any member.
     pub fn silence(&self, home: MemberId) -> Option<PoolError> {
         let is_silent = |&member: &MemberId| {

@@ -7,6 +7,7 @@
 
 mod balance;
 mod census;
+mod complaints;
 mod ledger;
 mod pace;
 mod publisher;
@@ -21,13 +22,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, Signal, hooks, next_turn, now, random_below};
+use tenure_host::{Instant, Signal, next_turn, now, random_below};
 use tenure_pool::MemberId;
 
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
 use crate::ticker::TICK;
 use crate::{NodeId, StallLevel};
+use complaints::Sighting;
 use ledger::{Fleet, Ledger};
 use pace::Pace;
 use publisher::Publisher;
@@ -226,18 +228,16 @@ impl Planner {
         let workers = census.workers(|cell| named[cell as usize]);
         let down = |member| self.survey.failing_since(member).is_some_and(|since| since.elapsed() > CUT_OFF);
         self.common_level = common_level(census.reports().map(|(_, report)| report), down);
-        let cuts = census.complaints().filter(|(_, complaint)| {
-            let reachable = self.survey.reachable_since(complaint.member);
-            reachable.is_some_and(|reachable| reachable.max(complaint.since).elapsed() > self.patience())
-        });
-        let cuts = cuts.inspect(|(_, complaint)| {
-            if complaint.home != complaint.member {
-                hooks::probe("control: a stuck partition's owner was cut off from another member");
-            }
-        });
-        let cuts =
-            cuts.filter_map(|(cell, complaint)| Some((workers.get(&cell)?.identity.node, complaint.home)));
-        let cuts = BTreeSet::from_iter(cuts);
+        let complaints = census
+            .complaints()
+            .filter_map(|(cell, complaint)| Some((workers.get(&cell)?.identity.node, complaint)));
+        let sighting = |member| {
+            Some(Sighting {
+                since: self.survey.reachable_since(member)?,
+                restarted_at: self.shared.pool.restarted_at(member),
+            })
+        };
+        let cuts = complaints::upheld(&Vec::from_iter(complaints), sighting, self.patience(), now());
 
         let own = self.shared.heartbeat.report.borrow();
         let witness = |member| {
