@@ -224,10 +224,6 @@ impl Census {
         self.reports().filter(move |(cell, _)| self.entries[cell].hearing.silence_until(time) < LATE)
     }
 
-    pub fn report(&self, cell: CellId) -> Option<&Report> {
-        self.entries.get(&cell).filter(|entry| entry.worker.is_alive())?.report.as_ref()
-    }
-
     pub fn disputed(&self) -> impl Iterator<Item = PartitionId> {
         self.reports().flat_map(|(_, report)| report.disputed.iter().copied())
     }

@@ -42,12 +42,14 @@ impl Planner {
 
     /// Whether the workers of other nodes reach `home`, or might if they tried.
     fn others_reach(&self, home: MemberId) -> bool {
+        // One whose beats are late may be beyond a split, where no resignation can reach it.
         let census = self.roll_call.census();
+        let reports = BTreeMap::from_iter(census.recent_reports(self.shared.heartbeat.time()));
         let is_elsewhere =
             |report: &Report| report.state == State::Active && report.identity.node != self.shared.node;
         let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
         let (others, own): (Vec<_>, Vec<_>) =
-            owners.filter_map(|cell| census.report(cell)).partition(|report| is_elsewhere(report));
+            owners.filter_map(|cell| reports.get(&cell).copied()).partition(|report| is_elsewhere(report));
         match others.is_empty() {
             // A home that is slow for most is overloaded, and another planner would see no more of it.
             false => 2 * others.iter().filter(|report| report.unreachable.is_empty()).count() >= others.len(),
@@ -55,8 +57,8 @@ impl Planner {
                 let needs_it = |report: &Report| {
                     !is_elsewhere(report) && report.unreachable.iter().any(|need| need.1 == home.0)
                 };
-                (!own.is_empty() || census.reports().any(|(_, report)| needs_it(report)))
-                    && census.reports().any(|(_, report)| is_elsewhere(report))
+                (!own.is_empty() || reports.values().any(|report| needs_it(report)))
+                    && reports.values().any(|report| is_elsewhere(report))
             }
         }
     }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, Pool, PoolError, STAMP_BYTES, checksum, fresh_stamp};
 
 use crate::control::Shared;
@@ -45,11 +46,9 @@ impl Flag {
         Flag([&fresh_stamp()[..], &checksum(&fields).to_le_bytes(), &fields].concat().into())
     }
 
-    /// S2: the expected bytes begin with a stamp. The next read settles a lost reply.
-    async fn replace(&self, pool: &Pool, home: MemberId, new: Flag) {
-        if let Ok(link) = pool.link(home, Lane::Control).await {
-            _ = link.cas(address(pool), BYTES, &self.0, new.0).await;
-        }
+    /// S2: the expected bytes begin with a stamp. `None` if the reply was lost, which the next read settles.
+    async fn replace(&self, pool: &Pool, home: MemberId, new: Flag) -> Option<bool> {
+        pool.link(home, Lane::Control).await.ok()?.cas(address(pool), BYTES, &self.0, new.0).await.ok()
     }
 }
 
@@ -68,8 +67,13 @@ pub async fn fly(shared: &Shared, home: MemberId, is_in_office: impl Fn() -> boo
         {
             still = if last.replace(flag.clone()).as_ref() == Some(&flag) { still + 1 } else { 0 };
             let version = shared.log.view().plan.version;
-            if is_in_office() && (flag.version() <= version || still >= ABANDONED) {
-                flag.replace(&shared.pool, home, Flag::new(version)).await;
+            if is_in_office()
+                && (flag.version() <= version || still >= ABANDONED)
+                && flag.replace(&shared.pool, home, Flag::new(version)).await == Some(false)
+            {
+                // A rival whose period is in step with this one would win every such race.
+                hooks::probe("control: a planner lost the race to raise a flag");
+                continue;
             }
         }
         shared.ticker.next(PERIOD).await;
