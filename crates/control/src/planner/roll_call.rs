@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use tenure_host::{Signal, hooks, now};
 use tenure_pool::{MemberId, PoolError};
 
@@ -146,7 +146,12 @@ impl Reader {
             return Ok(());
         }
         let witnessed = self.shared.heartbeat.witness(member, urgent).await;
-        let cells = board::read(&self.shared.pool, member, block.clone()).await?;
+        // A rival's workers come back as soon as it has won the outpost, and their beats would delay their verdicts.
+        let read = board::read(&self.shared.pool, member, block.clone());
+        let (cells, _) = try_join(read, self.shared.log.catch_up(member)).await?;
+        if self.shared.log.is_rivals(member) {
+            return Ok(());
+        }
         let (time, now, mut changed) = (self.shared.heartbeat.time(), now(), false);
         for (number, cell) in block.clone().zip(cells) {
             let mut census = self.census.borrow_mut();
