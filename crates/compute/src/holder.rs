@@ -39,6 +39,10 @@ impl Holder for StoreHolder {
         self.store.requests(partition)
     }
 
+    fn pool_work(&self, partition: PartitionId) -> u64 {
+        self.store.pool_work(partition)
+    }
+
     fn take_slot_requests(&self) -> Vec<(u16, u32)> {
         self.heat.take_slot_requests()
     }

@@ -57,6 +57,8 @@ pub(crate) struct Shared {
     pub releasing: Cell<bool>,
     /// Partitions held and changes of hands under way, when the steward last looked.
     pub unfinished: Cell<usize>,
+    /// What the planner wants of the reports; see [`crate::Effort`].
+    pub counts_pool_work: Cell<bool>,
     pub far_side: RefCell<FarSide>,
     pub lookout: Lookout,
     suspicions: RefCell<BTreeMap<NodeId, Instant>>,
@@ -155,6 +157,7 @@ impl Control {
             wanted: RefCell::default(),
             releasing: Cell::new(false),
             unfinished: Cell::new(0),
+            counts_pool_work: Cell::default(),
             far_side: RefCell::default(),
             lookout: Lookout::default(),
             suspicions: RefCell::default(),

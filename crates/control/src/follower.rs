@@ -206,6 +206,9 @@ impl Follower {
 
     async fn read_planners_mark(&self, member: MemberId, planner: Seat) -> Result<Mark, PoolError> {
         let cell = board::read_one(&self.shared.pool, member, planner.cell).await?;
+        if let Some(report) = cell.report().filter(|_| !self.shared.is_planner()) {
+            self.shared.counts_pool_work.set(report.effort.counts_pool_work);
+        }
         Ok(self.shared.second_opinion.note_planners_cell(cell))
     }
 

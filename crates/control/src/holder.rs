@@ -25,6 +25,11 @@ pub trait Holder: 'static {
     /// Requests run on the partition so far. The count may restart when the partition arrives.
     fn requests(&self, partition: PartitionId) -> u64;
 
+    /// What its misses and writes have cost beyond that, counted likewise. One is the cost of a cached read.
+    fn pool_work(&self, _: PartitionId) -> u64 {
+        0
+    }
+
     /// `(slot, requests)` that clients sent to this worker since the last call, whether it served, relayed
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;

@@ -30,7 +30,7 @@ mod view;
 mod vigil;
 mod worker;
 
-pub use board::report::{Rate, Report, Stall, StallLevel};
+pub use board::report::{Effort, Rate, Report, Stall, StallLevel};
 pub use control::{AddressTooLong, Control, Stats};
 pub use holder::Holder;
 pub use inspect::{Overview, inspect};

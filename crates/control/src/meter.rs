@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures_util::future::{Either, select};
-use tenure_host::now;
+use tenure_host::{now, time_behind};
 
 use crate::board::report::LIST_LIMIT;
 use crate::control::Shared;
 use crate::ticker::{BEAT, TICK};
-use crate::{Holder, PartitionId, Rate, Report};
+use crate::{Effort, Holder, PartitionId, Rate, Report};
 
 /// The weight of the newest sample in a running mean. There is one for each beat.
 const SMOOTHING: f32 = 0.16;
@@ -23,6 +23,8 @@ pub const LEAST_HOT_RATE: f64 = 30_000.0;
 const FLARE: u32 = 4;
 /// A worker with fewer requests a second than this does not wake each tick to look.
 const LEAST_WATCHFUL_LOAD: u32 = 1000;
+/// A worker is strained once it is behind with its work for this many microseconds of each second.
+const STRAINED: f32 = 500_000.0;
 
 #[derive(Clone, Copy)]
 struct Gauge {
@@ -61,30 +63,50 @@ impl Gauge {
     }
 }
 
+#[derive(Clone, Copy)]
+struct PartitionGauges {
+    partition: PartitionId,
+    requests: Gauge,
+    pool_work: Gauge,
+}
+
 pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
     let pool_bytes = || shared.pool.traffic().bytes_in.get() + shared.pool.traffic().bytes_out.get();
     let (mut sampled_at, mut traffic) = (now(), Gauge::new(pool_bytes()));
-    let mut gauges: Vec<(PartitionId, Gauge)> = Vec::new();
+    let micros_behind = || time_behind().as_micros() as u64;
+    let mut behind = Gauge::new(micros_behind());
+    let mut gauges: Vec<PartitionGauges> = Vec::new();
     while !shared.heartbeat.is_retired() {
         let slots = watch_slots(&shared, &*holder).await;
         let seconds = std::mem::replace(&mut sampled_at, now()).elapsed().max(BEAT / 2).as_secs_f32();
-        let usual = gauges.iter().map(|(_, gauge)| gauge.per_second).sum();
+        let usual = gauges.iter().map(|last| last.requests.per_second).sum();
         let mut held = holder.held();
         held.sort_unstable();
-        let sample = |partition| match gauges.binary_search_by_key(&partition, |(partition, _)| *partition) {
-            Ok(index) => {
-                (partition, gauges[index].1.sample(holder.requests(partition), seconds).unless_surging(usual))
-            }
-            Err(_) => (partition, Gauge::new(holder.requests(partition))),
+        let sample = |partition| {
+            let (requests, pool_work) = (holder.requests(partition), holder.pool_work(partition));
+            let (requests, pool_work) = match gauges.binary_search_by_key(&partition, |last| last.partition) {
+                Ok(index) => (
+                    gauges[index].requests.sample(requests, seconds).unless_surging(usual),
+                    gauges[index].pool_work.sample(pool_work, seconds),
+                ),
+                Err(_) => (Gauge::new(requests), Gauge::new(pool_work)),
+            };
+            PartitionGauges { partition, requests, pool_work }
         };
         gauges = held.into_iter().map(sample).collect();
         traffic = traffic.sample(pool_bytes(), seconds);
+        behind = behind.sample(micros_behind(), seconds);
 
         let report = &mut *shared.heartbeat.report.borrow_mut();
-        summarise(gauges.iter().map(|(partition, gauge)| (*partition, gauge.per_second)).collect(), report);
+        let counts_pool_work = shared.counts_pool_work.get();
+        let rate = |PartitionGauges { partition, requests, pool_work }: &_| {
+            (*partition, requests.per_second + if counts_pool_work { pool_work.per_second } else { 0.0 })
+        };
+        summarise(gauges.iter().map(rate).collect(), report);
+        report.effort = Effort { is_strained: behind.per_second >= STRAINED, counts_pool_work };
         // Not smoothed, because slots' rates are not: else a load that is rising would make slots seem hot.
         report.requests_per_second =
-            gauges.iter().map(|(_, gauge)| gauge.latest_per_second).sum::<f32>() as u32;
+            gauges.iter().map(|latest| latest.requests.latest_per_second).sum::<f32>() as u32;
         report.pool_bytes_per_second = traffic.per_second as u64;
         report.busy_slots = busiest(slots, seconds);
     }

@@ -31,6 +31,7 @@ pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
 pub use signal::Signal;
 pub use stint::Stint;
+pub use waiting::time_behind;
 
 /// What a TLS port answers, in the clear, to a client that does not use TLS. To Redis clients it is an error reply.
 pub const TLS_REQUIRED: &str = "-ERR TLS is required on this port\r\n";

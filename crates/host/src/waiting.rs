@@ -7,6 +7,7 @@
 //! A busy thread always finds events, and the kernel would let it keep a shared core for milliseconds. So one
 //! that polls gives way to any other thread after every turn.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -23,10 +24,23 @@ const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// One short wait earns one point and one long wait costs this many; a thread polls while it has half the most.
 const LONG_WAIT_PENALTY: u32 = 4;
 const MOST_POINTS: u32 = 64;
+/// A thread that keeps up has short turns. It is never idle either, because smaller batches cost more, so its CPU
+/// time does not show how much more it could do.
+const LONG_TURN: Duration = Duration::from_micros(500);
+
+thread_local! {
+    static TIME_BEHIND: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// How long this thread has spent in long turns, so far. Always zero on a simulated host.
+pub fn time_behind() -> Duration {
+    TIME_BEHIND.get()
+}
 
 #[derive(Default)]
 pub(crate) struct Waiter {
     points: u32,
+    woke_at: Option<Instant>,
 }
 
 impl Waiter {
@@ -43,6 +57,9 @@ impl Waiter {
         now: impl Fn() -> Instant,
     ) -> io::Result<()> {
         let mut began = now();
+        if let Some(turn) = self.woke_at.map(|then| began - then).filter(|&turn| turn > LONG_TURN) {
+            TIME_BEHIND.set(TIME_BEHIND.get() + turn);
+        }
         if self.is_busy() {
             std::thread::yield_now();
             let yielded_at = std::mem::replace(&mut began, now());
@@ -65,7 +82,7 @@ impl Waiter {
             }
             std::thread::yield_now();
         }
-        self.points = match now() - began < BRIEF {
+        self.points = match *self.woke_at.insert(now()) - began < BRIEF {
             true => MOST_POINTS.min(self.points + 1),
             false => self.points.saturating_sub(LONG_WAIT_PENALTY),
         };

@@ -6,8 +6,12 @@ use tenure_host::{hooks, spawn};
 use tenure_partition::{Error, Partition, Write};
 
 use crate::keys::entry_of;
+use crate::stats::count;
 use crate::tenancy::{Finished, Tenancy};
 use crate::{Operation, Outcome, Refusal};
+
+/// With its share of checkpoints and cleaning.
+const WORK_OF_A_WRITE: usize = 3;
 
 impl<O: Operation> Tenancy<O> {
     /// The task runs after the others that are ready, so the batch holds all that this turn brought.
@@ -18,6 +22,7 @@ impl<O: Operation> Tenancy<O> {
         let (tenancy, partition) = (self.clone(), partition.clone());
         spawn(async move {
             while let Some(writes) = tenancy.launch() {
+                count(&tenancy.pool_work, WORK_OF_A_WRITE * writes.len());
                 tenancy.admit_crowded_out(&partition);
                 let appended = partition
                     .append(&writes, tenancy.patience_left(), |write| tenancy.note_committed(write))

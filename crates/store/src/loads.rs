@@ -22,6 +22,8 @@ use crate::stats::count;
 use crate::tenancy::Tenancy;
 use crate::{Operation, Refusal};
 
+const WORK_OF_A_LOAD: usize = 2;
+
 struct Load<O> {
     tenancy: Rc<Tenancy<O>>,
     line: usize,
@@ -86,6 +88,7 @@ impl<O: Operation> Tenancy<O> {
     #[inline]
     pub fn want_load(self: &Rc<Self>, line: usize, for_client: bool) {
         let Some(loads) = self.loads.upgrade() else { return };
+        count(&self.pool_work, WORK_OF_A_LOAD);
         let mut wanted = loads.wanted.borrow_mut();
         if wanted.is_empty() {
             loads.more_wanted.notify();

@@ -169,6 +169,11 @@ impl<O: Operation> Store<O> {
         self.tenancy(partition).map_or(0, |tenancy| tenancy.requests.get())
     }
 
+    /// What its loads and writes have cost since it arrived, in units of a request that the cache answers.
+    pub fn pool_work(&self, partition: PartitionId) -> u64 {
+        self.tenancy(partition).map_or(0, |tenancy| tenancy.pool_work.get())
+    }
+
     pub fn limits(&self) -> Limits {
         self.0.shared.site.limits()
     }

@@ -27,6 +27,8 @@ pub(crate) struct Tenancy<O> {
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
     pub book: RefCell<Book<O>>,
     pub requests: Cell<u64>,
+    /// See [`crate::Store::pool_work`].
+    pub pool_work: Cell<u64>,
     pub committing: Cell<bool>,
     pub cycling: Cell<bool>,
     pub resuming: Cell<bool>,
@@ -110,6 +112,7 @@ impl<O: Operation> Tenancy<O> {
             partition: OnceCell::new(),
             book: book.into(),
             requests: Cell::new(0),
+            pool_work: Cell::new(0),
             committing: Cell::new(false),
             cycling: Cell::new(false),
             resuming: Cell::new(false),

@@ -72,6 +72,14 @@ impl Stall {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effort {
+    /// The worker has lately spent most of its time behind with its work.
+    pub is_strained: bool,
+    /// Its partitions' rates include [`crate::Holder::pool_work`]. Every worker does as the planner's cell says.
+    pub counts_pool_work: bool,
+}
+
 /// The order of the fields is the stored format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -97,6 +105,9 @@ pub struct Report {
     /// Worst first. Stored after the rest, and only if there are any: releases up to 0.2.0 stop reading before it.
     #[serde(skip)]
     pub stalls: Vec<Stall>,
+    /// Stored last, and only if it is not the default: releases up to 0.2.1 stop reading before it.
+    #[serde(skip)]
+    pub effort: Effort,
 }
 
 impl Report {
@@ -115,6 +126,7 @@ impl Report {
             other_rate: Rate::default(),
             busiest: Vec::new(),
             stalls: Vec::new(),
+            effort: Effort::default(),
         }
     }
 
@@ -128,7 +140,14 @@ impl Report {
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
         let (report, rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Report { stalls: postcard::from_bytes(rest).unwrap_or_default(), ..report })
+        let (stalls, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Some(Report { stalls, effort: postcard::from_bytes(rest).unwrap_or_default(), ..report })
+    }
+
+    pub(crate) fn sum_of_rates(&self) -> f32 {
+        let unlisted = (self.partitions as usize).saturating_sub(self.busiest.len());
+        let listed: f32 = self.busiest.iter().map(|(_, rate)| rate.per_second()).sum();
+        listed + unlisted as f32 * self.other_rate.per_second()
     }
 
     /// How many entries of `busiest` a cell usually has room for.
@@ -139,6 +158,7 @@ impl Report {
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let bytes = match &self.stalls[..] {
+            stalls if self.effort != Effort::default() => postcard::to_stdvec(&(self, stalls, self.effort)),
             [] => postcard::to_stdvec(self),
             stalls => postcard::to_stdvec(&(self, stalls)),
         };
@@ -147,7 +167,7 @@ impl Report {
             return bytes;
         }
         let mut shorter = self.clone();
-        if shorter.busiest.is_empty() {
+        if shorter.busiest.is_empty() && std::mem::take(&mut shorter.effort) == Effort::default() {
             shorter.stalls.pop().expect("the other fields are bounded");
         }
         // An entry takes two bytes or more.
@@ -163,6 +183,8 @@ pub(crate) mod tests {
 
     const STALLS: [Stall; LIST_LIMIT] =
         [Stall { home: 4095, member: 4095, level: StallLevel::MOST, calm_beats: 0 }; LIST_LIMIT];
+
+    const EFFORT: Effort = Effort { is_strained: true, counts_pool_work: true };
 
     pub fn largest_report() -> Report {
         let address = "a".repeat(MAX_ADDRESS_BYTES);
@@ -183,7 +205,10 @@ pub(crate) mod tests {
     #[test]
     fn the_largest_report_is_cut_to_fit() {
         assert!(largest_report().encode().len() <= REPORT_BYTES);
-        assert!(Report { stalls: STALLS.into(), ..largest_report() }.encode().len() <= REPORT_BYTES);
+        assert!(
+            Report { stalls: STALLS.into(), effort: EFFORT, ..largest_report() }.encode().len()
+                <= REPORT_BYTES
+        );
     }
 
     #[test]
@@ -193,6 +218,16 @@ pub(crate) mod tests {
         assert_eq!(Report::decode(&stalled.encode()), Some(stalled.clone()));
         assert_eq!(postcard::from_bytes(&stalled.encode()), Ok(plain.clone()));
         assert_eq!(Report::decode(&postcard::to_stdvec(&plain).unwrap()), Some(plain));
+    }
+
+    #[test]
+    fn effort_is_read_back_and_earlier_releases_pass_over_it() {
+        let plain = Report::new(largest_report().identity);
+        for stalls in [Vec::new(), STALLS.into()] {
+            let strained = Report { stalls: stalls.clone(), effort: EFFORT, ..plain.clone() };
+            assert_eq!(Report::decode(&strained.encode()), Some(strained.clone()));
+            assert_eq!(postcard::from_bytes(&strained.encode()), Ok((plain.clone(), stalls)));
+        }
     }
 
     #[test]

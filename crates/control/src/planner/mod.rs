@@ -15,6 +15,7 @@ mod quarantine;
 mod relays;
 mod resignation;
 mod roll_call;
+mod strain;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ use publisher::Publisher;
 use quarantine::{Quarantine, Witness, common_level};
 use relays::HotSlots;
 use roll_call::RollCall;
+use strain::Strain;
 use survey::Survey;
 
 const BALANCE_PERIOD: Duration = Duration::from_millis(200);
@@ -90,6 +92,7 @@ struct Planner {
     ledger: Ledger,
     pace: Pace,
     hot_slots: HotSlots,
+    strain: Strain,
     quarantine: Quarantine,
     /// See [`common_level`].
     common_level: StallLevel,
@@ -119,6 +122,7 @@ impl Planner {
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
+            strain: Strain::new(shared.counts_pool_work.get(), now()),
             quarantine: Quarantine::default(),
             common_level: StallLevel::NONE,
             excused_at: BTreeMap::new(),
@@ -272,7 +276,9 @@ impl Planner {
             let census = self.roll_call.census();
             self.ledger.note_loads(census.last_reports(), now());
             self.ledger.note_deaths(workers, now());
-            self.pace.note_traffic(census.reports().map(|(_, report)| report));
+            let reports = census.reports().map(|(_, report)| report);
+            self.shared.counts_pool_work.set(self.strain.review(reports.clone(), now()));
+            self.pace.note_traffic(reports);
             let owner = |slot| self.ledger.owner(layout.partition_of(slot));
             self.hot_slots.revise(census.reports(), workers, owner, now());
         }

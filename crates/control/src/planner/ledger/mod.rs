@@ -16,6 +16,7 @@ use tenure_host::{Instant, hooks};
 use tenure_pool::MemberId;
 
 use super::balance::{Balancer, Spot};
+use super::strain::common_scale;
 use crate::plan::{Placement, Plan, Transfer, Workers};
 use crate::{CellId, PartitionId, Report};
 pub use fleet::Fleet;
@@ -166,12 +167,13 @@ impl Ledger {
         if self.traffic.is_misleading(now) {
             return;
         }
+        let scale = common_scale(reports.clone().map(|(_, report)| report));
         let mut other_rates = Vec::new();
         for (cell, report) in reports.clone() {
             other_rates.resize(other_rates.len().max(cell as usize + 1), None);
             // A report shows any rate under one as zero. Believing that would make a worker's load jump by its
             // count of partitions as their mean crossed one, and partitions would move back and forth for ever.
-            other_rates[cell as usize] = Some(report.other_rate.per_second().max(1.0));
+            other_rates[cell as usize] = Some((report.other_rate.per_second() * scale(report)).max(1.0));
         }
         for line in self.lines.iter_mut().filter(|line| !line.arrived_within(UNMEASURED, now)) {
             let rate = line.placement.owner.and_then(|owner| *other_rates.get(owner as usize)?);
@@ -183,7 +185,7 @@ impl Ledger {
                     && line.placement.owner == Some(cell)
                     && !line.arrived_within(UNMEASURED, now)
                 {
-                    line.load = rate.per_second();
+                    line.load = rate.per_second() * scale(report);
                 }
             }
         }
