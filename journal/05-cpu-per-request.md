@@ -76,7 +76,7 @@ The weight of a miss and the ways of polling are in `experiments/saturation-vari
 | change | requests a second | kept |
 |---|---|---|
 | After the changes above | 2.71 million; 2.18 while the host was short of cores | |
-| Count a miss double when balancing | 2.29 and 2.44 million, and the busiest node had 1.2 times the requests | no |
+| Count a miss double when balancing | 2.29 and 2.44 million, and the busiest node had 1.2 times the requests | no, but [a longer trial won](balancing-work.md) |
 | No polling | 2.86 million pipelined, but 428,000 unpipelined | no |
 | `PAUSE` between polls, to spare the sibling | 2.29 million | no |
 | Two nodes for each core, so that the kernel balances (eight cores of a busy machine) | 0.98 and 0.89 million, against 1.47 and 2.43 | no |

@@ -48,6 +48,7 @@ Read these first, in order.
 | [control-plane](control-plane.md) | Noticing deaths, electing a planner and publishing plans |
 | [flapping-links](flapping-links.md) | Serving within 5 s while links flap, or the network is split |
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
+| [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
 

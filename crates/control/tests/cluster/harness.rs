@@ -23,6 +23,8 @@ pub enum Order {
     /// Blocks the thread until the sender is dropped.
     Freeze(std::sync::mpsc::Receiver<()>),
     Suspect(usize),
+    /// Makes every turn long, from now on.
+    FallBehind,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -220,6 +222,12 @@ async fn run(
                     });
                 }
                 Order::Freeze(thaw) => drop(thaw.recv()),
+                Order::FallBehind => spawn(async {
+                    loop {
+                        std::thread::sleep(Duration::from_millis(1));
+                        tenure_host::next_turn().await;
+                    }
+                }),
                 Order::Suspect(other) => control.suspect(NodeId(other as u128)),
             }
         }

@@ -10,8 +10,8 @@ use tenure_control::Holder;
 use tenure_host::{Instant, now};
 use tenure_partition::{Error, Partition, Site};
 
-/// Requests a second, by partition.
-pub type Loads = Arc<Mutex<BTreeMap<u16, u32>>>;
+/// Requests and pool work a second, by partition.
+pub type Loads = Arc<Mutex<BTreeMap<u16, [u32; 2]>>>;
 
 /// A partition, and when it arrived.
 type Holding = (Rc<Partition>, Instant);
@@ -26,6 +26,12 @@ pub struct Shelf {
 impl Shelf {
     pub fn new(site: Rc<Site>, loads: Loads) -> Shelf {
         Shelf { site, loads, held: Rc::default() }
+    }
+
+    fn counts(&self, id: u16) -> [u64; 2] {
+        let seconds = self.get(id).map_or(0.0, |(_, since)| since.elapsed().as_secs_f64());
+        let rates = self.loads.lock().unwrap().get(&id).copied().unwrap_or_default();
+        rates.map(|rate| (seconds * f64::from(rate)) as u64)
     }
 
     fn get(&self, id: u16) -> Result<Holding, Error> {
@@ -50,8 +56,11 @@ impl Holder for Shelf {
     }
 
     fn requests(&self, id: u16) -> u64 {
-        let rate = self.loads.lock().unwrap().get(&id).copied().unwrap_or(0);
-        self.get(id).map_or(0, |(_, since)| (since.elapsed().as_secs_f64() * f64::from(rate)) as u64)
+        self.counts(id)[0]
+    }
+
+    fn pool_work(&self, id: u16) -> u64 {
+        self.counts(id)[1]
     }
 
     fn take_slot_requests(&self) -> Vec<(u16, u32)> {

@@ -97,9 +97,24 @@ fn a_busy_partition_gets_a_worker_to_itself() {
         .loads
         .lock()
         .unwrap()
-        .extend((0..PARTITIONS).map(|id| (id, if id == 30 { 100_000 } else { 1000 })));
+        .extend((0..PARTITIONS).map(|id| (id, [if id == 30 { 100_000 } else { 1000 }, 0])));
     cluster.wait_for("its owner to be cleared", |statuses| {
         is_whole(statuses.values()) && statuses.values().any(|status| status.held == [30])
+    });
+}
+
+#[test]
+fn costly_partitions_are_spread_once_any_worker_is_strained() {
+    let cluster = Cluster::start(2, 3);
+    let statuses = cluster.wait_until_balanced();
+    let [strained, other] = [1, 2].map(|after| (cluster.planner() + after) % 3);
+    let costly = &statuses[&other].held;
+    let load = |id| (id, [1000, if costly.contains(&id) { 9000 } else { 0 }]);
+    cluster.loads.lock().unwrap().extend((0..PARTITIONS).map(load));
+    cluster.tell(strained, Order::FallBehind);
+    cluster.wait_for("no worker to have over half of them", |statuses| {
+        let has_few = |held: &[u16]| 2 * held.iter().filter(|id| costly.contains(id)).count() <= costly.len();
+        is_whole(statuses.values()) && statuses.values().all(|status| has_few(&status.held))
     });
 }
 
