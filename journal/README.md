@@ -46,7 +46,8 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [control-plane](control-plane.md) | Noticing deaths, electing a planner and publishing plans |
-| [flapping-links](flapping-links.md) | Serving within 5 s while links flap, or the network is split |
+| [flapping-links](flapping-links.md) | Serving within 5 s while links flap |
+| [split-networks](split-networks.md) | Serving every home from one side of a split, with or without a keeper |
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
 | [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |

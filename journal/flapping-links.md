@@ -1,6 +1,6 @@
-# Links that flap, and networks that split
+# Links that flap
 
-Release 0.2.0 broke promise 4 in two known ways. [docs/control-plane.md](../docs/control-plane.md#links-that-stall) has the rules
+Release 0.2.0 broke promise 4 while links flapped, and [while the network was split](split-networks.md). [docs/control-plane.md](../docs/control-plane.md#links-that-stall) has the rules
 that replaced its behaviour.
 
 ## Flapping links
@@ -38,40 +38,3 @@ Two drafts failed in the simulator, both by resigning too readily:
 - A new planner compared its level with the last reports of nodes that were dead, and resigned before it could count their silence.
   So did the next, every 25 ms. Only fresh reports count now, and only after 0.7 s in office.
 - A level that was only fading made a healthy planner resign (seed 600200713, 5.14 s). Reports now say when the last stall was.
-
-## Split keepers
-
-The benchmark's client waited 10.6 s in a split of 8 s, and was suspected of keeping one side's map. It does not: it has a reply
-time-out, and asks the nodes in turn. Each side's map is wrong for the other side's homes, so no map is right, and a request sent to the
-wrong side was held there for seconds. The simulator's client, which follows the documented rule, also failed. So the nodes were
-changed, and the benchmark was not.
-
-| | Simulator | 4 real splits of 8 s: audit | The benchmark |
-|---|---|---|---|
-| Hold the request | 37 of 200 seeds fail (5973526 without `measure_stalls`) | 4.12 s (0.2.0) | Over 10 s; 8 requests failed |
-| **Redirect it to a node that fell silent with the home** | **0 of 400** | **2.15 s** | **2.57 s** |
-
-An earlier count of 54 in 120, which a commit message quotes, was made with the draft that resigned too readily.
-
-Forwarding was not built: in a true split the compute nodes cannot reach each other either.
-
-What went wrong on the way:
-
-- **Only the thread that had links to the home redirected.** A node's threads now share what they know.
-- **A dead machine looks like a split.** With a memory node and a compute node on it, clients were sent to the dead node without end, and
-  never saw the cause. Hence the rule about the home's own host, and the error for one request in three.
-- **Both sides may reach a home.** They then took its partitions from each other every 0.3 s, and 6 of 240 seeds failed. With the side
-  that lacks memory node 0 giving way, 2 of 1,000 failed. In both, the shared home was an outpost, through which the sides
-  hear each other in part. **That is not fixed.** The recipe `shared-home` has no outposts, and passed 400 seeds of 400. With
-  `experiments/shared-outpost.patch`, 5 of 400 from seed 600710000 fail.
-- **Giving way outlived its cause.** A node whose cut from the whole pool had just healed refused takeovers for 2.5 s, and one recovery
-  took 4.62 s. It now stops when memory node 0 answers.
-- **Claims for space take turns on a worker.** In seed 600100131, puts to a reachable home waited over 5 s for their turn. By the code, a
-  put to a silent home keeps its turn through each time-out, so a put now needs its lease before it claims. No test shows that this was
-  needed: 800 other seeds pass without it.
-
-## Still open
-
-One real split of eight kept three clients waiting up to 14.9 s, all for one old hash tag, in a pool whose homes were full. The owner
-served that partition's other keys throughout, and this tag once the split healed. Its records had probably spilled to a memory node
-on the other side, which no owner could mend. The disks were not kept, so that is not proved.
