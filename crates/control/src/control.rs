@@ -214,6 +214,7 @@ impl Control {
     /// mends that, this worker takes it.
     pub fn wanted(&self, partition: PartitionId) {
         self.0.wanted.borrow_mut().insert(partition);
+        split::watch(&self.0, self.0.pool.home(partition));
         self.doubt(partition);
     }
 

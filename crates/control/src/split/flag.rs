@@ -24,8 +24,9 @@ pub struct Flag(Bytes);
 
 impl Flag {
     pub async fn read(pool: &Pool, home: MemberId) -> Result<Flag, PoolError> {
-        // A whole fleet may begin to look at once, so it makes no new link where it has a lease.
-        let lane = if pool.live_link(home, Lane::Lease).is_some() { Lane::Lease } else { Lane::Control };
+        // A whole fleet may begin to look at once, so it makes no new link where it has one.
+        let mut lanes = [Lane::Lease, Lane::Control, Lane::Request].into_iter();
+        let lane = lanes.find(|&lane| pool.live_link(home, lane).is_some()).unwrap_or(Lane::Control);
         pool.read(home, lane, address(pool), BYTES).await.map(Flag)
     }
 

@@ -20,7 +20,7 @@ use crate::plan::Version;
 use crate::ticker::BEAT;
 use crate::{Holder, PartitionId, StallLevel, State, View, board};
 
-/// A worker watches the homes that it or its clients need, and others until this many answer.
+/// A worker watches the homes that it or its clients need, and in a split others, until this many answer.
 const FEW_HOMES: usize = 8;
 /// A home is silent once it has answered nothing for this long, which is less than a client's usual time-out...
 const SILENCE: Duration = Duration::from_millis(700);
@@ -83,6 +83,10 @@ struct Home {
 }
 
 impl Home {
+    fn is_unusual(&self) -> bool {
+        self.unanswered_since.is_some() || self.flag.is_foreign() || self.amendments != Amendments::default()
+    }
+
     fn is_overdue(&self) -> bool {
         self.unanswered_since.is_some_and(|since| since.elapsed() >= NO_REPLY)
     }
@@ -130,11 +134,14 @@ fn a_keeper_stalls(shared: &Shared) -> bool {
     shared.pool.board_members().into_iter().any(|keeper| report.stall_level(keeper) != StallLevel::NONE)
 }
 
-fn suspects_a_split(shared: &Shared) -> bool {
+fn misses_a_keeper(shared: &Shared) -> bool {
     shared.heartbeat.has_no_keeper()
-        || !shared.far_side.borrow().is_deserted()
         || a_keeper_stalls(shared)
         || shared.pool.board_members().into_iter().any(|keeper| shared.pool.failure(keeper).is_some())
+}
+
+fn suspects_a_split(shared: &Shared) -> bool {
+    !shared.far_side.borrow().is_deserted() || misses_a_keeper(shared)
 }
 
 pub async fn look_out(shared: Rc<Shared>, holder: Rc<impl Holder>) {
@@ -143,6 +150,10 @@ pub async fn look_out(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         shared.ticker.next(BEAT).await;
         if suspects_a_split(&shared) {
             shared.needed_homes.borrow().iter().for_each(|&home| watch(&shared, home));
+            shared.pool.board_members().into_iter().for_each(|keeper| watch(&shared, keeper));
+        }
+        // New links are dear to a fleet that is only overloaded, so they wait for two signs of a split.
+        if shared.heartbeat.has_no_keeper() || shared.far_side.borrow().seems_split() {
             explore(&shared);
         }
         // Twice in a row, because after this worker's own pause the answers may only be unread.
@@ -193,6 +204,9 @@ fn unheard_nodes(shared: &Shared) -> Vec<String> {
 
 /// The plan may be wrong about this partition, and no planner there to hear of it.
 pub fn doubt(shared: &Rc<Shared>, partition: PartitionId) {
+    if !shared.heartbeat.has_no_keeper() {
+        return;
+    }
     let home = shared.pool.home(partition);
     watch(shared, home);
     if let Some(home) = shared.lookout.homes.borrow_mut().get_mut(&home) {
@@ -209,12 +223,22 @@ pub fn watch(shared: &Rc<Shared>, home: MemberId) {
     let shared = shared.clone();
     spawn(async move {
         while suspects_a_split(&shared) && !shared.heartbeat.is_retired() {
-            look(&shared, home).await;
+            if needs_a_look(&shared, home) {
+                look(&shared, home).await;
+            }
             shared.ticker.next(BEAT).await;
         }
         publish(&shared, home, Amendments::default());
         shared.lookout.homes.borrow_mut().remove(&home);
     });
+}
+
+/// A flag matters only to a worker that misses a keeper. Otherwise any answer shows that the home is in reach.
+fn needs_a_look(shared: &Shared, member: MemberId) -> bool {
+    let is_keeper = shared.pool.board_members().contains(&member);
+    !is_keeper && misses_a_keeper(shared)
+        || shared.pool.answered_at(member).is_none_or(|then| then.elapsed() >= 2 * NO_REPLY)
+        || shared.lookout.with(member, |home| home.is_unusual())
 }
 
 async fn look(shared: &Shared, member: MemberId) {

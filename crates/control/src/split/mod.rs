@@ -64,6 +64,10 @@ impl FarSide {
         }
     }
 
+    fn seems_split(&self) -> bool {
+        !self.vanished.is_empty() && !self.silent_homes.is_empty()
+    }
+
     #[inline]
     pub fn is_deserted(&self) -> bool {
         self.vanished.is_empty() && self.unheard.is_empty()
