@@ -24,6 +24,8 @@ use crate::worker::Worker;
 
 /// Long enough for a takeover, and short enough to leave a retry within the promised 5 s.
 const HOLD_ALONE: Duration = Duration::from_secs(3);
+/// While the home is out of reach, the owner's lane and its store may each hold the request again.
+const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
 /// Replies are in order, so a held request also holds up those pipelined behind it. That is better than an
 /// error for the moment that a planned move takes...
 const HOLD_DURING_MOVE: Duration = Duration::from_secs(1);
@@ -275,6 +277,7 @@ fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outloo
         Origin::Client(connection, ticket) if connection.has_requests_after(*ticket) => {
             if outlook.is_expected_soon { HOLD_DURING_MOVE } else { HOLD_DURING_TAKEOVER }
         }
+        _ if worker.pool.failure(worker.pool.home(operation.partition)).is_some() => HOLD_WITHOUT_HOME,
         _ => HOLD_ALONE,
     };
     if operation.held_since.is_some_and(|since| now - since >= patience) {
