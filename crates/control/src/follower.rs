@@ -266,9 +266,10 @@ impl Follower {
         let (view, heartbeat) = (self.shared.log.view(), &self.shared.heartbeat);
         let Some(planner) = view.plan.planner else {
             let abstaining = self.last_in_office.get().is_some_and(|then| then.elapsed() < ABSTENTION);
-            let defers = self.shared.second_opinion.defers(&heartbeat.report.borrow());
+            let defers = self.shared.second_opinion.defers(&heartbeat.report.borrow(), &self.shared.pool);
             return Ok((!abstaining && !defers).then_some(Vacancy::NoPlanner));
         };
+        self.shared.second_opinion.note_planner();
         if view.planner().is_some_and(|worker| worker.identity.node == self.shared.node) {
             self.last_in_office.set(Some(now()));
         }

@@ -7,17 +7,21 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use tenure_host::{Instant, now};
-use tenure_pool::MemberId;
+use tenure_pool::{MemberId, Pool};
 
 use crate::board::cell::{BoardCell, Mark};
-use crate::{Report, StallLevel};
+use crate::{Report, Stall, StallLevel};
 
 /// Longer than a worker's gap between reads of the planner's cell, and than a planner's between reviews.
 const LIFE: Duration = Duration::from_millis(300);
+/// A resignation leaves by the bad links that caused it, and may reach the sound nodes long after the others.
+const LOSSY_DEFERENCE: Duration = Duration::from_secs(2);
+const ANSWERING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct SecondOpinion {
     planners_cell: RefCell<Option<(BoardCell, Instant)>>,
+    planner_known_at: Cell<Instant>,
     question: Cell<Option<(MemberId, Instant)>>,
 }
 
@@ -32,6 +36,7 @@ impl SecondOpinion {
     }
 
     pub fn note_planners_cell(&self, copy: BoardCell) -> Mark {
+        self.note_planner();
         self.planners_cell.borrow_mut().insert((copy, now())).0.mark()
     }
 
@@ -41,12 +46,25 @@ impl SecondOpinion {
         let (copy, _) =
             cell.as_ref().filter(|(_, read_at)| own.identity.thread == 0 && read_at.elapsed() < LIFE)?;
         let report = copy.report().filter(|report| report.identity.node != own.identity.node)?;
-        Some(MemberId(report.stalls.first()?.member))
+        let member = report.stalls.first()?.member;
+        // One that stalls elsewhere may be overloaded, and could vouch for nothing.
+        let stalls_elsewhere = |stall: &Stall| stall.member != member && stall.level != StallLevel::NONE;
+        (!own.stalls.iter().any(stalls_elsewhere)).then_some(MemberId(member))
     }
 
-    /// Whether this worker should leave a post that has only just fallen vacant to those that do not stall.
-    pub fn defers(&self, own: &Report) -> bool {
-        self.planners_cell.borrow().as_ref().is_some_and(|(_, read_at)| read_at.elapsed() < LIFE)
-            && own.stalls.iter().any(|stall| stall.level != StallLevel::NONE)
+    pub fn note_planner(&self) {
+        self.planner_known_at.set(now());
+    }
+
+    /// Whether this worker should leave a post that has only just fallen vacant to those that stall less.
+    pub fn defers(&self, own: &Report, pool: &Pool) -> bool {
+        let vacancy = self.planner_known_at.get().elapsed();
+        // A member that answers nothing may be down for everyone, and then nobody is a better candidate.
+        let is_lossy = |stall: &Stall| {
+            stall.level.stands_out_from(StallLevel::NONE)
+                && pool.answered_at(MemberId(stall.member)).is_some_and(|then| then.elapsed() < ANSWERING)
+        };
+        let defers = |stall: &Stall| vacancy < if is_lossy(stall) { LOSSY_DEFERENCE } else { LIFE };
+        own.stalls.iter().filter(|stall| stall.level != StallLevel::NONE).any(defers)
     }
 }
