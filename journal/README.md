@@ -46,7 +46,8 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [control-plane](control-plane.md) | Noticing deaths, electing a planner and publishing plans |
-| [flapping-links](flapping-links.md) | Serving within 5 s while links flap |
+| [flapping-links](flapping-links.md) | Serving within 5 s while links flap or lose packets |
+| [starved-workers](starved-workers.md) | What overload may be blamed for, with 80 workers on two cores |
 | [split-networks](split-networks.md) | Serving every home from one side of a split, with or without a keeper |
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
 | [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |

@@ -1,4 +1,4 @@
-# Links that flap
+# Links that flap or lose packets
 
 Release 0.2.0 broke promise 4 while links flapped, and [while the network was split](split-networks.md). [docs/control-plane.md](../docs/control-plane.md#links-that-stall) has the rules
 that replaced its behaviour.
@@ -30,11 +30,54 @@ Not built:
 | Judge an owner by its commits | A slow disk or a full queue would then cause takeovers. A test read waits for neither. |
 | Reconnect a silent connection early | A lost SYN is resent after 1 s, and each reconnection leaves appends to be settled. The partitions would stay on a bad link. |
 
-The price: one stall of about 0.8 s at one node now causes a takeover, where it took about 1.4 s. Stalls at more than half of the
-nodes cause none, so that case is as it was. With 15% loss at three nodes of four, the audit still waited 7.4 s.
+The price: one stall of about 0.8 s at one node now causes a takeover, where it took about 1.4 s.
 
 Two drafts failed in the simulator, both by resigning too readily:
 
 - A new planner compared its level with the last reports of nodes that were dead, and resigned before it could count their silence.
   So did the next, every 25 ms. Only fresh reports count now, and only after 0.7 s in office.
 - A level that was only fading made a healthy planner resign (seed 600200713, 5.14 s). Reports now say when the last stall was.
+
+## Loss at most of the nodes
+
+Release 0.2.1 held stalls at more than half of the nodes against none. With 15% loss each way at three nodes of four, the audit waited
+7.4, 12.0 and 6.3 s. The simulator's `lossy` recipe loses 5 to 25% at up to three nodes in four, and resends after pauses that double.
+
+The veto had two jobs: to excuse a memory node's own pauses, and to leave enough nodes for the load. The planner's own reads do the
+first. For the second a quarter will do, since the design's fleet runs from 24 nodes to 96. So the yardstick became the best quarter of
+the nodes: one of 4, or 24 of 96. The same measure keeps [overload](starved-workers.md) from being taken for loss.
+
+| Step | Seeds of `lossy` that fail | Real processes |
+|---|---|---|
+| The rules of 0.2.1 | 36 of 100 | Over 6 s |
+| Judge against the best quarter (8c0eb36) | 0 of 400, and later 1 of 2,013 | 2.8 s in 4 spells; 4.7 s in 6 others |
+| The recipe also loses packets to one memory node only | 1 of 240 | |
+| Count nodes and not workers; all who beat on a keeper are its users | 2 of 400 | |
+| Every node tests the planner's worst member; workers that stall stand last | 1 of 800 | |
+| Nodes that stall where another is held are no heirs (3df00e0) | 0 of 3,200, and later 1 of 872 | 2.8 s in 8 spells |
+| Lossy workers leave the post to others for 2 s (912f99c) | **1 of 2,400** | |
+
+What the failures showed:
+
+- **The planner is usually one of the lossy nodes.** It resigned, and lossy workers won the post in turn, 0.9 s each (seed 1100031058).
+  Deferring for 0.3 s was too little, because the resignation itself can take a second to arrive (1200300421).
+- **The sound nodes may not use that memory node**, so nothing told the planner that they were sound (1100031000).
+- **Heirs shared the fault**, so a client waited for two verdicts (1100032026).
+- **The first common level counted stalls that were only fading.** A cut just after a memory node's pause then took 4.2 s to mend, and now
+  takes 1.9 s (1100011191).
+
+`TCP_THIN_LINEAR_TIMEOUTS` went in with 8c0eb36. The simulator does not model it, and its share of the gain was not measured.
+
+| Not built | Why not |
+|---|---|
+| A shorter least time-out (`TCP_RTO_MIN_US`) | It needs a recent kernel, and a needless resend shrinks a busy link's window. It may be what loss at every node needs. |
+| Only nodes proved sound at a home may inherit there | The planner's node would often be the only one, and take whole homes. |
+| Resign whenever enough nodes have not looked | A frozen memory node would pass the post round the whole fleet. |
+| One link check for `reach.rs` and `stalls.rs` | One asks whether any link answers, and planners of 0.2.0 read only that. The other asks whether all do. |
+
+Still open:
+
+- **Seed 1100100161 of `lossy` fails on 912f99c**, with 25% loss at three nodes of five. The planner's resignation did not arrive, so it was found
+  silent. Lossy workers do not defer in such an election, and one of them won. A longer silence for them would probably mend that, at the cost of
+  slower elections under overload. About one more seed in a thousand takes over 4 s.
+- With 15% loss at all four nodes there is no better heir, and the audit waited 6.5 s (8.5 s on 0.2.1).
