@@ -24,10 +24,11 @@ Each had two cores of a shared virtual machine, whose other work changed from mi
 | Beside compilers | 0.2.1 | **5.2, 7.8, 8.1, 42.6**; two more failed with no figure | 22 to 86 a run | 77 to 166 a run |
 | Alternating | 0.2.1 | 0.9, 1.3, 1.5, 1.6, 3.0 | 19 in all | 10 in all |
 | | 8c0eb36, and a draft of it | 1.5, 2.0, 2.5, 2.5, 4.3, **6.0, 6.7** | 12 | 11 |
-| Alternating | 0.2.1 | 1.8, 1.8, 1.9, 1.9, 2.1, 2.2, 2.3, 3.2, 3.6, 4.8 | 129 | 97 |
+| Alternating | 0.2.1 | 1.8, 1.8, 1.9, 1.9, 2.1, 2.2, 2.3, 3.2, 3.6, 4.8 | 129 | 91 |
 | | 3829f7a | 1.7, 2.3, 2.7, 3.1, 3.3, 4.5, **6.9, 9.9, 11.9, 12.0** | 71 | 23 |
-| The same, through a one-thread proxy | 0.2.1 | 1.4, 1.6, 1.7, 1.7, 2.4 | 10 | 10 |
+| The same, through a one-thread proxy | 0.2.1 | 1.4, 1.6, 1.7, 1.7, 2.4 | 10 | 8 |
 | | 3829f7a | 1.2, 1.5, 1.6, 1.9, 2.3 | 4 | 5 |
+| Alone | A draft of 62404a4 | 1.4; three more runs were stopped unfinished | 2 | 6 |
 
 The scenario also cuts links, so some of those takeovers were right. On idle machines, 8c0eb36 waited over 5 s in 2 runs of 6, and 0.2.1 in
 2 of 6. On slower ones, 0.2.1 and d924150 each failed 5 runs of 5.
@@ -55,6 +56,6 @@ The count of the proxy's threads also showed the last cause in the table. These 
 
 - Retries every 15 ms looked like a storm. But each line has one attempt at a time, and a starved one took up to 0.9 s to fail. Backing off
   would save little, and would delay the witnesses of S15.
-- Stall levels were suspected of the difference between 0.2.0 and 0.2.1. They do blame many nodes under heavy starvation, but two of the failures
+- Stall levels were suspected of the difference between 0.2.0 and 0.2.1. They do blame many nodes under heavy starvation, but three of the failures
   above had no warning of a stall and no takeover from a live owner.
 - An idle worker's frames were not reduced, and its lanes still connect one after another.
