@@ -9,7 +9,8 @@ Clients reach both sides of a split, and each home is in reach of some compute n
 | A side has no keeper | 127 of 200 | None of 1,350 fresh | 22.4 s | 2.30 s; four ways, 2.32 s |
 
 The seeds are of the recipes `shared-outpost` and `lone-home`. Both have become stricter since the first column was counted.
-The 2,000, and 1,000 of the 1,350, ran at d924150, before the last three changes below.
+The first row ran at 3365ec5, and its slowest seed took 4.05 s. Of the 1,350, 1,000 ran before the last three changes below, and the
+rest before the last one.
 
 ## Split keepers (0.2.1)
 
