@@ -39,8 +39,8 @@ What went wrong on the way:
 - **The recipe was narrowed after it had failed.** The shared home in those two seeds was an outpost, and `shared-home` was given a
   board that needs none. The case is back, as `shared-outpost`.
 - **Claims for space take turns on a worker.** In seed 600100131, puts to a reachable home waited over 5 s for their turn. By the code, a
-  put to a silent home keeps its turn through each time-out, so a put now needs its lease before it claims. No test shows that this was
-  needed: 800 other seeds pass without it.
+  put to a silent home keeps its turn through each time-out, so a put now needs its lease before it claims. A unit test holds it to that, but none shows
+  the wait itself: 800 other seeds pass without the change.
 
 ## A shared outpost
 

@@ -29,6 +29,16 @@ Listing ahead was meant to remove the pause between windows, and showed no gain.
 4.0 s of CPU on each gigabyte, listing included, which caps an import from one server near 270 MB/s; the goal of
 200 MB/s was not reached on this busy machine.
 
-Whether applications' latency stays within its limits is also open. In the first two runs a backup at over 200 MB/s
+These runs could not show whether applications' latency stays within its limits. In the first two a backup at over 200 MB/s
 held them, and in no run did a restore or an import. But in the last three the workload missed them with no transfer
-at all.
+at all. [docs/backup.md](../docs/backup.md#speed) has a later run, on an idle machine.
+
+## Fields that expire during an import
+
+`HPEXPIRETIME` needs the fields' names, so it follows `HGETALL` by a round trip. Releases up to 0.2.1 took a field that had
+expired in between for one with no deadline, and copied it for good. This was found by reading, and a test now expires
+fields at just that moment.
+
+Such a hash is read again, up to four times in all. Dropping only the missing field would be cheaper, but beside a writer it
+could give a hash that never existed. A script on the source could do both reads at once, but the importing user may not be
+allowed to run one. Neither was built.
