@@ -17,6 +17,7 @@ use crate::board::outposts::Outposts;
 use crate::board::silence::{Hearing, fatal_silence};
 use crate::control::Shared;
 use crate::plan::{Plan, Version};
+use crate::second_opinion::is_lossy;
 use crate::ticker::{BEAT, RESPITE, Rota, TICK};
 use crate::{CellId, Seat, State, View, Worker, board};
 use outpost::{Pulse, Trust};
@@ -282,7 +283,9 @@ impl Follower {
             _ => Hearing::new(Mark::default(), heartbeat.time()),
         };
         let suspected = view.planner().is_some_and(|worker| self.shared.suspects(worker.identity.node));
-        let limit = fatal_silence(suspected, latest().is_strained(heartbeat.time()));
+        // A worker with bad links waits as long as for a planner that is often late, so that a sound one stands first.
+        let is_lossy = is_lossy(&heartbeat.report.borrow(), &self.shared.pool);
+        let limit = fatal_silence(suspected, is_lossy || latest().is_strained(heartbeat.time()));
         let witnessed = heartbeat.witness(member, latest().silence_until(heartbeat.time()) >= limit).await;
         let mark = self.read_planners_mark(member, planner).await?;
         if mark.generation > planner.generation {

@@ -16,6 +16,8 @@ use crate::{Report, Stall, StallLevel};
 const LIFE: Duration = Duration::from_millis(300);
 /// A resignation leaves by the bad links that caused it, and may reach the sound nodes long after the others.
 const LOSSY_DEFERENCE: Duration = Duration::from_secs(2);
+/// Well under the time for which a planner that has resigned stays out, or a worker that has healed would lose to it.
+const LOSSY_CALM_BEATS: u8 = 5;
 const ANSWERING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -59,12 +61,17 @@ impl SecondOpinion {
     /// Whether this worker should leave a post that has only just fallen vacant to those that stall less.
     pub fn defers(&self, own: &Report, pool: &Pool) -> bool {
         let vacancy = self.planner_known_at.get().elapsed();
-        // A member that answers nothing may be down for everyone, and then nobody is a better candidate.
-        let is_lossy = |stall: &Stall| {
-            stall.level.stands_out_from(StallLevel::NONE)
-                && pool.answered_at(MemberId(stall.member)).is_some_and(|then| then.elapsed() < ANSWERING)
-        };
-        let defers = |stall: &Stall| vacancy < if is_lossy(stall) { LOSSY_DEFERENCE } else { LIFE };
-        own.stalls.iter().filter(|stall| stall.level != StallLevel::NONE).any(defers)
+        let stalls = own.stalls.iter().any(|stall| stall.level != StallLevel::NONE);
+        stalls && vacancy < if is_lossy(own, pool) { LOSSY_DEFERENCE } else { LIFE }
     }
+}
+
+/// Whether this worker keeps stalling at a member that does answer. One that answers nothing may be down for
+/// everyone, and a level that is only fading may be the best in the fleet.
+pub fn is_lossy(own: &Report, pool: &Pool) -> bool {
+    own.stalls.iter().any(|stall| {
+        stall.level.stands_out_from(StallLevel::NONE)
+            && stall.calm_beats <= LOSSY_CALM_BEATS
+            && pool.answered_at(MemberId(stall.member)).is_some_and(|then| then.elapsed() < ANSWERING)
+    })
 }
