@@ -122,7 +122,7 @@ impl Planner {
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
-            strain: Strain::new(shared.counts_pool_work.get(), now()),
+            strain: Strain::new(shared.counts_pool_work.get()),
             quarantine: Quarantine::default(),
             common_level: StallLevel::NONE,
             excused_at: BTreeMap::new(),

@@ -12,27 +12,34 @@ use crate::Report;
 
 /// Catching up after a takeover strains a worker for less than this.
 const PERSISTENT: Duration = Duration::from_secs(1);
-/// Counting pool work relieves the strain, so it must outlast it.
-const REMEMBERED: Duration = Duration::from_secs(600);
+/// Requests a second, for the mean worker. A fleet that is strained by fewer spends its time on clients' sockets or on
+/// long values, which hits cost too.
+const LEAST_TO_BEGIN: u64 = 100_000;
+/// Counting pool work relieves the strain, so it goes on for as long as the load does.
+const LEAST_TO_GO_ON: u64 = 70_000;
 
 pub struct Strain {
     since: Option<Instant>,
-    persisted_at: Option<Instant>,
+    counts_pool_work: bool,
 }
 
 impl Strain {
     /// A new planner goes on as the last one did.
-    pub fn new(counted_pool_work: bool, now: Instant) -> Strain {
-        Strain { since: None, persisted_at: counted_pool_work.then_some(now) }
+    pub fn new(counts_pool_work: bool) -> Strain {
+        Strain { since: None, counts_pool_work }
     }
 
     /// Returns whether pool work should count.
-    pub fn review<'a>(&mut self, mut reports: impl Iterator<Item = &'a Report>, now: Instant) -> bool {
-        self.since = reports.any(|report| report.effort.is_strained).then(|| self.since.unwrap_or(now));
-        if self.since.is_some_and(|since| now - since >= PERSISTENT) {
-            self.persisted_at = Some(now);
-        }
-        self.persisted_at.is_some_and(|then| now - then < REMEMBERED)
+    pub fn review<'a>(&mut self, reports: impl Iterator<Item = &'a Report> + Clone, now: Instant) -> bool {
+        let is_strained = reports.clone().any(|report| report.effort.is_strained);
+        self.since = is_strained.then(|| self.since.unwrap_or(now));
+        let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
+        let mean = total / reports.count().max(1) as u64;
+        self.counts_pool_work = match self.counts_pool_work {
+            true => mean >= LEAST_TO_GO_ON,
+            false => mean >= LEAST_TO_BEGIN && self.since.is_some_and(|since| now - since >= PERSISTENT),
+        };
+        self.counts_pool_work
     }
 }
 
@@ -59,15 +66,15 @@ mod tests {
     }
 
     #[test]
-    fn pool_work_counts_once_strain_persists_and_for_long_after() {
-        let mut strain = Strain::new(false, Instant(0));
-        let mut review = |is_strained, at_s| {
-            let reports = [report(Effort { is_strained, ..Effort::default() }, 0, 0.0)];
+    fn pool_work_counts_once_strain_persists_at_a_high_rate_and_until_the_rate_falls() {
+        let mut strain = Strain::new(false);
+        let mut review = |is_strained, rate, at_s| {
+            let reports = [report(Effort { is_strained, ..Effort::default() }, rate, 0.0)];
             strain.review(reports.iter(), Instant(0) + Duration::from_secs(at_s))
         };
-        assert!(!review(true, 0) && !review(false, 1) && !review(true, 2));
-        assert!(review(true, 3) && review(false, 602) && !review(false, 603));
-        assert!(Strain::new(true, Instant(0)).review([].iter(), Instant(0) + PERSISTENT));
+        assert!(!review(true, 200_000, 0) && !review(false, 200_000, 1) && !review(true, 200_000, 2));
+        assert!(!review(true, 80_000, 3));
+        assert!(review(true, 200_000, 4) && review(false, 80_000, 5) && !review(true, 50_000, 6));
     }
 
     #[test]

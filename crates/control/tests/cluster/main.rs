@@ -109,7 +109,7 @@ fn costly_partitions_are_spread_once_any_worker_is_strained() {
     let statuses = cluster.wait_until_balanced();
     let [strained, other] = [1, 2].map(|after| (cluster.planner() + after) % 3);
     let costly = &statuses[&other].held;
-    let load = |id| (id, [1000, if costly.contains(&id) { 9000 } else { 0 }]);
+    let load = |id| (id, [10_000, if costly.contains(&id) { 90_000 } else { 0 }]);
     cluster.loads.lock().unwrap().extend((0..PARTITIONS).map(load));
     cluster.tell(strained, Order::FallBehind);
     cluster.wait_for("no worker to have over half of them", |statuses| {
