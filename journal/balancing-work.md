@@ -36,8 +36,8 @@ Prices from pool bytes (`experiments/prices-from-pool-bytes.patch`) needed no ne
 They gained 5% over eleven rounds, which is within the noise, and kept moving partitions: 4 to 15 a second in the short rounds,
 against 0 to 3 for weights. Probably that is because checkpoints and cleaning make pool bytes uneven.
 
-We expected weights to hurt unpipelined traffic, where sockets cost more than misses do. They did not: 622, 632 and 692 thousand,
-against 660, 643 and 660.
+We expected weights to hurt unpipelined traffic, where sockets cost more than misses do. Three rounds said that they did not: 622, 632
+and 692 thousand, against 660, 643 and 660. That was believed too soon.
 
 ## The choice
 
@@ -53,6 +53,11 @@ That code, on and off, in ten shuffled rounds. The host withheld CPU time in mos
 | On | 3.50 | 3.70 | 3.85 | 2.82 | 3.01 | 2.74 | 2.17 | 2.29 | 2.28 | 1.31 |
 
 So it won the three quiet rounds and six of all ten. Fixed weights know nothing of a core that is slower than the rest.
+
+The full comparison then put unpipelined traffic at 622, 719 and 554 thousand, against `baseline`'s 694, 807 and 635. In five shuffled
+rounds the weights lost every time: 701, 700, 698, 660 and 632 thousand, against 757, 706, 707, 722 and 727. So they now also need
+100,000 requests a second a worker, which unpipelined clients do not reach here (7f8695e). That threshold suits this machine. A weight for
+each socket call would suit any, and was not built.
 
 ## What did not help: longer turns
 

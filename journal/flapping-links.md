@@ -55,7 +55,8 @@ the nodes: one of 4, or 24 of 96. The same measure keeps [overload](starved-work
 | Count nodes and not workers; all who beat on a keeper are its users | 2 of 400 | |
 | Every node tests the planner's worst member; workers that stall stand last | 1 of 800 | |
 | Nodes that stall where another is held are no heirs (3df00e0) | 0 of 3,200, and later 1 of 872 | 2.8 s in 8 spells |
-| Lossy workers leave the post to others for 2 s (912f99c) | **1 of 2,400** | |
+| Lossy workers leave the post to others for 2 s (912f99c) | 1 of 2,400, and 17 of 77,500 seeds of all recipes | |
+| Only while they still stall; they also allow a silent planner 1.5 s (7f8695e) | **1 of 7,034** | |
 
 What the failures showed:
 
@@ -65,6 +66,9 @@ What the failures showed:
 - **Heirs shared the fault**, so a client waited for two verdicts (1100032026).
 - **The first common level counted stalls that were only fading.** A cut just after a memory node's pause then took 4.2 s to mend, and now
   takes 1.9 s (1100011191).
+- **The 2 s of deference made the same mistake**, and only the long run showed it. A node whose cut had healed counted as lossy, so the
+  one that was still cut off won the post again and again (1400200184). Its 1,500 mixed seeds had been too few for a rate of 1 in 4,500.
+- **A resignation may never arrive.** The planner was then found silent, by a lossy worker first (1100100161).
 
 `TCP_THIN_LINEAR_TIMEOUTS` went in with 8c0eb36. The simulator does not model it, and its share of the gain was not measured.
 
@@ -77,7 +81,7 @@ What the failures showed:
 
 Still open:
 
-- **Seed 1100100161 of `lossy` fails on 912f99c**, with 25% loss at three nodes of five. The planner's resignation did not arrive, so it was found
-  silent. Lossy workers do not defer in such an election, and one of them won. A longer silence for them would probably mend that, at the cost of
-  slower elections under overload. About one more seed in a thousand takes over 4 s.
+- **Some seeds of `lossy` still fail on 7f8695e**, none with a wrong answer. In 1500800447 (`--recipe lossy`) the resignation was lost, and
+  the next election came 2 s later. In 1601402524 the first verdict came late, and the planner resigned after it. In 1602002655 the new planner
+  gave no verdict for 4.4 s. Only their logs were read, and no fix was tried.
 - With 15% loss at all four nodes there is no better heir, and the audit waited 6.5 s (8.5 s on 0.2.1).
