@@ -19,6 +19,8 @@ const SPAN: Duration = Duration::from_secs(25);
 const PRELUDE: Duration = Duration::from_secs(2);
 const KEEPERS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(50);
+/// What a client learns from a node that is cut off: its notice, or only that the connection was closed.
+const TURNED_AWAY: [&str; 4] = ["cut off from the pool", "end of file", "connection reset", "broken pipe"];
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Side {
@@ -182,7 +184,8 @@ impl Cluster {
             let mut client = client(far, SERVICE_DEADLINE);
             let is_served = client.attempt(self.workload.read(group, 0)).await;
             // A node that has no memory node to serve may turn all its clients away instead.
-            let is_turned_away = far.members.is_empty() && !client.last_failure.contains("timed out");
+            let is_turned_away = far.members.is_empty()
+                && TURNED_AWAY.iter().any(|notice| client.last_failure.contains(notice));
             match is_served || is_turned_away || client.last_failure.contains(&format!("memory node {home} "))
             {
                 true => Ok(()),
