@@ -229,6 +229,7 @@ impl Recipe {
             "S14.handed" => Recipe::Drill(Drill::LateTakeover),
             "S4.lease" => Recipe::Drill(Drill::DeposedWriter),
             "S3.word" | "S14.giver" => Recipe::Readers,
+            "S4.half" => Recipe::HotKey,
             "S5.absent" => Recipe::FlippedBits,
             "S11" | "S6.checkpoint" => Recipe::Moves,
             "S12.final" | "S13" | "S14.revoke" | "S14.wait" => Recipe::Isolation,
