@@ -186,6 +186,9 @@ Long runs of fresh seeds before the releases:
 | bffe629 | 70,000 | 4.4 | None |
 | 5973526 | 249,000 | 17.3 | Bug 41 |
 | c184ba2 | 337,000 | 20.3 | None |
+| 1ddccd3 | 32,000 | 2.7 | An any-key refusal took over 5 s in a split |
+| 912f99c | 77,500 | 5.2 | 17 waits of over 5 s, from [a new rule for elections](flapping-links.md#loss-at-most-of-the-nodes) |
+| 7f8695e | 143,000 | 10.0 | Two waits of over 5 s under packet loss, not fixed |
 
 ## The model check
 
