@@ -39,8 +39,20 @@ fn bystanders<'a>(record: &'a Record, round: &Round, span: &Range<u64>) -> Vec<&
         .collect()
 }
 
+/// Whether the operation went on a connection that an earlier round had ended, by crashing its node.
+fn is_on_dead_connection(record: &Record, rounds: &[Round], operation: &Operation) -> bool {
+    let on_connection = |other: &&Operation| (other.client, other.node) == (operation.client, operation.node);
+    let earlier = record.operations.iter().filter(on_connection).filter(|other| other.sent < operation.sent);
+    // A client hangs up after an unknown outcome.
+    let last =
+        earlier.max_by_key(|other| other.sent).filter(|last| !matches!(last.outcome, Outcome::Unknown(_)));
+    let mut crashes =
+        rounds.iter().filter(|round| round.victim == operation.node).map(|round| round.fault.end);
+    last.is_some_and(|last| crashes.any(|crash| (last.ended..operation.sent).contains(&crash)))
+}
+
 /// Prints the waits of each round's writes, and returns how many got more than a redirection.
-fn report(name: &str, rounds: &[Vec<&Operation>]) -> usize {
+fn report(name: &str, rounds: &[Vec<&Operation>], is_excused: impl Fn(&Operation) -> bool) -> usize {
     let milliseconds = |operation: &&Operation| (operation.ended - operation.sent).div_ceil(1000);
     let longest: Vec<_> = rounds.iter().filter_map(|round| round.iter().map(milliseconds).max()).collect();
     let mut waits: Vec<u64> = rounds.iter().flatten().map(milliseconds).collect();
@@ -50,7 +62,7 @@ fn report(name: &str, rounds: &[Vec<&Operation>]) -> usize {
     let is_harmed = |operation: &&&Operation| match &operation.outcome {
         Outcome::Answered(_) => false,
         Outcome::Refused(error) => !error.starts_with("MOVED"),
-        Outcome::Unknown(_) => true,
+        Outcome::Unknown(_) => !is_excused(operation),
     };
     rounds.iter().flatten().filter(is_harmed).inspect(|operation| println!("{operation:?}")).count()
 }
@@ -85,13 +97,15 @@ fn main() -> Result<()> {
         fleet.restart(node)?;
     }
     let record = recording.finish();
+    let is_excused = |operation: &Operation| is_on_dead_connection(&record, &rounds, operation);
     let mut harmed = 0;
     for (fault, is_kill) in [("a kill", true), ("a freeze", false)] {
         let of_kind = rounds.iter().filter(|round| round.is_kill == is_kill);
         let (before, during): (Vec<_>, Vec<_>) = of_kind
             .map(|round| (bystanders(&record, round, &round.quiet), bystanders(&record, round, &round.fault)))
             .unzip();
-        harmed += report(&format!("before {fault}"), &before) + report(&format!("during {fault}"), &during);
+        harmed += report(&format!("before {fault}"), &before, is_excused)
+            + report(&format!("during {fault}"), &during, is_excused);
     }
     let verdict = check(&record);
     println!("seed {}: {verdict}", record.seed);
