@@ -174,7 +174,7 @@ rule it out. The script skips `tenure check` after a failed audit, so that pool 
 
 A model that had not read the implementation pressed on each fix as it landed, and then repeated the whole check on 5973526.
 That gave 37 million answers and the two failures below. The simulator then found a way to be left with no planner, so the check was repeated on
-its fix, c184ba2; [the results](../docs/promises.md#results) have those runs. No answer was wrong in any. The one machine's load average was 30 to 160.
+its fix, c184ba2; that gave 38 million answers and a longest wait of 4.0 s, but for 14.4 s on a side with no keeper. No answer was wrong in any. The one machine's load average was 30 to 160.
 The separate machines were four memory nodes of one core, four compute nodes of two, and one for the clients. Beside the audit they
 served `tenure bench` at 3,000 requests a second, half of them writes, of 3 KB values. `tenure check` found the pool sound after each run.
 
@@ -231,12 +231,72 @@ The timed split now has founders with room, and a second run checks only the ans
 test was wrong, and noted what is lost: a takeover across a split, of a log that ends away from home, is no longer timed. The old test
 also ran three more times, among the 45 cuts, and passed.
 
+### The check of 0.2.2
+
+A model that had not read the implementation first made three known waits into timed cuts of `scripts/audit-links.sh`, and saw 0.2.1 fail each.
+It pressed on each fix as it landed, and ran the whole check on 912f99c, which passed with a longest wait of 4.3 s. The simulator then found
+late elections, so the check was repeated on their fix, 7f8695e; [the results](../docs/promises.md#results) have those runs. No answer was wrong in any.
+The one machine's load average was 15 to 500, and about 30 in the last check. The separate machines and their benchmark were as for 0.2.1.
+
+| Longest wait | 0.2.1 | First fix | 7f8695e |
+|---|---|---|---|
+| A side with no keeper (kind 16) | **22.4 s** | **13.4 s**, at 7d6dd13 | 2.2 s |
+| Both sides reach an outpost (kind 17) | **6.7 s**, at a load average of up to 330 | 2.2 s, at 7d6dd13 | 2.2 s |
+| 15% loss at three nodes of four (kind 19) | **12.0 s** | 4.7 s, at 8c0eb36 | Under 2 s |
+
+**The first fix for a side with no keeper failed all four cuts**, though the simulator passed it. The lone node took a partition only when a request
+for it came, and until then every slot map named the old owner. The simulator's clients followed `MOVED`; the audit's only fetch the map again, which is all
+that the promise asks. Since 109ebe4 the node takes them unasked. The test was not changed.
+
+These variations are not in the repository:
+
+| Variation | Commit | Result |
+|---|---|---|
+| Nine other splits: four-way, one-way, flapping, moving, and of the pool's links only | 109ebe4 | Longest wait 3.1 s. On 0.2.1 eight of them waited 13 to 22 s, and at 7d6dd13 the four-way one **16.5 s**. |
+| Six of them, with half the nodes on 0.2.1 | 7d6dd13 | Right answers, and waits of up to **15.2 s**. |
+| All keepers cut off, three times for 21 s | 109ebe4 | The fourth home's keys got no error, and waited 0.26 s at most. |
+| Loss of 5 to 30% or flapping at two or three nodes; 5% at all four | 8c0eb36 | Longest wait 2.8 s. |
+| 15% loss at all four nodes | 8c0eb36 | **6.5 s**; 8.5 s on 0.2.1. |
+| TLS, with the secret and the certificate rotating and 12 backups, through 33 faults | 0.2.1 | 1.5 million answers. Longest wait 1.6 s. |
+| A request pipelined behind a failed owner's key | 0.2.1 | At most 14 ms, but 0.48 s on the any-key port if the owner is frozen. If the first is a write, the connection then closes. |
+
+**Eighty workers on two cores still fail.** Each row is five otherwise idle machines, which ran both builds; their speeds differ.
+"Unserved" is 120 s in which some client did not get its next 60 answers, and "cut" is a run that was stopped at 200 s.
+
+| Build | Longest waits, s | Of 0.2.1, s |
+|---|---|---|
+| 8c0eb36 | 1.9, 3.2, 4.4, 4.97, **5.7, 11.5** | 1.6, 3.2, 4.0, 4.6, **5.5**, cut |
+| d924150 | **Three unserved**, two cut | **9.4, two unserved**, two cut |
+| 912f99c | 2.3, 2.3, **8.5, unserved**, cut | 2.0, 2.0, 4.5, **unserved**, cut |
+
+That shows no gain, and is too few runs to show a loss. It was not repeated on 7f8695e. On eight idle cores, four runs of 912f99c waited 1.8 s at most.
+[starved-workers.md](starved-workers.md) has the causes.
+
+A fresh clone, the README and the operations guide did not trip, on 0.2.1, 912f99c or 7f8695e. On 0.2.1, secret, password and PEM files
+were read rightly in each way of saving them that was tried, and empty ones were refused.
+
+Two tests inside the product's crates changed. The checker judged their descriptions, and did not read them:
+
+| Change | Judgement |
+|---|---|
+| After it had failed, the simulator's new check of the any-key port in a split let a node with no home turn clients away, instead of naming the memory node. | That is the [documented answer](../docs/connections.md#when-a-node-is-cut-off-from-the-pool) of a node that is cut off, so the first form asked too much. The second is weaker for such nodes. |
+| The test that a memory node's own fault is held against nobody has four nodes of four stall, not three. | It follows from the new rule, under which three of four are held. It no longer shows that a memory node's pause blames nobody if one node misses it. The audit's `links` scenario of a pausing memory node is unchanged, and passes. |
+
+#### A connection that was already dead
+
+**The new `bystanders` example failed on 7f8695e** (seed 11328086940573827058), after passing on 0.2.1 and 912f99c. One read of another owner's key met
+the end of its connection. The balancer had just moved that partition to a node which an earlier round had killed and restarted, and the client still held
+its connection to the old process, last used 47 s before. A new connection was answered 21 ms later.
+
+So the test was wrong. It now excuses a broken connection only at its first use since its own node was crashed. No second model has reviewed that change.
+
 ## Faults that it found
 
 None was a wrong value or a lost write.
 
 | Fault | Evidence | Now |
 |---|---|---|
+| A fix for splits left keys waiting for clients that trust only slot maps. | [Four cuts of four](#the-check-of-022), up to 13.4 s. | A lone node takes its homes' partitions unasked. |
 | Flapping links kept clients waiting for over 5 s. | [Two waits](#two-waits-of-over-5-s), of 5.08 and 5.23 s. | The node [loses its partitions](flapping-links.md). |
 | A compute node that was waiting for its pool said `LOADING`. | It is not among the documented retry hints. | It says `CLUSTERDOWN`. |
 | Clients that never read could get a node taken over. | With 16 of them asking for values of 1 MiB, the thread spent 0.2 to 0.5 s of its own CPU before it answered another connection, in 11 of 12 runs. Half a second convicts. | A turn copies a bounded amount. It spent at most 0.09 s in 12 runs. |
@@ -281,6 +341,5 @@ It also found that a wait ended at the first answered read, so writes could have
 - **A real disk losing power.** `scripts/audit-power.sh` drops a simulated disk cache under ext4, just after killing the node.
   Only the simulator and the memory node's storage tests tear writes.
 - **Clocks that run at different rates.** The audit only offsets wall clocks, by up to ten minutes each way.
-- **The latency of unaffected keys.** The tests allow them no error, but assert nothing about speed. `tenure bench` measures it.
-- **Packet loss on one machine.** The scripts only cut links. Only the checks on separate machines lost single packets.
-- **TLS, RESP3 and the rotation of credentials.**
+- **A bound on the latency of unaffected keys.** The tests allow them no error, and an example measures their waits.
+- **RESP3.** TLS and the rotation of credentials were audited only once, on 0.2.1.
