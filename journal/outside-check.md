@@ -288,7 +288,7 @@ Two tests inside the product's crates changed. The checker judged their descript
 the end of its connection. The balancer had just moved that partition to a node which an earlier round had killed and restarted, and the client still held
 its connection to the old process, last used 47 s before. A new connection was answered 21 ms later.
 
-So the test was wrong. It now excuses a broken connection only at its first use since its own node was crashed. No second model has reviewed that change.
+So the test was wrong. It now excuses a broken connection only at its first use since its own node was crashed. A second model accepted the change.
 
 ## Faults that it found
 
