@@ -122,7 +122,7 @@ impl Planner {
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
-            strain: Strain::new(shared.counts_pool_work.get()),
+            strain: Strain::default(),
             quarantine: Quarantine::default(),
             common_level: StallLevel::NONE,
             excused_at: BTreeMap::new(),
@@ -249,11 +249,11 @@ impl Planner {
         };
         self.quarantine.review(census.reports().map(|(_, report)| report), witness, self.common_level, now());
         let nodes = BTreeSet::from_iter(census.reports().map(|(_, report)| report.identity.node)).len();
-        let stalling = self.quarantine.cuts(nodes, &self.shared.pool.members());
+        let cuts_and_stalls = &cuts | &self.quarantine.cuts(nodes, &self.shared.pool.members());
         self.shared.second_opinion.ask_about(self.quarantine.members().first().copied());
-        let mut fleet = fleet_without(&workers, &(&cuts | &stalling), &self.quarantine.doubted(nodes));
+        let mut fleet = fleet_without(&workers, &cuts_and_stalls, &self.quarantine.doubted(nodes));
         // A node whose links stall is better than none.
-        for cuts in [&(&cuts | &stalling), &cuts] {
+        for cuts in [&cuts_and_stalls, &cuts] {
             if fleet.receivers().is_empty() {
                 fleet = fleet_without(&workers, cuts, &BTreeSet::new());
             }
@@ -277,7 +277,9 @@ impl Planner {
             self.ledger.note_loads(census.last_reports(), now());
             self.ledger.note_deaths(workers, now());
             let reports = census.reports().map(|(_, report)| report);
-            self.shared.counts_pool_work.set(self.strain.review(reports.clone(), now()));
+            self.shared
+                .counts_pool_work
+                .update(|has_counted| self.strain.review(has_counted, reports.clone(), now()));
             self.pace.note_traffic(reports);
             let owner = |slot| self.ledger.owner(layout.partition_of(slot));
             self.hot_slots.revise(census.reports(), workers, owner, now());

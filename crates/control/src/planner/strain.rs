@@ -1,8 +1,8 @@
 //! Whether to balance requests, or the work that they cause.
 //!
 //! A miss or a write takes three or four times the CPU of a hit. So with equal requests, the workers that have no
-//! hot keys are saturated first, and set the pace for all. While any worker is strained, pool work therefore counts
-//! too. Otherwise it does not: a cold cache would move partitions, and gain nothing.
+//! hot keys are saturated first, and set the pace for all. Once a worker of a busy fleet is strained, pool work
+//! therefore counts too. Otherwise it does not: a cold cache would move partitions, and gain nothing.
 
 use std::time::Duration;
 
@@ -18,28 +18,27 @@ const LEAST_TO_BEGIN: u64 = 100_000;
 /// Counting pool work relieves the strain, so it goes on for as long as the load does.
 const LEAST_TO_GO_ON: u64 = 70_000;
 
+#[derive(Default)]
 pub struct Strain {
     since: Option<Instant>,
-    counts_pool_work: bool,
 }
 
 impl Strain {
-    /// A new planner goes on as the last one did.
-    pub fn new(counts_pool_work: bool) -> Strain {
-        Strain { since: None, counts_pool_work }
-    }
-
-    /// Returns whether pool work should count.
-    pub fn review<'a>(&mut self, reports: impl Iterator<Item = &'a Report> + Clone, now: Instant) -> bool {
+    /// Returns whether pool work should count, given whether it `has_counted`, under this planner or the last.
+    pub fn review<'a>(
+        &mut self,
+        has_counted: bool,
+        reports: impl Iterator<Item = &'a Report> + Clone,
+        now: Instant,
+    ) -> bool {
         let is_strained = reports.clone().any(|report| report.effort.is_strained);
         self.since = is_strained.then(|| self.since.unwrap_or(now));
         let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
         let mean = total / reports.count().max(1) as u64;
-        self.counts_pool_work = match self.counts_pool_work {
+        match has_counted {
             true => mean >= LEAST_TO_GO_ON,
             false => mean >= LEAST_TO_BEGIN && self.since.is_some_and(|since| now - since >= PERSISTENT),
-        };
-        self.counts_pool_work
+        }
     }
 }
 
@@ -67,10 +66,11 @@ mod tests {
 
     #[test]
     fn pool_work_counts_once_strain_persists_at_a_high_rate_and_until_the_rate_falls() {
-        let mut strain = Strain::new(false);
+        let (mut strain, mut counts) = (Strain::default(), false);
         let mut review = |is_strained, rate, at_s| {
             let reports = [report(Effort { is_strained, ..Effort::default() }, rate, 0.0)];
-            strain.review(reports.iter(), Instant(0) + Duration::from_secs(at_s))
+            counts = strain.review(counts, reports.iter(), Instant(0) + Duration::from_secs(at_s));
+            counts
         };
         assert!(!review(true, 200_000, 0) && !review(false, 200_000, 1) && !review(true, 200_000, 2));
         assert!(!review(true, 80_000, 3));
