@@ -1,6 +1,6 @@
 //! Loopback ports that stay a node's own while it is down.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
 use socket2::{Domain, Socket, Type};
@@ -16,8 +16,7 @@ impl Port {
     /// Reserves `number`, or any free port if that is zero.
     pub fn reserve(number: u16) -> Result<Self> {
         let wanted = SocketAddr::from((Ipv4Addr::LOCALHOST, number));
-        // Compute nodes listen with SO_REUSEPORT, so two clusters would otherwise share a port silently.
-        drop(TcpListener::bind(wanted).with_context(|| format!("cannot use port {number}"))?);
+        // Without SO_REUSEPORT this fails where anything listens, so two clusters cannot share a port silently.
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.bind(&wanted.into()).with_context(|| format!("cannot use port {number}"))?;
@@ -28,6 +27,8 @@ impl Port {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[test]

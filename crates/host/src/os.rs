@@ -152,7 +152,10 @@ impl Host for Os {
         let mut own = OWN.lock().expect("no thread panics while it binds");
         if !own.contains(&resolved) {
             // SO_REUSEPORT would let a second process share the port silently; a plain bind refuses.
-            drop(std::net::TcpListener::bind(resolved)?);
+            // It must not listen: a child that another thread is starting would keep it open, and in the way.
+            let (trial, _) = resolve(address)?;
+            trial.set_reuse_address(true)?;
+            trial.bind(&resolved.into())?;
             own.push(resolved);
         }
         socket.set_reuse_address(true)?;
@@ -198,11 +201,38 @@ mod tests {
     use std::io::Write;
     use std::mem::MaybeUninit;
     use std::net::{TcpListener, TcpStream};
+    use std::process::Command;
 
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
     use super::*;
-    use crate::{Stream, next_turn};
+    use crate::{Listener, Stream, next_turn};
+
+    #[test]
+    fn a_free_port_can_be_taken_while_another_thread_starts_programs() {
+        let starter =
+            std::thread::spawn(|| (0..300).all(|_| Command::new("true").status().unwrap().success()));
+        while !starter.is_finished() {
+            let (reservation, any) = resolve("127.0.0.1:0").unwrap();
+            reservation.bind(&any.into()).unwrap();
+            reservation.set_reuse_address(true).unwrap();
+            let address = reservation.local_addr().unwrap().as_socket().unwrap().to_string();
+            block_on(async move { Listener::bind(&address).map(drop) }).unwrap().unwrap();
+        }
+        assert!(starter.join().unwrap());
+    }
+
+    #[test]
+    fn a_port_that_another_program_would_share_is_refused() {
+        let (other, any) = resolve("127.0.0.2:0").unwrap();
+        other.set_reuse_address(true).unwrap();
+        other.set_reuse_port(true).unwrap();
+        other.bind(&any.into()).unwrap();
+        other.listen(1).unwrap();
+        let address = other.local_addr().unwrap().as_socket().unwrap().to_string();
+        let outcome = block_on(async move { Listener::bind(&address).map(drop) }).unwrap();
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::AddrInUse);
+    }
 
     #[test]
     fn one_turn_hears_of_every_ready_socket() {
