@@ -1,5 +1,6 @@
 //! Host names, looked up without holding up a serving thread: only a name's first use waits. Later uses
-//! get the last answer at once, and renew it in the background if it is old.
+//! get the last answer at once, and renew it in the background if it is old. A renewal that fails changes
+//! nothing, so an outage of the name service does not become the store's.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -39,7 +40,10 @@ fn look_up(name: &str) -> Result<SocketAddr, String> {
     let found = name.to_socket_addrs().map_err(|error| error.to_string());
     let address =
         found.and_then(|all| all.min_by_key(SocketAddr::is_ipv6).ok_or("the name has no address".into()));
-    answers().insert(name.to_owned(), Answer { address: address.clone(), received: Some(Instant::now()) });
+    let mut answers = answers();
+    let address =
+        address.or_else(|error| answers.get(name).and_then(|old| old.address.clone().ok()).ok_or(error));
+    answers.insert(name.to_owned(), Answer { address: address.clone(), received: Some(Instant::now()) });
     address
 }
 
@@ -58,5 +62,14 @@ mod tests {
             resolve(name).unwrap() != old
         });
         assert!(renewed);
+    }
+
+    #[test]
+    fn a_failed_renewal_keeps_the_last_address() {
+        let (name, old) = ("a name with no port", "127.0.0.9:1".parse().unwrap());
+        assert!(resolve(name).is_err());
+        answers().insert(name.into(), Answer { address: Ok(old), received: None });
+        assert_eq!(look_up(name), Ok(old));
+        assert_eq!(resolve(name).unwrap(), old);
     }
 }
