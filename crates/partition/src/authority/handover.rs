@@ -36,20 +36,22 @@ impl Site {
     ) -> Result<Offering, Error> {
         let segments = &self.segments;
         let lease = self.leases.hold(segments.pool.home(id)).await?;
-        let preload = async || {
-            let mut recovery = Recovery::begin(segments, id, segments.read_root(id).await?).await?;
+        let preload = async |root| {
+            let mut recovery = Recovery::begin(segments, id, root).await?;
             recovery.checkpoint.load_pages_up_to(segments, room(recovery.checkpoint.page_bytes())).await?;
             recovery.replay.advance(segments).await?;
             Ok(recovery)
         };
-        let mut recovery = preload().await;
-        for _ in 1..PRELOAD_ATTEMPTS {
-            if let Err(Error::Damaged { .. }) = recovery {
-                hooks::probe("authority: the giver's cleaner overtook a preload");
-                recovery = preload().await;
+        for _ in 0..PRELOAD_ATTEMPTS {
+            let root = segments.read_root(id).await?;
+            match preload(root).await {
+                Err(Error::Damaged { .. }) if segments.read_root(id).await? != root => {
+                    hooks::probe("authority: the giver's cleaner overtook a preload");
+                }
+                recovery => return Ok(Offering { site: self.clone(), lease, recovery: recovery? }),
             }
         }
-        Ok(Offering { site: self.clone(), lease, recovery: recovery? })
+        Err(Error::TimedOut("a checkpoint that lasts until it has been read"))
     }
 }
 
