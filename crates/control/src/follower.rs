@@ -1,5 +1,6 @@
-//! Every worker polls the plan, listens for the planner's beat, and stands for election when it stops.
+//! Every worker polls the plan, listens for the planner's beat, and stands for election when it stops or stalls.
 
+mod detour;
 mod outpost;
 
 use std::cell::{Cell, RefCell};
@@ -17,13 +18,15 @@ use crate::board::outposts::Outposts;
 use crate::board::silence::{Hearing, fatal_silence};
 use crate::control::Shared;
 use crate::plan::{Plan, Version};
-use crate::second_opinion::is_lossy;
 use crate::ticker::{BEAT, RESPITE, Rota, TICK};
 use crate::{CellId, Seat, State, View, Worker, board};
+use detour::Detours;
 use outpost::{Pulse, Trust};
 
 /// How long the workers of a node whose planner has resigned leave the post to others.
 const ABSTENTION: Duration = Duration::from_secs(1);
+/// How long a worker that stalls leaves a vacant post to those that do not.
+const DEFERENCE: Duration = Duration::from_millis(300);
 
 /// One plan is usually followed by another, so for this long a worker polls every tick, not every other. So
 /// do the workers that would be first to notice the planner's death.
@@ -47,6 +50,8 @@ enum Vacancy {
     Silent,
     /// Silent for a beat, and a connection to its process has broken.
     Killed,
+    /// The planner's links to a member keep stalling, and this worker's do not.
+    Stalling,
 }
 
 struct Follower {
@@ -58,6 +63,7 @@ struct Follower {
     last_in_office: Cell<Option<Instant>>,
     /// Its term and ballot, and since when this worker has known of it.
     latest_election: Cell<((u32, u32), Instant)>,
+    planner_known_at: Cell<Instant>,
     standing: Cell<bool>,
     has_read_every_keeper: Cell<bool>,
     trust: Trust,
@@ -80,6 +86,7 @@ pub async fn follow(shared: Rc<Shared>) {
     let follower = Rc::new(Follower::new(shared.clone()));
     let mut keepers = Rota::new(shared.pool.board_members());
     let (mut cell, mut outpost, mut visits) = (None, None, Rota::new(Vec::new()));
+    let mut detours = Detours::new(&shared);
     let (mut version, mut changed_at) = (0, now());
     // A worker that has left goes on redirecting clients for a while, and needs the plan for that.
     loop {
@@ -96,6 +103,7 @@ pub async fn follow(shared: Rc<Shared>) {
         if !shared.heartbeat.has_no_keeper() {
             visits.visit_next(|member| follower.clone().visit_outpost(member));
         }
+        detours.take_if_overdue(&shared);
         follower.attend_keepers(&mut keepers, rank, outpost);
         shared.ticker.next(rank.period(changed_at.elapsed() < ALERT)).await;
     }
@@ -144,6 +152,7 @@ impl Follower {
             siblings: RefCell::default(),
             last_in_office: Cell::default(),
             latest_election: Cell::default(),
+            planner_known_at: Cell::default(),
             standing: Cell::default(),
             has_read_every_keeper: Cell::default(),
             trust: Trust::default(),
@@ -171,7 +180,7 @@ impl Follower {
         // Each follower reads one copy of the planner's cell, so the planner beats on all.
         let audience = match rank {
             Rank::Watchful | Rank::Central => Audience::EveryKeeper,
-            _ if !is_rivals && self.trust.review() => Audience::Outpost,
+            _ if !is_rivals && self.trust.review() && !self.overrules(Duration::ZERO) => Audience::Outpost,
             _ => Audience::KeepersInTurn,
         };
         heartbeat.audience.set(audience);
@@ -209,8 +218,14 @@ impl Follower {
         let cell = board::read_one(&self.shared.pool, member, planner.cell).await?;
         if let Some(report) = cell.report().filter(|_| !self.shared.is_planner()) {
             self.shared.counts_pool_work.set(report.effort.counts_pool_work);
+            self.shared.second_opinion.note_planners_report(
+                cell.mark(),
+                report,
+                &self.shared.heartbeat.report.borrow().identity,
+            );
         }
-        Ok(self.shared.second_opinion.note_planners_cell(cell))
+        self.planner_known_at.set(now());
+        Ok(cell.mark())
     }
 
     async fn visit(self: Rc<Self>, member: MemberId, reads_plan: bool) -> Result<(), PoolError> {
@@ -267,10 +282,11 @@ impl Follower {
         let (view, heartbeat) = (self.shared.log.view(), &self.shared.heartbeat);
         let Some(planner) = view.plan.planner else {
             let abstaining = self.last_in_office.get().is_some_and(|then| then.elapsed() < ABSTENTION);
-            let defers = self.shared.second_opinion.defers(&heartbeat.report.borrow(), &self.shared.pool);
+            let defers =
+                heartbeat.report.borrow().has_stalls() && self.planner_known_at.get().elapsed() < DEFERENCE;
             return Ok((!abstaining && !defers).then_some(Vacancy::NoPlanner));
         };
-        self.shared.second_opinion.note_planner();
+        self.planner_known_at.set(now());
         if view.planner().is_some_and(|worker| worker.identity.node == self.shared.node) {
             self.last_in_office.set(Some(now()));
         }
@@ -283,9 +299,7 @@ impl Follower {
             _ => Hearing::new(Mark::default(), heartbeat.time()),
         };
         let suspected = view.planner().is_some_and(|worker| self.shared.suspects(worker.identity.node));
-        // A worker with bad links waits as long as for a planner that is often late, so that a sound one stands first.
-        let is_lossy = is_lossy(&heartbeat.report.borrow(), &self.shared.pool);
-        let limit = fatal_silence(suspected, is_lossy || latest().is_strained(heartbeat.time()));
+        let limit = fatal_silence(suspected, latest().is_strained(heartbeat.time()));
         let witnessed = heartbeat.witness(member, latest().silence_until(heartbeat.time()) >= limit).await;
         let mark = self.read_planners_mark(member, planner).await?;
         if mark.generation > planner.generation {
@@ -306,7 +320,16 @@ impl Follower {
             try_join_all(cells.map(|cell| self.listen_to_sibling(member, cell))).await?;
         }
         let cause = if suspected { Vacancy::Killed } else { Vacancy::Silent };
-        Ok((hearing.silence_until(witnessed) >= limit).then_some(cause))
+        let silence = hearing.silence_until(witnessed);
+        if silence >= limit {
+            return Ok(Some(cause));
+        }
+        let vacancy = self.overrules(silence).then_some(Vacancy::Stalling);
+        Ok(vacancy.inspect(|_| hooks::probe("control: a planner that stalled was overruled")))
+    }
+
+    fn overrules(&self, silence: Duration) -> bool {
+        self.shared.second_opinion.overrules(&self.shared.heartbeat.report.borrow(), silence)
     }
 
     async fn listen_to_sibling(&self, member: MemberId, cell: CellId) -> Result<(), PoolError> {
@@ -329,7 +352,7 @@ impl Follower {
                 worker.seat == planner.seat
                     || self.siblings.borrow().get(&worker.seat.cell).is_some_and(silent)
             }
-            Vacancy::NoPlanner | Vacancy::Departed => false,
+            Vacancy::NoPlanner | Vacancy::Departed | Vacancy::Stalling => false,
         }
     }
 

@@ -7,8 +7,9 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
-use tenure_host::spawn;
+use tenure_host::{sleep, spawn};
 use tenure_pool::{Lane, MemberId, Pool};
 use tenure_verbs::{Link, LinkLost};
 
@@ -21,9 +22,12 @@ use crate::ticker::BEAT;
 const LANES: [Lane; 3] = [Lane::Request, Lane::Lease, Lane::Control];
 /// Silence is counted in beats, so that this worker's own pause counts as one. That alone is no stall.
 const SILENT_BEATS: u8 = 2;
+/// A test read leaves this long after its beat. Two whole beats are just what TCP takes to send a lost packet again,
+/// so a worker whose clock ran slow would miss every such stall.
+const SOUNDING_DELAY: Duration = Duration::from_millis(10);
 /// A memory node may stop reading a link that has sent it much, and then says so only with its heartbeats.
 const LADEN_SILENT_BEATS: u8 = 9;
-/// A member that is tested for the planner's sake is reported as sound only after this many beats.
+/// A member that is tested for the planner's sake is known to be sound only after this many beats.
 const VOUCHING_BEATS: u8 = 4;
 
 #[derive(Default)]
@@ -48,6 +52,7 @@ impl LaneWatch {
         if is_quiet && is_due && !self.is_sounding.replace(true) {
             let (pool, is_sounding) = (pool.clone(), self.is_sounding.clone());
             spawn(async move {
+                sleep(SOUNDING_DELAY).await;
                 sound(&pool, member, lane, link).await;
                 is_sounding.set(false);
             });
@@ -85,17 +90,10 @@ impl MemberWatch {
         self.asked_beats = if is_asked { self.asked_beats.saturating_add(1) } else { 0 };
         let is_doubted = self.level != StallLevel::NONE;
         let lanes = self.lanes.iter_mut().zip(LANES);
-        let lost_beats = lanes
-            .map(|(watch, lane)| {
-                watch.look(pool, member, lane, is_doubted, is_asked && lane == Lane::Control)
-            })
-            .max();
+        let lost_beats =
+            lanes.map(|(watch, lane)| watch.look(pool, member, lane, is_doubted, is_asked)).max();
         self.calm_beats = if lost_beats > Some(0) { 0 } else { self.calm_beats.saturating_add(1) };
         self.level = self.level.after_a_beat(lost_beats.unwrap_or(0));
-    }
-
-    fn is_reported(&self) -> bool {
-        self.level != StallLevel::NONE || self.asked_beats > VOUCHING_BEATS
     }
 }
 
@@ -106,10 +104,15 @@ pub async fn measure_stalls(shared: Rc<Shared>, holder: Rc<impl Holder>) {
         let asked = shared.second_opinion.wanted_of(&shared.heartbeat.report.borrow());
         let asking = shared.second_opinion.asking_about();
         for member in pool.members() {
-            watches.entry(member).or_default().look(pool, member, asked.or(asking) == Some(member));
+            let is_asked = asking == Some(member) || asked.iter().any(|stall| stall.member == member.0);
+            watches.entry(member).or_default().look(pool, member, is_asked);
         }
+        let tested = watches.iter().filter(|(_, watch)| watch.asked_beats > VOUCHING_BEATS);
+        shared.second_opinion.tested.replace(tested.map(|(&member, _)| member).collect());
         let mut troubled = Vec::from_iter(
-            watches.iter().filter(|&(&member, watch)| watch.is_reported() || asking == Some(member)),
+            watches
+                .iter()
+                .filter(|&(&member, watch)| watch.level != StallLevel::NONE || asking == Some(member)),
         );
         troubled.sort_by_key(|(_, watch)| std::cmp::Reverse(watch.level));
         let stall = |home: MemberId, (member, watch): &(&MemberId, &MemberWatch)| Stall {

@@ -44,6 +44,11 @@ impl StallLevel {
         }
     }
 
+    pub(crate) fn after(self, stall: Duration) -> StallLevel {
+        let beats = (stall.as_millis() / BEAT.as_millis()).min(u8::MAX.into()) as u8;
+        StallLevel(self.0.saturating_add(beats.saturating_mul(Self::A_BEAT))).min(Self::MOST)
+    }
+
     pub(crate) fn lost_time(self) -> Duration {
         BEAT * self.0.into() / Self::A_BEAT.into()
     }
@@ -54,8 +59,8 @@ impl StallLevel {
     }
 }
 
-/// This worker's partitions of `home` need `member`, and its links there have stalled. With no level, it is
-/// testing the member for the planner, and finds it sound.
+/// This worker's partitions of `home` need `member`, and its links there have stalled. With no level, it is the
+/// planner, and asks every node to test the member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stall {
     pub home: u16,
@@ -128,6 +133,10 @@ impl Report {
             stalls: Vec::new(),
             effort: Effort::default(),
         }
+    }
+
+    pub(crate) fn has_stalls(&self) -> bool {
+        self.stalls.iter().any(|stall| stall.level != StallLevel::NONE)
     }
 
     pub(crate) fn stall(&self, member: MemberId) -> Option<Stall> {

@@ -83,6 +83,10 @@ impl Hearing {
         news
     }
 
+    pub fn forget_strain(&mut self) {
+        self.strained_until = BeatTime::default();
+    }
+
     pub fn is_strained(&self, time: BeatTime) -> bool {
         time < self.strained_until
     }

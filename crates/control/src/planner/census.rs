@@ -1,6 +1,7 @@
 //! Who is on the board, and whether they are alive. Pure: [`super::roll_call`] feeds it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -130,6 +131,11 @@ impl Census {
         entry.set_state(state) || !same
     }
 
+    /// For cells whose latest beats the planner was late to read, which is no sign that they came late.
+    pub fn forget_strain(&mut self, cells: Range<CellId>) {
+        self.entries.range_mut(cells).for_each(|(_, entry)| entry.hearing.forget_strain());
+    }
+
     fn suspected_nodes(&self) -> BTreeSet<NodeId> {
         let suspects = self.reports().flat_map(|(_, report)| &report.suspects);
         suspects.filter_map(|cell| self.entries.get(cell)).map(|entry| entry.worker.identity.node).collect()
@@ -145,6 +151,13 @@ impl Census {
     pub fn has_suspects(&self) -> bool {
         let mut suspects = self.reports().flat_map(|(_, report)| &report.suspects);
         suspects.any(|cell| self.entries.get(cell).is_some_and(|entry| entry.worker.is_alive()))
+    }
+
+    /// Whether some live worker's beat is late, so that a verdict may be on its way.
+    pub fn has_latecomers(&self, time: BeatTime) -> bool {
+        self.entries
+            .values()
+            .any(|entry| entry.worker.is_alive() && entry.hearing.silence_until(time) >= LATE)
     }
 
     /// The live workers that will be dead if they prove to have been silent until `time`.
@@ -302,6 +315,17 @@ mod tests {
             beat(&mut census, 1, ms, &[]);
         }
         assert!(judge(&mut census, 1125));
+        assert_eq!(states(&census), [State::Active, State::Dead]);
+    }
+
+    #[test]
+    fn a_beat_that_was_only_read_late_earns_no_patience() {
+        let mut census = pair();
+        assert!(!census.has_latecomers(at(299)) && census.has_latecomers(at(300)));
+        beat(&mut census, 0, 400, &[]);
+        beat(&mut census, 1, 400, &[]);
+        census.forget_strain(1..2);
+        assert!(judge(&mut census, 900));
         assert_eq!(states(&census), [State::Active, State::Dead]);
     }
 

@@ -250,7 +250,7 @@ impl Planner {
         self.quarantine.review(census.reports().map(|(_, report)| report), witness, self.common_level, now());
         let nodes = BTreeSet::from_iter(census.reports().map(|(_, report)| report.identity.node)).len();
         let cuts_and_stalls = &cuts | &self.quarantine.cuts(nodes, &self.shared.pool.members());
-        self.shared.second_opinion.ask_about(self.quarantine.members().first().copied());
+        self.shared.second_opinion.ask_about(self.quarantine.in_question());
         let mut fleet = fleet_without(&workers, &cuts_and_stalls, &self.quarantine.doubted(nodes));
         // A node whose links stall is better than none.
         for cuts in [&cuts_and_stalls, &cuts] {

@@ -22,7 +22,7 @@ const MANY_MEMBERS: usize = 3;
 const BEST: usize = 4;
 
 /// Whether `some` nodes of `all` are enough to take the others' partitions.
-pub fn are_enough(some: usize, all: usize) -> bool {
+fn are_enough(some: usize, all: usize) -> bool {
     BEST * some >= all
 }
 
@@ -60,6 +60,8 @@ pub struct Quarantine {
     homes: BTreeMap<(NodeId, MemberId), BTreeSet<MemberId>>,
     /// The links that stall more than is common, however little.
     troubled: BTreeSet<(NodeId, MemberId)>,
+    /// The members at which some node stalls far more than is common, whoever is at fault.
+    accused: BTreeSet<MemberId>,
 }
 
 impl Quarantine {
@@ -71,10 +73,12 @@ impl Quarantine {
         now: Instant,
     ) {
         self.troubled.clear();
+        self.accused.clear();
         for report in reports {
             for stall in report.stalls.iter().filter(|stall| stall.level > common) {
                 let member = MemberId(stall.member);
                 self.troubled.insert((report.identity.node, member));
+                self.accused.extend(stall.level.stands_out_from(common).then_some(member));
                 let is_its_own = witness(member).is_some_and(|witness| {
                     now - witness.since > REPORTING_LAG + BEAT * stall.calm_beats.into()
                         && stall.level.stands_out_from(witness.level.max(common))
@@ -100,8 +104,13 @@ impl Quarantine {
         homes.insert(home);
     }
 
+    /// The member that the planner and every node should test.
+    pub fn in_question(&self) -> Option<MemberId> {
+        self.members().first().or(self.accused.first()).copied()
+    }
+
     /// The members at which some node is held.
-    pub fn members(&self) -> BTreeSet<MemberId> {
+    fn members(&self) -> BTreeSet<MemberId> {
         self.homes.keys().map(|&(_, member)| member).collect()
     }
 
@@ -184,6 +193,23 @@ mod tests {
         assert_eq!(cuts(quarantine, &fleet(1), 1000, 0), 3);
         assert_eq!(cuts(quarantine, &fleet(8), 1000, 0), 3);
         assert_eq!(cuts(quarantine, &fleet(9), 1000, 0), 0);
+    }
+
+    #[test]
+    fn nobody_loses_partitions_once_every_node_is_held() {
+        let (quarantine, mut fleet) =
+            (&mut Quarantine::default(), [1, 2, 3, 4].map(|cell| report(cell, &[2], 9)));
+        assert_eq!(cuts(quarantine, &fleet[..3], 1000, 0), 3);
+        fleet[..3].iter_mut().for_each(|report| report.stalls[0].calm_beats = 7);
+        assert_eq!(cuts(quarantine, &fleet, 2000, 0), 0);
+        assert_eq!(quarantine.homes.len(), 4);
+    }
+
+    #[test]
+    fn a_member_is_in_question_before_the_planner_has_reached_it() {
+        let (quarantine, reports) = (&mut Quarantine::default(), [report(1, &[2], 6)]);
+        quarantine.review(reports.iter(), |_| None, StallLevel::NONE, Instant(0));
+        assert_eq!((quarantine.in_question(), quarantine.cuts(4, &MEMBERS).len()), (Some(MemberId(2)), 0));
     }
 
     #[test]

@@ -1,13 +1,14 @@
 //! When a planner gives up its office, because another would see more of the pool.
+//!
+//! One whose links only stall is replaced by a [second opinion](crate::second_opinion).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::MemberId;
 
-use super::quarantine::are_enough;
-use super::{CUT_OFF, Planner};
-use crate::{NodeId, Report, Stall, StallLevel, State};
+use super::Planner;
+use crate::{Report, State};
 
 impl Planner {
     /// A planner that cannot read roots which others can is blind, and should resign. So should one whose own
@@ -23,14 +24,14 @@ impl Planner {
             }
         }
         // The dead still report that all is well, and the next planner would count their silence afresh.
-        if !self.roll_call.overdue().is_empty() {
+        if self.roll_call.expects_a_verdict() {
             return false;
         }
         let is_blind = |&home: &MemberId| {
             let excuses = [self.excused_at.get(&home).copied(), self.shared.pool.greeted_at(home)];
             let since =
                 failing.get(&home).map(|&since| excuses.into_iter().flatten().fold(since, Instant::max));
-            since.is_some_and(|since| since.elapsed() > self.patience()) || self.stalls_alone(home)
+            since.is_some_and(|since| since.elapsed() > self.patience())
         };
         let Some(home) = members.into_iter().find(is_blind) else {
             return false;
@@ -61,31 +62,5 @@ impl Planner {
                     && reports.values().any(|report| is_elsewhere(report))
             }
         }
-    }
-
-    /// Whether this worker's links to `home` stall, and those of enough other nodes that use or test it do not.
-    fn stalls_alone(&self, home: MemberId) -> bool {
-        let stall = self.shared.heartbeat.report.borrow().stall(home);
-        let Some(Stall { level, .. }) = stall.filter(|stall| stall.is_recent()) else { return false };
-        // A new planner cannot yet tell a good report from a dead worker's last one.
-        if !level.stands_out_from(self.common_level) || self.elected_at.elapsed() < CUT_OFF {
-            return false;
-        }
-        let owners = self.shared.pool.homed_on(home).into_iter().filter_map(|at| self.ledger.owner(at));
-        let (owners, census) = (BTreeSet::from_iter(owners), self.roll_call.census());
-        let (own, others): (Vec<_>, Vec<_>) = census
-            .recent_reports(self.shared.heartbeat.time())
-            .partition(|(_, report)| report.identity.node == self.shared.node);
-        let mut users = BTreeMap::<NodeId, StallLevel>::new();
-        for &(cell, report) in &others {
-            if owners.contains(&cell) || report.stall(home).is_some() {
-                let worst = users.entry(report.identity.node).or_default();
-                *worst = report.stall_level(home).max(*worst);
-            }
-        }
-        if users.is_empty() {
-            return !others.is_empty() && own.iter().any(|(cell, _)| owners.contains(cell));
-        }
-        are_enough(users.values().filter(|&&other| level.stands_out_from(other)).count(), users.len())
     }
 }

@@ -69,8 +69,12 @@ impl RollCall {
     }
 
     /// The workers whose verdicts wait only for more reads.
-    pub fn overdue(&self) -> Vec<CellId> {
+    fn overdue(&self) -> Vec<CellId> {
         self.census().overdue(self.reader.shared.heartbeat.time(), |_| Duration::ZERO)
+    }
+
+    pub fn expects_a_verdict(&self) -> bool {
+        !self.overdue().is_empty() || self.census().has_latecomers(self.reader.shared.heartbeat.time())
     }
 
     pub fn read_next(&mut self) {
@@ -158,7 +162,10 @@ impl Reader {
             changed |= census.is_of_the_living(number, cell.mark())
                 && census.observe(number, cell.mark(), || cell.report(), time, now);
         }
-        self.blocks.borrow_mut().insert(block.start, witnessed);
+        // In a split, the first link to an outpost takes a second to make.
+        if self.blocks.borrow_mut().insert(block.start, witnessed).is_none() {
+            self.census.borrow_mut().forget_strain(block);
+        }
         if urgent || changed {
             self.conclude(changed);
         }

@@ -10,13 +10,13 @@
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use futures_util::future::join_all;
-use tenure_host::{Signal, hooks, timeout};
+use tenure_host::{Instant, Signal, hooks, now, timeout};
 use tenure_pool::{Lane, MemberId, Pool, PoolError, fresh_stamp};
 
 use super::delta::Delta;
@@ -71,6 +71,7 @@ pub struct PlanLog {
     pub changed: Signal,
     recent: RefCell<VecDeque<Delta>>,
     cursors: RefCell<BTreeMap<MemberId, Cursor>>,
+    read_at: Cell<Instant>,
 }
 
 impl PlanLog {
@@ -82,6 +83,7 @@ impl PlanLog {
             changed: Signal::default(),
             recent: RefCell::default(),
             cursors: RefCell::default(),
+            read_at: Cell::default(),
         }
     }
 
@@ -115,6 +117,11 @@ impl PlanLog {
         recent.push_back(delta);
     }
 
+    /// When some copy was last read to its end.
+    pub fn read_at(&self) -> Instant {
+        self.read_at.get()
+    }
+
     pub fn cursor(&self, member: MemberId) -> Cursor {
         self.cursors.borrow().get(&member).copied().unwrap_or_default()
     }
@@ -140,13 +147,17 @@ impl PlanLog {
 
     /// Reads to the tail of one member's copy, and adopts its plan if that is later and not a rival's.
     pub async fn catch_up(&self, member: MemberId) -> Result<Cursor, PoolError> {
+        self.catch_up_over(member, Lane::Control).await
+    }
+
+    pub async fn catch_up_over(&self, member: MemberId, lane: Lane) -> Result<Cursor, PoolError> {
         let mut cursor = Cursor { rival: None, ..self.cursor(member) };
-        let mut followed = !cursor.damaged && self.read_on(member, &mut cursor, false).await?;
+        let mut followed = !cursor.damaged && self.read_on(member, lane, &mut cursor, false).await?;
         // The copy was compacted, or holds a rival's history, or is damaged.
         for from_scratch in [false, true] {
             if !followed {
                 cursor = Cursor::default();
-                followed = self.read_on(member, &mut cursor, from_scratch).await?;
+                followed = self.read_on(member, lane, &mut cursor, from_scratch).await?;
             }
         }
         if !followed {
@@ -155,6 +166,7 @@ impl PlanLog {
         }
         // Two tasks may race to note their cursors. Either will do: its stamp is checked when it is used.
         self.cursors.borrow_mut().insert(member, cursor);
+        self.read_at.set(now());
         Ok(cursor)
     }
 
@@ -162,6 +174,7 @@ impl PlanLog {
     async fn read_on(
         &self,
         member: MemberId,
+        lane: Lane,
         cursor: &mut Cursor,
         from_scratch: bool,
     ) -> Result<bool, PoolError> {
@@ -175,10 +188,7 @@ impl PlanLog {
                 if length < wanted.max(HEAD_BYTES) {
                     return Ok(false);
                 }
-                window = self
-                    .pool
-                    .read(member, Lane::Control, address + cursor.offset as u64, length as u32)
-                    .await?;
+                window = self.pool.read(member, lane, address + cursor.offset as u64, length as u32).await?;
                 read_ahead = (read_ahead * 8).min(LARGEST_READ_AHEAD);
             }
             let head = Head::at_start_of(&window).expect("the window holds a head");
