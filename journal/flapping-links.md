@@ -79,9 +79,48 @@ What the failures showed:
 | Resign whenever enough nodes have not looked | A frozen memory node would pass the post round the whole fleet. |
 | One link check for `reach.rs` and `stalls.rs` | One asks whether any link answers, and planners of 0.2.0 read only that. The other asks whether all do. |
 
-Still open:
+With 15% loss at all four nodes there is no better heir, and the audit waited 6.5 s (8.5 s on 0.2.1).
 
-- **Some seeds of `lossy` still fail on 7f8695e**, none with a wrong answer. In 1500800447 (`--recipe lossy`) the resignation was lost, and
-  the next election came 2 s later. In 1601402524 the first verdict came late, and the planner resigned after it. In 1602002655 the new planner
-  gave no verdict for 4.4 s. Only their logs were read, and no fix was tried.
-- With 15% loss at all four nodes there is no better heir, and the audit waited 6.5 s (8.5 s on 0.2.1).
+## Overruling the planner
+
+A few seeds of `lossy` in 10,000 still failed on 7f8695e: 1601402524, 1602002655, and 1500800447 with `--recipe lossy`. Each earlier fix had
+answered one seed, and there were three rules to keep a lossy worker out of an election.
+
+Failures were too rare to compare designs by. So `experiments/onset-of-loss.patch` keeps only the first 5 s of loss, makes it heavier, and prints
+each seed's longest wait. A minute on 32 cores then gives 10,000 seeds, and the share over 3 s predicts the share over 5 s. The recipe itself is unchanged.
+
+| Design | Seeds | In 10,000, over 2.5 s | 3 s | 3.5 s | 4 s | Failed |
+|---|---|---|---|---|---|---|
+| 7f8695e: the planner resigns, and lossy workers hold back | 11,338 | 736 | 278 | 46 | 18 | 0 |
+| Also, a node that finds the member sound stands for election (`experiments/resign-and-overrule.patch`) | 7,990 | 554 | 180 | 14 | 4 | 0 |
+| That, with no resignation for stalls | 7,472 | 902 | 281 | 58 | 17 | 1 |
+| Workers at outposts can stand too | 5,716 | 782 | 217 | 30 | 9 | 0 |
+| An overdue plan is read over the other lanes | 5,787 | 496 | 88 | 12 | 0 | 0 |
+| Every member that the planner lists is tested | 6,103 | 441 | 85 | 18 | 3 | 1 |
+| The latest copy of the planner's cell counts; all three lanes are tested | 10,226 | 151 | 32 | 5 | 0 | 0 |
+| **That, without the rules for lossy candidates** | 8,911 | **153** | **28** | **3** | **1** | 0 |
+
+The last was chosen because it has one rule where there were four. Resignation was not tried again beside it.
+
+What the slow seeds showed:
+
+- **The planner's own messages were the weak step.** Its resignation left by the links that it was resigning over. A sound node's election needs nothing from it.
+- **Takeovers were often long done.** Lossy nodes had not read the plan, and their slot maps sent clients back to the old owner, a second each time. That was
+  the real cause in 1601402524, whose late verdict had been blamed.
+- **A new planner may have no link to the member** (1602002655). It then had no level there, so it neither judged nor resigned. The guess had been the common level.
+  It now tests any member of which a node complains.
+- **Followers believed whichever copy of the planner's cell they had read last.** With loss at all keepers, one copy was always old and listed nothing, which
+  began each test again. 7f8695e had this bug too, and resignation hid it.
+- **An heir's control lane was sound while its request lane was still connecting**, for 4 s.
+- **A test read was counted after exactly the 200 ms of a first resend**, so a worker whose clock ran slow missed single losses. One seed of the full recipe
+  waited 4.97 s, through two lossy heirs. Sending the read 25 ms later took the share over 3 s from 24 to 20 in 10,000, mostly at 15% loss, which is within the noise. It is now 10 ms later.
+
+| Not built | Why not |
+|---|---|
+| Nodes pass plans to each other | It needs a new message, and a side of a split must not adopt another's plan. |
+| A silent node turns clients away whenever it hears of a later plan | A node that was only starved would close every connection. |
+| Add a worker's silence to its level, as is done for the planner | That undoes the patience that starved workers get. It would save 1 s in the slowest seeds that remain. |
+| Choose another heir after 1 s | An heir that waits for `accept-loss` would never finish waiting. |
+| Model `TCP_THIN_LINEAR_TIMEOUTS` in the simulator | It is truer, but it would make a failing test easier. |
+
+Nothing bounds a wait under random loss. The slowest seeds now have an heir that shares the fault and has not yet shown it.

@@ -111,3 +111,14 @@ real split of a spilled pool, 12 refusals of 16,662 still named none; why was no
 
 Forwarding to the other side was not built. It helps only if the compute nodes reach each other while their memory nodes are
 split, and no plan on this side says which node to forward to.
+
+## A verdict that came late
+
+Two seeds of `split` in 5,700 waited 4.2 and 4.4 s (1812400548 and 1820400281, on a draft of 98f96ce). In the first, a new planner took a second to link to an outpost, because
+admission waits for the silent keepers. There it found a dead worker's last beat, and took that for a return from silence, which earns 1.5 s of patience.
+Just before the verdict it resigned, and its successor counted again.
+
+Now a beat that the first read of an outpost finds earns no patience, and a planner stays while any beat is late, not only while one is overdue.
+Those seeds then waited 2.6 and 2.4 s, and the longest of 2,559 was 3.5 s.
+
+Planners in a split still resign to each other every second or so, for homes that none of them can reach.
