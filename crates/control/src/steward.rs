@@ -169,8 +169,8 @@ impl<H: Holder> Steward<H> {
     /// Does nothing if the partition has an attempt running, or this duty was tried a moment ago.
     fn start(self: &Rc<Self>, partition: PartitionId, duty: Duty) {
         let home = self.shared.pool.home(partition);
-        let seizes = matches!(duty, Duty::TakeOver { .. } | Duty::Keep | Duty::Rescue { .. });
-        if seizes && self.shared.lookout.has_ceded(home) {
+        // Even an offer to receive takes a lease, whose word may be a joiner's on the other side by now.
+        if !matches!(duty, Duty::HandOver | Duty::Release) && self.shared.lookout.has_ceded(home) {
             return;
         }
         let mut attempts = self.attempts.borrow_mut();
