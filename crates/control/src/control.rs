@@ -218,8 +218,8 @@ impl Control {
         self.doubt(partition);
     }
 
-    /// A client's request for the partition is going to another node. If no keeper is in reach, the plan that
-    /// says so is checked against the partition's root.
+    /// A client's request for the partition is going to another node, or is being held. If no keeper is in reach, the
+    /// plan is checked against the partition's root.
     pub fn doubt(&self, partition: PartitionId) {
         split::doubt(&self.0, partition);
     }
