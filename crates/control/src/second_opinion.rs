@@ -111,6 +111,19 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_that_has_healed_is_asked_before_its_level_has_faded() {
+        let test = async {
+            let (opinion, mut own) = (SecondOpinion::default(), report(1, 15));
+            opinion.note_planners_report(Mark { generation: 1, beat: 1 }, report(0, 6), &own.identity);
+            [6, 7].map(|calm_beats| {
+                own.stalls[0].calm_beats = calm_beats;
+                opinion.wanted_of(&own).len()
+            })
+        };
+        assert_eq!(tenure_host::os::block_on(test).unwrap(), [0, 1]);
+    }
+
+    #[test]
     fn silence_adds_to_a_stall_but_is_none_by_itself() {
         assert!(overrules(&[(1, 2)], 0, 4 * BEAT));
         assert!(!overrules(&[(1, 0)], 0, 14 * BEAT));

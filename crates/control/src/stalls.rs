@@ -1,4 +1,4 @@
-//! Measures how much time this worker has lately lost to links that say nothing.
+//! Measures how much time this worker has lately lost to links that say nothing, or that lose its packets.
 //!
 //! A link that fails and returns is never out of reach for long. But TCP waits twice as long after each lost
 //! retransmission, so any one connection can be silent for seconds while its neighbours work. So each lane is
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{sleep, spawn};
+use tenure_host::{Instant, hooks, now, sleep, spawn};
 use tenure_pool::{Lane, MemberId, Pool};
 use tenure_verbs::{Link, LinkLost};
 
@@ -27,6 +27,8 @@ const SILENT_BEATS: u8 = 2;
 const SOUNDING_DELAY: Duration = Duration::from_millis(10);
 /// A memory node may stop reading a link that has sent it much, and then says so only with its heartbeats.
 const LADEN_SILENT_BEATS: u8 = 9;
+/// Twice as long as Linux holds one back.
+const LATEST_ACKNOWLEDGEMENT: Duration = Duration::from_millis(80);
 /// A member that is tested for the planner's sake is known to be sound only after this many beats.
 const VOUCHING_BEATS: u8 = 4;
 
@@ -36,6 +38,8 @@ struct LaneWatch {
     /// Whether a read is out to test the lane. A read waits for no disk, so a slow one explains no silence.
     is_sounding: Rc<Cell<bool>>,
     silent_beats: u8,
+    /// What the kernel was waiting to have acknowledged, and since when.
+    unacknowledged: Option<(u64, Instant)>,
 }
 
 impl LaneWatch {
@@ -48,6 +52,7 @@ impl LaneWatch {
         let is_laden = link.as_ref().is_some_and(Link::is_laden);
         self.silent_beats =
             if is_quiet && self.is_sounding.get() { self.silent_beats.saturating_add(1) } else { 0 };
+        let is_losing_packets = self.is_losing_packets(link.as_ref());
         let is_due = is_asked || link.as_ref().is_some_and(|link| is_doubted || link.is_owed_replies());
         if is_quiet && is_due && !self.is_sounding.replace(true) {
             let (pool, is_sounding) = (pool.clone(), self.is_sounding.clone());
@@ -58,10 +63,25 @@ impl LaneWatch {
             });
         }
         match self.silent_beats {
-            beats if beats < if is_laden { LADEN_SILENT_BEATS } else { SILENT_BEATS } => 0,
+            beats if beats < if is_laden { LADEN_SILENT_BEATS } else { SILENT_BEATS } => {
+                is_losing_packets.into()
+            }
             SILENT_BEATS => SILENT_BEATS,
             _ => 1,
         }
+    }
+
+    /// A busy lane that loses packets is silent half of the time, yet seldom for long enough to fail a test read.
+    /// Kernels acknowledge whatever their processes and disks are doing, so this sign needs no such patience.
+    fn is_losing_packets(&mut self, link: Option<&Link>) -> bool {
+        let oldest = link.filter(|link| link.is_owed_replies()).and_then(Link::unacknowledged);
+        let same = self.unacknowledged.filter(|&(before, _)| Some(before) == oldest);
+        self.unacknowledged = same.or(oldest.map(|oldest| (oldest, now())));
+        let is_overdue = same.is_some_and(|(_, since)| since.elapsed() > LATEST_ACKNOWLEDGEMENT);
+        if is_overdue {
+            hooks::probe("control: a lane's packets went unacknowledged");
+        }
+        is_overdue
     }
 }
 

@@ -166,6 +166,10 @@ impl Host for Layer {
         open.session.write(self.raw(socket), pieces)
     }
 
+    fn unacknowledged(&self, socket: SocketId) -> Option<u64> {
+        self.os.unacknowledged(socket)
+    }
+
     fn close(&self, socket: SocketId) {
         self.plain_listeners.borrow_mut().remove(&socket);
         let open = self.open.borrow_mut().remove(&socket);

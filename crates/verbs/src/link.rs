@@ -155,6 +155,11 @@ impl Link {
         self.0.connection.is_laden()
     }
 
+    /// See [`Stream::unacknowledged`].
+    pub fn unacknowledged(&self) -> Option<u64> {
+        self.0.connection.stream.upgrade()?.unacknowledged()
+    }
+
     /// Counts heartbeats, and parts of replies.
     pub fn received_bytes(&self) -> u64 {
         self.0.connection.received_bytes.get()

@@ -75,6 +75,11 @@ impl Stall {
     pub(crate) fn is_recent(self) -> bool {
         self.calm_beats <= 3
     }
+
+    /// None once the link has been calm for 0.7 s. A node that has healed must be able to judge others at once.
+    pub(crate) fn unhealed_level(self) -> StallLevel {
+        if self.calm_beats < 7 { self.level } else { StallLevel::NONE }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +141,7 @@ impl Report {
     }
 
     pub(crate) fn has_stalls(&self) -> bool {
-        self.stalls.iter().any(|stall| stall.level != StallLevel::NONE)
+        self.stalls.iter().any(|stall| stall.unhealed_level() != StallLevel::NONE)
     }
 
     pub(crate) fn stall(&self, member: MemberId) -> Option<Stall> {

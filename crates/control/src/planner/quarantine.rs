@@ -8,7 +8,6 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks};
 use tenure_pool::MemberId;
 
-use super::CUT_OFF;
 use crate::board::report::StallLevel;
 use crate::ticker::BEAT;
 use crate::{NodeId, Report};
@@ -28,7 +27,7 @@ fn are_enough(some: usize, all: usize) -> bool {
 
 /// How badly even the best nodes stall, each at its worst link. That much is down to load, or to a fault that no
 /// takeover would escape, so it is held against nobody. Members that are `down` say nothing about any node. Nor do
-/// stalls that ended [`CUT_OFF`] ago, so a member's past pause delays no verdict.
+/// stalls that have healed, so a member's past pause delays no verdict.
 pub fn common_level<'a>(
     reports: impl Iterator<Item = &'a Report>,
     down: impl Fn(MemberId) -> bool,
@@ -36,11 +35,8 @@ pub fn common_level<'a>(
     let mut nodes = BTreeMap::<NodeId, StallLevel>::new();
     for report in reports {
         let worst = nodes.entry(report.identity.node).or_default();
-        let stalls = report
-            .stalls
-            .iter()
-            .filter(|stall| BEAT * stall.calm_beats.into() < CUT_OFF && !down(MemberId(stall.member)));
-        *worst = stalls.map(|stall| stall.level).fold(*worst, StallLevel::max);
+        let stalls = report.stalls.iter().filter(|stall| !down(MemberId(stall.member)));
+        *worst = stalls.map(|stall| stall.unhealed_level()).fold(*worst, StallLevel::max);
     }
     let mut levels = Vec::from_iter(nodes.into_values());
     levels.sort_unstable();

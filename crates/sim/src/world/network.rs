@@ -254,6 +254,11 @@ impl Network {
         Ok(count)
     }
 
+    /// Acknowledgements are not simulated: a packet counts as acknowledged once it has arrived.
+    pub(super) fn oldest_in_flight(&self, id: PipeId) -> Option<u64> {
+        self.state.borrow().pipes[id].in_flight.front().map(|&(due, _)| due)
+    }
+
     pub(super) fn close(&self, world: &World, socket: Socket, death: Death) {
         let mut state = self.state.borrow_mut();
         let (pipes, last) = match socket {

@@ -305,6 +305,11 @@ impl Host for Machine {
         world.network.write(world, self.pipe(socket)?, bytes.freeze(), effect)
     }
 
+    fn unacknowledged(&self, id: SocketId) -> Option<u64> {
+        let Ok(Socket::Stream(pipe)) = self.socket(id) else { return None };
+        self.world.network.oldest_in_flight(pipe)
+    }
+
     fn close(&self, id: SocketId) {
         if let Ok(socket) = self.socket(id) {
             self.thread.sockets.borrow_mut().remove(id);

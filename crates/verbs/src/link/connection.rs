@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -47,6 +47,7 @@ pub struct Connection {
     pub synced_count: Cell<u64>,
     pub received_bytes: Cell<u64>,
     pub window: Window,
+    pub stream: Weak<Stream>,
     slots: RefCell<Slab<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
@@ -62,12 +63,10 @@ pub struct Connection {
 
 impl Connection {
     pub fn start(stream: Stream, traffic: Rc<Traffic>, synced_count: u64) -> Rc<Connection> {
+        let sending = Rc::new(stream);
+        let (receiving, stream) = (sending.clone(), Rc::downgrade(&sending));
         let connection =
-            Rc::new(Connection { traffic, synced_count: synced_count.into(), ..Default::default() });
-        let (sending, receiving) = {
-            let stream = Rc::new(stream);
-            (stream.clone(), stream)
-        };
+            Rc::new(Connection { traffic, synced_count: synced_count.into(), stream, ..Default::default() });
         connection.spawn(async move |connection| connection.send(&sending).await);
         connection.spawn(async move |connection| connection.receive(&receiving).await);
         connection.spawn(async move |connection| connection.watch().await);
