@@ -150,18 +150,14 @@ impl Host for Os {
         static OWN: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
         let (socket, resolved) = resolve(address)?;
         let mut own = OWN.lock().expect("no thread panics while it binds");
-        if !own.contains(&resolved) {
-            // SO_REUSEPORT would let a second process share the port silently; a plain bind refuses.
-            // It must not listen: a child that another thread is starting would keep it open, and in the way.
-            let (trial, _) = resolve(address)?;
-            trial.set_reuse_address(true)?;
-            trial.bind(&resolved.into())?;
-            own.push(resolved);
-        }
+        // SO_REUSEPORT would let a second process share the port silently, so the first thread listens without it.
+        let is_own = own.contains(&resolved);
         socket.set_reuse_address(true)?;
-        socket.set_reuse_port(true)?;
+        socket.set_reuse_port(is_own)?;
         socket.bind(&resolved.into())?;
         socket.listen(BACKLOG)?;
+        socket.set_reuse_port(true)?;
+        own.extend((!is_own).then_some(resolved));
         self.register(socket)
     }
 
@@ -218,7 +214,7 @@ mod tests {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
     use super::*;
-    use crate::{Listener, Stream, next_turn};
+    use crate::{Listener, Stream, next_turn, timeout};
 
     #[test]
     fn a_free_port_can_be_taken_while_another_thread_starts_programs() {
@@ -244,6 +240,22 @@ mod tests {
         let address = other.local_addr().unwrap().as_socket().unwrap().to_string();
         let outcome = block_on(async move { Listener::bind(&address).map(drop) }).unwrap();
         assert_eq!(outcome.unwrap_err().kind(), ErrorKind::AddrInUse);
+    }
+
+    #[test]
+    fn connections_are_shared_between_the_listeners_of_one_process() {
+        let (reservation, any) = resolve("127.0.0.3:0").unwrap();
+        reservation.bind(&any.into()).unwrap();
+        reservation.set_reuse_address(true).unwrap();
+        let address = reservation.local_addr().unwrap().as_socket().unwrap().to_string();
+        let test = async move {
+            let listeners = [(); 3].map(|()| Listener::bind(&address).unwrap());
+            let _clients = [(); 100].map(|()| TcpStream::connect(&address).unwrap());
+            for listener in &listeners {
+                assert!(timeout(Duration::from_secs(10), listener.accept()).await.is_some());
+            }
+        };
+        block_on(test).unwrap();
     }
 
     #[test]
