@@ -235,7 +235,7 @@ also ran three more times, among the 45 cuts, and passed.
 
 A model that had not read the implementation first made three known waits into timed cuts of `scripts/audit-links.sh`, and saw 0.2.1 fail each.
 It pressed on each fix as it landed, and ran the whole check on 912f99c, which passed with a longest wait of 4.3 s. The simulator then found
-late elections, so the check was repeated on their fix, 7f8695e; [the results](../docs/promises.md#results) have those runs. No answer was wrong in any.
+late elections, so the check was repeated on their fix, 7f8695e, which also waited 4.3 s at most. No answer was wrong in any.
 The one machine's load average was 15 to 500, and about 30 in the last check. The separate machines and their benchmark were as for 0.2.1.
 
 | Longest wait | 0.2.1 | First fix | 7f8695e |
@@ -289,6 +289,51 @@ the end of its connection. The balancer had just moved that partition to a node 
 its connection to the old process, last used 47 s before. A new connection was answered 21 ms later.
 
 So the test was wrong. It now excuses a broken connection only at its first use since its own node was crashed. A second model accepted the change.
+
+### The check of 98f96ce
+
+A model that had not read the implementation repeated the whole check, which passed with 72 million answers and a longest wait of 3.8 s.
+A fresh clone, the README and the operations guide did not trip. The run with wrong clocks first showed 275 violations, because the checker
+had not passed `--clock-error`. The same record, judged with the true 8.1 s, has none.
+
+Its variations of `scripts/audit-links.sh` gave 79 million more answers, none wrong, and **several broke the 5 s**. They are not in the repository.
+Each fault lasted 21 s, on idle machines of 4 cores, or 8 for 82 workers. Loss is at three nodes of four, the planner among them, unless a row says otherwise.
+Faults that failed were repeated to compare builds, and every run is counted.
+
+| Variation | Over 5 s | Longest wait | On 7f8695e |
+|---|---|---|---|
+| 15 or 25% loss to several memory nodes | 0 of 22 | 4.5 s | 0 of 8, 3.9 s |
+| 25% loss to one of them | 0 of 12 | 4.6 s | 0 of 8, 4.5 s |
+| 15% loss to one of them | **3 of 40** | **9.3 s** | **1 of 36, 5.2 s** |
+| 15% loss, in a pool of one | **1 of 12** | **5.5 s** | 0 of 10, 4.4 s |
+| Flapping at the planner or at three nodes; 25% loss at the planner alone, or in a pool of one | 0 of 14 | 3.6 s | |
+| 15 or 25% loss, with half the nodes on 0.2.1 | **8 of 20** | **21.4 s** | **5 of 10, 20.6 s** |
+| Flapping, or loss at the planner alone, in that fleet | 0 of 8 | 3.3 s | |
+| 82 workers: a node is killed or frozen during a split | 0 of 8 | 4.7 s | |
+| 82 workers: four-way, one-way, moving and other splits; loss, flapping and pauses | 0 of 14 | 4.1 s | |
+| 82 workers: three nodes on a side with no keeper | **1 of 7** | **5.3 s** | 0 of 6, 2.2 s |
+| 82 workers: splits, with half the nodes on 0.2.1 | **2 of 4** | **7.2 s** | |
+| 82 workers: a side with no keeper is parted for up to 3.9 s, and joined for up to 1.9 s, in turn | **12 of 20** | **10.5 s** | **9 of 19, 6.4 s** |
+| The same with 6 workers | **3 of 10** | **6.3 s** | **5.3 s**, in 10 |
+
+- **A sound node does take the planner's post**, mostly 2 to 5 s into the loss. In the wait of 9.3 s it did so after 8.3 s, and no node logged anything
+  before that (seed 11471351348768865570). These runs show no gain over 7f8695e, and are too few to show a loss.
+- **In the mixed fleet**, each long wait followed the election of a node of 0.2.1. A fleet of 0.2.1 alone waited over 5 s in 8 cuts of 10.
+- **On the side with no keeper**, two nodes raced for a partition. Clients timed out at the loser for the rest of the split (seed 5406928397140023302).
+- **The post does not change hands without cause.** Three spells of overload and three of busy loops caused no election. A memory node that kept pausing
+  caused up to four in a spell, and waits of under 1 s.
+- **In some splits it changes hands every 2 s until they heal**, because two nodes of one side resign in turn. 7f8695e and 0.2.1 do so too. No wait passed 3.7 s.
+- **Nodes that start at the same instant can share a port**, and both join: 3 times in 40 with two processes, and 2 in 40 on 0.2.1. A port that already had
+  a listener was refused 400 times of 400.
+
+The audit prints five violations, and a failed read-back last. So for five failed runs of this commit, whose records were not kept, the read-back is not known.
+
+**Eighty workers on two cores do worse than on 0.2.1.** Fourteen otherwise idle machines each ran both builds in turn. Cut runs and unserved ones have no checked record.
+
+| Build | Runs | Passed | Waited over 5 s | Unserved | Cut at 200 s |
+|---|---|---|---|---|---|
+| 98f96ce | 67 | 11 | 10, up to 24.0 s | 18 | 28 |
+| 0.2.1 | 65 | 21 | 19, up to 13.2 s | 5 | 20 |
 
 ## Faults that it found
 
