@@ -123,4 +123,34 @@ What the slow seeds showed:
 | Choose another heir after 1 s | An heir that waits for `accept-loss` would never finish waiting. |
 | Model `TCP_THIN_LINEAR_TIMEOUTS` in the simulator | It is truer, but it would make a failing test easier. |
 
+## Loss on real TCP
+
+98f96ce passed every `lossy` seed of a run of 96,000, but [on real links](outside-check.md) 3 spells of 40 waited over 5 s, one of them 9.4 s. 7f8695e had 1 of 36.
+The loss was 15% each way, between one keeper and three nodes of four that included the planner.
+
+A log of each lane's state at each beat showed why. The simulator's resends back off, so its lossy lanes fall silent for seconds. Real ones
+mostly lose 200 ms at a time. A lane was silent at every other beat, its lease was never valid, and its level stayed under 0.3 s, because a stall
+needs one quiet beat to send the test read and two more to count it. A lane with 128 KiB unanswered counted nothing at all.
+
+The kernel knows better. If `TCP_INFO` shows the same bytes unacknowledged at two beats, packets are being lost, whatever the processes and disks are doing.
+
+That alone changed little. The slow spells all had a late election: the sound node had been lossy in the spell before, and would test nothing until its level
+had faded, 6 s later. This was the third time that a fading level was taken for a fault, so there is now one definition of a healed link.
+
+| Build | Spells of 10 s | Median wait, s | Longest, s | Over 4 s |
+|---|---|---|---|---|
+| 98f96ce, with the log | 30 | 2.1 | 6.4 | 2 |
+| Unacknowledged bytes count | 40 | 2.0 | 4.7 | 6 |
+| Healed links count as sound | 40 | 1.9 | 5.5 | 4 |
+| **Both** (4f2daac) | 80 | **1.3** | **2.8** | **0** |
+
+Each row ran five clusters at once in network namespaces, on four cores each, two of them with a single memory node. Spells were 3 s apart. The third row
+and half of the fourth ran beside simulators of low priority.
+
+| Not built | Why not |
+|---|---|
+| Count a test read that is out for one beat | A memory node that lacks CPU for 90 ms would stall its clients. |
+| Count the kernel's retransmissions | A tail-loss probe is one, and a delayed acknowledgement can cause it. |
+| Time a read through the lane's queue | A flood of reads would cause takeovers. |
+
 Nothing bounds a wait under random loss. The slowest seeds now have an heir that shares the fault and has not yet shown it.
