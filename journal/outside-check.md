@@ -335,6 +335,52 @@ The audit prints five violations, and a failed read-back last. So for five faile
 | 98f96ce | 67 | 11 | 10, up to 24.0 s | 18 | 28 |
 | 0.2.1 | 65 | 21 | 19, up to 13.2 s | 5 | 20 |
 
+### The check of de6b2a3
+
+Another model that had not read the implementation repeated the whole check: 81 million answers, none wrong. The one machine's load average was about 30.
+A fresh clone, the README and the operations guide did not trip, with the nodes started without systemd.
+
+**The power run on separate machines failed, with one wait of 5.4 s** (seed 12003104734669863808), and was not run again. Three nodes of four were frozen,
+and the survivor had taken every partition after 1.3 s. The client timed out twice at the frozen owner, and sent nothing for 1.7 s, probably while it asked frozen nodes for the map.
+Its connection to the survivor dated from before that node's power cut, so it was reset, and another 1.7 s passed. The next longest wait was 4.4 s.
+
+The variations gave 99 million more answers, none wrong. They ran as for 98f96ce, and every run is counted.
+
+| Variation | Over 5 s | Longest wait | On 98f96ce |
+|---|---|---|---|
+| 15% loss to one memory node | 0 of 44 | 3.9 s | **3 of 40, 9.3 s** |
+| 15% loss, in a pool of one | 0 of 14 | 2.1 s | **1 of 12, 5.5 s** |
+| Other loss of 15 or 25%, and flapping, with 6 or 82 workers | 0 of 36 | 2.1 s | |
+| 82 workers: three nodes on a side with no keeper | 0 of 9 | 2.1 s | **1 of 7, 5.3 s** |
+| Four-way, one-way, moving and other splits, with 6 or 82 workers | 0 of 15 | 4.1 s | |
+| 82 workers: a side with no keeper is parted and joined in turn | **3 of 9** | **5.8 s** (seed 15944166474689381093) | **12 of 20, 10.5 s** |
+| The same with 6 workers | 0 of 10 | 4.6 s | **3 of 10, 6.3 s** |
+| Cuts, flaps, loss and pauses of 7 or 21 s, with TLS; the audit's clients went through a proxy | 0 of 14 | 2.1 s | |
+
+- **Nodes that start at the same instant no longer share a port**: 0 times in 120. On 0.2.1 they did once in 40.
+- **Overload and busy loops caused no election and no takeover**, in three spells of each. The benchmark that caused the overload gave up on 13 million requests.
+- **A disk held to 100 operations a second for 30 s caused no election.** One handover timed out, and its partition was then taken over.
+- **Eighty workers on two cores still fail.** Six machines ran both builds in turn. Of 13 runs, 1 passed, 3 waited up to 9.5 s, 4 left clients unserved and 5 were cut at 200 s.
+  Of 14 on 0.2.1, 4 passed, 4 waited up to 10.3 s and 6 were cut.
+- Faults in a mixed fleet beyond the upgrade script's, and deaths during a split, were not repeated.
+
+#### A pausing memory node is held against compute nodes
+
+In one variation a memory node pauses and runs in turn, for 0.1 to 0.9 s each, through 21 s. The planner logged that sound nodes' links `keep stalling`, at times of
+three nodes at once, and their partitions were taken. It held up to six elections in a spell, and none after it. No client waited over 1.3 s.
+
+The repository's own scenario, `links::a_memory_node_that_keeps_freezing_is_held_against_no_owner`, had passed in `scripts/audit.sh`, beside the other scenarios.
+It was then run without them, unchanged, four copies at a time or one.
+
+| Build | The variation | The scenario, with `AUDIT_ROUNDS=3` |
+|---|---|---|
+| 0.2.1 | No verdict in 6 spells | Not run |
+| 7f8695e | No verdict in 12 spells | Passed 8 of 8 |
+| 98f96ce | **5 verdicts and 5 takeovers** in 6 spells, half of them with shorter pauses | Passed 4 of 4 |
+| de6b2a3 | **30 verdicts and 48 takeovers** in 15 spells | **Failed 10 of 10**, with waits of up to 1.7 s |
+
+With the one round that `cargo test` runs, de6b2a3 passed 3 of 3.
+
 ## Faults that it found
 
 None was a wrong value or a lost write.
