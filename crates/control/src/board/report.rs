@@ -76,7 +76,7 @@ impl Stall {
         self.calm_beats <= 3
     }
 
-    /// None once the link has been calm for 0.7 s. A node that has healed must be able to judge others at once.
+    /// None once the link has been calm for 0.7 s. A node that has healed must be able to vouch for a member at once.
     pub(crate) fn unhealed_level(self) -> StallLevel {
         if self.calm_beats < 7 { self.level } else { StallLevel::NONE }
     }

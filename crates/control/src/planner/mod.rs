@@ -29,7 +29,7 @@ use tenure_pool::MemberId;
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
 use crate::ticker::TICK;
-use crate::{NodeId, Stall, StallLevel};
+use crate::{NodeId, StallLevel};
 use complaints::Sighting;
 use ledger::{Fleet, Ledger};
 use pace::Pace;
@@ -245,8 +245,8 @@ impl Planner {
 
         let own = self.shared.heartbeat.report.borrow();
         let witness = |member| {
-            let level = own.stall(member).map_or(StallLevel::NONE, Stall::unhealed_level);
-            Some(Witness { since: self.survey.reachable_since(member)?, level })
+            // Even a healed link's level: a short pause of the member may stall another worker and miss this one.
+            Some(Witness { since: self.survey.steady_since(member)?, level: own.stall_level(member) })
         };
         self.quarantine.review(census.reports().map(|(_, report)| report), witness, self.common_level, now());
         let nodes = BTreeSet::from_iter(census.reports().map(|(_, report)| report.identity.node)).len();

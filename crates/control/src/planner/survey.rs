@@ -19,6 +19,8 @@ const SWEEP: usize = 512;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A longer gap between replies breaks a home's record of being reachable.
 const GAP: Duration = Duration::from_millis(300);
+/// The same for its record of being steady. Any pause of the home that is long enough to stall a worker is longer.
+const STEADY_GAP: Duration = Duration::from_millis(150);
 
 /// `None` for a root that is damaged, or on a memory node that is refused.
 type Findings = Rc<RefCell<Vec<(PartitionId, Option<Root>)>>>;
@@ -28,8 +30,22 @@ struct Home {
     busy: Cell<bool>,
     /// When the first read was sent that has had no success after it.
     unanswered_since: Cell<Option<Instant>>,
-    /// The first and the latest of an unbroken series of successes.
-    answered: Cell<Option<(Instant, Instant)>>,
+    reachable: Series,
+    steady: Series,
+}
+
+/// The first and the latest of a series of successes with no long gap.
+#[derive(Default)]
+struct Series(Cell<Option<(Instant, Instant)>>);
+
+impl Series {
+    fn since(&self, gap: Duration) -> Option<Instant> {
+        self.0.get().filter(|(_, latest)| latest.elapsed() < gap).map(|(first, _)| first)
+    }
+
+    fn extend(&self, gap: Duration) {
+        self.0.set(Some((self.since(gap).unwrap_or(now()), now())));
+    }
 }
 
 pub struct Survey {
@@ -51,8 +67,11 @@ impl Survey {
     }
 
     pub fn reachable_since(&self, home: MemberId) -> Option<Instant> {
-        let (first, latest) = self.homes.get(&home)?.answered.get()?;
-        (latest.elapsed() < GAP).then_some(first)
+        self.homes.get(&home)?.reachable.since(GAP)
+    }
+
+    pub fn steady_since(&self, home: MemberId) -> Option<Instant> {
+        self.homes.get(&home)?.steady.since(STEADY_GAP)
     }
 
     pub fn failing_since(&self, home: MemberId) -> Option<Instant> {
@@ -139,8 +158,8 @@ async fn read_roots(
             findings.borrow_mut().extend(roots);
         }
         home.unanswered_since.set(None);
-        let series = home.answered.get().filter(|(_, latest)| latest.elapsed() < GAP);
-        home.answered.set(Some((series.map_or(now(), |(first, _)| first), now())));
+        home.reachable.extend(GAP);
+        home.steady.extend(STEADY_GAP);
     }
     Ok(())
 }
