@@ -127,3 +127,15 @@ second run, which is lower, because it is of the final code. The 3.62 million of
   time, and waking its disk threads 11% to 13%, before commits were spaced (2837c92). Sending long values without copies moved the
   64 KiB and 1 MiB rows from 32,000 and 2,530 a second to 34,000 and 2,890, in one run each on different days.
 - Sixteen nodes that share twelve cores cannot use them evenly. [Threads](threads.md) have their own entry.
+
+## How far the headline moves
+
+Three sets of three runs, on commits whose request paths are the same. Requests a second, as medians and ranges.
+
+| Commit | Pipelined, millions | Durable Valkey | Ratio | Unpipelined, thousands | Durable Valkey | Ratio |
+|---|---|---|---|---|---|---|
+| 7f8695e | 3.67 (3.45 to 3.68) | 2.78 | 1.32 | 713 | 490 | 1.46 |
+| 98f96ce | 3.45 (2.01 to 3.57) | 2.58 | 1.34 | 659 | 364 | 1.81 |
+| de6b2a3 | 3.51 (3.45 to 3.81) | 2.36 | 1.49 | 682 | 473 | 1.44 |
+
+The ratios differ because Valkey's figures do. None of it is a gain.

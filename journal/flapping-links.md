@@ -125,7 +125,7 @@ What the slow seeds showed:
 
 ## Loss on real TCP
 
-98f96ce passed every `lossy` seed of a run of 96,000, but [on real links](outside-check.md) 3 spells of 40 waited over 5 s, one of them 9.4 s. 7f8695e had 1 of 36.
+98f96ce passed every `lossy` seed of a run of 108,000, but [on real links](outside-check.md) 3 spells of 40 waited over 5 s, one of them 9.4 s. 7f8695e had 1 of 36.
 The loss was 15% each way, between one keeper and three nodes of four that included the planner.
 
 A log of each lane's state at each beat showed why. The simulator's resends back off, so its lossy lanes fall silent for seconds. Real ones
@@ -152,5 +152,22 @@ and half of the fourth ran beside simulators of low priority.
 | Count a test read that is out for one beat | A memory node that lacks CPU for 90 ms would stall its clients. |
 | Count the kernel's retransmissions | A tail-loss probe is one, and a delayed acknowledgement can cause it. |
 | Time a read through the lane's queue | A flood of reads would cause takeovers. |
+
+### A pause that was held against workers
+
+4f2daac also let a healed planner count its own level as none. That broke another promise, and the audit's scenario of a pausing memory node failed 10 runs of 10.
+The simulator has no check for a needless verdict, and the scenario's single round in CI passed.
+
+A pause of 200 to 300 ms stalls a worker or not, by the phase of its beat. One that still had a high level from earlier pauses then stood out from a planner that had missed the pause.
+Overruling made it worse, since it elects whoever has missed the most.
+
+| Build | Runs that failed, 10 or 16 at once beside simulators |
+|---|---|
+| de6b2a3 | 10 of 10 |
+| The planner's fading level counts again | 5 of 52; none of 64 on an idle machine |
+| **Also, a gap of 150 ms in the planner's own reads excuses a stall** (5a85b60) | **0 of 64** |
+
+The planner polls a troubled member every 25 ms, so it sees every pause that can stall anyone. The limit had been 300 ms, which complaints still use.
+A pausing memory node can still cause a few needless elections.
 
 Nothing bounds a wait under random loss. The slowest seeds now have an heir that shares the fault and has not yet shown it.

@@ -105,7 +105,7 @@ reaches them, and some took a thousand seeds or more, which the quick set does n
 | 39 | **The same, with a hanging connection or a silent keeper** | The witness waited for that before it noted or objected | drill `cut-witness` |
 | 40 | **A full pool refused deletes for ever** | A survey listed reserved segments again while their claims were in flight. The list looked full, so nobody repaid it. We first guessed that cycles had eroded the reserve; logging the list's length showed that it never shrank | 400111487 at bd1c961; tests in `space/reserve.rs` |
 | 41 | Nobody planned, and the slot map named a dead node for good | Bug 27 again, past its fix. Two workers won one term on different keepers. The higher ballot's owner had settled at an outpost under its rival, and followers passed on only higher terms, and only to keepers. With the fix, the seed's trace is the same until the last fault has ended | 801002600 at 5973526; `the_higher_ballot_of_a_term_…` |
-| 42 | In a split, a joiner lost a partition twice a second, until a client had waited 5 s | A worker on the other side had the same cell, and its last plan told it to receive there. Each offer took their common lease word. One seed in 96,000 (1902003475 at 98f96ce) | recipe `lone-home` |
+| 42 | In a split, a joiner lost a partition twice a second, until a client had waited 5 s | A worker on the other side had the same cell, and its last plan told it to receive there. Each offer took their common lease word. One seed in 108,000 (1902003475 at 98f96ce) | recipe `lone-home` |
 
 Bugs 26 to 31 were the seven failures of the long run at `3b95897`. Two first guesses about them were wrong. Bug 30 was filed as a
 segment freed while in use, because the check said so; nothing had been freed, and the claim had been rolled back. Bug 31 was
@@ -190,7 +190,8 @@ Long runs of fresh seeds before the releases:
 | 1ddccd3 | 32,000 | 2.7 | An any-key refusal took over 5 s in a split |
 | 912f99c | 77,500 | 5.2 | 17 waits of over 5 s, from [a new rule for elections](flapping-links.md#loss-at-most-of-the-nodes) |
 | 7f8695e | 143,000 | 10.0 | Two waits of over 5 s [under packet loss](flapping-links.md#overruling-the-planner) |
-| 98f96ce | 96,000 | 6.0 | Bug 42 |
+| 98f96ce | 108,000 | 6.8 | Bug 42 |
+| de6b2a3 | 229,000 | 15.7 | None; the longest wait was 4.9 s |
 
 ## The model check
 

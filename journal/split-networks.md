@@ -122,3 +122,8 @@ Now a beat that the first read of an outpost finds earns no patience, and a plan
 Those seeds then waited 2.6 and 2.4 s, and the longest of 2,559 was 3.5 s.
 
 Planners in a split still resign to each other every second or so, for homes that none of them can reach.
+
+## A split that comes and goes
+
+With one node and a fourth founder parted from the rest for up to 3.9 s and joined for up to 1.9 s, [clients wait over 5 s](outside-check.md#the-check-of-de6b2a3). Each time that the split
+heals, the planner gives that home's partitions to nodes on its own side, and the lone node must take them back. No recipe of the simulator does this, and no fix has been tried.

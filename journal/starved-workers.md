@@ -59,3 +59,17 @@ The count of the proxy's threads also showed the last cause in the table. These 
 - Stall levels were suspected of the difference between 0.2.0 and 0.2.1. They do blame many nodes under heavy starvation, but three of the failures
   above had no warning of a stall and no takeover from a live owner.
 - An idle worker's frames were not reduced, and its lanes still connect one after another.
+
+## Worse than 0.2.1
+
+With enough runs, the loss is clear. These alternated on 14 idle machines of two cores.
+
+| Build | Runs | Passed | Waited over 5 s | Left clients unserved | Stopped at 200 s |
+|---|---|---|---|---|---|
+| 0.2.1 | 65 | 21 | 19 | 5 | 20 |
+| 98f96ce | 67 | 11 | 10 | 18 | 28 |
+
+Which change is to blame is not known. `experiments/starved-variants.patch` switches off the watch for splits, or the newer tests of links, or both. It ran
+fifteen clusters at once on one machine of 32 cores, each pinned to two. That was too harsh to tell them apart: 1 run of 75 passed, and 0.2.1 failed all of its 15.
+Most runs that left clients unserved had one election and under 100 takeovers, so in that setting the control plane was not thrashing. The variants
+should be run on separate machines.
