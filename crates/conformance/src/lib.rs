@@ -14,4 +14,4 @@ pub use compare::compare;
 pub use connection::{Answer, Connection, Server};
 pub use model::Model;
 pub use script::Script;
-pub use valkey::{Valkey, free_address};
+pub use valkey::Valkey;

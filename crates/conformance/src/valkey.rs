@@ -1,22 +1,24 @@
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use tenure_fleet::Port;
 
 use crate::{Connection, Server};
 
 /// A `valkey-server` from PATH, on loopback, stopped when dropped.
 pub struct Valkey {
     process: Child,
-    address: SocketAddr,
+    port: Port,
     _directory: TempDir,
 }
 
 impl Valkey {
     pub fn start(flags: &[&str]) -> Valkey {
-        let (address, directory) = (free_address(), TempDir::new().expect("there is a temporary directory"));
+        let (port, directory) = (free_port(), TempDir::new().expect("there is a temporary directory"));
+        let address = port.address;
         let process = Command::new("valkey-server")
             .args(["--bind", "127.0.0.1", "--port", &address.port().to_string(), "--save", ""])
             .args(flags)
@@ -24,19 +26,20 @@ impl Valkey {
             .stdout(Stdio::null())
             .spawn()
             .expect("valkey-server is on PATH");
-        let valkey = Valkey { process, address, _directory: directory };
+        let valkey = Valkey { process, port, _directory: directory };
         wait_until("Valkey listens", || TcpStream::connect(address).is_ok());
         valkey
     }
 
     /// A cluster of two nodes, each with half of the slots.
     pub fn start_cluster() -> [Valkey; 2] {
-        let buses = [(); 2].map(|()| free_address().port().to_string());
+        let reserved = [(); 2].map(|()| free_port());
+        let buses = reserved.each_ref().map(|bus| bus.address.port().to_string());
         let nodes =
             buses.each_ref().map(|bus| Valkey::start(&["--cluster-enabled", "yes", "--cluster-port", bus]));
         nodes[0].connect().say("CLUSTER ADDSLOTSRANGE 0 8191");
         nodes[1].connect().say("CLUSTER ADDSLOTSRANGE 8192 16383");
-        nodes[0].connect().say(&format!("CLUSTER MEET 127.0.0.1 {} {}", nodes[1].address.port(), buses[1]));
+        nodes[0].connect().say(&format!("CLUSTER MEET 127.0.0.1 {} {}", nodes[1].address().port(), buses[1]));
         for mut connection in nodes.iter().map(Valkey::connect) {
             wait_until("the Valkey cluster forms", || {
                 connection.say("CLUSTER INFO").as_text().is_some_and(|text| text.contains("cluster_state:ok"))
@@ -46,11 +49,11 @@ impl Valkey {
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.port.address
     }
 
     pub fn connect(&self) -> Connection {
-        Connection::open(self.address)
+        Connection::open(self.address())
     }
 }
 
@@ -61,9 +64,8 @@ impl Drop for Valkey {
     }
 }
 
-/// A loopback address that nothing listened on a moment ago.
-pub fn free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr()).expect("a port is free")
+fn free_port() -> Port {
+    Port::reserve(0).expect("a port is free")
 }
 
 fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {

@@ -4,34 +4,33 @@ mod backup;
 #[cfg(feature = "valkey")]
 mod valkey;
 
-use std::net::SocketAddr;
 use std::process::{Command, Output};
 
 use tempfile::TempDir;
-use tenure_conformance::{Connection, free_address};
-use tenure_fleet::{Config, Fleet, NodeId};
+use tenure_conformance::Connection;
+use tenure_fleet::{Config, Fleet, NodeId, Port};
 
 const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
 
 /// Three compute nodes, of which the last also has a port that serves any key.
 struct Cluster {
     fleet: Fleet,
-    any_key: SocketAddr,
+    any_key: Port,
     directory: TempDir,
 }
 
 impl Cluster {
     fn start(partitions: u32) -> Cluster {
-        let (directory, any_key) = (TempDir::new().unwrap(), free_address());
+        let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
         let init_flags = vec![format!("--partitions={partitions}")];
         let mut fleet = Fleet::start(Config { init_flags, ..Config::new(TENURE, directory.path()) }).unwrap();
-        fleet.add_compute_with(&["--any-key-listen", &any_key.to_string()]).unwrap();
+        fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
         fleet.wait_until_ready().unwrap();
         Cluster { fleet, any_key, directory }
     }
 
     fn connect(&self) -> Connection {
-        Connection::open(self.any_key)
+        Connection::open(self.any_key.address)
     }
 
     /// A `tenure` subcommand aimed at this cluster, to be run in its directory.
