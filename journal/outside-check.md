@@ -381,6 +381,19 @@ It was then run without them, unchanged, four copies at a time or one.
 
 With the one round that `cargo test` runs, de6b2a3 passed 3 of 3.
 
+### The check of 5a85b60
+
+Another model that had not read the implementation repeated the check, with its parts side by side on separate virtual machines: 70 million answers,
+and 33 million more in variations. None was wrong. The faults on nine machines were of the same kinds as before, on a new schedule.
+
+- **A pausing memory node no longer costs an owner its partitions.** With `AUDIT_ROUNDS=3` the scenario passed 18 of 18, where de6b2a3 failed 4 of 4 on the same machine.
+  The variation had no verdict and no takeover in 24 spells, 3 of them with shorter pauses. The planner still changes: 32 elections in the 18 spells counted.
+- **Loss is still worked round.** No wait passed 2.2 s in 18 spells, nor 2.5 s in 8 spells of loss or flapping in a pool of one.
+- **Parting and joining a side with no keeper still fails with 82 workers.** Clients waited over 5 s in 4 spells of 8, and up to 8.2 s (seed 3879355405453782672).
+  All 26 violations were waits. On de6b2a3 it was 3 of 9 and 5.8 s, and on 98f96ce 12 of 20 and 10.5 s. So few spells cannot rank the commits.
+- **A flood of reads came close to the limit**, with a wait of 4.9 s (seed 13410175470491122956), while the other scenarios shared its 8 cores.
+- Wrong wall clocks on separate machines, the 1,000 kills, 80 workers on two cores, TLS and the other variations were not repeated.
+
 ## Faults that it found
 
 None was a wrong value or a lost write.
