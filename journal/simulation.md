@@ -192,6 +192,7 @@ Long runs of fresh seeds before the releases:
 | 7f8695e | 143,000 | 10.0 | Two waits of over 5 s [under packet loss](flapping-links.md#overruling-the-planner) |
 | 98f96ce | 108,000 | 6.8 | Bug 42 |
 | de6b2a3 | 229,000 | 15.7 | None; the longest wait was 4.9 s |
+| 5a85b60 | 144,000 | 11.8 | None |
 
 ## The model check
 
