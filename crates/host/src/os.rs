@@ -216,15 +216,21 @@ mod tests {
     use super::*;
     use crate::{Listener, Stream, next_turn, timeout};
 
+    /// A socket that keeps a free port from other tests, and the port's address.
+    fn reserve(address: &str) -> (Socket, String) {
+        let (reservation, any) = resolve(address).unwrap();
+        reservation.bind(&any.into()).unwrap();
+        reservation.set_reuse_address(true).unwrap();
+        let address = reservation.local_addr().unwrap().as_socket().unwrap().to_string();
+        (reservation, address)
+    }
+
     #[test]
     fn a_free_port_can_be_taken_while_another_thread_starts_programs() {
         let starter =
             std::thread::spawn(|| (0..300).all(|_| Command::new("true").status().unwrap().success()));
         while !starter.is_finished() {
-            let (reservation, any) = resolve("127.0.0.1:0").unwrap();
-            reservation.bind(&any.into()).unwrap();
-            reservation.set_reuse_address(true).unwrap();
-            let address = reservation.local_addr().unwrap().as_socket().unwrap().to_string();
+            let (_reservation, address) = reserve("127.0.0.1:0");
             block_on(async move { Listener::bind(&address).map(drop) }).unwrap().unwrap();
         }
         assert!(starter.join().unwrap());
@@ -244,10 +250,7 @@ mod tests {
 
     #[test]
     fn connections_are_shared_between_the_listeners_of_one_process() {
-        let (reservation, any) = resolve("127.0.0.3:0").unwrap();
-        reservation.bind(&any.into()).unwrap();
-        reservation.set_reuse_address(true).unwrap();
-        let address = reservation.local_addr().unwrap().as_socket().unwrap().to_string();
+        let (_reservation, address) = reserve("127.0.0.3:0");
         let test = async move {
             let listeners = [(); 3].map(|()| Listener::bind(&address).unwrap());
             let _clients = [(); 100].map(|()| TcpStream::connect(&address).unwrap());
