@@ -29,7 +29,7 @@ mod salvage;
 mod segments;
 mod space;
 
-pub use authority::{Arrival, Offering};
+pub use authority::{Arrival, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check, lacks_data};
 pub use cycle::Urgency;
 pub use error::Error;

@@ -123,6 +123,11 @@ impl Leases {
         }
     }
 
+    /// This worker's lease on `member`, unless it has none or knows it to have ended.
+    pub fn current(&self, member: MemberId) -> Option<LeaseId> {
+        Some(self.0.tenancies.borrow().get(&member)?.unrevoked()?.id)
+    }
+
     pub fn cell(&self) -> Option<u32> {
         self.0.cell.get()
     }

@@ -50,3 +50,6 @@ impl std::fmt::Display for MemberId {
 }
 
 pub type PartitionId = u16;
+
+/// A partition's seats, or a segment's copies.
+pub type Members = smallvec::SmallVec<[MemberId; 3]>;

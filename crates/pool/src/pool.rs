@@ -12,7 +12,7 @@ use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
 use crate::member::Member;
-use crate::{Layout, MemberId, PartitionId, PoolError};
+use crate::{Layout, MemberId, Members, PartitionId, PoolError};
 
 /// The first members keep the board, the notes on all members, and the copies of the directory that
 /// running workers follow.
@@ -142,6 +142,16 @@ impl Pool {
 
     pub fn home(&self, partition: PartitionId) -> MemberId {
         self.0.homes[usize::from(partition)].0
+    }
+
+    /// The members that should hold the partition's seats: one or three. They change only when a member leaves.
+    pub fn seats(&self, partition: PartitionId) -> Members {
+        Members::from_slice(&[self.home(partition)])
+    }
+
+    /// How many of a partition's seats decide.
+    pub fn majority(&self) -> usize {
+        1
     }
 
     /// The partitions whose roots the member holds, in the order that they lie there, without gaps.

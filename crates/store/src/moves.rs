@@ -38,6 +38,11 @@ impl<O: Operation> Store<O> {
         }
     }
 
+    /// Whether this worker reaches a copy of every segment of the partition, and enough memory nodes to write.
+    pub async fn could_serve(&self, id: PartitionId) -> bool {
+        self.0.shared.site.could_serve(id).await
+    }
+
     /// Takes the partition from a live owner that calls [`Store::hand_over`]. Returns about how many bytes
     /// that read from the pool.
     pub async fn receive(

@@ -2,6 +2,7 @@
 //! binding on writes, and leases make it binding on reads.
 
 mod handover;
+mod inspect;
 mod mending;
 mod recovery;
 mod takeover;
@@ -12,6 +13,7 @@ use tenure_host::hooks;
 use tenure_pool::{Lane, PartitionId, Swapped};
 
 pub use self::handover::Offering;
+pub use self::inspect::{SeatState, read_seats};
 pub(crate) use self::recovery::Recovery;
 pub use self::takeover::Arrival;
 use crate::format::root::{ROOT_BYTES, Root};

@@ -22,6 +22,10 @@ pub(crate) struct Recovery {
 }
 
 impl Site {
+    pub async fn could_serve(&self, id: PartitionId) -> bool {
+        Recovery::read_ahead(&self.segments, id).await.is_ok()
+    }
+
     /// Whether a partition that this worker found damaged has since been mended, or taken by another.
     pub async fn is_mended_or_taken(&self, id: PartitionId) -> bool {
         let is_taken = |root: Root| root.claim.owner.map(|lease| lease.word) != self.leases.cell();
