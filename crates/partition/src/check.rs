@@ -2,20 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 
 use crate::Error;
-use crate::authority::Recovery;
+use crate::authority::{Recovery, read_root};
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::page::Entry;
-use crate::format::place::{Location, Segment};
+use crate::format::place::{Location, Segment, SegmentCopy};
 use crate::format::record::{Kind, Record};
 use crate::format::root::Root;
 use crate::index::Inherited;
-use crate::segments::Segments;
+use crate::log::Replay;
+use crate::segments::{Checked, Segments};
 use crate::space::all_headers;
 
 const PARTITIONS_AT_ONCE: usize = 8;
@@ -29,7 +31,7 @@ pub struct SpaceReport {
     pub total: u32,
     pub free: u32,
     pub reserved: u32,
-    /// Reachable from a root.
+    /// Reachable from a root, or holding seats.
     pub used: u32,
     /// Claimed by a partition's present owner, for use soon.
     pub pending: u32,
@@ -60,6 +62,7 @@ pub struct Report {
 struct Verified {
     epoch: u32,
     recovery: Recovery,
+    replay: Replay,
     logged_records: usize,
 }
 
@@ -67,7 +70,7 @@ struct Verified {
 #[derive(Default)]
 struct Holders {
     epochs: FxHashMap<PartitionId, u32>,
-    reachable: FxHashMap<Segment, PartitionId>,
+    reachable: FxHashMap<(SegmentCopy, u64), PartitionId>,
 }
 
 impl Report {
@@ -82,9 +85,10 @@ impl Report {
                 self.damaged_members.insert(member.0);
                 continue;
             };
-            let segment = Segment { member, index, generation: header.generation() };
+            let segment = (SegmentCopy { member, index }, header.generation());
             match header.state {
                 State::Free => space.free += 1,
+                State::Seats => space.used += 1,
                 State::Reserved => space.reserved += 1,
                 State::Condemned { .. } => space.stranded += 1,
                 State::Claimed { partition, epoch } => {
@@ -112,20 +116,24 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
         .buffered(PARTITIONS_AT_ONCE);
     while let Some((id, outcome)) = checks.next().await {
         match outcome {
-            Ok(Verified { epoch, recovery: Recovery { checkpoint, replay, .. }, logged_records }) => {
+            Ok(Verified { epoch, recovery: Recovery { checkpoint, .. }, replay, logged_records }) => {
                 holders.epochs.insert(id, epoch);
-                let reachable = checkpoint.segments().chain(replay.chain.segments());
-                holders.reachable.extend(reachable.map(|segment| (segment, id)));
+                for segment in checkpoint.segments().chain(replay.chain.segments()) {
+                    holders
+                        .reachable
+                        .extend(segment.copies().iter().map(|&copy| ((copy, segment.generation), id)));
+                }
                 for holding in &checkpoint.manifest.table {
-                    report.space.entry(holding.segment.member.0).or_default().live_bytes +=
-                        u64::from(holding.live_bytes);
+                    for member in holding.segment.members() {
+                        report.space.entry(member.0).or_default().live_bytes += u64::from(holding.live_bytes);
+                    }
                 }
                 report.checkpointed_keys += checkpoint.manifest.keys;
                 report.logged_records += logged_records as u64;
             }
-            Err(damage @ Error::Damaged { member, .. }) => {
+            Err(ref damage @ Error::Damaged { ref members, .. }) => {
                 report.problems.push(damage.to_string());
-                report.damaged_members.extend(member.map(|member| member.0));
+                report.damaged_members.extend(members.iter().map(|member| member.0));
             }
             Err(error) => return Err(error),
         }
@@ -144,11 +152,13 @@ pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
 async fn verify_live(segments: &Segments, id: PartitionId) -> Result<Verified, Error> {
     let mut suspects = Vec::new();
     for _ in 0..ATTEMPTS {
-        let (root, mut invalid) = (segments.read_root(id).await?, None);
+        let (root, mut invalid) = (read_root(&segments.pool, id).await?.0, None);
         match verify(segments, id, root, &mut invalid).await {
             // A later checkpoint still points at the record, so it had not been freed when it was first read.
             damage if invalid.is_some_and(|location| suspects.contains(&location)) => return damage,
-            Err(Error::Damaged { .. }) if !segments.read_root(id).await?.has_checkpoint_of(&root) => {
+            Err(Error::Damaged { .. })
+                if !read_root(&segments.pool, id).await?.0.has_checkpoint_of(&root) =>
+            {
                 suspects.extend(invalid)
             }
             outcome => return outcome,
@@ -164,28 +174,36 @@ async fn verify(
     root: Root,
     invalid: &mut Option<Location>,
 ) -> Result<Verified, Error> {
-    let mut recovery = Recovery::begin(segments, id, root).await?;
-    recovery.replay.advance(segments).await?;
-    verify_headers(segments, &recovery).await?;
+    let recovery = Recovery::read_ahead(segments, id, root).await?;
+    let replay = recovery.log();
+    verify_headers(segments, &recovery, &replay).await?;
     let entries = verify_pages(segments, &recovery).await?;
-    let logged = recovery.replay.committed();
-    verify_records(segments, &recovery, &entries, &logged, invalid).await?;
-    Ok(Verified { epoch: root.claim.epoch, logged_records: logged.all().len(), recovery })
+    let logged = Inherited::new(replay.committed());
+    verify_records(segments, &recovery, &entries, (&replay, &logged), invalid).await?;
+    Ok(Verified { epoch: root.rank.epoch, logged_records: logged.all().len(), recovery, replay })
 }
 
-/// Every segment that the partition needs is still in the use that it names.
-async fn verify_headers(segments: &Segments, recovery: &Recovery) -> Result<(), Error> {
-    let needed = recovery.checkpoint.segments().chain(recovery.replay.chain.segments());
-    let locations: Vec<_> = needed.map(|segment| segment.at(0, HEADER_BYTES)).collect();
-    let (headers, _) = segments.read_many(&locations, Lane::Bulk).await?;
-    for (location, bytes) in locations.iter().zip(headers) {
-        let Segment { member, index, generation } = location.segment;
-        if Header::decode(&bytes, member, index).is_some_and(|header| header.generation() != generation) {
-            let what = format_args!("segment {index} on memory node {member} is in use, but not claimed");
-            return Err(Error::damaged_on(member, recovery.id, what));
+/// Every segment that the partition needs has a copy that is still in the use that it names.
+async fn verify_headers(segments: &Segments, recovery: &Recovery, replay: &Replay) -> Result<(), Error> {
+    let verify = async |segment: Segment| {
+        let location = segment.at(0, HEADER_BYTES);
+        let read = async |copy: SegmentCopy| {
+            let header = Header::decode(
+                &segments.read_copy(copy, location, Lane::Bulk).await?,
+                copy.member,
+                copy.index,
+            );
+            Ok(Checked::new(header.is_none_or(|header| header.generation() == segment.generation), ()))
+        };
+        match segments.either(recovery.id, segment, read).await? {
+            Checked::Valid(()) => Ok(()),
+            Checked::Invalid(()) => {
+                Err(Error::damaged_at(recovery.id, location, "the claim of a segment in use"))
+            }
         }
-    }
-    Ok(())
+    };
+    let needed = recovery.checkpoint.segments().chain(replay.chain.segments());
+    try_join_all(needed.filter(|&segment| segment != Segment::NONE).map(verify)).await.map(drop)
 }
 
 /// The pages are valid, and agree with the segment table. Returns their entries.
@@ -209,10 +227,10 @@ async fn verify_records(
     segments: &Segments,
     recovery: &Recovery,
     entries: &[Entry],
-    logged: &Inherited,
+    (replay, logged): (&Replay, &Inherited),
     invalid: &mut Option<Location>,
 ) -> Result<(), Error> {
-    let &Recovery { id, ref checkpoint, ref replay, .. } = recovery;
+    let &Recovery { id, ref checkpoint, .. } = recovery;
     let paged = entries.iter().map(|entry| (checkpoint.locate(entry.pointer), entry.hash, true));
     let logged = logged
         .all()
@@ -223,7 +241,7 @@ async fn verify_records(
     let mut keys = 0;
     for records in records.chunks(READS_AT_ONCE) {
         let locations: Vec<_> = records.iter().map(|&(location, ..)| location).collect();
-        let (read, _) = segments.read_many(&locations, Lane::Bulk).await?;
+        let (read, _) = segments.read_many(id, &locations, Lane::Bulk).await?;
         for (&(location, hash, is_paged), bytes) in records.iter().zip(read) {
             let is_sound = |record: &Record<'_>| {
                 record.value().is_some()
@@ -232,8 +250,7 @@ async fn verify_records(
             };
             let Some(record) = Record::decode_indexed(&bytes, location.place(id)).filter(is_sound) else {
                 *invalid = Some(location);
-                let what = format_args!("its record at {location} is invalid");
-                return Err(Error::damaged_on(location.segment.member, id, what));
+                return Err(Error::damaged_at(id, location, "its record"));
             };
             keys += u64::from(is_paged && record.head.starts_value());
         }

@@ -3,7 +3,9 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use tenure_pool::{MemberId, PartitionId, PoolError};
+use tenure_pool::{MemberId, Members, PartitionId, PoolError};
+
+use crate::format::place::Location;
 
 /// Every error but [`Error::InDoubt`] means that the work had no effect on any key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,7 +19,7 @@ pub enum Error {
         partition: PartitionId,
         what: Arc<str>,
         /// Where the missing or invalid bytes should be, if a pointer led to them.
-        member: Option<MemberId>,
+        members: Members,
     },
     #[error("the pool is full")]
     Full,
@@ -31,11 +33,16 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn damaged(partition: PartitionId, what: impl Display) -> Error {
-        Error::Damaged { partition, what: what.to_string().into(), member: None }
+        Error::Damaged { partition, what: what.to_string().into(), members: Members::new() }
     }
 
     pub(crate) fn damaged_on(member: MemberId, partition: PartitionId, what: impl Display) -> Error {
-        Error::Damaged { partition, what: what.to_string().into(), member: Some(member) }
+        Error::Damaged { partition, what: what.to_string().into(), members: Members::from_slice(&[member]) }
+    }
+
+    pub(crate) fn damaged_at(partition: PartitionId, location: Location, what: &str) -> Error {
+        let what = format!("{what} at {location} is invalid").into();
+        Error::Damaged { partition, what, members: location.segment.members() }
     }
 }
 

@@ -2,13 +2,17 @@
 //!
 //! The index holds no deadlines. Instead each segment has a time at which it is next worth reading.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use tenure_pool::Lane;
 
 use crate::format::header::HEADER_BYTES;
 use crate::format::place::{Place, Segment};
-use crate::format::record;
+use crate::format::record::{self, Kind};
 use crate::format::root::LogPosition;
+use crate::index::Checkpoint;
+use crate::segments::Checked;
 use crate::{Error, Partition};
 
 const SOONEST_AGAIN_MS: u64 = 1000;
@@ -23,7 +27,7 @@ pub struct Review {
     pub suspects: Vec<Bytes>,
     segment: Segment,
     again_at_ms: u64,
-    root_stamp: u128,
+    checkpoint: Rc<Checkpoint>,
     log_end: LogPosition,
 }
 
@@ -35,12 +39,21 @@ impl Partition {
     /// Reads the segment whose review is most overdue.
     pub async fn review(&self, now_ms: u64) -> Result<Option<Review>, Error> {
         let Some(segment) = self.most_overdue(now_ms) else { return Ok(None) };
-        let (root_stamp, log_end) = (self.root.get().stamp, self.log.borrow().end());
-        let bytes = self.segments().read(segment.at(HEADER_BYTES, u32::MAX as usize), Lane::Bulk).await?;
+        let (checkpoint, log_end) = (self.index.borrow().checkpoint.clone(), self.log.borrow().end);
+        let place = |offset| Place::new(self.id, segment, offset);
+        let read = async |copy| {
+            let bytes = self
+                .segments()
+                .read_copy(copy, segment.at(HEADER_BYTES, u32::MAX as usize), Lane::Bulk)
+                .await?;
+            let last = record::walk(&bytes, HEADER_BYTES, place).last();
+            let is_whole =
+                last.is_some_and(|(_, record)| matches!(record.head.kind, Kind::Marker | Kind::Footer));
+            Ok(Checked::new(is_whole, bytes))
+        };
+        let bytes = self.segments().either(self.id, segment, read).await?.into_inner();
         let (mut suspects, mut lifetimes) = (Vec::new(), Vec::new());
-        for (offset, record) in
-            record::walk(&bytes, HEADER_BYTES, |offset| Place::new(self.id, segment, offset))
-        {
+        for (offset, record) in record::walk(&bytes, HEADER_BYTES, place) {
             let Some(deadline_ms) = record.head.deadline_ms.filter(|_| record.head.starts_value()) else {
                 continue;
             };
@@ -60,15 +73,15 @@ impl Partition {
             [first, .., last] | [first @ last] => last.min(first.saturating_mul(1 + PATIENCE_FACTOR)),
         };
         let again_at_ms = now_ms.saturating_add(wait_ms.max(SOONEST_AGAIN_MS));
-        Ok(Some(Review { suspects, segment, again_at_ms, root_stamp, log_end }))
+        Ok(Some(Review { suspects, segment, again_at_ms, checkpoint, log_end }))
     }
 
     /// `conclusive` says that every suspect has been looked up, and deleted if it had expired.
     pub fn conclude_review(&self, review: Review, conclusive: bool) {
         let (index, mut log) = (self.index.borrow(), self.log.borrow_mut());
         // A segment that has grown since it was read may hold deadlines that the review did not see.
-        let grew = review.root_stamp != self.root.get().stamp
-            || review.segment == review.log_end.segment && review.log_end != log.end();
+        let grew = !Rc::ptr_eq(&review.checkpoint, &index.checkpoint)
+            || review.segment == review.log_end.segment && review.log_end != log.end;
         let again_at_ms = match grew || !conclusive {
             true => review.again_at_ms.min(tenure_host::wall_ms() + SOONEST_AGAIN_MS),
             false => review.again_at_ms,

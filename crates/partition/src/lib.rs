@@ -1,15 +1,17 @@
 //! One partition in the pool: a small, self-contained, log-structured store that only its owner changes.
 //!
 //! ```text
-//! root ──> manifest ──> pages ──> records in older segments
-//!   └────> replay point ──> log segment ──> log segment ──> open segment ... tail marker
+//! seats ──> root ──> manifest ──> pages ──> records in older segments
+//!             ├────> replay point ──> log segment ──> log segment ... end of an earlier run
+//!             └────> first record of the last run ──> log segment ... tail marker
 //! ```
 //!
 //! - `log` appends batches by CAS on the tail marker, and replays them for a new owner.
 //! - `index` finds a key: the owner's tail first, then what it inherited, then the checkpoint's pages.
 //! - `cycle` cleans segments and writes the next checkpoint.
 //! - `space` claims and frees segments, and sweeps up orphans.
-//! - `authority` changes owners.
+//! - `segments` reads and writes a segment's two copies.
+//! - `authority` holds the seats, and changes owners.
 //!
 //! This crate does not order requests or cache values; `tenure-store` does. Its caller runs at most one
 //! append at a time on a partition, and at most one cycle or handover.
@@ -25,21 +27,20 @@ mod index;
 mod log;
 mod partition;
 mod prepare;
-mod salvage;
 mod segments;
 mod space;
 
-pub use authority::{Arrival, Offering, SeatState, read_seats};
+pub use authority::{Offer, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check, lacks_data};
 pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::Review;
-pub use format::root::{Claim, claim_in};
 pub use geometry::{KeyHash, Limits};
 pub use index::{Footprint, Found, Glance, Listed, Nominee};
 pub use log::{Key, Write};
 pub use partition::{Partition, Site, Value};
-pub use prepare::format_member;
-pub use salvage::accept_loss;
+pub use prepare::{format_member, found_member};
 pub use segments::Counters;
 pub use space::used_segments;
+mod transitional;
+pub use transitional::{Claim, accept_loss, claim_in};

@@ -1,18 +1,19 @@
 //! What an owner holds in memory: for the worker as a whole, and for each partition.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_pool::{Lease, Leases, PartitionId, Pool};
+use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
+use crate::authority::Authority;
 use crate::cycle::Cleaner;
-use crate::format::root::Root;
+use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
 use crate::log::Log;
 use crate::segments::Segments;
 use crate::space::Space;
-use crate::{Counters, KeyHash, Limits};
+use crate::{Counters, Error, KeyHash, Limits};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
@@ -64,45 +65,75 @@ impl Site {
     }
 }
 
-/// A partition whose log this worker has fenced, for one epoch.
+/// A partition that this worker owns, for one epoch.
 pub struct Partition {
     pub(crate) id: PartitionId,
     pub(crate) site: Rc<Site>,
-    pub(crate) lease: Rc<Lease>,
-    /// The root that made this worker owner, or its own later checkpoint (S6).
-    pub(crate) root: Cell<Root>,
+    pub(crate) authority: Rc<Authority>,
     pub(crate) log: RefCell<Log>,
     pub(crate) index: RefCell<Index>,
     pub(crate) cleaner: RefCell<Cleaner>,
-    pub(crate) deposed: Cell<bool>,
 }
 
 impl Partition {
-    /// The only lease that covers this partition (S12).
-    pub fn lease(&self) -> &Lease {
-        &self.lease
+    /// C12: whether this worker was the owner at `moment` or since. If that is not yet known it asks, and the leases'
+    /// news tells when to look again.
+    #[inline]
+    pub fn confirm(&self, moment: Moment) -> bool {
+        self.authority.confirm(moment)
+    }
+
+    /// For a confirmation that is slow in coming.
+    pub fn hurry_confirmation(&self, moment: Moment) {
+        self.authority.hurry(moment);
+    }
+
+    /// Waits to learn whether this worker is still the owner now.
+    pub async fn confirm_now(&self) -> Result<(), Error> {
+        self.authority.confirm_now().await
+    }
+
+    /// Whether enough seats are in reach to confirm an answer.
+    pub fn can_confirm(&self) -> bool {
+        self.authority.can_confirm()
     }
 
     /// Once true, this object is of no more use.
+    #[inline]
     pub fn is_deposed(&self) -> bool {
-        self.deposed.get() || self.lease.is_revoked()
+        self.authority.is_deposed()
+    }
+
+    /// Stops all work on it, as if another worker had taken it.
+    pub fn abandon(&self) {
+        self.authority.depose();
+    }
+
+    /// To be called about ten times a second.
+    pub fn tend(self: &Rc<Self>) {
+        self.tend_log();
+        self.authority.follow_directory();
     }
 
     pub(crate) fn epoch(&self) -> u32 {
-        self.root.get().claim.epoch
+        self.authority.bid.epoch
     }
 
     pub(crate) fn segments(&self) -> &Segments {
         &self.site.segments
     }
 
-    /// Whether the committed checkpoint or the log after it reaches this use of a segment.
-    pub(crate) fn reaches(&self, generation: u64) -> bool {
+    /// Whether the committed checkpoint or the log after it reaches this copy of a segment.
+    pub(crate) fn reaches(&self, copy: SegmentCopy, generation: u64) -> bool {
         let (index, log) = (self.index.borrow(), self.log.borrow());
-        index
-            .checkpoint
-            .segments()
-            .chain(log.chain.segments())
-            .any(|segment| segment.generation == generation)
+        let is_it = |segment: Segment| segment.generation == generation && segment.copies().contains(&copy);
+        index.checkpoint.segments().chain(log.chain.segments()).any(is_it)
+    }
+}
+
+impl Drop for Partition {
+    fn drop(&mut self) {
+        self.authority.depose();
+        self.segments().bad_copies.borrow_mut().remove(&self.id);
     }
 }

@@ -1,58 +1,68 @@
-//! Laying out a new memory node's segments, reserve and roots.
+//! Laying out a new memory node's segments, reserve and seats.
 
 use bytes::Bytes;
-use tenure_pool::{Lane, MemberId, Pool};
+use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+use tenure_verbs::Link;
 
 use crate::Error;
-use crate::format::header::{HEADER_BYTES, Header, State};
-use crate::format::place::Segment;
+use crate::format::header::{Header, State};
 use crate::format::reserve::encode_list;
-use crate::format::root::{LogPosition, OFFER_AT, Root, encode_offer};
-use crate::space::{Claimant, quota};
+use crate::format::root::{Root, SeatName};
+use crate::format::seat::{OFFER_AT, Promise, Seat, encode_offer};
+use crate::space::quota;
 
 const VERBS_AT_ONCE: usize = 4096;
 
-/// Every change is a CAS from zeros, so running this again, or twice at once, harms nothing.
-pub async fn format_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
-    let homed = pool.homed_on(member);
-    let (logs, quota) = (homed.len() as u32, quota(pool, member));
-    let reserved = logs..logs + quota.total as u32;
-    let first_bytes = |index: u32| match homed.get(index as usize) {
-        Some(&partition) => Claimant { partition, epoch: 0 }.first_bytes(member, index).0.to_vec(),
-        None if reserved.contains(&index) => Header::fresh(State::Reserved).encode(member, index).to_vec(),
-        None => Header::fresh(State::Free).encode(member, index).to_vec(),
+/// For a founder: its partitions begin, empty.
+pub async fn found_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
+    let first_root = |id| {
+        let seats = pool.seats(id);
+        seats
+            .contains(&member)
+            .then(|| Root::first(seats.iter().map(|&seat| SeatName::present(pool, seat)).collect()))
     };
-    let headers = (0..pool.segment_count(member))
-        .map(|index| (pool.segment_address(member, index), first_bytes(index)));
-    fill_if_zero(pool, member, headers).await?;
-
-    let mut words =
-        vec![(pool.reserve_address(member), encode_list(&Vec::from_iter(reserved), quota, member))];
-    for (&partition, index) in homed.iter().zip(0..) {
-        // An earlier run may have written the header. If it has been damaged since, there is a root already.
-        let bytes =
-            pool.read(member, Lane::Bulk, pool.segment_address(member, index), HEADER_BYTES as u32).await?;
-        let Some(header) = Header::decode(&bytes, member, index) else { continue };
-        let segment = Segment { member, index, generation: header.generation() };
-        let root = Root::first(LogPosition { segment, offset: HEADER_BYTES as u32 });
-        words.push((pool.root_address(partition), root.encode(partition).to_vec()));
-        words.push((
-            pool.root_address(partition) + OFFER_AT as u64,
-            encode_offer(root.claim, partition).to_vec(),
-        ));
-    }
-    fill_if_zero(pool, member, words.into_iter()).await
+    format_with(pool, member, first_root).await
 }
 
-async fn fill_if_zero(
+/// For a member that joins a pool, or replaces a lost disk: its seats are untrusted, and hold no root.
+pub async fn format_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
+    format_with(pool, member, |_| None).await
+}
+
+/// Every change is a CAS from zeros, so running this again, or twice at once, harms nothing.
+async fn format_with(
     pool: &Pool,
     member: MemberId,
-    mut words: impl Iterator<Item = (u64, Vec<u8>)>,
+    root: impl Fn(PartitionId) -> Option<Root>,
 ) -> Result<(), Error> {
     let link = pool.link(member, Lane::Bulk).await?;
+    let (pages, quota) = (pool.layout().seat_pages(), quota(pool, member));
+    let reserved = pages..pages + quota.total as u32;
+    let header = |index: u32| {
+        let state = match index {
+            _ if index < pages => State::Seats,
+            _ if reserved.contains(&index) => State::Reserved,
+            _ => State::Free,
+        };
+        (
+            pool.segment_address(member, index),
+            Bytes::copy_from_slice(&Header::fresh(state).encode(member, index)),
+        )
+    };
+    let list =
+        (pool.reserve_address(member), encode_list(&Vec::from_iter(reserved.clone()), quota, member).into());
+    let seat = |id| {
+        let (address, root) = (pool.seat_address(member, id), root(id));
+        let seat = Seat { root, boot: link.greeting().boot, ..Seat::default() }.restamped();
+        [(address, seat.encode(id)), (address + u64::from(OFFER_AT), encode_offer(Promise::default(), id))]
+    };
+    let seats = (0..pool.layout().partitions as PartitionId).flat_map(seat);
+    fill_if_zero(&link, (0..pool.segment_count(member)).map(header).chain([list]).chain(seats)).await
+}
+
+async fn fill_if_zero(link: &Link, mut words: impl Iterator<Item = (u64, Bytes)>) -> Result<(), Error> {
     loop {
-        let send =
-            |(address, bytes): (u64, Vec<u8>)| link.cas(address, bytes.len() as u32, &[], Bytes::from(bytes));
+        let send = |(address, bytes): (u64, Bytes)| link.cas(address, bytes.len() as u32, &[], bytes);
         let sent: Vec<_> = words.by_ref().take(VERBS_AT_ONCE).map(send).collect();
         if sent.is_empty() {
             return Ok(());

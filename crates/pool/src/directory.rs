@@ -9,7 +9,7 @@ use tenure_verbs::{Link, LinkLost};
 
 use crate::member::Member;
 use crate::pool::WeakPool;
-use crate::records::{ENTRY_BYTES, Entry};
+use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{MemberId, Pool};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
@@ -19,7 +19,10 @@ const LEAST_LOOK_UP: Duration = Duration::from_millis(10);
 impl Pool {
     /// Takes in one copy of a member's entry, unless a later one is known.
     pub(crate) fn learn(&self, id: MemberId, entry: Entry) {
-        let new = || Rc::new(Member::new(id, entry.clone()));
+        let new = || {
+            self.0.seats.take();
+            Rc::new(Member::new(id, entry.clone()))
+        };
         let member = self.0.members.borrow_mut().entry(id).or_insert_with(new).clone();
         let known = member.entry.borrow().clone();
         if entry <= known {
@@ -29,7 +32,8 @@ impl Pool {
             tracing::info!(member = %id, address = entry.address, "a memory node has moved");
             member.address.replace(entry.address.as_str().into());
         }
-        if entry.incarnation != known.incarnation {
+        self.0.seats.take();
+        if entry.incarnation != known.incarnation || entry.stage == Stage::Lost {
             member.doubt();
         }
         member.entry.replace(entry);
@@ -73,7 +77,8 @@ impl Pool {
     fn unsettled_ids(&self) -> Vec<MemberId> {
         let members = self.0.members.borrow();
         let unsettled = members.values().filter(|member| {
-            !member.entry.borrow().active || member.admitted.failure().or(member.side.failure()).is_some()
+            let has_failed = member.admitted.has_failed() || member.side.has_failed();
+            !member.is_lost() && (member.entry.borrow().stage != Stage::Active || has_failed)
         });
         unsettled.map(|member| member.id).chain([self.vacant_id()]).collect()
     }

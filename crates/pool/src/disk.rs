@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tenure_verbs::{ConnectError, Link, Secrets};
 
 use crate::layout::Words;
-use crate::records::{ADDRESS_LIMIT, Entry, SUPERBLOCK_BYTES, Superblock};
+use crate::records::{ADDRESS_LIMIT, Entry, SUPERBLOCK_BYTES, Stage, Superblock, domain_of};
+use crate::seat_table::encode_index;
 use crate::{AdminError, Layout, MemberId, Refusal, STAMP_BYTES, fresh_stamp};
 
 const WORDS_PER_VERB: u32 = 256;
@@ -60,14 +61,16 @@ impl Disk {
         self.superblock() == Err(Refusal::Empty)
     }
 
-    pub fn first_entry(&self, active: bool) -> Entry {
+    pub fn first_entry(&self, stage: Stage, zone: Option<&str>) -> Entry {
         Entry {
             incarnation: 0,
             revision: 0,
-            active,
+            stage,
             disk: self.identity(),
             size: self.size(),
             address: self.address.clone(),
+            domain: domain_of(zone, &self.address),
+            departure: None,
         }
     }
 
@@ -131,7 +134,9 @@ impl Disk {
             (0..directory.count).map(|index| Words { address: directory.at(index), count: 1, ..directory });
         let runs = [layout.notes(), layout.lease_words(), layout.board()].into_iter().flat_map(runs_of);
         let swaps = entries.chain(runs).map(|run| self.cas(run.address, &[], stamped(run)));
-        futures_util::future::try_join_all(swaps).await.map(drop)
+        futures_util::future::try_join_all(swaps).await?;
+        self.cas(layout.notice_address(), &[], Bytes::copy_from_slice(&fresh_stamp())).await?;
+        self.cas(layout.seat_index_address(), &[], encode_index(0..layout.seat_pages())).await.map(drop)
     }
 
     /// S15: replaces the stamps that a rollback may have brought back, which revokes every lease.

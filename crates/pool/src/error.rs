@@ -9,10 +9,7 @@ use crate::records::FORMAT_VERSION;
 pub enum PoolError {
     #[error("memory node {member} ({address}) is unreachable: {cause}")]
     Unreachable { member: MemberId, address: Arc<str>, cause: Arc<str> },
-    #[error(
-        "memory node {member} ({address}) is refused: {refusal}. Bring its latest disk back, or run \
-         `tenure accept-loss --member {member}`"
-    )]
+    #[error("memory node {member} ({address}) is refused: {refusal}{}", refusal.advice(*member))]
     Refused { member: MemberId, address: Arc<str>, refusal: Refusal },
     #[error("the pool has no memory node {0}")]
     UnknownMember(MemberId),
@@ -31,9 +28,14 @@ impl PoolError {
     pub fn is_permanent(&self) -> bool {
         matches!(self, PoolError::Refused { .. } | PoolError::Misconfigured(_))
     }
+
+    /// C13: true if the member has been declared lost, and so will never answer.
+    pub fn is_final(&self) -> bool {
+        matches!(self, PoolError::Refused { refusal: Refusal::Lost, .. })
+    }
 }
 
-/// Why a memory node that answers is not used (S15).
+/// Why a memory node that answers is not used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("its disk is empty")]
@@ -44,8 +46,24 @@ pub enum Refusal {
     OldCopy,
     #[error("its superblock or directory is damaged")]
     Damaged,
+    #[error("it has been declared lost")]
+    Lost,
+    #[error("its format is version {0}; stop the compute nodes and run `tenure migrate`")]
+    Unmigrated(u32),
     #[error("its format is version {0}, and this release reads up to version {FORMAT_VERSION}")]
     OtherVersion(u32),
+}
+
+impl Refusal {
+    fn advice(self, member: MemberId) -> String {
+        match self {
+            Refusal::Lost | Refusal::OtherVersion(_) => String::new(),
+            _ => format!(
+                ". Bring its latest disk back, or run `tenure repair`; if its data has no other copy, run \
+                 `tenure accept-loss --member {member}`"
+            ),
+        }
+    }
 }
 
 /// Why `init` or a change of membership stopped. Each can be run again once the cause is gone.

@@ -11,10 +11,10 @@ use futures_util::future::{join_all, try_join_all};
 use tenure_verbs::Secrets;
 
 use crate::disk::Disk;
-use crate::records::Entry;
+use crate::records::{Entry, Stage};
 use crate::{AdminError, Layout, MemberId, Options, Pool};
 
-/// Members are numbered in the order given. `format_member` lays out a member's roots, reserve and segment
+/// Members are numbered in the order given. `format_member` lays out a member's seats, reserve and segment
 /// headers; it may be run again, or by a rival at the same time, so it too must only swap from zero.
 pub async fn init<Failure: Display>(
     addresses: &[impl AsRef<str>],
@@ -24,7 +24,9 @@ pub async fn init<Failure: Display>(
 ) -> Result<Layout, AdminError> {
     let found = join_all(addresses.iter().map(|address| Disk::require(address.as_ref(), secrets))).await;
     let mut disks = found.into_iter().collect::<Result<Vec<Disk>, AdminError>>()?;
-    let proposed_entries: Vec<Entry> = disks.iter().map(|disk| disk.first_entry(true)).collect();
+    let proposed_entries: Vec<Entry> = (disks.iter().enumerate())
+        .map(|(number, disk)| disk.first_entry(Stage::Active, options.zones.get(number).map(String::as_str)))
+        .collect();
     disks.sort_by_key(Disk::identity);
     check_usable(&disks)?;
     let proposed = options.lay_out(&disks.iter().map(Disk::size).collect::<Vec<u64>>())?;
@@ -38,8 +40,8 @@ pub async fn init<Failure: Display>(
     let members: Vec<_> = pool.0.members.borrow().values().take(layout.founders as usize).cloned().collect();
     let entries: Vec<Entry> = members.iter().map(|member| member.entry.borrow().clone()).collect();
     let member_on = |disk: &Disk| members.iter().find(|member| member.entry.borrow().disk == disk.identity());
-    let Layout { pool_id, hash_key, is_striped, .. } = layout;
-    let same_settings = Layout { pool_id, hash_key, is_striped, ..proposed } == layout;
+    let Layout { pool_id, hash_key, .. } = layout;
+    let same_settings = Layout { pool_id, hash_key, ..proposed } == layout;
     if !same_settings || disks.iter().any(|disk| member_on(disk).is_none()) {
         let addresses: Vec<&str> = entries.iter().map(|entry| entry.address.as_str()).collect();
         return Err(AdminError::OtherSettings(format!("{layout:?}, on {}", addresses.join(","))));

@@ -1,24 +1,23 @@
 //! Where everything lies. Every member has the same layout, and differs only in its number of segments.
 //!
 //! ```text
-//! superblock | directory | notes | lease words | board cells | planner word | plan | roots | reserve | segments
+//! superblock | directory | notes | lease words | board cells | planner word | plan | notice | seat index | reserve | segments
 //! ```
 
 use std::ops::Range;
-use std::time::Duration;
 
-use crate::records::{ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, STRIPED_VERSION, SUPERBLOCK_BYTES};
-use crate::{MemberId, PartitionId};
+use crate::PartitionId;
+use crate::records::{ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, SUPERBLOCK_BYTES};
 
 pub const SLOTS: u32 = 16384;
 pub const STAMP_BYTES: u32 = 16;
-pub const ROOT_BYTES: u32 = 192;
+/// Formats 1 and 2 kept roots of this size where the notice and the seat index are. No segment has moved since.
+const ROOT_BYTES: u32 = 192;
+const NOTICE_BYTES: u32 = 64;
 pub const RESERVE_BYTES: u32 = 8192;
 pub const CELL_BYTES: u32 = 256;
 const PLANNER_BYTES: u32 = 256;
 const ALIGNMENT: u64 = 4096;
-/// How many homes a run of partitions is dealt round, in a striped pool.
-const STRIPE_WIDTH: u32 = 8;
 
 /// What `init` fixed for the life of the pool.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,21 +30,22 @@ pub struct Layout {
     /// Keys the hash of users' keys, so that nobody can choose keys that collide.
     pub hash_key: [u8; 16],
     pub hash_bits: u32,
-    pub lease: Duration,
-    /// The members that `init` was given. Only they are homes.
+    /// Of each segment: 1 or 2.
+    pub copies: u32,
+    /// The members that `init` was given.
     pub founders: u32,
     pub member_limit: u32,
-    /// True of pools that release 0.1.0 made, which deal their partitions round stripes of homes.
-    pub is_striped: bool,
+    /// How many of the first members share the seats: the founders, or all that there were at a migration.
+    pub ring: u32,
 }
 
 impl std::fmt::Debug for Layout {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Layout { partitions, segment_bytes, cells, hash_bits, lease, .. } = self;
+        let Layout { partitions, segment_bytes, cells, hash_bits, copies, .. } = self;
         write!(
             formatter,
             "{partitions} partitions, segments of {segment_bytes} bytes, {cells} cells, {hash_bits} hash \
-             bits, a lease of {lease:?}"
+             bits, {copies} copies"
         )
     }
 }
@@ -70,7 +70,12 @@ impl Words {
 
 impl Layout {
     pub fn format_version(&self) -> u32 {
-        if self.is_striped { STRIPED_VERSION } else { FORMAT_VERSION }
+        FORMAT_VERSION
+    }
+
+    /// Of each partition.
+    pub fn seats(&self) -> usize {
+        2 * self.copies as usize - 1
     }
 
     pub(crate) fn directory(&self) -> Words {
@@ -95,14 +100,19 @@ impl Layout {
         (self.board().at(self.cells + 1), self.plan_bytes)
     }
 
-    pub(crate) fn root_address(&self, index_on_home: u32) -> u64 {
+    /// A word by which operators' commands speak to running workers.
+    pub(crate) fn notice_address(&self) -> u64 {
         let (plan, length) = self.plan_area();
-        (plan + u64::from(length)).next_multiple_of(ALIGNMENT) + u64::from(index_on_home * ROOT_BYTES)
+        (plan + u64::from(length)).next_multiple_of(ALIGNMENT)
+    }
+
+    pub(crate) fn seat_index_address(&self) -> u64 {
+        self.notice_address() + u64::from(NOTICE_BYTES)
     }
 
     pub(crate) fn reserve_address(&self) -> u64 {
-        // Rounding in `homes` can give a member two more than its share.
-        self.root_address(self.partitions / self.founders + 2).next_multiple_of(ALIGNMENT)
+        let roots = (self.partitions / self.founders + 2) * ROOT_BYTES;
+        (self.notice_address() + u64::from(roots)).next_multiple_of(ALIGNMENT)
     }
 
     pub(crate) fn segment_address(&self, index: u32) -> u64 {
@@ -112,35 +122,6 @@ impl Layout {
     pub(crate) fn segments_in(&self, size: u64) -> u32 {
         let count = size.saturating_sub(self.segment_address(0)) / u64::from(self.segment_bytes);
         u32::try_from(count).unwrap_or(u32::MAX)
-    }
-
-    /// Each partition's home, and its place among that home's roots.
-    ///
-    /// Each founder has one run of partitions. Workers own runs too, so each has few homes, and its frames fill.
-    pub(crate) fn homes(&self) -> Vec<(MemberId, u16)> {
-        if self.is_striped {
-            return self.striped_homes();
-        }
-        let first_partition = |member: u32| (member * self.partitions).div_ceil(self.founders);
-        let run = |member| {
-            let places = 0..first_partition(member + 1) - first_partition(member);
-            places.map(move |place| (MemberId(member as u16), place as u16))
-        };
-        (0..self.founders).flat_map(run).collect()
-    }
-
-    /// The founders are cut into stripes, and each stripe deals a run of partitions round its members.
-    fn striped_homes(&self) -> Vec<(MemberId, u16)> {
-        let stripes = self.founders.div_ceil(STRIPE_WIDTH);
-        let first_member = |stripe| stripe * self.founders / stripes;
-        let first_partition = |stripe| first_member(stripe) * self.partitions / self.founders;
-        (0..stripes)
-            .flat_map(|stripe| {
-                let (first, width) = (first_member(stripe), first_member(stripe + 1) - first_member(stripe));
-                (0..first_partition(stripe + 1) - first_partition(stripe))
-                    .map(move |dealt| (MemberId((first + dealt % width) as u16), (dealt / width) as u16))
-            })
-            .collect()
     }
 
     pub fn partition_of(&self, slot: u16) -> PartitionId {
@@ -154,57 +135,41 @@ impl Layout {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    fn layout(partitions: u32, founders: u32) -> Layout {
+impl Layout {
+    pub(crate) fn example() -> Layout {
         Layout {
             pool_id: 1,
-            partitions,
+            partitions: 1,
             segment_bytes: 4096,
             cells: 7,
             plan_bytes: 4096,
             hash_key: [0; 16],
             hash_bits: 20,
-            lease: Duration::from_millis(250),
-            founders,
+            copies: 1,
+            founders: 1,
             member_limit: 256,
-            is_striped: false,
+            ring: 1,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn layout(partitions: u32, founders: u32) -> Layout {
+        Layout { partitions, founders, ..Layout::example() }
     }
 
     #[test]
-    fn every_root_has_its_own_place_before_the_reserve() {
-        for (founders, is_striped) in (1..=256).flat_map(|founders| [(founders, false), (founders, true)]) {
-            for partitions in (0..=14).map(|bits| 1 << bits) {
-                let layout = Layout { is_striped, ..layout(partitions, founders) };
-                let homes = layout.homes();
-                assert_eq!(homes.iter().collect::<BTreeSet<_>>().len(), partitions as usize);
-                let last = homes.iter().map(|&(_, index)| u32::from(index)).max().unwrap();
-                assert!(layout.root_address(last + 1) <= layout.reserve_address());
-                assert!(homes.iter().all(|(home, _)| u32::from(home.0) < founders));
+    fn the_seat_index_fits_before_the_reserve() {
+        for founders in 1..=256 {
+            for layout in (0..=14).map(|bits| layout(1 << bits, founders)) {
+                let end = layout.seat_index_address() + u64::from(layout.seat_index_bytes());
+                assert!(end <= layout.reserve_address());
                 assert_eq!(layout.segment_address(3) % ALIGNMENT, 0);
             }
         }
-    }
-
-    #[test]
-    fn a_run_of_partitions_touches_a_few_homes() {
-        for (founders, expected) in [(1, 1..=1), (4, 1..=2), (33, 1..=2), (256, 3..=4)] {
-            for run in layout(16384, founders).homes().chunks(170).filter(|run| run.len() == 170) {
-                let touched = run.iter().map(|(home, _)| home).collect::<BTreeSet<_>>().len();
-                assert!(expected.contains(&touched), "{touched} homes among {founders}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_striped_pool_keeps_its_homes() {
-        let homes = Layout { is_striped: true, ..layout(16, 9) }.homes();
-        let members: Vec<_> = homes.iter().map(|(home, _)| home.0).collect();
-        assert_eq!(members, [0, 1, 2, 3, 0, 1, 2, 4, 5, 6, 7, 8, 4, 5, 6, 7]);
     }
 
     #[test]

@@ -1,29 +1,33 @@
-//! Leases: how an owner knows that nobody else is serving its partitions.
+//! Leases: how an owner knows that nobody else is serving its partitions. No clock is involved.
 //!
-//! A lease word is just a stamp. Its holder renews by reading it, and anyone revokes by replacing it.
+//! A lease word is just a stamp. A seat names the word and the stamp of its holder, and an heir revokes the lease
+//! by replacing the stamp before it takes the seat.
 //!
-//! - S12. Stamps never recur, so revocation is final, and a root that names a word and a stamp names one
-//!   lease for ever.
-//! - S13. A read that finds the stamp was served before any revocation, and was sent earlier still. So a
-//!   lease that runs for L from the *sending* has ended L after the revocation was answered.
+//! - S12. Stamps never recur, so revocation is final.
+//! - C2. A lease is of one boot of its memory node, and ends with it.
+//! - C12. A read that finds the stamp was served before any revocation. It *confirms* the lease for every request
+//!   that arrived before the read was sent.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::{Instant, Signal, hooks, now, sleep_until, spawn, timeout};
-use tenure_verbs::LinkLost;
+use futures_util::FutureExt;
+use futures_util::future::select;
+use tenure_host::{Signal, hooks, spawn, timeout};
+use tenure_verbs::{Link, LinkLost, Read};
 
-use crate::{Lane, MemberId, Pool, PoolError, STAMP_BYTES, Swapped};
+use crate::member::Member;
+use crate::{Health, Lane, MemberId, Pool, PoolError, STAMP_BYTES};
 
-/// The one timing assumption: every compute node's clock runs within 2% of true time's rate.
-pub const CLOCK_RATE_TOLERANCE_PPM: u32 = 20_000;
-const RENEWALS_PER_LEASE: u32 = 4;
-/// How long a caller waits for a claim or a revocation.
+/// How long a caller waits for a claim.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// An idle worker learns this late that it has been deposed. No answer depends on it.
+const IDLE_LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LeaseId {
@@ -31,12 +35,38 @@ pub struct LeaseId {
     pub stamp: u128,
 }
 
-/// This worker's lease on one member. It is renewed for as long as anyone keeps a handle on it.
+impl LeaseId {
+    /// C3: queues the revocation on `link`. Whatever its outcome, the stamp is gone before any later mutation of
+    /// that link applies.
+    pub fn revoke(self, pool: &Pool, link: &Link) {
+        let words = pool.layout().lease_words();
+        if self.word < words.count {
+            let stamp = self.stamp.to_le_bytes();
+            drop(link.cas(words.at(self.word), STAMP_BYTES, &stamp, stored(tenure_host::random())));
+        }
+    }
+}
+
+/// A point between two of a worker's sends to the pool. A verb that is queued at a moment is sent after all
+/// else that happened at that moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(u64);
+
+/// This worker's lease in one boot of one member. It is watched for as long as anyone keeps a handle on it.
 pub struct Lease {
     id: LeaseId,
-    valid_until: Cell<Instant>,
-    revoked: Cell<bool>,
-    changed: Signal,
+    boot: u128,
+    incarnation: u32,
+    member: Rc<Member>,
+    pool: Pool,
+    asked: Cell<Moment>,
+    confirmed: Cell<Moment>,
+    /// The unanswered reads of the word, oldest first.
+    looks: RefCell<VecDeque<(Moment, Read)>>,
+    looked: Signal,
+    has_ended: Cell<bool>,
+    ended: Signal,
+    news: Rc<Signal>,
 }
 
 impl Lease {
@@ -44,49 +74,144 @@ impl Lease {
         self.id
     }
 
-    /// S13: ask after the lookup whose answer the lease is to cover.
-    pub fn is_valid(&self) -> bool {
-        self.is_valid_at(now())
+    pub fn member(&self) -> MemberId {
+        self.member.id
     }
 
-    pub fn is_valid_at(&self, moment: Instant) -> bool {
-        !self.revoked.get() && moment < self.valid_until.get()
+    pub fn boot(&self) -> u128 {
+        self.boot
     }
 
-    pub fn is_revoked(&self) -> bool {
-        self.revoked.get()
+    pub fn incarnation(&self) -> u32 {
+        self.incarnation
     }
 
-    /// Notified when the lease is renewed or revoked.
-    pub fn changed(&self) -> &Signal {
-        &self.changed
+    #[inline]
+    pub fn health(&self) -> Health {
+        self.member.health()
     }
 
-    fn mark_revoked(&self) {
-        self.revoked.set(true);
-        self.changed.notify();
+    /// Whether it is known to be revoked, or its boot to be over.
+    #[inline]
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.get()
+    }
+
+    pub async fn ended(&self) {
+        self.ended.until(|| self.has_ended()).await;
+    }
+
+    /// C2: a link to the lease's own boot.
+    pub async fn link(&self) -> Result<Link, PoolError> {
+        let link = self.pool.link(self.member.id, Lane::Request).await?;
+        if link.greeting().boot != self.boot && !hooks::sabotaged("C2.lease") {
+            hooks::probe("lease: ended with its boot");
+            self.end();
+            return Err(self.member.unreachable("it has restarted"));
+        }
+        Ok(link)
+    }
+
+    /// C12: whether a read that was sent after `moment` has found the stamp.
+    #[inline]
+    pub fn confirms(&self, moment: Moment) -> bool {
+        self.confirmed.get() >= moment
+    }
+
+    /// Sees to it that such a read is on its way. False if none can be sent.
+    #[inline]
+    pub fn ask(&self, moment: Moment) -> bool {
+        self.asked.get() >= moment || self.look()
+    }
+
+    fn look(&self) -> bool {
+        let link = self.member.admitted.live(Lane::Request as usize);
+        let is_own = |link: &Link| link.greeting().boot == self.boot || hooks::sabotaged("C2.lease");
+        let Some(link) = link.filter(|link| is_own(link) && !self.has_ended()) else { return false };
+        let read = link.read(self.pool.layout().lease_words().at(self.id.word), STAMP_BYTES);
+        self.asked.set(self.pool.moment());
+        let mut looks = self.looks.borrow_mut();
+        if looks.is_empty() {
+            self.looked.notify();
+        }
+        looks.push_back((self.asked.get(), read));
+        true
+    }
+
+    /// Takes in the answers as they come, until the lease ends.
+    async fn take_answers(&self) {
+        while !self.has_ended() {
+            self.looked.until(|| !self.looks.borrow().is_empty()).await;
+            let answer = poll_fn(|context| self.looks.borrow_mut()[0].1.poll_unpin(context)).await;
+            let (moment, _) = self.looks.borrow_mut().pop_front().expect("it has just answered");
+            match answer {
+                Ok(word) if word == self.id.stamp.to_le_bytes()[..] || hooks::sabotaged("S12.final") => {
+                    self.confirmed.set(if hooks::sabotaged("C12.early") {
+                        self.pool.moment()
+                    } else {
+                        moment
+                    });
+                }
+                Ok(_) => {
+                    hooks::probe("lease: found revoked");
+                    tracing::info!(member = %self.member.id, "this worker's lease was revoked");
+                    self.pool.note_revocation();
+                    self.end();
+                }
+                Err(_) => self.asked.set(self.confirmed.get()),
+            }
+            self.news.notify();
+        }
+    }
+
+    /// Until it has ended, or is no longer wanted.
+    async fn watch(&self, is_wanted: impl Fn() -> bool) {
+        let (answers, links) = (pin!(self.take_answers()), pin!(self.stay_linked(is_wanted)));
+        let (end, witness) = (pin!(self.ended()), pin!(self.pool.bear_witness(self.member.id, self)));
+        select(select(answers, links), select(end, witness)).await;
+        self.looks.take();
+        self.asked.set(self.confirmed.get());
+    }
+
+    /// Keeps a link up, so that a restart is noticed although nothing is asked (C4).
+    async fn stay_linked(&self, is_wanted: impl Fn() -> bool) {
+        while is_wanted() && !self.has_ended() {
+            if let Ok(link) = self.link().await {
+                self.news.notify();
+                let confirmed = self.confirmed.get();
+                if timeout(IDLE_LOOK, link.lost()).await.is_none() && self.confirmed.get() == confirmed {
+                    self.look();
+                }
+            } else if self.member.is_lost() {
+                self.end();
+            } else {
+                self.news.notify();
+            }
+        }
+    }
+
+    fn end(&self) {
+        self.has_ended.set(true);
+        self.asked.set(self.confirmed.get());
+        self.ended.notify();
+        self.news.notify();
     }
 }
 
 /// This worker's standing on one member.
 #[derive(Default)]
-struct Tenancy {
+struct Standing {
     lease: RefCell<Option<Rc<Lease>>>,
-    /// Whether a task is claiming or renewing.
-    kept: Cell<bool>,
+    /// Whether a task is claiming or watching.
+    is_kept: Cell<bool>,
+    claimed: Signal,
     failure: RefCell<Option<PoolError>>,
-    /// Notified when that task has news: a lease, or a failure.
-    news: Signal,
+    failed: Signal,
 }
 
-impl Tenancy {
-    fn unrevoked(&self) -> Option<Rc<Lease>> {
-        self.lease.borrow().clone().filter(|lease| !lease.is_revoked())
-    }
-
-    fn report(&self, failure: Option<PoolError>) {
-        self.failure.replace(failure);
-        self.news.notify();
+impl Standing {
+    fn current(&self) -> Option<Rc<Lease>> {
+        self.lease.borrow().clone().filter(|lease| !lease.has_ended())
     }
 }
 
@@ -97,188 +222,141 @@ pub struct Leases(Rc<Shared>);
 struct Shared {
     pool: Pool,
     cell: Cell<Option<u32>>,
-    tenancies: RefCell<BTreeMap<MemberId, Rc<Tenancy>>>,
+    standings: RefCell<BTreeMap<MemberId, Rc<Standing>>>,
+    news: Rc<Signal>,
+}
+
+impl Pool {
+    #[inline]
+    pub fn moment(&self) -> Moment {
+        Moment(self.0.traffic.sends.get() + 1)
+    }
 }
 
 impl Leases {
     pub fn new(pool: Pool) -> Leases {
-        Leases(Rc::new(Shared { pool, cell: Cell::new(None), tenancies: RefCell::default() }))
+        Leases(Rc::new(Shared {
+            pool,
+            cell: Cell::new(None),
+            standings: RefCell::default(),
+            news: Rc::default(),
+        }))
     }
 
     /// Names this worker's lease word. Leases on any other word are given up, as if revoked.
     pub fn set_cell(&self, cell: u32) {
         assert!(cell < self.0.pool.layout().cells, "the board has no cell {cell}");
         self.0.cell.set(Some(cell));
-        let tenancies = self.0.tenancies.borrow();
-        let held = tenancies.values().filter_map(|tenancy| tenancy.unrevoked());
-        held.filter(|lease| lease.id.word != cell).for_each(|lease| lease.mark_revoked());
-    }
-
-    /// For a lease that is thought to be revoked, on a member that cannot be asked.
-    pub fn give_up_if_lapsed(&self, member: MemberId) {
-        let held = self.0.tenancies.borrow().get(&member).and_then(|tenancy| tenancy.unrevoked());
-        if let Some(lease) = held.filter(|lease| !lease.is_valid()) {
-            hooks::probe("lease: given up by an owner that was cut off");
-            lease.mark_revoked();
-        }
-    }
-
-    /// This worker's lease on `member`, unless it has none or knows it to have ended.
-    pub fn current(&self, member: MemberId) -> Option<LeaseId> {
-        Some(self.0.tenancies.borrow().get(&member)?.unrevoked()?.id)
+        let standings = self.0.standings.borrow();
+        let held = standings.values().filter_map(|standing| standing.current());
+        held.filter(|lease| lease.id.word != cell).for_each(|lease| lease.end());
     }
 
     pub fn cell(&self) -> Option<u32> {
         self.0.cell.get()
     }
 
-    /// How long after a revocation is answered its lease has surely ended, on this worker's clock.
-    pub fn takeover_wait(&self) -> Duration {
-        outlasting(self.0.pool.layout().lease)
+    /// This worker's lease on `member`, unless it has none or knows it to have ended.
+    pub fn current(&self, member: MemberId) -> Option<LeaseId> {
+        Some(self.0.standings.borrow().get(&member)?.current()?.id)
     }
 
-    /// This worker's lease on `member`, claimed first if it has none that is unrevoked.
+    /// Notified when any lease is confirmed, ends, or loses or regains its link.
+    pub fn news(&self) -> &Signal {
+        &self.0.news
+    }
+
+    /// This worker's lease on `member`, claimed first if it has none.
     pub async fn hold(&self, member: MemberId) -> Result<Rc<Lease>, PoolError> {
-        let tenancy = self.0.tenancies.borrow_mut().entry(member).or_default().clone();
-        let confirmed = async {
-            loop {
-                if !tenancy.kept.replace(true) {
-                    spawn(self.clone().keep(member, tenancy.clone()));
-                }
-                let lease = tenancy.unrevoked();
-                if let Some(lease) = lease.clone().filter(|lease| lease.is_valid()) {
-                    return Ok(lease);
-                }
-                tenancy.news.notified().await;
-                if let Some(failure) = tenancy.failure.borrow().clone() {
-                    return Err(failure);
-                }
-            }
+        let standing = self.standing(member);
+        let failure = async {
+            let failure = match timeout(PATIENCE, standing.failed.notified()).await {
+                Some(()) => standing.failure.borrow().clone(),
+                None => None,
+            };
+            Err(failure.unwrap_or_else(|| self.0.pool.unreachable(member, LinkLost::Silent)))
         };
-        timeout(PATIENCE, confirmed)
-            .await
-            .unwrap_or_else(|| Err(self.0.pool.unreachable(member, LinkLost::Silent)))
+        select(pin!(self.await_lease(member).map(Ok)), pin!(failure)).await.factor_first().0
     }
 
-    /// S14, step 1. Success means that the lease is revoked for good, by this call or an earlier one.
-    pub async fn revoke(&self, member: MemberId, id: LeaseId) -> Result<(), PoolError> {
-        let pool = &self.0.pool;
-        let words = pool.layout().lease_words();
-        if id.word >= words.count || hooks::sabotaged("S14.revoke") {
-            return Ok(());
+    /// As [`Leases::hold`], for however long the member is away.
+    pub async fn await_lease(&self, member: MemberId) -> Rc<Lease> {
+        let standing = self.standing(member);
+        loop {
+            if !standing.is_kept.replace(true) {
+                spawn(self.clone().keep(member, standing.clone()));
+            }
+            if let Some(lease) = standing.current() {
+                return lease;
+            }
+            standing.claimed.notified().await;
         }
-        // Every outcome of a settled CAS means that the old stamp is gone.
-        let stamp = id.stamp.to_le_bytes();
-        let swap = pool.swap(
-            member,
-            Lane::Request,
-            words.at(id.word),
-            STAMP_BYTES,
-            &stamp,
-            stored(tenure_host::random()),
-        );
-        timeout(PATIENCE, swap).await.ok_or_else(|| pool.unreachable(member, LinkLost::Silent))??;
-        // S15: a rollback to before this moment would revive the lease, for a holder that saw nothing amiss.
-        pool.0.urgent_news.notify();
-        Ok(())
     }
 
-    /// Claims if need be, then renews until the lease is revoked or nobody wants it.
-    async fn keep(self, member: MemberId, tenancy: Rc<Tenancy>) {
-        let held = match tenancy.unrevoked() {
-            Some(lease) => Ok(lease),
-            None => {
-                self.claim(member).await.inspect(|lease| drop(tenancy.lease.replace(Some(lease.clone()))))
-            }
-        };
-        let mut has_testified = false;
-        match held {
-            Ok(lease) => loop {
-                let began = now();
-                let outcome = self.renew_or_testify(member, &lease, &mut has_testified).await;
-                tenancy.report(outcome.clone().err());
-                if lease.is_revoked() {
+    fn standing(&self, member: MemberId) -> Rc<Standing> {
+        self.0.standings.borrow_mut().entry(member).or_default().clone()
+    }
+
+    /// Claims a lease and watches it, and so on, until nobody holds or awaits one.
+    async fn keep(self, member: MemberId, standing: Rc<Standing>) {
+        // The map and this task have a handle each on the standing; the standing and this task on the lease.
+        let is_awaited = || Rc::strong_count(&standing) > 2;
+        loop {
+            if let Some(lease) = standing.current() {
+                let is_wanted = || is_awaited() || Rc::strong_count(&lease) > 2;
+                lease.watch(is_wanted).await;
+                if !is_wanted() {
                     break;
                 }
-                // After a pause or a slow reply this is already due, so a lapsed lease resumes at once.
-                let pause = self.0.pool.layout().lease / RENEWALS_PER_LEASE;
-                sleep_until(if outcome.is_ok() { began + pause } else { began }).await;
-                // The tenancy and this task hold one handle each.
-                if Rc::strong_count(&lease) == 2 {
-                    break;
+            }
+            match self.claim(member).await {
+                Ok(lease) => {
+                    standing.lease.replace(Some(lease));
+                    standing.claimed.notify();
                 }
-            },
-            Err(error) => tenancy.report(Some(error)),
+                Err(_) if !is_awaited() => break,
+                Err(error) => {
+                    standing.failure.replace(Some(error));
+                    standing.failed.notify();
+                }
+            }
         }
-        tenancy.kept.set(false);
+        standing.is_kept.set(false);
     }
 
-    /// Takes this worker's word, which revokes whoever had it before.
+    /// Takes this worker's word, which revokes whoever had it before. Failure takes some milliseconds.
     async fn claim(&self, member: MemberId) -> Result<Rc<Lease>, PoolError> {
         let pool = &self.0.pool;
         loop {
-            let id = LeaseId { word: self.cell().ok_or(PoolError::NoCell)?, stamp: tenure_host::random() };
-            let address = pool.layout().lease_words().at(id.word);
-            let old = pool.read(member, Lane::Request, address, STAMP_BYTES).await?;
-            let swapped =
-                pool.swap(member, Lane::Request, address, STAMP_BYTES, &old, stored(id.stamp)).await?;
-            if swapped == Swapped::Applied && self.cell() == Some(id.word) {
-                let (valid_until, revoked, changed) = Default::default();
-                return Ok(Rc::new(Lease { id, valid_until, revoked, changed }));
+            let link = pool.link(member, Lane::Request).await?;
+            let incarnation = pool.incarnation(member);
+            let Some(word) = self.cell() else {
+                tenure_host::sleep(crate::line::RETRY).await;
+                return Err(PoolError::NoCell);
+            };
+            let (id, address) =
+                (LeaseId { word, stamp: tenure_host::random() }, pool.layout().lease_words().at(word));
+            let Ok(old) = link.read(address, STAMP_BYTES).await else { continue };
+            if link.cas(address, STAMP_BYTES, &old, stored(id.stamp)).await == Ok(true)
+                && self.cell() == Some(word)
+            {
+                return Ok(Rc::new(Lease {
+                    id,
+                    boot: link.greeting().boot,
+                    incarnation,
+                    member: pool.member(member)?,
+                    pool: pool.clone(),
+                    asked: Cell::default(),
+                    confirmed: Cell::default(),
+                    looks: RefCell::default(),
+                    looked: Signal::default(),
+                    has_ended: Cell::new(false),
+                    ended: Signal::default(),
+                    news: self.0.news.clone(),
+                }));
             }
         }
     }
-
-    /// S15: an owner that is losing its lease notes what it has seen, in time for an heir to read that after
-    /// its wait. Once is enough until a renewal succeeds.
-    async fn renew_or_testify(
-        &self,
-        member: MemberId,
-        lease: &Lease,
-        has_testified: &mut bool,
-    ) -> Result<(), PoolError> {
-        let pool = &self.0.pool;
-        let mut renewal = pin!(self.renew(member, lease));
-        let prompt = timeout(pool.layout().lease / 3, &mut renewal).await;
-        let is_in_trouble = !matches!(prompt, Some(Ok(())));
-        if lease.is_revoked() {
-            // Its logs may end on any member.
-            pool.0.urgent_news.notify();
-        } else if is_in_trouble && !*has_testified {
-            pool.note_soon(member);
-        }
-        *has_testified = is_in_trouble;
-        match prompt {
-            Some(outcome) => outcome,
-            None => renewal.await,
-        }
-    }
-
-    async fn renew(&self, member: MemberId, lease: &Lease) -> Result<(), PoolError> {
-        let pool = &self.0.pool;
-        let link = pool.link(member, Lane::Lease).await?;
-        let sent = now();
-        let read = link.read(pool.layout().lease_words().at(lease.id.word), STAMP_BYTES);
-        let word = read.await.map_err(|lost| pool.unreachable(member, lost))?;
-        if word != lease.id.stamp.to_le_bytes()[..] && !hooks::sabotaged("S12.final") {
-            hooks::probe("lease: found revoked");
-            tracing::warn!(%member, word = lease.id.word, "this worker's lease was revoked");
-            lease.mark_revoked();
-            return Ok(());
-        }
-        if lease.valid_until.get() != Instant::default() && !lease.is_valid() {
-            hooks::probe("lease: resumed after a lapse");
-        }
-        let start = if hooks::sabotaged("S13.from_reply") { now() } else { sent };
-        lease.valid_until.set(start + pool.layout().lease);
-        lease.changed.notify();
-        Ok(())
-    }
-}
-
-/// A slow holder's clock and a fast successor's differ by 1.02 / 0.98, which is under 5%.
-pub(crate) fn outlasting(lease: Duration) -> Duration {
-    lease + lease / 20
 }
 
 fn stored(stamp: u128) -> Bytes {

@@ -11,7 +11,7 @@ use crate::PoolError;
 use crate::pool::LANES;
 
 /// After a failure the next attempt waits between one and two of these.
-const RETRY: Duration = Duration::from_millis(15);
+pub(crate) const RETRY: Duration = Duration::from_millis(15);
 /// A refusal costs several reads to reach, and seldom changes.
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 /// The longest that a refusal is repeated without another look.
@@ -47,6 +47,11 @@ impl Line {
     /// Why the latest attempt failed, if it did.
     pub fn failure(&self) -> Option<PoolError> {
         self.failure.borrow().clone()
+    }
+
+    #[inline]
+    pub fn has_failed(&self) -> bool {
+        self.failure.borrow().is_some()
     }
 
     pub fn is_awaited(&self) -> bool {

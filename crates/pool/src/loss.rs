@@ -7,7 +7,6 @@ use tenure_verbs::LinkLost;
 
 use crate::disk::Disk;
 use crate::init::prepare;
-use crate::lease::outlasting;
 use crate::line::REFUSAL_LIFE;
 use crate::member::Member;
 use crate::membership::{announce, copy_directory, revised};
@@ -49,14 +48,12 @@ pub async fn accept_loss<Failure: Display>(
     disk.stamp_blank_words(&layout).await?;
     object(pool, &disk, id, entry.incarnation).await.map_err(|lost| disk.unreachable(lost))?;
     disk.restamp_leases_and_board(&layout).await?;
-    sleep(outlasting(layout.lease)).await;
     let excusing = excusing(pool, id, &disk)?;
     prepare(&excusing, id, &format_member).await?;
     prepare(&excusing, id, &restamp).await?;
 
     copy_directory(pool, &disk).await?;
-    let noted = member.notes.iter().filter_map(|note| Some(note.get()?.incarnation));
-    let incarnation = noted.fold(entry.incarnation, u32::max) + 1;
+    let incarnation = entry.incarnation.max(member.greatest_noted_incarnation().unwrap_or(0)) + 1;
     // The announcement comes last, since this command will not run again after it.
     disk.mark_ready().await?;
     announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;

@@ -8,14 +8,15 @@ use tenure_verbs::{Link, LinkLost};
 use crate::disk::Disk;
 use crate::init::prepare;
 use crate::options::check_member_size;
-use crate::records::{ENTRY_BYTES, Entry};
+use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{AdminError, Lane, MemberId, Pool};
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
-/// Member 0 must be up, because its directory decides between rivals for an id.
+/// The first keeper must be up, because its directory decides between rivals for an id.
 pub async fn add_member<Failure: Display>(
     pool: &Pool,
     address: &str,
+    zone: Option<&str>,
     format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
 ) -> Result<MemberId, AdminError> {
     let layout = *pool.layout();
@@ -24,9 +25,11 @@ pub async fn add_member<Failure: Display>(
         return Err(disk.holds_data());
     }
     check_member_size(&layout, disk.size())?;
-    let id = reserve_id(pool, &disk).await?;
+    let id = reserve_id(pool, &disk, zone).await?;
     let member = pool.member(id)?;
-    if member.entry.borrow().active && disk.superblock().ok().is_none_or(|superblock| superblock.ready) {
+    if member.entry.borrow().stage != Stage::Joining
+        && disk.superblock().ok().is_none_or(|superblock| superblock.ready)
+    {
         return Err(AdminError::Invalid(format!("{address} is already memory node {id} of this pool")));
     }
     member.address.replace(address.into());
@@ -35,7 +38,7 @@ pub async fn add_member<Failure: Display>(
     copy_directory(pool, &disk).await?;
     prepare(pool, id, &format_member).await?;
     let entry = member.entry.borrow().clone();
-    announce(pool, &disk, id, Entry { active: true, ..revised(entry, &disk) }).await?;
+    announce(pool, &disk, id, Entry { stage: Stage::Active, ..revised(entry, &disk) }).await?;
     disk.mark_ready().await?;
     Ok(id)
 }
@@ -59,9 +62,9 @@ pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
     Entry { revision: entry.revision + 1, address: disk.address.clone(), ..entry }
 }
 
-/// The id that member 0's directory has for this disk, after entering it if need be.
-async fn reserve_id(pool: &Pool, disk: &Disk) -> Result<MemberId, AdminError> {
-    let (arbiter, directory) = (MemberId(0), pool.layout().directory());
+/// The id that the first keeper's directory has for this disk, after entering it if need be.
+async fn reserve_id(pool: &Pool, disk: &Disk, zone: Option<&str>) -> Result<MemberId, AdminError> {
+    let (arbiter, directory) = (pool.keepers()[0].id, pool.layout().directory());
     let link = pool.link(arbiter, Lane::Bulk).await?;
     let lost = |lost| pool.unreachable(arbiter, lost);
     loop {
@@ -82,7 +85,7 @@ async fn reserve_id(pool: &Pool, disk: &Disk) -> Result<MemberId, AdminError> {
         }
         let old = link.read(directory.at(index), ENTRY_BYTES).await.map_err(lost)?;
         if Entry::decode(&old).is_none() {
-            link.cas(directory.at(index), ENTRY_BYTES, &old, disk.first_entry(false).encode())
+            link.cas(directory.at(index), ENTRY_BYTES, &old, disk.first_entry(Stage::Joining, zone).encode())
                 .await
                 .map_err(lost)?;
         }

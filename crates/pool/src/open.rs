@@ -10,9 +10,7 @@ use tenure_verbs::{ConnectError, Secrets};
 
 use crate::directory::follow_directory;
 use crate::disk::{Disk, may_pass};
-use crate::notes::keep_notes;
-use crate::objection::patrol_for_objections;
-use crate::pool::{KEEPERS, WeakPool};
+use crate::pool::WeakPool;
 use crate::{MemberId, Pool, PoolError, Refusal};
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -57,7 +55,7 @@ impl Pool {
         let own = members().filter(|(_, other)| other.layout == superblock.layout);
         futures_util::future::join_all(own.map(|(disk, _)| pool.read_directory(&disk.link))).await;
         if let Some(missing) =
-            (0..superblock.layout.founders as u16).find(|&id| pool.member(MemberId(id)).is_err())
+            (0..superblock.layout.ring as u16).find(|&id| pool.member(MemberId(id)).is_err())
         {
             return Err(PoolError::NotReady(
                 format!("no directory entry for memory node {missing} can be read").into(),
@@ -70,8 +68,7 @@ impl Pool {
             }
         }
         spawn(follow_directory(pool.downgrade()));
-        spawn(patrol_for_objections(pool.downgrade()));
-        (0..KEEPERS as u16).for_each(|keeper| spawn(keep_notes(pool.downgrade(), MemberId(keeper))));
+        pool.start_witnessing();
         Ok(pool)
     }
 

@@ -1,7 +1,6 @@
 //! What `init` may be told, what it chooses otherwise, and what it refuses.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use tenure_verbs::MAX_VERB_BYTES;
 
@@ -26,7 +25,10 @@ pub struct Options {
     pub cells: Option<u32>,
     /// The room for the planner's log of plans.
     pub plan_bytes: Option<u32>,
-    pub lease: Duration,
+    /// Of each segment. Two need three memory nodes.
+    pub copies: u32,
+    /// Each founder's zone, or none. Copies are kept in different zones, or else on different hosts.
+    pub zones: Vec<String>,
     pub hash_bits: Option<u32>,
     /// The most memory nodes that the pool can ever have.
     pub member_limit: u32,
@@ -39,7 +41,8 @@ impl Default for Options {
             segment_bytes: None,
             cells: None,
             plan_bytes: None,
-            lease: Duration::from_millis(250),
+            copies: 2,
+            zones: Vec::new(),
             hash_bits: None,
             member_limit: 256,
         }
@@ -51,8 +54,17 @@ impl Options {
     pub(crate) fn lay_out(&self, sizes: &[u64]) -> Result<Layout, AdminError> {
         within("the member limit", self.member_limit, 1..=256)?;
         within("the number of memory nodes", sizes.len(), 1..=self.member_limit as usize)?;
-        within("the lease", self.lease, Duration::from_millis(10)..=Duration::from_secs(4))?;
-        let bytes: u64 = sizes.iter().sum();
+        within("the number of copies", self.copies, 1..=2)?;
+        if self.copies == 2 && sizes.len() < 3 {
+            return Err(AdminError::Invalid(format!(
+                "two copies need three memory nodes or more, and this pool has {}; add some, or give --copies 1",
+                sizes.len()
+            )));
+        }
+        if ![0, sizes.len()].contains(&self.zones.len()) {
+            return Err(AdminError::Invalid("name one zone for each memory node, or none".into()));
+        }
+        let bytes = self.bytes_of_a_copy(sizes);
         let cells =
             self.cells.unwrap_or((bytes / BYTES_PER_CELL).next_power_of_two().clamp(256, 4096) as u32);
         within("the number of cells", cells, 1..=16384)?;
@@ -71,9 +83,13 @@ impl Options {
         }
     }
 
+    fn bytes_of_a_copy(&self, sizes: &[u64]) -> u64 {
+        sizes.iter().sum::<u64>() / u64::from(self.copies)
+    }
+
     fn lay_out_with(&self, sizes: &[u64], cells: u32, partitions: u32) -> Result<Layout, AdminError> {
         power_of_two("the number of partitions", partitions, 1..=SLOTS)?;
-        let partition_bytes = sizes.iter().sum::<u64>() / u64::from(partitions);
+        let partition_bytes = self.bytes_of_a_copy(sizes) / u64::from(partitions);
         let segment_bytes = self
             .segment_bytes
             .unwrap_or(1 << (partition_bytes / SEGMENTS_PER_PARTITION).clamp(32 << 10, 128 << 10).ilog2());
@@ -93,16 +109,17 @@ impl Options {
             plan_bytes,
             hash_key: tenure_host::random().to_le_bytes(),
             hash_bits,
-            lease: self.lease,
+            copies: self.copies,
             founders: sizes.len() as u32,
             member_limit: self.member_limit,
-            is_striped: false,
+            ring: sizes.len() as u32,
         };
         sizes.iter().try_for_each(|&size| check_member_size(&layout, size))?;
         let segments: u64 = sizes.iter().map(|&size| u64::from(layout.segments_in(size))).sum();
-        if segments < u64::from(partitions) * MIN_SEGMENTS_PER_PARTITION {
+        let each = MIN_SEGMENTS_PER_PARTITION * u64::from(self.copies);
+        if segments < u64::from(partitions) * each {
             return Err(AdminError::Invalid(format!(
-                "{partitions} partitions need {MIN_SEGMENTS_PER_PARTITION} segments each, and the pool has \
+                "{partitions} partitions need {each} segments each, and the pool has \
                  {segments} in all; use fewer partitions, smaller segments or larger memory nodes"
             )));
         }
@@ -111,7 +128,7 @@ impl Options {
 }
 
 pub(crate) fn check_member_size(layout: &Layout, size: u64) -> Result<(), AdminError> {
-    let least = layout.segment_address(MIN_SEGMENTS_PER_MEMBER);
+    let least = layout.segment_address(MIN_SEGMENTS_PER_MEMBER + layout.seat_pages() - 1);
     if size < least {
         return Err(AdminError::Invalid(format!(
             "a memory node of {size} bytes is too small: this pool needs at least {least} bytes on each"
@@ -152,7 +169,9 @@ mod tests {
         for (members, mebibytes, partitions, segment_kibibytes) in
             [(1, 16, 4, 32), (4, 18, 16, 32), (4, 725, 256, 64), (4, 1024, 256, 128), (64, 65536, 16384, 128)]
         {
-            let lay_out = async move { Options::default().lay_out(&vec![mebibytes << 20; members]) };
+            let lay_out = async move {
+                Options { copies: 1, ..Options::default() }.lay_out(&vec![mebibytes << 20; members])
+            };
             let layout = tenure_host::os::block_on(lay_out).unwrap().unwrap();
             assert_eq!((layout.partitions, layout.segment_bytes), (partitions, segment_kibibytes << 10));
         }

@@ -12,7 +12,8 @@ use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
 use crate::member::Member;
-use crate::{Layout, MemberId, Members, PartitionId, PoolError};
+use crate::records::Stage;
+use crate::{Layout, MemberId, Members, PartitionId, PoolError, placement};
 
 /// The first members keep the board, the notes on all members, and the copies of the directory that
 /// running workers follow.
@@ -25,7 +26,6 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub enum Lane {
     Request,
     Bulk,
-    Lease,
     Control,
 }
 
@@ -36,12 +36,14 @@ pub struct Pool(pub(crate) Rc<Shared>);
 
 pub(crate) struct Shared {
     layout: Layout,
-    homes: Vec<(MemberId, u16)>,
+    /// By partition. Computed when first needed after a change of the directory.
+    pub seats: RefCell<Option<Vec<Members>>>,
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
     pub secrets: Secrets,
     pub traffic: Rc<Traffic>,
     /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
     pub urgent_news: Rc<Signal>,
+    pub found_lagging: Signal,
 }
 
 /// What background tasks hold between rounds, so that they end with the last [`Pool`].
@@ -57,11 +59,12 @@ impl Pool {
     pub(crate) fn new(layout: Layout, secrets: &Secrets) -> Pool {
         Pool(Rc::new(Shared {
             layout,
-            homes: layout.homes(),
+            seats: RefCell::default(),
             members: RefCell::default(),
             secrets: secrets.clone(),
             traffic: Rc::default(),
             urgent_news: Rc::default(),
+            found_lagging: Signal::default(),
         }))
     }
 
@@ -81,7 +84,35 @@ impl Pool {
     /// a link to it is asked for.
     pub fn members(&self) -> Vec<MemberId> {
         let members = self.0.members.borrow();
-        members.values().filter(|member| member.entry.borrow().active).map(|member| member.id).collect()
+        let is_in_use =
+            |member: &&Rc<Member>| matches!(member.entry.borrow().stage, Stage::Active | Stage::Leaving);
+        members.values().filter(is_in_use).map(|member| member.id).collect()
+    }
+
+    /// Whether new segments may be put there.
+    pub fn is_active(&self, member: MemberId) -> bool {
+        self.member(member).is_ok_and(|member| member.entry.borrow().stage == Stage::Active)
+    }
+
+    /// C13: whether an operator has declared the member lost, and has not given it a new disk.
+    pub fn is_lost(&self, member: MemberId) -> bool {
+        self.member(member).is_ok_and(|member| member.is_lost())
+    }
+
+    /// How many of the member's disks have been declared lost and replaced.
+    pub fn incarnation(&self, member: MemberId) -> u32 {
+        self.member(member).map_or(0, |member| member.entry.borrow().incarnation)
+    }
+
+    /// The latest boot of the member that this worker has linked to.
+    pub fn boot(&self, member: MemberId) -> Option<u128> {
+        self.0.members.borrow().get(&member)?.boot.get()
+    }
+
+    /// Whether the two are on one host, or in one zone.
+    pub fn may_fail_together(&self, one: MemberId, other: MemberId) -> bool {
+        let domain = |member| self.member(member).ok().map(|member| member.entry.borrow().domain);
+        domain(one) == domain(other)
     }
 
     pub(crate) fn member(&self, id: MemberId) -> Result<Rc<Member>, PoolError> {
@@ -89,7 +120,7 @@ impl Pool {
     }
 
     pub(crate) fn keepers(&self) -> Vec<Rc<Member>> {
-        self.0.members.borrow().range(..MemberId(KEEPERS as u16)).map(|(_, member)| member.clone()).collect()
+        self.0.members.borrow().values().filter(|member| !member.is_lost()).take(KEEPERS).cloned().collect()
     }
 
     /// Where this worker looks for the member.
@@ -123,8 +154,18 @@ impl Pool {
         self.member(member).ok()?.restarted_at.get()
     }
 
-    /// What most likely holds up a partition of this home, whose segments may be on any member.
-    pub fn silence(&self, home: MemberId) -> Option<PoolError> {
+    /// Why too few of the partition's seats are in reach, if they are.
+    pub fn seat_failure(&self, partition: PartitionId) -> Option<PoolError> {
+        let failures = self.seats(partition).into_iter().filter_map(|seat| self.failure(seat));
+        let mut failures: Vec<_> = failures.collect();
+        // It takes an operator only if the seats that may come back by themselves would not be enough.
+        failures.sort_by_key(|failure| !failure.is_permanent());
+        failures.into_iter().nth(self.majority() - 1)
+    }
+
+    /// What most likely holds up a partition, whose segments may be on any member.
+    pub fn silence(&self, partition: PartitionId) -> Option<PoolError> {
+        let seats = self.seats(partition);
         let is_silent = |&member: &MemberId| {
             self.awaits(member) && self.answered_at(member).is_none_or(|then| then.elapsed() >= SILENCE)
         };
@@ -132,7 +173,7 @@ impl Pool {
             |member| self.live_link(member, Lane::Request).is_some_and(|link| link.is_owed_replies());
         let is_refused = |member| self.failure(member).is_some_and(|failure| failure.is_permanent());
         let silent = self.members().into_iter().filter(is_silent).filter(|&member| !is_refused(member));
-        let member = silent.min_by_key(|&member| (member != home, !owes_requests(member)))?;
+        let member = silent.min_by_key(|&member| (!seats.contains(&member), !owes_requests(member)))?;
         Some(self.failure(member).unwrap_or_else(|| self.unreachable(member, "it does not answer")))
     }
 
@@ -140,28 +181,26 @@ impl Pool {
         self.0.layout.partition_of(slot)
     }
 
-    pub fn home(&self, partition: PartitionId) -> MemberId {
-        self.0.homes[usize::from(partition)].0
-    }
-
-    /// The members that should hold the partition's seats: one or three. They change only when a member leaves.
+    /// The members that should hold the partition's seats: one or three. They change only when a member departs.
     pub fn seats(&self, partition: PartitionId) -> Members {
-        Members::from_slice(&[self.home(partition)])
+        let place = || {
+            let members = self.0.members.borrow();
+            let directory = members.values().map(|member| (member.id, member.entry.borrow().clone()));
+            placement::seats(&self.0.layout, &directory.collect())
+        };
+        self.0.seats.borrow_mut().get_or_insert_with(place)[usize::from(partition)].clone()
     }
 
     /// How many of a partition's seats decide.
+    #[inline]
     pub fn majority(&self) -> usize {
-        1
+        self.0.layout.seats() / 2 + 1
     }
 
-    /// The partitions whose roots the member holds, in the order that they lie there, without gaps.
-    pub fn homed_on(&self, member: MemberId) -> Vec<PartitionId> {
-        (0..self.0.homes.len() as PartitionId).filter(|&partition| self.home(partition) == member).collect()
-    }
-
-    /// On the partition's home.
-    pub fn root_address(&self, partition: PartitionId) -> u64 {
-        self.0.layout.root_address(self.0.homes[usize::from(partition)].1.into())
+    /// The partitions that should have a seat on the member, in order.
+    pub fn seated_on(&self, member: MemberId) -> Vec<PartitionId> {
+        let all = 0..self.0.layout.partitions as PartitionId;
+        all.filter(|&partition| self.seats(partition).contains(&member)).collect()
     }
 
     pub fn reserve_address(&self, _member: MemberId) -> u64 {
@@ -177,9 +216,9 @@ impl Pool {
         self.0.layout.segment_address(index)
     }
 
-    /// The same for the life of the pool.
+    /// They change only when one of them is declared lost.
     pub fn board_members(&self) -> Vec<MemberId> {
-        (0..self.0.layout.founders.min(KEEPERS as u32) as u16).map(MemberId).collect()
+        self.keepers().iter().take(self.0.layout.ring as usize).map(|keeper| keeper.id).collect()
     }
 
     /// The cells, the planner word and the plan area follow one another without gaps. `init` and
@@ -198,7 +237,7 @@ impl Pool {
         self.0.members.borrow().get(&member)?.admitted.live(lane as usize)
     }
 
-    /// A link to a member that has passed S15: at once if it is up, else after one bounded attempt.
+    /// A link to a member that has the right disk: at once if it is up, else after one bounded attempt.
     /// Failure always takes some milliseconds, so callers may retry in a plain loop.
     pub async fn link(&self, member: MemberId, lane: Lane) -> Result<Link, PoolError> {
         match self.live_link(member, lane) {

@@ -1,8 +1,6 @@
 //! The pool's own stored records. Each is `stamp | body | zeros | checksum`, and a vacant one is a stamp
 //! and zeros. The superblock's version covers them all.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use zerocopy::little_endian::{U16, U32, U64, U128};
@@ -10,13 +8,11 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::{Layout, MemberId, Refusal, STAMP_BYTES};
 
-pub(crate) const FORMAT_VERSION: u32 = 2;
-/// It differs only in which member is each partition's home. Such a pool keeps its version for life.
-pub(crate) const STRIPED_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 3;
 pub(crate) const SUPERBLOCK_BYTES: u32 = 256;
 pub(crate) const ENTRY_BYTES: u32 = 256;
 pub(crate) const NOTE_BYTES: u32 = 64;
-pub(crate) const ADDRESS_LIMIT: usize = 196;
+pub(crate) const ADDRESS_LIMIT: usize = 180;
 const MAGIC: [u8; 8] = *b"TENUREPL";
 const STAMP: usize = STAMP_BYTES as usize;
 
@@ -70,7 +66,8 @@ struct StoredSuperblock {
     pool_id: U128,
     disk: U128,
     hash_key: [u8; 16],
-    lease_ns: U64,
+    /// Formats 1 and 2 had a lease's length here.
+    unused: U64,
     partitions: U32,
     segment_bytes: U32,
     cells: U32,
@@ -78,6 +75,8 @@ struct StoredSuperblock {
     hash_bits: U32,
     founders: U32,
     member_limit: U32,
+    copies: U32,
+    ring: U32,
 }
 
 impl Superblock {
@@ -91,7 +90,7 @@ impl Superblock {
             pool_id: layout.pool_id.into(),
             disk: self.disk.into(),
             hash_key: layout.hash_key,
-            lease_ns: (layout.lease.as_nanos() as u64).into(),
+            unused: U64::ZERO,
             partitions: layout.partitions.into(),
             segment_bytes: layout.segment_bytes.into(),
             cells: layout.cells.into(),
@@ -99,6 +98,8 @@ impl Superblock {
             hash_bits: layout.hash_bits.into(),
             founders: layout.founders.into(),
             member_limit: layout.member_limit.into(),
+            copies: layout.copies.into(),
+            ring: layout.ring.into(),
         };
         seal(&stored, SUPERBLOCK_BYTES)
     }
@@ -111,8 +112,10 @@ impl Superblock {
         if stored.magic != MAGIC {
             return Err(Refusal::Damaged);
         }
-        if !(STRIPED_VERSION..=FORMAT_VERSION).contains(&stored.version.get()) {
-            return Err(Refusal::OtherVersion(stored.version.get()));
+        match stored.version.get() {
+            FORMAT_VERSION => {}
+            earlier @ 1..FORMAT_VERSION => return Err(Refusal::Unmigrated(earlier)),
+            other => return Err(Refusal::OtherVersion(other)),
         }
         let layout = Layout {
             pool_id: stored.pool_id.get(),
@@ -122,10 +125,10 @@ impl Superblock {
             plan_bytes: stored.plan_bytes.get(),
             hash_key: stored.hash_key,
             hash_bits: stored.hash_bits.get(),
-            lease: Duration::from_nanos(stored.lease_ns.get()),
+            copies: stored.copies.get(),
             founders: stored.founders.get(),
             member_limit: stored.member_limit.get(),
-            is_striped: stored.version == STRIPED_VERSION,
+            ring: stored.ring.get(),
         };
         Ok(Superblock {
             layout,
@@ -139,14 +142,44 @@ impl Superblock {
 /// One member's line in the directory. Every member has a copy, and the greatest copy is the truth.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
-    /// Counts the losses that an operator has accepted. Each begins a new history.
+    /// Counts the disks that have been replaced and the losses that have been accepted.
     pub incarnation: u32,
     pub revision: u32,
-    /// False until an added member is formatted.
-    pub active: bool,
+    pub stage: Stage,
     pub disk: u128,
     pub size: u64,
     pub address: String,
+    /// Members with the same number may fail together: a hash of the zone's name, or else of the host's.
+    pub domain: u32,
+    /// Set when it begins to leave, or is lost and not replaced.
+    pub departure: Option<Departure>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    /// It is being formatted.
+    Joining,
+    Active,
+    /// It serves what it has, and takes nothing new.
+    Leaving,
+    /// C13: final.
+    Lost,
+}
+
+const STAGES: [Stage; 4] = [Stage::Joining, Stage::Active, Stage::Leaving, Stage::Lost];
+
+/// What decides where a member's seats go, fixed so that no later change of the directory moves them again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Departure {
+    /// Among the pool's departures, from 1.
+    pub order: u16,
+    /// The ids below this had been given out.
+    pub members: u16,
+}
+
+pub(crate) fn domain_of(zone: Option<&str>, address: &str) -> u32 {
+    let host = || tenure_host::host_and_port(address).map_or(address, |(host, _)| host);
+    checksum(zone.unwrap_or_else(host).as_bytes()) as u32
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -156,9 +189,13 @@ struct StoredEntry {
     size: U64,
     incarnation: U32,
     revision: U32,
-    active: U16,
+    stage: U16,
     address_length: U16,
     address: [u8; ADDRESS_LIMIT],
+    domain: U32,
+    departure_order: U16,
+    departure_members: U16,
+    unused: U64,
 }
 
 impl Entry {
@@ -170,9 +207,13 @@ impl Entry {
             size: self.size.into(),
             incarnation: self.incarnation.into(),
             revision: self.revision.into(),
-            active: u16::from(self.active).into(),
+            stage: (self.stage as u16).into(),
             address_length: (self.address.len() as u16).into(),
             address,
+            domain: self.domain.into(),
+            departure_order: self.departure.map_or(0, |departure| departure.order).into(),
+            departure_members: self.departure.map_or(0, |departure| departure.members).into(),
+            unused: U64::ZERO,
         };
         seal(&stored, ENTRY_BYTES)
     }
@@ -182,10 +223,15 @@ impl Entry {
         Some(Entry {
             incarnation: stored.incarnation.get(),
             revision: stored.revision.get(),
-            active: stored.active != 0,
+            stage: *STAGES.get(usize::from(stored.stage.get()))?,
             disk: stored.disk.get(),
             size: stored.size.get(),
             address: str::from_utf8(stored.address.get(..stored.address_length.get().into())?).ok()?.into(),
+            domain: stored.domain.get(),
+            departure: (stored.departure_order != 0).then(|| Departure {
+                order: stored.departure_order.get(),
+                members: stored.departure_members.get(),
+            }),
         })
     }
 }

@@ -54,7 +54,7 @@ impl<O: Operation> Store<O> {
         Ok((present.into_iter().map(|listed| (listed.key, listed.kind)).collect(), next_hash))
     }
 
-    /// S13: the answer counts only if the partition is served here, under a valid lease, after it was found.
+    /// C12: the answer counts only if the partition is confirmed to be served here after it was found.
     async fn as_owner<T>(
         &self,
         id: PartitionId,
@@ -73,9 +73,7 @@ impl<O: Operation> Store<O> {
         let Either::Left((answer, _)) = select(pin!(look(&partition)), pin!(departure)).await else {
             return Err(Error::Deposed);
         };
-        let lease = partition.lease();
-        let is_decided = || lease.is_valid() || lease.is_revoked();
-        timeout(PATIENCE, lease.changed().until(is_decided)).await.ok_or(Error::TimedOut("the lease"))?;
+        timeout(PATIENCE, partition.confirm_now()).await.ok_or(Error::TimedOut("its seats"))??;
         settled().await?;
         if partition.is_deposed() { Err(Error::Deposed) } else { answer }
     }

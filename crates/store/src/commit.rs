@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_host::{hooks, spawn};
+use tenure_host::spawn;
 use tenure_partition::{Error, Partition, Write};
 
 use crate::keys::entry_of;
@@ -29,7 +29,7 @@ impl<O: Operation> Tenancy<O> {
                     .await;
                 drop(writes);
                 match appended {
-                    Ok(()) => tenancy.acknowledge(&partition).await,
+                    Ok(()) => tenancy.acknowledge(&partition),
                     Err(error) => tenancy.recover_from(error),
                 }
                 if !tenancy.cycling.get() && partition.tail_urgency().is_due() {
@@ -46,6 +46,7 @@ impl<O: Operation> Tenancy<O> {
         (!book.staged.writes.is_empty()).then(|| {
             std::mem::swap(&mut book.staged, &mut book.flying);
             book.sent_jobs = book.flying.jobs.len();
+            book.note_flight();
             book.flying.writes.clone()
         })
     }
@@ -60,35 +61,27 @@ impl<O: Operation> Tenancy<O> {
         }
     }
 
-    /// S13: the append vouches for the jobs that came before it was sent. Those that came later need the lease.
-    async fn acknowledge(self: &Rc<Self>, partition: &Partition) {
-        let (mut finished, lease) = (Finished::new(), partition.lease());
-        let has_latecomers = {
-            let book = &mut *self.book.borrow_mut();
-            book.flying.forget_writes();
+    /// S13: the append vouches for the jobs that came before it was sent. Those that came later need a confirmation.
+    fn acknowledge(self: &Rc<Self>, partition: &Partition) {
+        let mut vouched = Finished::new();
+        self.take_sent(&mut vouched);
+        {
+            let (book, mut latecomers) = (&mut *self.book.borrow_mut(), Vec::new());
             book.obstacle = None;
-            book.flying.jobs.len() > book.sent_jobs
-        };
-        if has_latecomers && !lease.is_valid() && !hooks::sabotaged("S13") {
-            hooks::probe("store: reads of a committed batch waited for the lease");
-            self.take_sent(&mut finished);
-            finished.tell(&Outcome::Done);
-            let mut valid = false;
-            let is_decided = || {
-                valid = lease.is_valid();
-                valid || lease.is_revoked()
-            };
-            lease.changed().until(is_decided).await;
-            if !valid {
-                return self.recover_from(Error::Deposed);
+            book.flying.drain_into(&mut latecomers);
+            latecomers
+                .into_iter()
+                .for_each(|job| self.await_confirmation(partition, book, job, &mut vouched));
+            if self.serving().is_none() {
+                self.take_back(book);
             }
         }
-        self.book.borrow_mut().flying.drain_into(&mut finished);
-        finished.tell(&Outcome::Done);
+        vouched.tell(&Outcome::Done);
     }
 
     pub fn take_sent(&self, finished: &mut Finished<O>) {
         let book = &mut *self.book.borrow_mut();
+        book.join_flight();
         finished.extend(book.flying.jobs.drain(..std::mem::take(&mut book.sent_jobs)));
     }
 
@@ -100,6 +93,7 @@ impl<O: Operation> Tenancy<O> {
         }
         {
             let book = &mut *self.book.borrow_mut();
+            book.join_flight();
             if error == Error::Full {
                 // S10: deletes that shared a batch with puts get another chance, on their own.
                 let sent = &mut book.flying.jobs[..book.sent_jobs];

@@ -126,13 +126,7 @@ impl<O: Operation> Tenancy<O> {
         finished: &mut Finished<O>,
     ) {
         match dependency {
-            // S13: the lease is checked after the lookup.
-            Dependency::None if partition.lease().is_valid() || hooks::sabotaged("S13") => finished.push(job),
-            Dependency::None => {
-                hooks::probe("store: a read found its lease lapsed");
-                book.held.push_front(job);
-                self.take_back(book);
-            }
+            Dependency::None => self.await_confirmation(partition, book, job, finished),
             Dependency::Flying => book.flying.attach(job),
             Dependency::Staged => {
                 book.staged.attach(job);

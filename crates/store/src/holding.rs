@@ -1,10 +1,10 @@
-//! Jobs that cannot run now: the partition is arriving or leaving, its lease has lapsed, or a memory node is
+//! Jobs that cannot run now: the partition is arriving or leaving, or too many of its memory nodes are
 //! away. Most clients take a refusal badly, so jobs are held, but only for a bounded time.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{hooks, next_turn, now, spawn, timeout};
+use tenure_host::{hooks, next_turn, now, spawn};
 use tenure_partition::Error;
 
 use crate::job::Job;
@@ -32,13 +32,15 @@ impl<O: Operation> Tenancy<O> {
 
     /// Undoes every job that has not been sent, and holds them all in their order of submission.
     pub fn take_back(self: &Rc<Self>, book: &mut Book<O>) {
+        book.join_flight();
+        book.held.append(&mut book.unconfirmed.jobs);
         book.staged.drain_into(&mut book.held);
         book.lines.drain_into(&mut book.held);
         book.held.make_contiguous().sort_by_key(|job| job.serial);
         self.resume();
     }
 
-    /// Runs the held jobs as soon as the partition serves and its lease is valid.
+    /// Runs the held jobs as soon as the partition serves.
     pub fn resume(self: &Rc<Self>) {
         if self.resuming.replace(true) {
             return;
@@ -48,7 +50,7 @@ impl<O: Operation> Tenancy<O> {
             while let Some(partition) = tenancy.serving().filter(|_| !tenancy.book.borrow().held.is_empty()) {
                 if partition.is_deposed() {
                     tenancy.depart_soon();
-                } else if partition.lease().is_valid() {
+                } else {
                     tenancy.run_jobs(|book, finished| {
                         for _ in (0..JOBS_PER_TURN).take_while(|_| !tenancy.shared.resuming.seems_over()) {
                             let Some(job) = book.held.pop_front() else { break };
@@ -60,8 +62,6 @@ impl<O: Operation> Tenancy<O> {
                         }
                     });
                     next_turn().await;
-                } else {
-                    timeout(TICK, partition.lease().changed().notified()).await;
                 }
             }
             tenancy.resuming.set(false);
@@ -71,9 +71,14 @@ impl<O: Operation> Tenancy<O> {
     /// Whether it has been waiting for the pool for longer than load explains.
     pub fn is_stuck(&self) -> bool {
         let book = self.book.borrow();
-        let jobs =
-            book.flying.jobs.first().into_iter().chain(book.lines.jobs()).map(|job| job.submitted_tick);
-        let mut began = jobs.chain(self.partition.get().is_none().then_some(self.arrived_tick));
+        let jobs = book
+            .flying
+            .jobs
+            .first()
+            .into_iter()
+            .chain(book.lines.jobs())
+            .chain(book.unconfirmed.jobs.front());
+        let mut began = jobs.map(|job| job.submitted_tick).chain([self.able_tick.get()]);
         matches!(book.obstacle, Some(Error::Pool(_)))
             || began.any(|tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER)
     }
@@ -105,12 +110,16 @@ impl<O: Operation> Tenancy<O> {
             let book = &mut *self.book.borrow_mut();
             let unsent =
                 book.held.front().into_iter().chain(book.staged.jobs.first()).chain(book.lines.jobs());
-            let Some(oldest) = unsent.map(age).max().or(sent_too_long.then_some(0)) else { return };
-            let (pool, home) = (&self.shared.pool, self.shared.pool.home(self.id));
+            let Some(oldest) =
+                unsent.chain(book.unconfirmed.jobs.front()).map(age).max().or(sent_too_long.then_some(0))
+            else {
+                return;
+            };
+            let pool = &self.shared.pool;
             let is_overdue = oldest > UNSENT_PATIENCE || sent_too_long;
-            let cause = match pool.failure(home).map(Error::Pool).or(book.obstacle.clone()) {
+            let cause = match pool.seat_failure(self.id).map(Error::Pool).or(book.obstacle.clone()) {
                 vague @ (None | Some(Error::TimedOut(_))) if is_overdue => {
-                    pool.silence(home).map(Error::Pool).or(vague)
+                    pool.silence(self.id).map(Error::Pool).or(vague)
                 }
                 cause => cause,
             };
@@ -158,6 +167,7 @@ impl<O: Operation> Tenancy<O> {
 
     pub fn depart(&self) {
         self.set_standing(Standing::Absent);
+        self.fenced().inspect(|partition| partition.abandon());
         self.shared.cache.borrow_mut().values.forget(self.number);
         let held = std::mem::take(&mut self.book.borrow_mut().held);
         held.into_iter().for_each(|job| job.finish(Outcome::NotOwner));

@@ -5,6 +5,7 @@ use futures_channel::oneshot;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tenure_partition::{KeyHash, Site};
+use tenure_pool::Moment;
 
 use crate::{Access, Keys, Operation, Outcome, Refusal};
 
@@ -27,6 +28,7 @@ pub(crate) struct Job<O> {
     /// The order of submission.
     pub serial: u64,
     pub submitted_tick: u32,
+    pub arrived: Moment,
     pub hashes: SmallVec<[KeyHash; 1]>,
     /// The number of each key's first occurrence. Empty if there is only one key.
     pub firsts: Box<[u32]>,
@@ -40,7 +42,7 @@ pub(crate) struct Job<O> {
 
 impl<O: Operation> Job<O> {
     #[inline]
-    pub fn new(work: Work<O>, site: &Site, serial: u64, submitted_tick: u32) -> Job<O> {
+    pub fn new(work: Work<O>, site: &Site, serial: u64, submitted_tick: u32, arrived: Moment) -> Job<O> {
         let mut longest = 0;
         let mut hash = |number| {
             let key = work.key(number);
@@ -59,7 +61,19 @@ impl<O: Operation> Job<O> {
         let refusal = (longest > limit).then(|| Box::new(Refusal::TooLarge { what: "the key", limit }));
         let (access, session) = (work.access(), work.session());
         let is_news = work.is_client_read(access);
-        Job { work, access, session, serial, submitted_tick, hashes, firsts, refusal, puts: false, is_news }
+        Job {
+            work,
+            access,
+            session,
+            serial,
+            submitted_tick,
+            arrived,
+            hashes,
+            firsts,
+            refusal,
+            puts: false,
+            is_news,
+        }
     }
 
     #[inline]

@@ -7,6 +7,7 @@
 //! 2. It is executed against the newest state of those keys, pending writes included (`view`, `execute`).
 //! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
 //!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
+//!    Otherwise it finishes when the partition's seats have confirmed its owner (`confirmation`).
 //!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`).
@@ -15,6 +16,7 @@ mod batch;
 mod budget;
 mod census;
 mod commit;
+mod confirmation;
 mod execute;
 mod expiry;
 mod holding;

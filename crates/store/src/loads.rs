@@ -5,16 +5,17 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use futures_util::future::select;
+use futures_util::future::{Either, select};
 use tenure_cache::Served;
-use tenure_host::{Signal, spawn};
+use tenure_host::{Signal, hooks, sleep, spawn};
 use tenure_partition::{Found, Glance, Key, Nominee, Partition};
+use tenure_pool::{Health, Pool, SECOND_CHOICE_AFTER};
 use tenure_verbs::Read;
 
 use crate::keys::entry_of;
@@ -35,6 +36,8 @@ struct Reading<O> {
     load: Load<O>,
     nominee: Nominee,
     read: Read,
+    /// It was unanswered at the last look for memory nodes that lag.
+    is_old: bool,
 }
 
 pub(crate) struct Loads<O> {
@@ -44,14 +47,15 @@ pub(crate) struct Loads<O> {
 
 impl<O: Operation> Loads<O> {
     /// The task holds the only lasting reference, since loads and tenancies refer to each other.
-    pub fn start() -> Weak<Loads<O>> {
+    pub fn start(pool: Pool) -> Weak<Loads<O>> {
         let loads = Rc::new(Loads { wanted: RefCell::default(), more_wanted: Signal::default() });
         let handle = Rc::downgrade(&loads);
-        spawn(loads.run());
+        spawn(loads.run(pool));
         handle
     }
 
-    async fn run(self: Rc<Self>) {
+    async fn run(self: Rc<Self>, pool: Pool) {
+        let mut next_look = None;
         let (mut wanted, mut by_member) = (Vec::new(), Vec::<VecDeque<Reading<O>>>::new());
         loop {
             std::mem::swap(&mut wanted, &mut self.wanted.borrow_mut());
@@ -62,12 +66,40 @@ impl<O: Operation> Loads<O> {
                 }
                 by_member[member].push_back(reading);
             }
+            if next_look.is_none() && by_member.iter().any(|readings| !readings.is_empty()) {
+                next_look = Some(sleep(SECOND_CHOICE_AFTER));
+            }
             let answering = poll_fn(|context| {
                 by_member.iter_mut().for_each(|readings| take_answers(readings, context));
                 Poll::<()>::Pending
             });
-            select(self.more_wanted.until(|| !self.wanted.borrow().is_empty()), answering).await;
+            let more = pin!(self.more_wanted.until(|| !self.wanted.borrow().is_empty()));
+            let look = async {
+                match next_look.as_mut() {
+                    Some(look) => look.await,
+                    None => pending().await,
+                }
+            };
+            let is_time_to_look =
+                matches!(select(select(more, answering), pin!(look)).await, Either::Right(_));
+            if is_time_to_look {
+                by_member.iter_mut().for_each(|readings| leave_if_lagging(&pool, readings));
+                next_look = None;
+            }
         }
+    }
+}
+
+/// C10: the reads that wait for a memory node go to the other copy, once it has proved far slower than that.
+fn leave_if_lagging<O: Operation>(pool: &Pool, readings: &mut VecDeque<Reading<O>>) {
+    let Some(oldest) = readings.front_mut().filter(|oldest| oldest.nominee.holders().len() > 1) else {
+        return;
+    };
+    if pool.health(oldest.nominee.member()) != Health::Sound {
+        hooks::probe("store: loads left a memory node that lagged");
+        readings.drain(..).for_each(|reading| spawn(reading.load.persevere()));
+    } else if std::mem::replace(&mut oldest.is_old, true) {
+        pool.compare(&oldest.nominee.holders());
     }
 }
 
@@ -75,7 +107,7 @@ fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut
     while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
         let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
         let found = answer.ok().and_then(|record| {
-            load.partition().confirm(load.tenancy.book.borrow().lines.key_of(load.line).0, nominee, record)
+            load.partition().verify(load.tenancy.book.borrow().lines.key_of(load.line).0, nominee, record)
         });
         match found {
             Some(found) => load.end(found),
@@ -104,13 +136,17 @@ impl<O: Operation> Load<O> {
 
     #[inline]
     fn begin(self) -> Option<Reading<O>> {
+        // C12: the confirmation travels with the read.
+        self.partition().confirm(self.tenancy.shared.pool.moment());
         let glance = {
             let book = self.tenancy.book.borrow();
             let (key, hash) = book.lines.key_of(self.line);
             self.partition().glance(key, hash)
         };
         match glance {
-            Glance::Reading(nominee, read) => return Some(Reading { load: self, nominee, read }),
+            Glance::Reading(nominee, read) => {
+                return Some(Reading { load: self, nominee, read, is_old: false });
+            }
             Glance::Absent(found) => self.end(found),
             Glance::Unsure => spawn(self.persevere()),
         }

@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
-use tenure_partition::{Error, Partition};
-use tenure_pool::{LeaseId, PartitionId};
+use tenure_partition::{Error, Offer, Partition};
+use tenure_pool::PartitionId;
 
 use crate::tenancy::Tenancy;
 use crate::{Operation, Standing, Store};
@@ -28,14 +28,7 @@ impl<O: Operation> Store<O> {
     /// Takes the partition from a dead or silent owner, or from none, unless its epoch is past `seen_epoch`.
     pub async fn take_over(&self, id: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {
         let tenancy = self.expect(id)?;
-        match self.0.shared.site.take_over(id, seen_epoch).await {
-            Ok(arrival) => {
-                // Its pages load during the wait.
-                tenancy.partition.get_or_init(|| Ok(arrival.partition.clone()));
-                self.welcome(&tenancy, arrival.settle().await)
-            }
-            Err(error) => self.welcome(&tenancy, Err(error)),
-        }
+        self.welcome(&tenancy, self.0.shared.site.take_over(id, seen_epoch).await)
     }
 
     /// Whether this worker reaches a copy of every segment of the partition, and enough memory nodes to write.
@@ -66,7 +59,7 @@ impl<O: Operation> Store<O> {
         self.give(&tenancy, &partition, Some(receiver)).await
     }
 
-    /// Leaves the partition unowned, so that the next owner need not wait.
+    /// Leaves the partition unowned, so that the next owner need revoke nobody.
     pub async fn release(&self, id: PartitionId) -> Result<(), MoveError> {
         let (tenancy, partition) = self.to_give(id)?;
         self.give(&tenancy, &partition, None).await
@@ -77,8 +70,7 @@ impl<O: Operation> Store<O> {
             return Err(MoveError::AlreadyHere);
         }
         self.0.arrivals.update(|arrivals| arrivals + 1);
-        let tenancy =
-            Rc::new(Tenancy::new(id, self.0.arrivals.get(), self.0.shared.clone(), self.0.loads.clone()));
+        let tenancy = Rc::new(Tenancy::new(id, self.0.arrivals.get(), &self.0));
         self.0.tenancies.borrow_mut().insert(id, tenancy.clone());
         self.0.shared.changed.notify();
         Ok(tenancy)
@@ -102,6 +94,7 @@ impl<O: Operation> Store<O> {
             }
         }
         tenancy.partition.get_or_init(|| arrived);
+        tenancy.able_tick.set(self.0.shared.tick.get());
         tenancy.set_standing(Standing::Serving);
         if tenancy.fenced().is_none() {
             let held = std::mem::take(&mut tenancy.book.borrow_mut().held);
@@ -126,7 +119,7 @@ impl<O: Operation> Store<O> {
         &self,
         tenancy: &Rc<Tenancy<O>>,
         partition: &Partition,
-        receiver: Option<LeaseId>,
+        receiver: Option<Offer>,
     ) -> Result<(), MoveError> {
         let deadline = now() + SETTLING_PATIENCE;
         // The keys go on being served until the running cycle has ended.
@@ -137,8 +130,8 @@ impl<O: Operation> Store<O> {
             return Err(Error::TimedOut("a checkpoint to end").into());
         }
         tenancy.serving().ok_or(MoveError::NotServing)?;
-        // S14: the receiver will not wait, so this worker stops answering before it changes the root.
-        if !hooks::sabotaged("S14.giver") {
+        // C5: nobody revokes this worker, so it stops answering before it changes the seats.
+        if !hooks::sabotaged("C5.giver") {
             tenancy.pause();
         }
         if !tenancy.reaches(deadline, || !tenancy.committing.get()).await {

@@ -33,6 +33,12 @@ pub struct Stats {
     /// Records, survivors and checkpoints.
     pub bytes_written: u64,
     pub survivor_bytes: u64,
+    /// Of the survivors, those that went to other memory nodes than they came from.
+    pub relocated_bytes: u64,
+    /// Of writes that were in flight when their owner and one of their copies failed together.
+    pub reappended_bytes: u64,
+    /// Times that a log left a pair of memory nodes.
+    pub cuts: u64,
     pub checkpoints: u64,
     pub segments_freed: u64,
 
@@ -76,6 +82,9 @@ impl<O: Operation> Store<O> {
             read_verbs: counters.read_verbs.get(),
             bytes_written: written.bytes_written.get(),
             survivor_bytes: written.survivor_bytes.get(),
+            relocated_bytes: written.relocated_bytes.get(),
+            reappended_bytes: written.reappended_bytes.get(),
+            cuts: written.cuts.get(),
             checkpoints: written.checkpoints.get(),
             segments_freed: written.segments_freed.get(),
             partitions: footprints.len() as u64,

@@ -10,6 +10,7 @@ use tenure_partition::{Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::budget::Cache;
+use crate::confirmation::Confirmations;
 use crate::job::{Job, Work};
 use crate::loads::Loads;
 use crate::stats::{Counters, count};
@@ -52,14 +53,14 @@ pub(crate) struct Shared {
     pub tick: Cell<u32>,
     pub running_cycles: Cell<usize>,
     pub cycle_ended: Signal,
-    /// For running held jobs. A lease that resumes releases those of many partitions at once.
+    /// For running held jobs. Seats that come back release those of many partitions at once.
     pub resuming: Stint,
     copied_bytes: Cell<usize>,
 }
 
 impl Shared {
     /// One load can have thousands of readers. Copying a large value for all of them at once would keep the
-    /// worker from its leases and its heartbeat, and load alone must never cause a takeover. So after
+    /// worker from its beats, and load alone must never cause a takeover. So after
     /// each [`COPIED_BYTES_BETWEEN_PAUSES`], however many turns that took, copying stops until the next turn.
     #[inline]
     pub fn may_copy(self: &Rc<Self>, bytes: usize) -> bool {
@@ -82,6 +83,7 @@ impl Shared {
 pub(crate) struct Inner<O> {
     pub shared: Rc<Shared>,
     pub loads: Weak<Loads<O>>,
+    pub confirmations: Weak<Confirmations<O>>,
     /// One that has departed stays until the next round of upkeep.
     pub tenancies: RefCell<FxHashMap<PartitionId, Rc<Tenancy<O>>>>,
     pub arrivals: Cell<u32>,
@@ -100,6 +102,8 @@ impl<O> Clone for Store<O> {
 impl<O: Operation> Store<O> {
     /// Starts the store's upkeep, which runs for as long as the runtime does.
     pub fn new(pool: Pool, leases: Leases, options: Options) -> Store<O> {
+        let (loads, confirmations) =
+            (Loads::start(pool.clone()), Confirmations::start(pool.clone(), leases.clone()));
         let shared = Shared {
             site: Site::new(pool.clone(), leases),
             pool,
@@ -115,7 +119,8 @@ impl<O: Operation> Store<O> {
         };
         let store = Store(Rc::new(Inner {
             shared: Rc::new(shared),
-            loads: Loads::start(),
+            loads,
+            confirmations,
             tenancies: RefCell::default(),
             arrivals: Cell::new(0),
             submissions: Cell::new(0),
@@ -142,6 +147,7 @@ impl<O: Operation> Store<O> {
             &self.0.shared.site,
             self.0.submissions.get(),
             self.0.shared.tick.get(),
+            self.0.shared.pool.moment(),
         ));
     }
 

@@ -9,10 +9,11 @@ use tenure_partition::{Error, KeyHash, Partition};
 use tenure_pool::PartitionId;
 
 use crate::batch::Batch;
+use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::job::Job;
 use crate::lines::Lines;
 use crate::loads::Loads;
-use crate::store::Shared;
+use crate::store::{Inner, Shared};
 use crate::{Operation, Outcome, Standing};
 
 pub(crate) struct Tenancy<O> {
@@ -21,7 +22,9 @@ pub(crate) struct Tenancy<O> {
     pub number: u32,
     pub shared: Rc<Shared>,
     pub loads: Weak<Loads<O>>,
-    pub arrived_tick: u32,
+    pub confirmations: Weak<Confirmations<O>>,
+    /// When it arrived, or was last able to confirm an answer.
+    pub able_tick: Cell<u32>,
     pub standing: Cell<Standing>,
     /// Set once the log is fenced, or has proved unreadable.
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
@@ -43,6 +46,7 @@ pub(crate) struct Book<O> {
     /// Waiting for the partition to serve. While any job is here, later ones queue behind it.
     pub held: VecDeque<Job<O>>,
     pub lines: Lines<O>,
+    pub unconfirmed: Unconfirmed<O>,
     pub staged: Batch<O>,
     pub flying: Batch<O>,
     /// From this many bytes, the staged batch takes no more keys.
@@ -92,10 +96,12 @@ impl<O: Operation> Extend<Job<O>> for Finished<O> {
 }
 
 impl<O: Operation> Tenancy<O> {
-    pub fn new(id: PartitionId, number: u32, shared: Rc<Shared>, loads: Weak<Loads<O>>) -> Tenancy<O> {
+    pub fn new(id: PartitionId, number: u32, store: &Inner<O>) -> Tenancy<O> {
+        let shared = store.shared.clone();
         let book = Book {
             held: VecDeque::new(),
             lines: Lines::default(),
+            unconfirmed: Unconfirmed::default(),
             staged: Batch::default(),
             flying: Batch::default(),
             batch_bytes: shared.pool.layout().segment_bytes as usize,
@@ -105,9 +111,10 @@ impl<O: Operation> Tenancy<O> {
         Tenancy {
             id,
             number,
-            arrived_tick: shared.tick.get(),
+            able_tick: shared.tick.clone(),
             shared,
-            loads,
+            loads: store.loads.clone(),
+            confirmations: store.confirmations.clone(),
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),
             book: book.into(),

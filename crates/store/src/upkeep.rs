@@ -29,12 +29,21 @@ impl<O: Operation> Store<O> {
                 if tenancy.serving().is_some_and(|partition| partition.is_deposed()) {
                     tenancy.depart_soon();
                 }
+                tenancy.serving().inspect(|partition| partition.tend());
+                if tenancy.partition.get().is_some()
+                    && tenancy.fenced().is_none_or(|partition| partition.can_confirm())
+                {
+                    tenancy.able_tick.set(self.0.shared.tick.get());
+                }
                 tenancy.refuse_overdue();
                 let book = &mut *tenancy.book.borrow_mut();
                 book.staged.trim();
                 book.lines.trim();
                 if !tenancy.committing.get() {
                     book.flying.trim();
+                }
+                if book.unconfirmed.jobs.is_empty() {
+                    book.unconfirmed.jobs.shrink_to_fit();
                 }
                 if book.held.is_empty() {
                     book.held.shrink_to_fit();
@@ -97,7 +106,7 @@ impl<O: Operation> Tenancy<O> {
         let (tenancy, partition) = (self.clone(), partition.clone());
         spawn(async move {
             match partition.cycle().await {
-                Err(damage @ Error::Damaged { .. }) if partition.lease().is_valid() => {
+                Err(damage @ Error::Damaged { .. }) if partition.confirm_now().await.is_ok() => {
                     tracing::error!("{damage}")
                 }
                 Err(error) => tracing::debug!(partition = tenancy.id, "a checkpoint was put off: {error}"),

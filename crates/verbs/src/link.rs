@@ -24,6 +24,8 @@ use crate::{ConnectError, Greeting, Secrets, handshake};
 pub struct Traffic {
     /// Frames sent.
     pub round_trips: Cell<u64>,
+    /// Calls that wrote to a socket. A frame may take several.
+    pub sends: Cell<u64>,
     pub verbs: Cell<u64>,
     pub bytes_in: Cell<u64>,
     pub bytes_out: Cell<u64>,
@@ -139,6 +141,10 @@ impl Link {
     /// Fails every unanswered verb, and all later ones.
     pub fn close(&self) {
         self.0.connection.lose(LinkLost::Closed);
+    }
+
+    pub async fn lost(&self) {
+        self.0.connection.lost().await;
     }
 
     pub fn is_lost(&self) -> bool {

@@ -1,20 +1,22 @@
-//! Passing a partition between live workers. The receiver posts an offer, and the giver writes the root.
-//!
-//! S14: the giver has stopped answering by then, so a root that it wrote, and no other, spares the wait.
+//! C5: passing a partition between live workers. The receiver posts an offer beside each seat, and the giver, once it
+//! has stopped answering for good, moves its promises to the receiver. Nobody is revoked.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tenure_host::{Instant, hooks, now, sleep_until};
-use tenure_pool::{Lane, Lease, LeaseId, PartitionId};
+use tenure_pool::{Lease, MemberId, PartitionId, Pool, PoolError};
 
 use super::Recovery;
-use crate::format::root::{self, Claim, OFFER_AT, OFFER_BYTES};
-use crate::segments::Segments;
+use super::quorum::{Held, Sighting, gather, greatest_epoch, look_again, read_root};
+use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, decode_offer, encode_offer};
 use crate::{Error, Partition, Site};
 
-const ROOT_POLL: Duration = Duration::from_millis(1);
+const SEAT_POLL: Duration = Duration::from_millis(1);
 const OFFER_POLL: Duration = Duration::from_millis(4);
 const SLOWEST_POLL: Duration = Duration::from_millis(16);
 const PRELOAD_ATTEMPTS: usize = 3;
@@ -22,9 +24,12 @@ const PRELOAD_ATTEMPTS: usize = 3;
 /// A partition's pointers, loaded while its owner still serves it.
 pub struct Offering {
     site: Rc<Site>,
-    lease: Rc<Lease>,
+    bid: Bid,
     recovery: Recovery,
 }
+
+/// What one receiver asks for, on a majority of the seats.
+pub struct Offer(Vec<(MemberId, Promise)>);
 
 impl Site {
     /// The receiver's first half of a handover. `room` is told the size of the pages, and says how much of
@@ -34,21 +39,22 @@ impl Site {
         id: PartitionId,
         room: impl Fn(usize) -> usize,
     ) -> Result<Offering, Error> {
-        let segments = &self.segments;
-        let lease = self.leases.hold(segments.pool.home(id)).await?;
+        let (segments, pool) = (&self.segments, &self.segments.pool);
         let preload = async |root| {
-            let mut recovery = Recovery::begin(segments, id, root).await?;
+            let recovery = Recovery::read_ahead(segments, id, root).await?;
             recovery.checkpoint.load_pages_up_to(segments, room(recovery.checkpoint.page_bytes())).await?;
-            recovery.replay.advance(segments).await?;
             Ok(recovery)
         };
         for _ in 0..PRELOAD_ATTEMPTS {
-            let root = segments.read_root(id).await?;
+            let (root, sightings) = read_root(pool, id).await?;
             match preload(root).await {
-                Err(Error::Damaged { .. }) if segments.read_root(id).await? != root => {
+                Err(Error::Damaged { .. }) if read_root(pool, id).await?.0 != root => {
                     hooks::probe("authority: the giver's cleaner overtook a preload");
                 }
-                recovery => return Ok(Offering { site: self.clone(), lease, recovery: recovery? }),
+                recovery => {
+                    let bid = Bid::new(greatest_epoch(&sightings) + 1);
+                    return Ok(Offering { site: self.clone(), bid, recovery: recovery? });
+                }
             }
         }
         Err(Error::TimedOut("a checkpoint that lasts until it has been read"))
@@ -58,8 +64,7 @@ impl Site {
 impl Offering {
     /// About how many bytes were read from the pool.
     pub fn bytes_read(&self) -> usize {
-        let Recovery { checkpoint, replay, .. } = &self.recovery;
-        checkpoint.directory_bytes() + checkpoint.resident_bytes() + replay.bytes_read
+        self.recovery.bytes_read()
     }
 
     /// Posts the offer, and waits for the owner to accept it, for as long as it `is_wanted`.
@@ -68,83 +73,128 @@ impl Offering {
         deadline: Instant,
         is_wanted: impl Fn() -> bool,
     ) -> Result<Rc<Partition>, Error> {
-        let Offering { site, lease, recovery } = self;
-        let (segments, id) = (&site.segments, recovery.id);
-        let wanted = Claim { epoch: recovery.root.claim.epoch + 1, owner: Some(lease.id()) };
-        let offer = segments.write_offer(id, &segments.read_offer(id).await?, wanted).await?;
-        let offered_at = now();
-        loop {
-            let (last_look, root) = (now() >= deadline || !is_wanted(), segments.read_root(id).await?);
-            // Only a giver's root spares the wait: a takeover of this worker's own may have landed late.
-            if root.claim == wanted && (root.handed_over || hooks::sabotaged("S14.handed")) {
-                let partition = Recovery::finish(Some(recovery), &site, id, root, lease).await?;
-                if partition.log_end_member() != segments.pool.home(id) {
-                    partition.heed_witnesses().await?;
+        let Offering { site, bid, recovery } = self;
+        let (pool, id) = (&site.segments.pool, recovery.id);
+        // Once the giver has moved one promise it will not answer again, so the others are worth waiting for.
+        let was_given = Cell::new(false);
+        let is_over = || now() >= deadline || !is_wanted() && !was_given.get();
+        let await_promise = async |member| {
+            let lease = site.leases.hold(member).await?;
+            let promise = Promise { bid, lease: Some(lease.id()) };
+            let offer = write_offer(pool, id, &lease, &read_offer(pool, id, &lease).await?, promise).await?;
+            let offered_at = now();
+            loop {
+                let last_look = is_over();
+                let sighting = Sighting::read(pool, id, member, &lease.link().await?).await?;
+                // Only the giver can have written this bid, and only trusted seats count.
+                if sighting.seat.promise == promise && sighting.is_trusted() {
+                    was_given.set(true);
+                    return Ok(Held { sighting, lease });
                 }
-                return Ok(partition);
+                if sighting.seat.promise.bid.epoch >= bid.epoch {
+                    return Err(Error::Deposed);
+                }
+                if last_look {
+                    hooks::probe("authority: an offer was withdrawn");
+                    write_offer(pool, id, &lease, &offer, Promise::default()).await?;
+                    return Err(Error::TimedOut("the owner to hand over"));
+                }
+                next_beat(SEAT_POLL, offered_at).await;
             }
-            if root.claim.epoch >= wanted.epoch {
-                return Err(Error::Deposed);
-            }
-            if last_look {
-                hooks::probe("authority: an offer was withdrawn");
-                segments.write_offer(id, &offer, Claim::NONE).await?;
-                return Err(Error::TimedOut("the owner to hand over"));
-            }
-            next_beat(ROOT_POLL, offered_at).await;
-        }
+        };
+        let (_, given) = gather(pool, id, recovery.root.seats.members(), await_promise).await?;
+        let (root, held) = look_again(pool, id, given).await?;
+        let partition = Recovery::finish(Some(recovery), &site, id, (bid, root, held), false).await?;
+        partition.heed_witnesses(false).await?;
+        Ok(partition)
     }
 }
 
 impl Partition {
     /// Waits for another worker to offer to receive this partition.
-    pub async fn await_offer(&self, deadline: Instant) -> Result<LeaseId, Error> {
-        let began = now();
-        while !self.is_deposed() {
-            let offer = root::decode_offer(&self.segments().read_offer(self.id).await?, self.id);
-            let receiver =
-                offer.filter(|offer| offer.epoch == self.epoch() + 1).and_then(|offer| offer.owner);
-            match receiver.filter(|&receiver| receiver != self.lease.id()) {
-                Some(receiver) => return Ok(receiver),
-                None if now() >= deadline => return Err(Error::TimedOut("an offer")),
-                None => next_beat(OFFER_POLL, began).await,
+    pub async fn await_offer(&self, deadline: Instant) -> Result<Offer, Error> {
+        let (pool, began) = (&self.segments().pool, now());
+        let await_one = async |lease: Rc<Lease>| {
+            while !self.is_deposed() && now() < deadline {
+                let offer = decode_offer(&read_offer(pool, self.id, &lease).await.ok()?, self.id);
+                let is_for_next = |offer: &Promise| {
+                    offer.bid.epoch == self.epoch() + 1
+                        && offer.lease.is_some_and(|other| other != lease.id())
+                };
+                if let Some(offer) = offer.filter(is_for_next) {
+                    return Some((lease.member(), offer));
+                }
+                next_beat(OFFER_POLL, began).await;
+            }
+            None
+        };
+        let mut looks: FuturesUnordered<_> = self.authority.confirmers().into_iter().map(await_one).collect();
+        let mut offers = Vec::new();
+        while let Some(found) = looks.next().await {
+            let Some(found) = found else { continue };
+            offers.push(found);
+            let alike: Vec<_> =
+                offers.iter().copied().filter(|(_, offer)| offer.bid == found.1.bid).collect();
+            if alike.len() >= pool.majority() {
+                return Ok(Offer(alike));
             }
         }
-        Err(Error::Deposed)
+        Err(if self.is_deposed() { Error::Deposed } else { Error::TimedOut("an offer") })
     }
 
-    /// Passes the partition to `receiver`, or to nobody. The caller has stopped answering for good and has no
-    /// append or cycle running: whatever this returns, the root may have changed (S3).
-    pub async fn hand_over(&self, receiver: Option<LeaseId>) -> Result<(), Error> {
-        let root = self.root.get().passed_to(receiver, true);
-        self.deposed.set(true);
+    /// Passes the partition to the maker of `offer`, or to nobody. The caller has stopped answering for good and has
+    /// no append or cycle running: whatever this returns, the seats may have changed (S3).
+    pub async fn hand_over(&self, offer: Option<Offer>) -> Result<(), Error> {
+        let (pool, held) = (&self.segments().pool, self.authority.give_up());
+        let unowned = Promise { bid: Bid::new(self.epoch() + 1), lease: None };
+        let promise_for = |member| match &offer {
+            Some(Offer(promises)) => {
+                promises.iter().find(|(on, _)| *on == member).map(|&(_, promise)| promise)
+            }
+            None => Some(unowned),
+        };
         self.testify().await?;
-        self.segments().swap_root(self.id, &self.root.get(), &root).await
+        let give = async |member| {
+            let held = held.iter().find(|held| held.sighting.name.member == member).ok_or(Error::Deposed)?;
+            let (promise, link) = (promise_for(member).ok_or(Error::Deposed)?, held.lease.link().await?);
+            let mut old = held.sighting.clone();
+            // It changes neither root nor trust, and only where its own promise still stands.
+            while old.seat.promise.bid == self.authority.bid {
+                match old.replace(pool, self.id, &link, Seat { promise, ..old.seat }).await? {
+                    Some(given) => return Ok(given),
+                    None => old = Sighting::read(pool, self.id, member, &link).await?,
+                }
+            }
+            Err(Error::Deposed)
+        };
+        let members = held.iter().map(|held| held.sighting.name.member);
+        gather(pool, self.id, members.filter(|&member| promise_for(member).is_some()).collect(), give)
+            .await
+            .map(drop)
     }
 }
 
-impl Segments {
-    pub(super) async fn read_offer(&self, id: PartitionId) -> Result<Bytes, Error> {
-        let address = self.pool.root_address(id) + OFFER_AT as u64;
-        Ok(self.pool.read(self.pool.home(id), Lane::Request, address, OFFER_BYTES as u32).await?)
-    }
+async fn read_offer(pool: &Pool, id: PartitionId, lease: &Lease) -> Result<Bytes, PoolError> {
+    let (member, link) = (lease.member(), lease.link().await?);
+    let read = link.read(pool.seat_address(member, id) + u64::from(OFFER_AT), OFFER_BYTES);
+    read.await.map_err(|lost| pool.unreachable(member, lost))
+}
 
-    /// Offers are advice, so a lost race or a lost reply needs no settling.
-    pub(super) async fn write_offer(
-        &self,
-        id: PartitionId,
-        old: &[u8],
-        claim: Claim,
-    ) -> Result<Bytes, Error> {
-        let new = Bytes::copy_from_slice(&root::encode_offer(claim, id));
-        let link = self.pool.link(self.pool.home(id), Lane::Request).await?;
-        match link
-            .cas(self.pool.root_address(id) + OFFER_AT as u64, OFFER_BYTES as u32, old, new.clone())
-            .await
-        {
-            Ok(true) => Ok(new),
-            _ => Err(Error::TimedOut("the offer word")),
-        }
+/// Offers are advice, so a lost race or a lost reply needs no settling.
+async fn write_offer(
+    pool: &Pool,
+    id: PartitionId,
+    lease: &Lease,
+    old: &[u8],
+    promise: Promise,
+) -> Result<Bytes, Error> {
+    let (link, new) = (lease.link().await?, encode_offer(promise, id));
+    match link
+        .cas(pool.seat_address(lease.member(), id) + u64::from(OFFER_AT), OFFER_BYTES, old, new.clone())
+        .await
+    {
+        Ok(true) => Ok(new),
+        _ => Err(Error::TimedOut("the offer word")),
     }
 }
 

@@ -1,8 +1,8 @@
 //! Looking at seats without taking them.
 
-use tenure_pool::{Lane, LeaseId, MemberId, PartitionId, Pool, PoolError, ROOT_BYTES};
+use tenure_pool::{Lane, LeaseId, MemberId, PartitionId, Pool, PoolError};
 
-use crate::claim_in;
+use crate::format::seat::{Seat, WORD_BYTES};
 
 /// Whose promise stands on one seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,7 +10,7 @@ pub struct SeatState {
     pub epoch: u32,
     /// Its word is the holder's cell. `None` if the partition is new, or has been released.
     pub holder: Option<LeaseId>,
-    /// Its value was written in the memory node's present boot (C2).
+    /// Its root was written in the memory node's present boot (C2).
     pub is_trusted: bool,
 }
 
@@ -22,16 +22,15 @@ pub async fn read_seats(
     lane: Lane,
 ) -> Result<Vec<Option<SeatState>>, PoolError> {
     let link = pool.link(member, lane).await?;
-    let reads: Vec<_> =
-        partitions.iter().map(|&id| (id, link.read(pool.root_address(id), ROOT_BYTES))).collect();
-    let mut seats = Vec::new();
-    for (id, read) in reads {
-        let claim = claim_in(&read.await.map_err(|lost| pool.unreachable(member, lost))?, id);
-        seats.push(claim.map(|claim| SeatState {
-            epoch: claim.epoch,
-            holder: claim.owner,
-            is_trusted: true,
-        }));
+    let read = |&id: &PartitionId| (id, link.read(pool.seat_address(member, id), WORD_BYTES));
+    let state = |seat: Seat| SeatState {
+        epoch: seat.promise.bid.epoch,
+        holder: seat.promise.lease,
+        is_trusted: seat.is_trusted_in(link.greeting().boot),
+    };
+    let mut seats = Vec::with_capacity(partitions.len());
+    for (id, read) in partitions.iter().map(read).collect::<Vec<_>>() {
+        seats.push(Seat::decode(&read.await.map_err(|lost| pool.unreachable(member, lost))?, id).map(state));
     }
     Ok(seats)
 }

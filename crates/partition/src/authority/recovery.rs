@@ -1,108 +1,194 @@
 //! Rebuilding a partition from its root, for a new owner or for a check.
 
-use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_cache::Shortcuts;
-use tenure_host::hooks;
-use tenure_pool::{Lease, PartitionId};
+use tenure_host::{hooks, timeout};
+use tenure_pool::{Health, Lane, PartitionId};
 
+use super::Authority;
+use super::quorum::{Held, greatest_epoch, read_root};
 use crate::format::root::Root;
-use crate::index::{Checkpoint, Index, Tail};
-use crate::log::Replay;
-use crate::segments::{Cursor, Segments};
+use crate::format::seat::Bid;
+use crate::index::{Checkpoint, Index, Inherited, Tail};
+use crate::log::{Log, Replay, Settled, Walk, can_settle, longest, read_open_run, settle};
+use crate::segments::Segments;
+use crate::space::Purpose;
 use crate::{Error, Partition, Site};
+
+/// How long a new owner waits for its first root to count.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// A checkpoint and the log after it, as far as that has been read.
 pub(crate) struct Recovery {
     pub id: PartitionId,
     pub root: Root,
     pub checkpoint: Checkpoint,
-    pub replay: Replay,
+    /// Through the runs that have been ended.
+    pub ended: Replay,
+    /// On from there, through copies of the open run.
+    pub walks: Vec<Walk>,
 }
 
 impl Site {
-    pub async fn could_serve(&self, id: PartitionId) -> bool {
-        Recovery::read_ahead(&self.segments, id).await.is_ok()
-    }
-
     /// Whether a partition that this worker found damaged has since been mended, or taken by another.
     pub async fn is_mended_or_taken(&self, id: PartitionId) -> bool {
-        let is_taken = |root: Root| root.claim.owner.map(|lease| lease.word) != self.leases.cell();
-        self.segments.read_root(id).await.is_ok_and(is_taken)
-            || Recovery::read_ahead(&self.segments, id).await.is_ok()
+        let Ok((root, sightings)) = read_root(&self.segments.pool, id).await else { return false };
+        let mut latest =
+            sightings.iter().filter(|seen| seen.seat.promise.bid.epoch == greatest_epoch(&sightings));
+        latest.any(|seen| seen.seat.promise.lease.map(|lease| lease.word) != self.leases.cell())
+            || Recovery::read_ahead(&self.segments, id, root).await.is_ok()
+    }
+
+    /// Whether this worker could take the partition, read a copy of each of its segments, and write.
+    pub async fn could_serve(&self, id: PartitionId) -> bool {
+        let (segments, pool) = (&self.segments, &self.segments.pool);
+        let Ok((root, _)) = read_root(pool, id).await else { return false };
+        let Ok(recovery) = Recovery::read_ahead(segments, id, root).await else { return false };
+        let log = recovery.log();
+        let mut pairs: Vec<_> = recovery
+            .checkpoint
+            .segments()
+            .chain(log.chain.segments())
+            .map(|segment| segment.members())
+            .collect();
+        pairs.sort_unstable();
+        pairs.dedup();
+        for pair in pairs.iter().filter(|pair| !pair.is_empty()) {
+            let reach = |&member| Box::pin(async move { pool.read(member, Lane::Request, 0, 1).await });
+            if futures_util::future::select_ok(pair.iter().map(reach)).await.is_err() {
+                return false;
+            }
+        }
+        let usable = pool.members().into_iter().filter(|&member| pool.health(member) != Health::Down).count();
+        usable >= pool.layout().copies as usize
+            && (root.run.end.is_some() || can_settle(segments, &root.run, &recovery.walks))
     }
 }
 
 impl Recovery {
-    /// Reads from the present root to the log's end, and changes nothing.
-    pub(super) async fn read_ahead(segments: &Segments, id: PartitionId) -> Result<Recovery, Error> {
-        let mut recovery = Recovery::begin(segments, id, segments.read_root(id).await?).await?;
-        recovery.replay.advance(segments).await?;
+    pub async fn begin(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
+        let checkpoint = Checkpoint::load(segments, id, &root).await?;
+        let mut ended = Replay::new(id, root.replay, checkpoint.manifest.clock);
+        ended.read_ended_runs(segments, &root).await?;
+        Ok(Recovery { id, root, checkpoint, ended, walks: Vec::new() })
+    }
+
+    /// Reads to the log's end, and changes nothing.
+    pub async fn read_ahead(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
+        let mut recovery = Recovery::begin(segments, id, root).await?;
+        if root.run.end.is_none() {
+            recovery.walks = read_open_run(segments, Walk::begin(&recovery.ended, &root.run)).await?;
+        }
         Ok(recovery)
     }
 
-    pub async fn begin(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
-        let checkpoint = Checkpoint::load(segments, id, &root).await?;
-        let replay = Replay::new(id, root.replay, checkpoint.manifest.clock);
-        Ok(Recovery { id, root, checkpoint, replay })
+    /// As far as any copy has been read.
+    pub fn log(&self) -> Replay {
+        if self.walks.is_empty() { self.ended.clone() } else { longest(self.walks.clone()).replay }
     }
 
-    /// Fences the log for the owner that `root` names. S6: what was loaded counts only if it came from that
-    /// root's own checkpoint.
+    pub fn bytes_read(&self) -> usize {
+        let in_open_run = self.walks.iter().map(|walk| walk.replay.bytes_read - self.ended.bytes_read);
+        self.checkpoint.directory_bytes()
+            + self.checkpoint.resident_bytes()
+            + self.ended.bytes_read
+            + in_open_run.sum::<usize>()
+    }
+
+    /// The rest of C3, for a worker that has chosen a root: settles its run, and writes a root of the worker's own.
     pub(super) async fn finish(
         loaded: Option<Recovery>,
         site: &Rc<Site>,
         id: PartitionId,
-        root: Root,
-        lease: Rc<Lease>,
+        choice: (Bid, Root, Vec<Held>),
+        is_takeover: bool,
     ) -> Result<Rc<Partition>, Error> {
-        let segments = &site.segments;
-        let fenced = async {
-            let mut recovery = match loaded
-                .filter(|loaded| loaded.root.has_checkpoint_of(&root) || hooks::sabotaged("S6.checkpoint"))
-            {
-                Some(loaded) => loaded,
-                None => Recovery::begin(segments, id, root).await?,
+        let (segments, bid, root) = (&site.segments, choice.0, choice.1);
+        let (checkpoint, Settled { replay, cursor, again }) =
+            match Recovery::settle(loaded, segments, id, bid, root).await {
+                // A rival that came later may have freed what this root refers to.
+                Err(Error::Damaged { .. })
+                    if greatest_epoch(&read_root(&segments.pool, id).await?.1) > bid.epoch =>
+                {
+                    return Err(Error::Deposed);
+                }
+                outcome => outcome?,
             };
-            let cursor = recovery.replay.fence(segments, root.claim.epoch).await?;
-            Ok((recovery, cursor))
-        };
-        let (recovery, cursor) = match fenced.await {
-            // A rival that came later may have freed what this root refers to.
-            Err(Error::Damaged { .. }) if segments.read_root(id).await? != root => {
-                return Err(Error::Deposed);
+        let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));
+        let first_root = async {
+            if again.is_empty() {
+                let end = cursor.is_none().then_some(replay.position);
+                partition.authority.counted(partition.authority.amend(|root| root.run.end = end)).await
+            } else {
+                hooks::probe("authority: an heir appended again what had one copy");
+                partition.append_for(Purpose::Relief, &again, PATIENCE, |_| false).await
             }
-            outcome => outcome?,
         };
-        let partition = recovery.into_partition(site, root, lease, cursor);
-        site.space.watch_over(&partition);
+        match timeout(PATIENCE, first_root).await.ok_or(Error::TimedOut("its seats to take a new root"))? {
+            Err(Error::InDoubt) => Err(Error::Deposed),
+            outcome => outcome,
+        }?;
+        site.space.watch_over(&partition, is_takeover);
         Ok(partition)
     }
 
-    pub fn into_partition(
-        self,
-        site: &Rc<Site>,
+    /// S6: what was loaded counts only if it came from the chosen root's own checkpoint and runs.
+    async fn settle(
+        loaded: Option<Recovery>,
+        segments: &Segments,
+        id: PartitionId,
+        bid: Bid,
         root: Root,
-        lease: Rc<Lease>,
-        cursor: Cursor,
+    ) -> Result<(Checkpoint, Settled), Error> {
+        let loaded =
+            loaded.filter(|loaded| loaded.root.has_checkpoint_of(&root) || hooks::sabotaged("S6.checkpoint"));
+        let Recovery { checkpoint, ended, walks, .. } = match loaded {
+            Some(loaded) if loaded.root.run == root.run => loaded,
+            Some(loaded) => {
+                let mut ended = Replay::new(id, root.replay, loaded.checkpoint.manifest.clock);
+                ended.read_ended_runs(segments, &root).await?;
+                Recovery { ended, walks: Vec::new(), ..loaded }
+            }
+            None => Recovery::begin(segments, id, root).await?,
+        };
+        let settled = match root.run.end {
+            Some(_) => Settled { replay: ended, cursor: None, again: Vec::new() },
+            None => settle(segments, id, bid.epoch, &root.run, (&ended, walks)).await?,
+        };
+        Ok((checkpoint, settled))
+    }
+}
+
+impl Partition {
+    pub(crate) fn assemble(
+        site: &Rc<Site>,
+        id: PartitionId,
+        choice: (Bid, Root, Vec<Held>),
+        checkpoint: Checkpoint,
+        replay: &Replay,
+        log: Log,
     ) -> Rc<Partition> {
-        let Recovery { id, checkpoint, replay, .. } = self;
         let index = Index {
             tail: Tail::default(),
-            inherited: replay.committed().into(),
+            inherited: Inherited::new(replay.committed()).into(),
             checkpoint: checkpoint.into(),
             shortcuts: Shortcuts::new(),
         };
         Rc::new(Partition {
             id,
             site: site.clone(),
-            lease,
-            root: Cell::new(root),
-            log: replay.into_log(cursor).into(),
+            authority: Authority::new(
+                site.segments.clone(),
+                site.leases.clone(),
+                id,
+                choice,
+                replay.position,
+            ),
+            log: log.into(),
             index: index.into(),
             cleaner: Default::default(),
-            deposed: Cell::new(false),
         })
     }
 }

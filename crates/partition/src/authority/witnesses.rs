@@ -1,45 +1,47 @@
-//! S15 at a change of owners: the next owner must not take an old copy of a memory node for the present one.
+//! S15 at a change of owners, in a pool of one copy: the next owner must not take an old disk for the present one.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tenure_host::hooks;
+use tenure_host::{hooks, timeout};
 use tenure_pool::MemberId;
 
 use crate::{Error, Partition};
 
+const PATIENCE: Duration = Duration::from_secs(1);
+
 impl Partition {
-    /// S15: a log that a rollback has cut short is still valid, so the next owner must be told how much
-    /// history to expect of the members that hold it.
+    /// A log that a rollback has cut short is still valid, so the next owner must be told how much history to expect
+    /// of the members that hold it.
     pub(super) async fn testify(&self) -> Result<(), Error> {
-        let (pool, home) = (&self.segments().pool, self.segments().pool.home(self.id));
+        let (pool, Some(home)) = (&self.segments().pool, self.only_seat()) else { return Ok(()) };
         let mut away: BTreeSet<_> =
-            self.log.borrow().chain.segments().map(|segment| segment.member).collect();
+            self.log.borrow().chain.segments().flat_map(|segment| segment.members()).collect();
         away.retain(|&member| member != home && !hooks::sabotaged("S15.giver"));
         try_join_all(away.into_iter().map(|member| pool.leave_note(home, member))).await?;
         Ok(())
     }
 
-    /// S15: an old copy can hide only a later root, or more log. All else fails validation if it is missing.
-    pub(super) async fn heed_witnesses(&self) -> Result<(), Error> {
-        let (pool, last) = (&self.segments().pool, self.log_end_member());
-        let home = pool.home(self.id);
+    /// An old disk can hide only a later root, or more log. All else fails validation if it is missing.
+    pub(super) async fn heed_witnesses(&self, is_takeover: bool) -> Result<(), Error> {
+        let (pool, Some(home)) = (&self.segments().pool, self.only_seat()) else { return Ok(()) };
+        let last = self.log.borrow().end.segment.members().first().copied().unwrap_or(home);
+        if is_takeover && !hooks::sabotaged("S15.keepers") {
+            // An owner that is cut off from an old disk cannot object to it, but can tell the keepers.
+            try_join_all(BTreeSet::from([home, last]).into_iter().map(|member| pool.heed_keepers(member)))
+                .await?;
+        }
         let mut notes = BTreeSet::from([(home, home), (home, last), (last, last)]);
-        notes.retain(|_| !hooks::sabotaged("S15.heir"));
-        try_join_all(notes.into_iter().map(|(holder, member)| pool.heed_note(holder, member))).await?;
+        // A disk that shows the giver's promise holds all that the giver saw there.
+        notes.retain(|_| (is_takeover || last != home) && !hooks::sabotaged("S15.heir"));
+        let heeding = try_join_all(notes.into_iter().map(|(holder, member)| pool.heed_note(holder, member)));
+        timeout(PATIENCE, heeding).await.ok_or(Error::TimedOut("the notes on a memory node"))??;
         Ok(())
     }
 
-    /// S15: an owner that is cut off from an old copy cannot object to it, but can tell the keepers.
-    pub(super) async fn heed_keepers(&self) -> Result<(), Error> {
+    fn only_seat(&self) -> Option<MemberId> {
         let pool = &self.segments().pool;
-        let mut members = BTreeSet::from([pool.home(self.id), self.log_end_member()]);
-        members.retain(|_| !hooks::sabotaged("S15.keepers"));
-        try_join_all(members.into_iter().map(|member| pool.heed_keepers(member))).await?;
-        Ok(())
-    }
-
-    pub(super) fn log_end_member(&self) -> MemberId {
-        self.log.borrow().cursor.segment.member
+        pool.needs_witnesses().then(|| pool.seats(self.id)[0])
     }
 }

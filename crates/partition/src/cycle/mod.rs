@@ -4,12 +4,11 @@
 //! 2. [`victims`]: choose mostly dead segments, judged by that state.
 //! 3. [`survivors`]: copy their live records out.
 //! 4. [`packing`]: encode the new pages and manifest.
-//! 5. [`publish`]: write survivors, pages and manifest; commit them by CAS on the root; free what is left.
+//! 5. [`publish`]: write survivors, pages and manifest; commit them by a new root; free what is left.
 //!
 //! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7).
 
 mod allowance;
-mod losses;
 mod packing;
 mod publish;
 mod resolve;
@@ -24,7 +23,6 @@ use rustc_hash::FxHashMap;
 use tenure_host::{Instant, now};
 
 use self::allowance::Allowance;
-pub(crate) use self::losses::Losses;
 pub use self::urgency::Urgency;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
@@ -37,7 +35,7 @@ use crate::{Error, Partition};
 /// What one cycle leaves for the next.
 pub(crate) struct Cleaner {
     /// Segments with room left. Survivors and pages are kept apart, because pages die with their checkpoint.
-    /// Survivors have one on each memory node that holds any: a segment that was left part empty would be
+    /// Survivors have one on each pair that holds any: a segment that was left part empty would be
     /// the next victim, and cycles would copy a few records on one node after another for ever.
     survivors: Vec<Cursor>,
     pages: Option<Cursor>,
@@ -105,18 +103,10 @@ struct Snapshot {
 impl Partition {
     /// Runs one cycle. It must not be dropped before it ends.
     pub async fn cycle(&self) -> Result<(), Error> {
-        self.cycle_after_loss(None).await
-    }
-
-    /// After `losses`, only the values that can be read whole are kept.
-    pub(crate) async fn cycle_after_loss(&self, losses: Option<&Losses>) -> Result<(), Error> {
         let outcome = async {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
             self.cleaner.borrow_mut().met_unreadable |= draft.unreadable;
-            if let Some(losses) = losses {
-                self.drop_losses(&mut draft, losses).await?;
-            }
             let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
             self.publish_checkpoint(&snapshot, draft, survivors).await
         };
@@ -129,12 +119,15 @@ impl Partition {
     /// The exact number of keys, counting those that have expired but are not yet deleted.
     pub async fn key_count(&self) -> Result<u64, Error> {
         self.despite_cleaning(async || {
-            let (snapshot, stamp) = (self.snapshot(), self.root.get().stamp);
+            let snapshot = self.snapshot();
             if snapshot.records == 0 {
                 return Ok(snapshot.checkpoint.manifest.keys);
             }
             match self.resolve(&snapshot).await? {
-                draft if draft.unreadable && stamp != self.root.get().stamp => {
+                draft
+                    if draft.unreadable
+                        && !Rc::ptr_eq(&snapshot.checkpoint, &self.index.borrow().checkpoint) =>
+                {
                     Err(Error::damaged(self.id, "a record moved"))
                 }
                 draft => Ok(draft.keys),
@@ -150,7 +143,7 @@ impl Partition {
             inherited: index.inherited.clone(),
             checkpoint: index.checkpoint.clone(),
             chain: log.chain.clone(),
-            end: log.end(),
+            end: log.end,
             records: log.records,
         }
     }

@@ -44,7 +44,11 @@ impl Partition {
         let old = &snapshot.checkpoint;
         // An index that straddles two segments would hold both.
         let expected = (old.page_bytes() + 3 * old.directory_bytes()) * 17 / 16;
-        let open = self.cleaner.borrow().pages.filter(|open| open.offset + expected % size < size);
+        let open = self
+            .cleaner
+            .borrow()
+            .pages
+            .filter(|&open| open.offset + expected % size < size && self.may_go_on_at(open));
         let mut packed = Packed {
             spool: Spool::new(size, open),
             pages: Vec::with_capacity(draft.entries.len() / 128 + 1),

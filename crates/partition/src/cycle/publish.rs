@@ -1,24 +1,21 @@
 //! Writing a checkpoint, committing it, and freeing what it no longer needs.
 
 use std::rc::Rc;
-use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_host::{hooks, now};
-use tenure_pool::{Lane, MemberId};
+use tenure_host::hooks;
+use tenure_pool::{Health, Lane, MemberId, Members};
 
 use super::Snapshot;
 use super::resolve::Draft;
 use super::survivors::Survivors;
 use crate::format::manifest::Holding;
-use crate::format::place::{Location, Pointer, Segment};
-use crate::format::root::Root;
+use crate::format::place::{Pointer, Segment};
 use crate::index::Checkpoint;
-use crate::segments::{Cursor, Piece};
+use crate::segments::{Cursor, Piece, Written};
 use crate::space::Claimed;
 use crate::{Error, Partition};
-
-const LEASE_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Snapshot {
     /// S8: the segments of the old checkpoint and log that are not `needed`. The new replay point's always is.
@@ -48,7 +45,7 @@ impl Partition {
 
         let kept = draft.table.iter().filter(|holding| is_live(holding)).map(|holding| holding.segment);
         let dead = snapshot.unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
-        let claimed = self.claim_for_cycle(&survivors, packed.spool.new_segments(), &dead).await?;
+        let mut claimed = self.claim_for_cycle(&survivors, packed.spool.new_segments(), &dead).await?;
 
         let (for_survivors, for_pages) = claimed.split_at(survivors.spool.new_segments());
         let survivor_runs = survivors.spool.destinations(for_survivors.iter().map(Claimed::cursor));
@@ -65,13 +62,19 @@ impl Partition {
         let pages_end = packed.spool.finish(self.id, self.epoch(), &page_runs, &mut pieces);
         // Whatever happens next, the old cursors are of no more use.
         self.cleaner.borrow_mut().pages = None;
-        self.cleaner.borrow_mut().survivors.retain(|open| Some(open.segment.member) != survivors.member);
+        let is_used = |open: &Cursor| survivors.pair.as_ref().is_some_and(|pair| open.segment.is_on(pair));
+        self.cleaner.borrow_mut().survivors.retain(|open| !is_used(open));
         self.write_pieces(pieces).await?;
         if hooks::sabotaged("S8.early") {
             self.site.space.free(dead.clone(), self.epoch());
         }
         let written = claimed.len();
-        self.commit(snapshot, first_part, claimed).await?;
+        // S3: until this root counts, both checkpoints are kept.
+        claimed.iter_mut().for_each(Claimed::keep);
+        let rank = self.authority.amend(|root| (root.manifest, root.replay) = (first_part, snapshot.end));
+        if !hooks::sabotaged("C11.sent") {
+            self.authority.counted(rank).await?;
+        }
 
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_segments, packed.page_bytes);
         let dead = snapshot.unneeded(checkpoint.segments().collect());
@@ -84,43 +87,45 @@ impl Partition {
             logged = snapshot.records,
             survivors = survivors.moved.len(),
             freed = dead.len(),
-            free_share = self.site.space.free_share(self.segments().pool.home(self.id)),
+            free_share = self.site.space.least_free_share(&self.usual_members()),
             "committed a checkpoint"
         );
         // S8: only now is the checkpoint that does without them committed.
         if dead.len() > written {
             self.site.space.note_gain(dead.len() - written);
         }
+        if let Some(bad_copies) = self.segments().bad_copies.borrow_mut().get_mut(&self.id) {
+            dead.iter().for_each(|segment| _ = bad_copies.remove(segment));
+        }
         self.site.space.free(dead, self.epoch());
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
     }
 
-    /// S7: the root may name these only once this has returned, and so all are acknowledged.
+    /// S7 and C10: a root may name these only once this has returned, and so both copies have them all.
     async fn write_pieces(&self, pieces: Vec<Piece>) -> Result<(), Error> {
-        let (segments, members) = (self.segments(), pieces.iter().map(|piece| piece.at.segment.member));
-        let links = segments.clear_to_send(members, Lane::Bulk, &self.lease, now() + LEASE_PATIENCE).await?;
-        if hooks::sabotaged("S7.order") {
-            pieces.iter().zip(&links).for_each(|(piece, link)| drop(segments.send(self.id, piece, link)));
-            return Ok(());
-        }
-        segments.write(self.id, &pieces, &links, Lane::Bulk, &self.lease).await
+        let segments = self.segments();
+        let write = async |piece: &Piece| {
+            let mut links = segments.links(piece.at, Lane::Bulk).await?;
+            links.truncate(if hooks::sabotaged("C10.one") { 1 } else { 2 });
+            let writing = segments.write(self.id, std::slice::from_ref(piece), &links);
+            if hooks::sabotaged("S7.order") {
+                return Ok(());
+            }
+            match writing.await {
+                Written::Saved => Ok(()),
+                Written::Unanswered(error) => Err(error.into()),
+                Written::Refused | Written::Disputed => Err(Error::Deposed),
+            }
+        };
+        try_join_all(pieces.iter().map(write)).await.map(drop)
     }
 
-    /// Points the root at `manifest`. S3: unless its CAS was never sent, both checkpoints are kept.
-    async fn commit(
-        &self,
-        snapshot: &Snapshot,
-        manifest: Option<Location>,
-        claimed: Vec<Claimed>,
-    ) -> Result<(), Error> {
-        let root = Root { stamp: tenure_host::random(), manifest, replay: snapshot.end, ..self.root.get() };
-        let written = claimed.into_iter().map(|claimed| claimed.keep().segment).collect();
-        let outcome = self.swap_root(root).await;
-        if let Err(Error::Pool(_)) = outcome {
-            self.site.space.free(written, self.epoch());
-        }
-        outcome
+    /// Whether more pages may be written in a segment that an earlier cycle left room in.
+    pub(super) fn may_go_on_at(&self, open: Cursor) -> bool {
+        !self.segments().has_restarted(open)
+            && self.segments().bad_copy(self.id, open.segment).is_none()
+            && open.segment.members().into_iter().all(|member| self.site.space.is_fit(member))
     }
 
     /// Segments for the survivors, then for the pages.
@@ -131,27 +136,36 @@ impl Partition {
         dead: &[Segment],
     ) -> Result<Vec<Claimed>, Error> {
         let (space, claimant) = (&self.site.space, self.claimant());
-        let dead_on = |member: MemberId| dead.iter().filter(|segment| segment.member == member).count();
-        let home = self.segments().pool.home(self.id);
-        let fullest =
-            dead.iter().map(|segment| segment.member).max_by_key(|&member| (dead_on(member), member == home));
-        let member = survivors.member.or(fullest).unwrap_or(home);
-        let for_survivors = survivors.spool.new_segments();
-        let (mut claimed, pages) = futures_util::future::join(
-            space.claim_on(member, claimant, for_survivors),
-            space.claim_anywhere(claimant, for_pages),
-        )
-        .await;
-        let missing = for_survivors + for_pages - claimed.len() - pages.len();
-        if missing > 0 {
-            // S10: only a cycle that will give back what it takes may have the last bundle.
-            let leave = if dead_on(member) >= missing { 0 } else { space.bundle(member) };
-            let reserved = space.claim_reserved(member, claimant, missing, leave).await;
-            claimed.extend(reserved.filter(|_| !hooks::sabotaged("S10")).ok_or(Error::Full)?);
-            hooks::probe("cycle: it drew on the reserve");
+        let pages = space.claim_anywhere(claimant, for_pages).await;
+        let missing = survivors.spool.new_segments() + for_pages - pages.len();
+        if missing == 0 {
+            return Ok(pages);
         }
-        claimed.extend(pages);
-        Ok(claimed)
+        let (dead_on, usual) =
+            (|member| dead.iter().filter_map(|dead| dead.copy_on(member)).count(), self.usual_members());
+        let gain = |pair: &Members| (pair.iter().map(|&member| dead_on(member)).min(), *pair == usual);
+        let best_paid = || {
+            let pair =
+                dead.iter().map(|dead| dead.members()).max_by_key(gain).filter(|pair| !pair.is_empty());
+            space.pair_for_survivors(self.id, pair.as_ref().unwrap_or(&usual))
+        };
+        let pair =
+            survivors.pair.clone().or_else(best_paid).ok_or(Error::TimedOut("memory nodes to write to"))?;
+        // S10: only a cycle that will give back what it takes may have the last bundle.
+        let leave = |member: MemberId, taken| match dead_on(member) >= taken {
+            _ if hooks::sabotaged("S10") => usize::MAX,
+            true => 0,
+            false => space.bundle(member),
+        };
+        match space.claim_with_reserve(&pair, claimant, missing, leave).await {
+            Some(claimed) => Ok(claimed.into_iter().chain(pages).collect()),
+            None => {
+                Err(match pair.iter().find(|&&member| self.segments().pool.health(member) != Health::Sound) {
+                    Some(&member) => self.segments().pool.why_unsound(member).into(),
+                    None => Error::Full,
+                })
+            }
+        }
     }
 
     fn keep_open(&self, survivors: Option<Cursor>, pages: Option<Cursor>, dead: &[Segment]) {

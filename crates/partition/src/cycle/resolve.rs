@@ -84,7 +84,7 @@ impl Partition {
         for groups in groups.chunks(HEADS_AT_ONCE) {
             let unclear = groups.iter().filter(|group| !group.is_plain());
             let locations: Vec<_> = unclear.flat_map(|group| merge.locations(group)).collect();
-            let heads = self.segments().read_heads(&locations).await?;
+            let heads = self.segments().read_heads(self.id, &locations).await?;
             let mut heads = locations.iter().zip(&heads);
             for group in groups {
                 merge.add(group, &mut heads);

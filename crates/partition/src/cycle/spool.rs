@@ -6,7 +6,7 @@ use tenure_pool::PartitionId;
 
 use crate::format::header::HEADER_BYTES;
 use crate::format::place::Place;
-use crate::format::record::{self, MARKER_BYTES};
+use crate::format::record::{self, MARKER_BYTES, Marker};
 use crate::segments::{Cursor, Piece};
 
 /// What goes into one segment.
@@ -82,7 +82,7 @@ impl Spool {
                 let place = Place::new(partition, at.segment, at.offset + start);
                 record::relocate(&mut run.bytes[start..], Place::NOWHERE, place);
             }
-            end = Some(at.advance(partition, epoch, &mut run.bytes));
+            end = Some(at.advance(partition, Marker::fresh(epoch, 0), &mut run.bytes));
             pieces.push(Piece { at, bytes: run.bytes.freeze() });
         }
         end

@@ -1,7 +1,7 @@
-//! Copying the live records out of victims. They stay on their memory node.
+//! Copying the live records out of victims. They stay on their own pair of memory nodes if that is whole.
 
 use tenure_host::hooks;
-use tenure_pool::{Lane, MemberId};
+use tenure_pool::{Lane, Members};
 
 use super::Snapshot;
 use super::resolve::Draft;
@@ -9,6 +9,7 @@ use super::spool::Spool;
 use crate::format::manifest::Holding;
 use crate::format::place::{Place, Pointer, Segment};
 use crate::format::record::{self, Record};
+use crate::segments::Cursor;
 use crate::{Error, Partition};
 
 // Bound the buffers on both sides, and the time for which one read holds up requests.
@@ -17,8 +18,8 @@ const RECORDS_AT_ONCE_BYTES: usize = 192 << 10;
 
 pub(super) struct Survivors {
     pub spool: Spool,
-    /// Where the victims are. `None` if there were none.
-    pub member: Option<MemberId>,
+    /// Where they go. `None` if there were no victims.
+    pub pair: Option<Members>,
     /// The draft's row for each run of the spool. The rows of unclaimed segments name no segment yet.
     pub slots: Vec<u32>,
     pub moved: Vec<(Pointer, Pointer)>,
@@ -34,17 +35,20 @@ impl Partition {
         // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
         let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
-        let victims = self.choose_victims(table, clock, replay_segment, snapshot.chain.links.len() - 1);
+        let mut victims = self.choose_victims(table, clock, replay_segment, snapshot.chain.links.len() - 1);
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
         self.cleaner.borrow_mut().allowance = victims.allowance;
         if !victims.slots.is_empty() {
             self.site.space.note_gain(0);
         }
-        let member = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.member);
-        let open =
-            self.cleaner.borrow().survivors.iter().copied().find(|open| Some(open.segment.member) == member);
+        let source = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.members());
+        let pair = source.and_then(|source| self.site.space.pair_for_survivors(self.id, &source));
+        victims.slots.retain(|_| pair.is_some());
+        self.cleaner.borrow_mut().survivors.retain(|&open| !self.segments().has_restarted(open));
+        let is_on_pair = |open: &Cursor| pair.as_ref().is_some_and(|pair| open.segment.is_on(pair));
+        let open = self.cleaner.borrow().survivors.iter().copied().find(is_on_pair);
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);
-        let mut survivors = Survivors { spool, member, slots: Vec::new(), moved: Vec::new() };
+        let mut survivors = Survivors { spool, pair, slots: Vec::new(), moved: Vec::new() };
 
         // Oldest victims first, so that records of one age stay together.
         let mut rank = vec![None; draft.table.len()];
@@ -86,13 +90,17 @@ impl Partition {
     ) -> Result<(), Error> {
         let locations: Vec<_> =
             positions.iter().map(|&position| draft.locate(draft.entries[position].pointer)).collect();
-        let (records, _) = self.segments().read_many(&locations, Lane::Bulk).await?;
+        let (records, _) = self.segments().read_many(self.id, &locations, Lane::Bulk).await?;
         for ((&position, location), bytes) in positions.iter().zip(locations).zip(records) {
             let place = location.place(self.id);
             match Record::decode_indexed(&bytes, place).and_then(|record| Some((record, record.bytes()?))) {
                 Some((record, bytes)) => {
                     survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
-                    self.segments().counters.survivor_bytes.update(|total| total + bytes.len() as u64);
+                    let (counters, length) = (&self.segments().counters, bytes.len() as u64);
+                    counters.survivor_bytes.update(|total| total + length);
+                    if survivors.pair.as_ref().is_some_and(|pair| !location.segment.is_on(pair)) {
+                        counters.relocated_bytes.update(|total| total + length);
+                    }
                 }
                 // It stays, and keeps its segment, so that reading it goes on giving an error.
                 None => hooks::probe("cycle: a victim's record was unreadable"),
@@ -116,13 +124,12 @@ impl Survivors {
         record::relocate(&mut output[start..], place, Place::NOWHERE);
 
         let from = draft.entries[position].pointer;
-        let (source, written_at) =
-            (draft.table[from.slot as usize].segment, draft.table[from.slot as usize].written_at);
+        let written_at = draft.table[from.slot as usize].written_at;
         if run == self.slots.len() {
             let open = self.spool.open().filter(|_| run == 0).map(|open| open.segment);
             let row =
                 draft.table.iter().position(|holding| Some(holding.segment) == open).unwrap_or_else(|| {
-                    draft.table.push(Holding::empty(Segment { generation: 0, ..source }, written_at));
+                    draft.table.push(Holding::empty(Segment::NONE, written_at));
                     draft.table.len() - 1
                 });
             self.slots.push(row as u32);

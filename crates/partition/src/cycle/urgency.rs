@@ -57,15 +57,16 @@ impl Partition {
         if tail.is_due() || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
-        let home = self.segments().pool.home(self.id);
-        let space = &self.site.space;
-        let may_clean = space.is_tight(home) || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
+        let (space, usual) = (&self.site.space, self.usual_members());
+        let may_clean =
+            space.is_any_tight(&usual) || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
         if let Some(garbage_share) = may_clean.then(|| self.worthwhile_garbage()).flatten() {
             return Urgency(1.0 + garbage_share);
         }
         // Garbage shows only once a checkpoint has judged the log.
-        let unjudged =
-            space.is_starved(home) && self.log.borrow().records > 0 && rested >= PAUSE_AFTER_FAILURE;
+        let unjudged = usual.iter().any(|&member| space.is_starved(member))
+            && self.log.borrow().records > 0
+            && rested >= PAUSE_AFTER_FAILURE;
         if unjudged { Urgency(1.0) } else { tail }
     }
 

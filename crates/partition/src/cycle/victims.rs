@@ -3,8 +3,9 @@
 //! No partition has a quota. Each sets its bar by how full it measures the memory node to be, so all of
 //! them settle at the same bar, and garbage stays where it is dearest to remove.
 
+use smallvec::SmallVec;
 use tenure_host::hooks;
-use tenure_pool::MemberId;
+use tenure_pool::{Health, MemberId, Members};
 
 use super::allowance::Allowance;
 use crate::Partition;
@@ -16,6 +17,8 @@ const RELAXED_FREE_SHARE: f32 = 0.12;
 /// With this share free, any garbage is. It is above the share at which puts are held back, so that they do not
 /// wait for a cleaner that is still passing victims over.
 const DESPERATE_FREE_SHARE: f32 = 0.03;
+/// With less free, victims that have a copy out of reach are cleaned onto another pair.
+const LOW_FREE_SHARE: f32 = 0.05;
 const LEAST_LIVE_BAR: f32 = 0.04;
 const MOST_LIVE_BAR: f32 = 0.93;
 /// A victim this many times better than the bar is no accident of sampling, and needs no allowance.
@@ -25,7 +28,7 @@ const SURVIVOR_SEGMENTS: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Victims {
-    /// All on one memory node.
+    /// All on one pair of memory nodes.
     pub slots: Vec<u32>,
     pub garbage_bytes: usize,
     /// More would have been worth it.
@@ -48,11 +51,12 @@ impl Partition {
         let worthy = self.rank(table, clock, open_log);
         let Some(&(_, best, starved)) = worthy.first() else { return Victims::default() };
 
-        let member = table[best as usize].segment.member;
+        let pair = table[best as usize].segment.members();
         let index_segments = self.index.borrow().checkpoint.page_bytes() / size;
         let mut segments = SURVIVOR_SEGMENTS + 4 * index_segments;
         if starved {
-            segments = self.site.space.bundle(member).saturating_sub(index_segments + 2).clamp(1, segments);
+            let bundle = pair.iter().map(|&member| self.site.space.bundle(member)).min().unwrap_or(0);
+            segments = bundle.saturating_sub(index_segments + 2).clamp(1, segments);
         }
         let mut room = size * segments;
         let allowance = cleaner.allowance.after(log_segments, cleaner.ended_at.elapsed());
@@ -60,12 +64,12 @@ impl Partition {
         for (worth, slot, _) in worthy {
             let holding = &table[slot as usize];
             let garbage = size.saturating_sub(holding.live_bytes as usize);
-            let is_unpaced = worth >= BARGAIN || self.site.space.is_tight(holding.segment.member);
+            let is_unpaced = worth >= BARGAIN || self.site.space.is_any_tight(&holding.segment.members());
             let mut allowance = victims.allowance;
             if !allowance.spend(garbage as f32 / size as f32) && !is_unpaced {
                 continue;
             }
-            match room.checked_sub(holding.live_bytes as usize).filter(|_| holding.segment.member == member) {
+            match room.checked_sub(holding.live_bytes as usize).filter(|_| holding.segment.is_on(&pair)) {
                 Some(left) => {
                     (room, victims.allowance) = (left, allowance);
                     victims.slots.push(slot);
@@ -85,7 +89,7 @@ impl Partition {
     fn rank(&self, table: &[Holding], clock: u32, open_log: Option<Segment>) -> Vec<(f32, u32, bool)> {
         let size = self.segments().geometry.segment_bytes;
         let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
-        let mut bar: Option<(MemberId, f32, bool)> = None;
+        let mut bars = SmallVec::<[(Members, Option<(f32, bool)>); 3]>::new();
         let mut worthy = Vec::new();
         for (holding, slot) in table.iter().zip(0u32..) {
             if cleaner.has_nothing_to_copy(holding)
@@ -94,9 +98,11 @@ impl Partition {
             {
                 continue;
             }
-            let member = holding.segment.member;
-            let (_, bar, starved) =
-                *bar.insert(bar.filter(|bar| bar.0 == member).unwrap_or_else(|| self.bar(member)));
+            let known = bars.iter().position(|(pair, _)| holding.segment.is_on(pair)).unwrap_or_else(|| {
+                bars.push((holding.segment.members(), self.bar(&holding.segment.members())));
+                bars.len() - 1
+            });
+            let Some((bar, starved)) = bars[known].1 else { continue };
             // What has lasted is likely to go on lasting, so old garbage is worth more than young.
             let age = clock.saturating_sub(holding.written_at) as f32 / table.len() as f32;
             let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
@@ -115,12 +121,8 @@ impl Partition {
     /// The share of the victims that is garbage, if cleaning alone would pay for rewriting the index.
     pub(super) fn worthwhile_garbage(&self) -> Option<f32> {
         let (checkpoint, log) = (self.index.borrow().checkpoint.clone(), self.log.borrow());
-        let victims = self.choose_victims(
-            &checkpoint.manifest.table,
-            log.chain.open_slot(),
-            Some(log.cursor.segment),
-            0,
-        );
+        let victims =
+            self.choose_victims(&checkpoint.manifest.table, log.chain.open_slot(), Some(log.end.segment), 0);
         let size = self.segments().geometry.segment_bytes;
         let pays = victims.cut_short || victims.garbage_bytes >= size * 3 / 2 + checkpoint.page_bytes();
         pays.then(|| victims.garbage_bytes as f32 / (victims.slots.len() * size) as f32)
@@ -135,12 +137,21 @@ impl Partition {
         MOST_LIVE_BAR.min(0.99 - usual_record as f32 / geometry.segment_bytes as f32)
     }
 
-    /// The least garbage per live byte that is worth cleaning on this node, and whether it is starved.
-    fn bar(&self, member: MemberId) -> (MemberId, f32, bool) {
-        let (space, starved) = (&self.site.space, self.site.space.is_starved(member));
-        let free = space.free_share(member);
+    /// The least garbage per live byte that is worth cleaning on this pair, and whether it is starved. `None` if its
+    /// victims must wait.
+    fn bar(&self, pair: &[MemberId]) -> Option<(f32, bool)> {
+        let (space, pool) = (&self.site.space, &self.segments().pool);
+        let in_reach: Members =
+            pair.iter().copied().filter(|&member| pool.health(member) != Health::Down).collect();
+        let (free, starved) =
+            (space.least_free_share(&in_reach), in_reach.iter().any(|&member| space.is_starved(member)));
+        // C11: a failure alone copies nothing.
+        if in_reach.len() < pair.len() && free >= LOW_FREE_SHARE && !starved && !hooks::sabotaged("C11.waits")
+        {
+            return None;
+        }
         let live = ((RELAXED_FREE_SHARE - free) / (RELAXED_FREE_SHARE - DESPERATE_FREE_SHARE))
             .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
-        (member, (1.0 - live) / live, starved)
+        Some(((1.0 - live) / live, starved))
     }
 }

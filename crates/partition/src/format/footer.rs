@@ -94,10 +94,10 @@ impl<'a> Footer<'a> {
 
     pub fn decode(bytes: &'a [u8], place: Place) -> Option<Footer<'a>> {
         let (link, listings) = Record::decode_as(Kind::Footer, bytes, place)?;
-        let link = StoredLink::ref_from_bytes(link).ok()?;
+        let (next, earliest_deadline_ms) = U64::read_from_suffix(link).ok()?;
         Some(Footer {
-            next: link.next.into(),
-            earliest_deadline_ms: link.earliest_deadline_ms.get(),
+            next: StoredSegment::read(next)?,
+            earliest_deadline_ms: earliest_deadline_ms.get(),
             listings: <[Listing]>::ref_from_bytes(listings).ok()?,
         })
     }

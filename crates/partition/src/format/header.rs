@@ -22,6 +22,8 @@ pub enum State {
     Condemned {
         boot: u128,
     },
+    /// A page of the member's table of seats, for good.
+    Seats,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +49,7 @@ impl Header {
         Header { stamp: tenure_host::random(), state }
     }
 
-    /// A fresh stamp for a use of the segment that goes on.
+    /// A fresh stamp for a use of the segment whose generation has been chosen.
     pub fn of_generation(generation: u64, state: State) -> Header {
         Header { stamp: tenure_host::random() << 64 | u128::from(generation), state }
     }
@@ -65,6 +67,7 @@ impl Header {
                 (stored.state, stored.partition, stored.epoch) = (3, partition.into(), epoch.into());
             }
             State::Condemned { boot } => (stored.state, stored.boot) = (4, boot.into()),
+            State::Seats => stored.state = 5,
         }
         sign(stored.as_mut_bytes(), salt(member, index));
         zerocopy::transmute!(stored)
@@ -77,6 +80,7 @@ impl Header {
             (VERSION, 2) => State::Reserved,
             (VERSION, 3) => State::Claimed { partition: stored.partition.get(), epoch: stored.epoch.get() },
             (VERSION, 4) => State::Condemned { boot: stored.boot.get() },
+            (VERSION, 5) => State::Seats,
             _ => return None,
         };
         Some(Header { stamp: stored.stamp.get(), state })

@@ -53,10 +53,10 @@ struct StoredCounts {
     holdings: U32,
 }
 
+/// It follows its segment.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct StoredHolding {
-    segment: StoredSegment,
     live_bytes: U32,
     written_at: U32,
     review_at_ms: U64,
@@ -73,7 +73,8 @@ struct StoredPage {
 
 impl Manifest {
     pub fn length(holdings: usize, pages: usize) -> usize {
-        size_of::<StoredCounts>() + holdings * size_of::<StoredHolding>() + pages * size_of::<StoredPage>()
+        let row = size_of::<StoredSegment>() + size_of::<StoredHolding>();
+        size_of::<StoredCounts>() + holdings * row + pages * size_of::<StoredPage>()
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -81,8 +82,8 @@ impl Manifest {
         let holdings = (self.table.len() as u32).into();
         bytes.extend(StoredCounts { keys: self.keys.into(), clock: self.clock.into(), holdings }.as_bytes());
         for holding in &self.table {
+            bytes.extend(StoredSegment::from(holding.segment).as_bytes());
             let stored = StoredHolding {
-                segment: holding.segment.into(),
                 live_bytes: holding.live_bytes.into(),
                 written_at: holding.written_at.into(),
                 review_at_ms: holding.review_at_ms.get().into(),
@@ -97,17 +98,22 @@ impl Manifest {
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Manifest> {
+    /// Its rows name their segments in as many bytes as the links between its parts do.
+    pub fn decode(bytes: &[u8], segment_bytes: usize) -> Option<Manifest> {
         let (counts, rest) = StoredCounts::ref_from_prefix(bytes).ok()?;
-        let (table, rest) =
-            <[StoredHolding]>::ref_from_prefix_with_elems(rest, counts.holdings.get() as usize).ok()?;
+        let row_bytes = segment_bytes + size_of::<StoredHolding>();
+        let (table, rest) = rest.split_at_checked(counts.holdings.get() as usize * row_bytes)?;
         let pages = <[StoredPage]>::ref_from_bytes(rest).ok()?;
-        let holding = |stored: &StoredHolding| Holding {
-            segment: stored.segment.into(),
-            live_bytes: stored.live_bytes.get(),
-            written_at: stored.written_at.get(),
-            review_at_ms: stored.review_at_ms.get().into(),
+        let holding = |row| {
+            let (segment, stored) = StoredHolding::ref_from_suffix(row).ok()?;
+            Some(Holding {
+                segment: StoredSegment::read(segment)?,
+                live_bytes: stored.live_bytes.get(),
+                written_at: stored.written_at.get(),
+                review_at_ms: stored.review_at_ms.get().into(),
+            })
         };
+        let table = table.chunks(row_bytes).map(holding).collect::<Option<_>>()?;
         let page = |stored: &StoredPage| PageRef {
             first_hash: stored.first_hash.get(),
             slot: stored.slot.get(),
@@ -117,7 +123,7 @@ impl Manifest {
         pages.iter().all(|page| page.slot < counts.holdings).then(|| Manifest {
             keys: counts.keys.get(),
             clock: counts.clock.get(),
-            table: table.iter().map(holding).collect(),
+            table,
             pages: pages.iter().map(page).collect(),
         })
     }

@@ -3,15 +3,17 @@
 pub mod footer;
 pub mod header;
 pub mod manifest;
+pub mod opening;
 pub mod page;
 pub mod place;
 pub mod record;
 pub mod reserve;
 pub mod root;
+pub mod seat;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Covers every structure that a root, a segment header or a reserve list leads to.
+/// Of segment headers and reserve lists.
 pub const VERSION: u8 = 1;
 
 const CHECK_BYTES: usize = 8;

@@ -3,23 +3,60 @@
 use std::fmt;
 
 use tenure_host::hooks;
-use tenure_pool::{MemberId, PartitionId};
+use tenure_pool::{MemberId, Members, PartitionId};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 /// Records start and end on multiples of this.
 pub const UNIT: usize = 16;
 
-/// One use of a segment, from its claim until it is freed.
+pub const NO_MEMBER: MemberId = MemberId(u16::MAX);
+
+/// Where one copy of a segment lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Segment {
+pub struct SegmentCopy {
     pub member: MemberId,
     pub index: u32,
-    /// The low half of the claim's stamp.
+}
+
+const NO_COPY: SegmentCopy = SegmentCopy { member: NO_MEMBER, index: 0 };
+
+/// One use of a segment, from its claim until it is freed. Its copies have the same generation and the same records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Segment {
+    copies: [SegmentCopy; 2],
+    /// The low half of the claims' stamps.
     pub generation: u64,
 }
 
 impl Segment {
+    /// Holds nothing, and is nowhere. A log starts with it.
+    pub const NONE: Segment = Segment { copies: [NO_COPY; 2], generation: 0 };
+
+    pub fn new(generation: u64, copies: impl IntoIterator<Item = SegmentCopy>) -> Segment {
+        let mut copies = copies.into_iter();
+        Segment { copies: std::array::from_fn(|_| copies.next().unwrap_or(NO_COPY)), generation }
+    }
+
+    #[inline]
+    pub fn copies(&self) -> &[SegmentCopy] {
+        &self.copies[..self.copies.iter().filter(|copy| copy.member != NO_MEMBER).count()]
+    }
+
+    #[inline]
+    pub fn members(self) -> Members {
+        self.copies().iter().map(|copy| copy.member).collect()
+    }
+
+    pub fn copy_on(self, member: MemberId) -> Option<SegmentCopy> {
+        self.copies.into_iter().find(|copy| copy.member == member)
+    }
+
+    /// Whether its copies are on exactly these, in either order.
+    pub fn is_on(self, members: &[MemberId]) -> bool {
+        self.copies().len() == members.len() && members.iter().all(|&member| self.copy_on(member).is_some())
+    }
+
     pub fn at(self, offset: usize, length: usize) -> Location {
         Location { segment: self, offset: offset as u32, length: length as u32 }
     }
@@ -34,6 +71,10 @@ pub struct Location {
 }
 
 impl Location {
+    pub fn prefix(self, length: u32) -> Location {
+        Location { length: self.length.min(length), ..self }
+    }
+
     pub fn place(self, partition: PartitionId) -> Place {
         Place::new(partition, self.segment, self.offset as usize)
     }
@@ -41,8 +82,11 @@ impl Location {
 
 impl fmt::Display for Location {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Segment { member, index, .. } = self.segment;
-        write!(formatter, "offset {} of segment {index} on memory node {}", self.offset, member.0)
+        write!(formatter, "offset {}", self.offset)?;
+        for (SegmentCopy { member, index }, joint) in self.segment.copies().iter().zip(["of", "and of"]) {
+            write!(formatter, " {joint} segment {index} on memory node {member}")?;
+        }
+        Ok(())
     }
 }
 
@@ -108,23 +152,45 @@ impl Pointer {
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-pub struct StoredSegment {
+pub struct StoredCopy {
     member: U16,
     index: U32,
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct StoredSegment {
+    first: StoredCopy,
     generation: U64,
+    second: StoredCopy,
+}
+
+impl StoredSegment {
+    /// Footers and manifests from before a migration end after the generation.
+    pub const SHORT_BYTES: usize = size_of::<StoredSegment>() - size_of::<StoredCopy>();
+
+    /// Of either length.
+    pub fn read(bytes: &[u8]) -> Option<Segment> {
+        let mut stored = StoredSegment::from(Segment::NONE);
+        let is_whole = [StoredSegment::SHORT_BYTES, size_of::<StoredSegment>()].contains(&bytes.len());
+        stored.as_mut_bytes().get_mut(..bytes.len()).filter(|_| is_whole)?.copy_from_slice(bytes);
+        Some(stored.into())
+    }
 }
 
 impl From<Segment> for StoredSegment {
     fn from(segment: Segment) -> Self {
-        let Segment { member, index, generation } = segment;
-        StoredSegment { member: member.0.into(), index: index.into(), generation: generation.into() }
+        let [first, second] =
+            segment.copies.map(|copy| StoredCopy { member: copy.member.0.into(), index: copy.index.into() });
+        StoredSegment { first, generation: segment.generation.into(), second }
     }
 }
 
 impl From<StoredSegment> for Segment {
-    fn from(stored: StoredSegment) -> Self {
-        let StoredSegment { member, index, generation } = stored;
-        Segment { member: MemberId(member.get()), index: index.get(), generation: generation.get() }
+    fn from(StoredSegment { first, generation, second }: StoredSegment) -> Self {
+        let copy =
+            |copy: StoredCopy| SegmentCopy { member: MemberId(copy.member.get()), index: copy.index.get() };
+        Segment { copies: [first, second].map(copy), generation: generation.get() }
     }
 }
 
@@ -144,6 +210,15 @@ impl StoredLocation {
             offset: location.offset.into(),
             length: location.length.into(),
         })
+    }
+
+    /// With a segment of either length, which is returned too.
+    pub fn read(bytes: &[u8]) -> Option<(StoredLocation, usize)> {
+        let (segment, [offset, length]) = <[U32; 2]>::read_from_suffix(bytes).ok()?;
+        Some((
+            StoredLocation { segment: StoredSegment::read(segment)?.into(), offset, length },
+            segment.len(),
+        ))
     }
 
     pub fn get(self) -> Option<Location> {

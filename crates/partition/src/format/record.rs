@@ -36,10 +36,11 @@ pub enum Kind {
     Footer,
     Page,
     Manifest,
+    Opening,
 }
 
-const KINDS: [Kind; 6] =
-    [Kind::Value, Kind::Tombstone, Kind::Marker, Kind::Footer, Kind::Page, Kind::Manifest];
+const KINDS: [Kind; 7] =
+    [Kind::Value, Kind::Tombstone, Kind::Marker, Kind::Footer, Kind::Page, Kind::Manifest, Kind::Opening];
 
 /// Which part of a value a record holds, when the value takes several. Each repeats the key, so the index
 /// and the cleaner treat fragments like any other record.
@@ -196,7 +197,11 @@ impl<'a> Record<'a> {
 
     pub fn as_marker(&self) -> Option<Marker> {
         let stamp = self.head.key.try_into().ok().filter(|_| self.head.kind == Kind::Marker)?;
-        Some(Marker { epoch: self.value_check, stamp: u128::from_le_bytes(stamp) })
+        Some(Marker {
+            epoch: self.value_check,
+            stamp: u128::from_le_bytes(stamp),
+            unsaved_batches: self.head.value_kind,
+        })
     }
 }
 
@@ -234,11 +239,24 @@ pub fn relocate(record: &mut [u8], from: Place, to: Place) {
 pub struct Marker {
     pub epoch: u32,
     pub stamp: u128,
+    /// C6: how many of the batches just before it were not known to be on both copies when it was sent. It stands
+    /// where a value's data type would.
+    pub unsaved_batches: u8,
 }
 
 impl Marker {
+    pub fn fresh(epoch: u32, unsaved_batches: u8) -> Marker {
+        Marker { epoch, stamp: tenure_host::random(), unsaved_batches }
+    }
+
     pub fn encode(self, place: Place, output: &mut BytesMut) {
-        Head::new(Kind::Marker, &self.stamp.to_le_bytes()).encode_with(&[], self.epoch, place, output);
+        let stamp = self.stamp.to_le_bytes();
+        Head { value_kind: self.unsaved_batches, ..Head::new(Kind::Marker, &stamp) }.encode_with(
+            &[],
+            self.epoch,
+            place,
+            output,
+        );
     }
 }
 

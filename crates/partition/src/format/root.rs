@@ -1,149 +1,199 @@
-//! A partition's root, and beside it the word where a would-be owner offers to receive it.
+//! A partition's root: all that a new owner needs to find its data. Its seats keep it.
 
-use tenure_pool::{LeaseId, PartitionId};
-use zerocopy::little_endian::{U32, U64, U128};
+use tenure_pool::{MemberId, Members};
+use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::place::{Location, Segment, StoredLocation, StoredSegment};
-use super::{VERSION, is_signed, sign};
+use super::header::HEADER_BYTES;
+use super::place::{Location, NO_MEMBER, Segment, StoredLocation, StoredSegment};
 
-pub const ROOT_BYTES: usize = size_of::<StoredRoot>();
-pub const OFFER_AT: usize = 128;
-pub const OFFER_BYTES: usize = size_of::<StoredOffer>();
-const _: () = assert!(ROOT_BYTES <= OFFER_AT && OFFER_AT + OFFER_BYTES <= tenure_pool::ROOT_BYTES as usize);
-
-/// Who owns a partition. Every change of owner raises the epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Claim {
+/// Orders roots: the epoch that wrote one, and its number among that epoch's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
     pub epoch: u32,
-    pub owner: Option<LeaseId>,
+    pub sequence: u32,
 }
 
-impl Claim {
-    pub(crate) const NONE: Claim = Claim { epoch: 0, owner: None };
+/// C13: a member's new disk is another seat than its old one was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeatName {
+    pub member: MemberId,
+    pub incarnation: u32,
+}
+
+const NO_SEAT: SeatName = SeatName { member: NO_MEMBER, incarnation: 0 };
+
+/// One or three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeatNames([SeatName; 3]);
+
+impl SeatNames {
+    pub fn iter(self) -> impl Iterator<Item = SeatName> + Clone {
+        self.0.into_iter().filter(|&name| name != NO_SEAT)
+    }
+
+    pub fn contains(self, name: SeatName) -> bool {
+        self.0.contains(&name)
+    }
+
+    pub fn members(self) -> Members {
+        self.iter().map(|name| name.member).collect()
+    }
+}
+
+impl FromIterator<SeatName> for SeatNames {
+    fn from_iter<Names: IntoIterator<Item = SeatName>>(names: Names) -> SeatNames {
+        let mut names = names.into_iter();
+        SeatNames(std::array::from_fn(|_| names.next().unwrap_or(NO_SEAT)))
+    }
 }
 
 /// A boundary between two batches of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogPosition {
+    /// The generation of its run's first segment.
+    pub run: u64,
     pub segment: Segment,
     pub offset: u32,
 }
 
+impl LogPosition {
+    /// Of a log that has never had a run.
+    pub const NOWHERE: LogPosition =
+        LogPosition { run: 0, segment: Segment::NONE, offset: HEADER_BYTES as u32 };
+}
+
+/// The boot of each copy's memory node, in the order of a segment's copies.
+pub type Boots = [u128; 2];
+
+/// A stretch of the log that lies on one pair of memory nodes, in one boot of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub start: Segment,
+    pub boots: Boots,
+    /// `None` while it is open, and so ends at its marker.
+    pub end: Option<LogPosition>,
+}
+
+/// C13: what the owner found when it last checked the copies of its segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopyCheck {
+    /// A bit for each member that holds a copy.
+    pub members: [u8; 32],
+    /// A hash of the boots in which those were checked. Zero if the check is unfinished.
+    pub boots: u64,
+    pub single_copy_bytes: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Root {
-    pub stamp: u128,
-    pub claim: Claim,
-    /// The previous owner wrote this claim after it stopped answering, so its lease need not be waited out.
-    pub handed_over: bool,
+    pub rank: Rank,
+    pub seats: SeatNames,
     /// `None` until the first checkpoint.
     pub manifest: Option<Location>,
     pub replay: LogPosition,
-}
-
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct StoredClaim {
-    epoch: U32,
-    lease_word: U32,
-    /// Zero for no owner.
-    lease_stamp: U128,
-}
-
-impl StoredClaim {
-    fn new(claim: Claim) -> StoredClaim {
-        let LeaseId { word, stamp } = claim.owner.unwrap_or(LeaseId { word: 0, stamp: 0 });
-        StoredClaim { epoch: claim.epoch.into(), lease_word: word.into(), lease_stamp: stamp.into() }
-    }
-
-    fn get(&self) -> Claim {
-        let lease = LeaseId { word: self.lease_word.get(), stamp: self.lease_stamp.get() };
-        Claim { epoch: self.epoch.get(), owner: (lease.stamp != 0).then_some(lease) }
-    }
-}
-
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct StoredRoot {
-    stamp: U128,
-    version: u8,
-    handed_over: u8,
-    claim: StoredClaim,
-    manifest: StoredLocation,
-    replay_segment: StoredSegment,
-    replay_offset: U32,
-    check: U64,
+    /// The last. Its first record leads to the one before.
+    pub run: Run,
+    pub check: CopyCheck,
 }
 
 impl Root {
-    /// The root of a partition that has had no owner and no checkpoint.
-    pub fn first(replay: LogPosition) -> Root {
-        Root { stamp: tenure_host::random(), claim: Claim::NONE, handed_over: true, manifest: None, replay }
-    }
-
-    /// The root that passes the partition to `owner`.
-    pub fn passed_to(self, owner: Option<LeaseId>, handed_over: bool) -> Root {
+    /// Of a partition that has never been written to.
+    pub fn first(seats: SeatNames) -> Root {
         Root {
-            stamp: tenure_host::random(),
-            claim: Claim { epoch: self.claim.epoch + 1, owner },
-            handed_over,
-            ..self
+            rank: Rank::default(),
+            seats,
+            manifest: None,
+            replay: LogPosition::NOWHERE,
+            run: Run { start: Segment::NONE, boots: [0; 2], end: Some(LogPosition::NOWHERE) },
+            check: CopyCheck::default(),
         }
     }
 
     pub fn has_checkpoint_of(&self, other: &Root) -> bool {
         (self.manifest, self.replay) == (other.manifest, other.replay)
     }
-
-    pub fn encode(&self, partition: PartitionId) -> [u8; ROOT_BYTES] {
-        let mut stored = StoredRoot {
-            stamp: self.stamp.into(),
-            version: VERSION,
-            handed_over: self.handed_over.into(),
-            claim: StoredClaim::new(self.claim),
-            manifest: StoredLocation::new(self.manifest),
-            replay_segment: self.replay.segment.into(),
-            replay_offset: self.replay.offset.into(),
-            check: U64::ZERO,
-        };
-        sign(stored.as_mut_bytes(), partition.into());
-        zerocopy::transmute!(stored)
-    }
-
-    pub fn decode(bytes: &[u8], partition: PartitionId) -> Option<Root> {
-        let (stored, _) = StoredRoot::ref_from_prefix(bytes).ok()?;
-        (is_signed(stored.as_bytes(), partition.into()) && stored.version == VERSION).then(|| Root {
-            stamp: stored.stamp.get(),
-            claim: stored.claim.get(),
-            handed_over: stored.handed_over != 0,
-            manifest: stored.manifest.get(),
-            replay: LogPosition { segment: stored.replay_segment.into(), offset: stored.replay_offset.get() },
-        })
-    }
 }
 
-/// Reads the claim from the bytes at a partition's root address. `None` if the root is damaged.
-pub fn claim_in(bytes: &[u8], partition: PartitionId) -> Option<Claim> {
-    Root::decode(bytes, partition).map(|root| root.claim)
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredSeatName {
+    member: U16,
+    incarnation: U32,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-struct StoredOffer {
-    stamp: U128,
-    claim: StoredClaim,
-    check: U64,
+pub(super) struct StoredRoot {
+    epoch: U32,
+    sequence: U32,
+    seats: [StoredSeatName; 3],
+    manifest: StoredLocation,
+    replay_run: U64,
+    replay_segment: StoredSegment,
+    replay_offset: U32,
+    run_start: StoredSegment,
+    run_boots: [U128; 2],
+    end_segment: StoredSegment,
+    /// Zero while the run is open.
+    end_offset: U32,
+    checked_members: [u8; 32],
+    checked_boots: U64,
+    single_copy_bytes: U64,
 }
 
-/// An offer is the claim that its maker would like the present owner to write.
-pub fn encode_offer(claim: Claim, partition: PartitionId) -> [u8; OFFER_BYTES] {
-    let stamp = tenure_host::random().into();
-    let mut stored = StoredOffer { stamp, claim: StoredClaim::new(claim), check: U64::ZERO };
-    sign(stored.as_mut_bytes(), partition.into());
-    zerocopy::transmute!(stored)
+impl From<Root> for StoredRoot {
+    fn from(Root { rank, seats, manifest, replay, run, check }: Root) -> StoredRoot {
+        let stored_name = |name: SeatName| StoredSeatName {
+            member: name.member.0.into(),
+            incarnation: name.incarnation.into(),
+        };
+        StoredRoot {
+            epoch: rank.epoch.into(),
+            sequence: rank.sequence.into(),
+            seats: seats.0.map(stored_name),
+            manifest: StoredLocation::new(manifest),
+            replay_run: replay.run.into(),
+            replay_segment: replay.segment.into(),
+            replay_offset: replay.offset.into(),
+            run_start: run.start.into(),
+            run_boots: run.boots.map(Into::into),
+            end_segment: run.end.map_or(Segment::NONE, |end| end.segment).into(),
+            end_offset: run.end.map_or(0, |end| end.offset).into(),
+            checked_members: check.members,
+            checked_boots: check.boots.into(),
+            single_copy_bytes: check.single_copy_bytes.into(),
+        }
+    }
 }
 
-pub fn decode_offer(bytes: &[u8], partition: PartitionId) -> Option<Claim> {
-    let stored = StoredOffer::ref_from_bytes(bytes).ok()?;
-    is_signed(bytes, partition.into()).then(|| stored.claim.get())
+impl From<&StoredRoot> for Root {
+    fn from(stored: &StoredRoot) -> Root {
+        let name = |stored: StoredSeatName| SeatName {
+            member: MemberId(stored.member.get()),
+            incarnation: stored.incarnation.get(),
+        };
+        let start = Segment::from(stored.run_start);
+        let end = LogPosition {
+            run: start.generation,
+            segment: stored.end_segment.into(),
+            offset: stored.end_offset.get(),
+        };
+        Root {
+            rank: Rank { epoch: stored.epoch.get(), sequence: stored.sequence.get() },
+            seats: SeatNames(stored.seats.map(name)),
+            manifest: stored.manifest.get(),
+            replay: LogPosition {
+                run: stored.replay_run.get(),
+                segment: stored.replay_segment.into(),
+                offset: stored.replay_offset.get(),
+            },
+            run: Run { start, boots: stored.run_boots.map(U128::get), end: (end.offset > 0).then_some(end) },
+            check: CopyCheck {
+                members: stored.checked_members,
+                boots: stored.checked_boots.get(),
+                single_copy_bytes: stored.single_copy_bytes.get(),
+            },
+        }
+    }
 }

@@ -7,7 +7,6 @@ use smallvec::SmallVec;
 use tenure_host::Instant;
 use tenure_host::next_turn;
 use tenure_pool::{Lane, PartitionId};
-use zerocopy::FromBytes;
 
 use super::resident::Resident;
 use crate::Error;
@@ -53,23 +52,22 @@ impl Checkpoint {
 
     pub async fn load(segments: &Segments, partition: PartitionId, root: &Root) -> Result<Checkpoint, Error> {
         let (mut next, mut encoded, mut manifest_segments) = (root.manifest, Vec::new(), Vec::new());
+        let mut segment_bytes = 0;
         while let Some(location) = next {
-            let bytes = segments.read(location, Lane::Bulk).await?;
-            let (link, part) = Record::decode_as(Kind::Manifest, &bytes, location.place(partition))
-                .and_then(|(link, part)| Some((StoredLocation::read_from_bytes(link).ok()?, part)))
-                .ok_or_else(|| {
-                    Error::damaged_on(
-                        location.segment.member,
-                        partition,
-                        format_args!("its manifest at {location} is invalid"),
-                    )
-                })?;
+            let bytes = segments.read(partition, location, Lane::Bulk).await?;
+            let ((link, width), part) = Record::decode_as(Kind::Manifest, &bytes, location.place(partition))
+                .and_then(|(link, part)| Some((StoredLocation::read(link)?, part)))
+                .ok_or_else(|| Error::damaged_at(partition, location, "its manifest"))?;
+            segment_bytes = width;
             encoded.extend_from_slice(part);
             manifest_segments.push(location.segment);
             next = link.get();
         }
-        let manifest =
-            if root.manifest.is_some() { Manifest::decode(&encoded) } else { Some(Manifest::default()) };
+        let manifest = if root.manifest.is_some() {
+            Manifest::decode(&encoded, segment_bytes)
+        } else {
+            Some(Manifest::default())
+        };
         let manifest = manifest.ok_or_else(|| Error::damaged(partition, "its manifest is malformed"))?;
         Ok(Checkpoint::new(partition, manifest, manifest_segments, Vec::new()))
     }
@@ -140,8 +138,7 @@ impl Checkpoint {
     ) -> Result<Pointers, Error> {
         let page = self.manifest.pages[page];
         let location = self.page_location(page);
-        segments.pool.turn_to_read(location.segment.member, began).await?;
-        let bytes = segments.read(location, Lane::Request).await?;
+        let bytes = segments.read_in_turn(self.partition, location, began).await?;
         Ok(self.validate(page, &bytes)?.1.find(hash).collect())
     }
 
@@ -195,7 +192,9 @@ impl Checkpoint {
         self.resident.borrow().copy_into(self.span(pages.start..first_missing), &mut bytes);
         let missing = &self.manifest.pages[first_missing..pages.end];
         let locations: Vec<_> = missing.iter().map(|&page| self.page_location(page)).collect();
-        for (&page, record) in missing.iter().zip(segments.read_many(&locations, Lane::Bulk).await?.0) {
+        for (&page, record) in
+            missing.iter().zip(segments.read_many(self.partition, &locations, Lane::Bulk).await?.0)
+        {
             bytes.extend_from_slice(self.validate(page, &record)?.0);
         }
         Ok(bytes)
@@ -205,13 +204,7 @@ impl Checkpoint {
         let location = self.page_location(page);
         Record::decode_as(Kind::Page, record, location.place(self.partition))
             .and_then(|(_, bytes)| Some((bytes, Page::new(bytes, page.first_hash)?)))
-            .ok_or_else(|| {
-                Error::damaged_on(
-                    location.segment.member,
-                    self.partition,
-                    format_args!("its index page at {location} is invalid"),
-                )
-            })
+            .ok_or_else(|| Error::damaged_at(self.partition, location, "its index page"))
     }
 
     fn page_location(&self, page: PageRef) -> Location {

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use tenure_cache::Served;
-use tenure_pool::{Lane, MemberId};
+use tenure_pool::{Lane, MemberId, Members};
 use tenure_verbs::{Link, Read};
 
 use super::verdict::{Order, Verdict};
@@ -14,7 +14,7 @@ use crate::{KeyHash, Partition};
 
 pub enum Glance {
     Absent(Found),
-    /// For [`Partition::confirm`], with what the read brings.
+    /// For [`Partition::verify`], with what the read brings.
     Reading(Nominee, Read),
     /// Only [`Partition::get`] can tell.
     Unsure,
@@ -23,12 +23,19 @@ pub enum Glance {
 #[derive(Clone, Copy)]
 pub struct Nominee {
     location: Location,
+    /// Whose copy is being read.
+    member: MemberId,
     served: Served,
 }
 
 impl Nominee {
     pub fn member(&self) -> MemberId {
-        self.location.segment.member
+        self.member
+    }
+
+    /// The memory nodes that have a copy.
+    pub fn holders(&self) -> Members {
+        self.location.segment.members()
     }
 }
 
@@ -56,14 +63,18 @@ impl Partition {
             }
         };
         let segments = self.segments();
-        let link = segments.pool.live_link(location.segment.member, Lane::Request);
+        let (copy, _) = segments.by_preference(self.id, location.segment);
+        let link = segments.pool.live_link(copy.member, Lane::Request);
         link.filter(Link::has_room_to_read).map_or(Glance::Unsure, |link| {
-            Glance::Reading(Nominee { location, served }, segments.read_on(&link, location))
+            Glance::Reading(
+                Nominee { location, member: copy.member, served },
+                segments.read_on(&link, copy, location),
+            )
         })
     }
 
     /// S5: `None` unless `record` is valid, and has this very key.
-    pub fn confirm(&self, key: &[u8], nominee: Nominee, record: Bytes) -> Option<Found> {
+    pub fn verify(&self, key: &[u8], nominee: Nominee, record: Bytes) -> Option<Found> {
         let value = match self.judge(key, &[nominee.location], &[record], Order::NewestFirst) {
             Verdict::Present(value) => Some(value),
             Verdict::Deleted => None,

@@ -19,7 +19,7 @@ impl Partition {
         self.despite_cleaning(async || {
             let (candidates, next_hash) = self.candidates_from(from_hash, count.max(1)).await?;
             let locations: Vec<_> = candidates.iter().map(|&(_, location)| location).collect();
-            let mut heads = locations.iter().zip(self.segments().read_heads(&locations).await?);
+            let mut heads = locations.iter().zip(self.segments().read_heads(self.id, &locations).await?);
             let mut listed = Vec::new();
             for same_hash in candidates.chunk_by(|left, right| left.0 == right.0) {
                 let mut seen: Vec<Bytes> = Vec::new();

@@ -42,7 +42,7 @@ impl Partition {
                 Verdict::Deleted | Verdict::Silent => None,
                 Verdict::Unreadable(_) if hooks::sabotaged("S5.absent") => None,
                 Verdict::Unreadable(location) => {
-                    return Err(Error::damaged(self.id, format_args!("its record at {location} is invalid")));
+                    return Err(Error::damaged_at(self.id, location, "its record"));
                 }
             };
             Ok(Found { value, served, verbs: lookup.verbs })
@@ -143,15 +143,16 @@ impl Lookup<'_> {
     async fn examine(&mut self, locations: &[Location], order: Order) -> Result<Verdict, Error> {
         let segments = self.partition.segments();
         let Some(first) = locations.first() else { return Ok(Verdict::Silent) };
-        segments.pool.turn_to_read(first.segment.member, self.began).await?;
+        let id = self.partition.id;
         match locations {
             &[location] => {
                 self.verbs += 1;
-                let record = segments.read(location, Lane::Request).await?;
+                let record = segments.read_in_turn(id, location, self.began).await?;
                 Ok(self.partition.judge(self.key, locations, &[record], order))
             }
             _ => {
-                let (records, verbs) = Box::pin(segments.read_many(locations, Lane::Request)).await?;
+                Box::pin(segments.turn_to_read(id, first.segment, self.began)).await?;
+                let (records, verbs) = Box::pin(segments.read_many(id, locations, Lane::Request)).await?;
                 self.verbs += verbs;
                 Ok(self.partition.judge(self.key, locations, &records, order))
             }

@@ -14,6 +14,7 @@ mod tail;
 mod verdict;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 pub(crate) use checkpoint::Checkpoint;
 pub use glance::{Glance, Nominee};
@@ -22,11 +23,13 @@ pub use listing::Listed;
 pub use lookup::Found;
 pub(crate) use tail::{Newest, Tail};
 use tenure_cache::Shortcuts;
-use tenure_host::hooks;
+use tenure_host::{hooks, timeout};
 
 use crate::format::footer::Listing;
 use crate::format::place::Pointer;
 use crate::{Error, Partition};
+
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Index {
     pub tail: Tail,
@@ -102,6 +105,10 @@ impl Partition {
         self.index.borrow_mut().shortcuts.resize(bytes);
     }
 
+    async fn is_still_owner(&self) -> bool {
+        timeout(CONFIRMATION_PATIENCE, self.confirm_now()).await == Some(Ok(()))
+    }
+
     /// S5: a failed validation is damage only if no checkpoint was committed meanwhile. If one was, the
     /// cleaner may have freed what `attempt` was reading, and it runs again.
     pub(crate) async fn despite_cleaning<T>(
@@ -109,18 +116,16 @@ impl Partition {
         attempt: impl AsyncFn() -> Result<T, Error>,
     ) -> Result<T, Error> {
         loop {
-            let stamp = self.root.get().stamp;
+            let checkpoint = self.index.borrow().checkpoint.clone();
             match attempt().await {
-                Err(Error::Damaged { .. }) if self.root.get().stamp != stamp => {
+                Err(Error::Damaged { .. }) if !Rc::ptr_eq(&checkpoint, &self.index.borrow().checkpoint) => {
                     hooks::probe("index: a lookup was overtaken by the cleaner");
                 }
-                // The root may hold a checkpoint whose commit this owner has not heard of, and a successor
-                // sweeps what that no longer needs while this owner's lease is still valid.
+                // So may an heir's, since the confirmation that the answer relies on.
                 Err(Error::Damaged { .. })
-                    if Box::pin(self.segments().read_root(self.id)).await?.stamp != stamp
-                        && !hooks::sabotaged("S5.root") =>
+                    if !hooks::sabotaged("S5.root") && !Box::pin(self.is_still_owner()).await =>
                 {
-                    return Err(Error::TimedOut("a change of checkpoint or owner"));
+                    return Err(Error::TimedOut("a change of owner"));
                 }
                 outcome => return outcome,
             }

@@ -1,35 +1,50 @@
-//! Committing a batch of writes.
+//! Committing a batch of writes, and moving the log on when one of its copies falls silent.
+//!
+//! A **cut** (C7) is two steps. The run is *closed*: its replies are believed no more, and a root ends it at the last
+//! saved position. The next batch then *opens* a run on a healthy pair, and is saved once a root names that.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use smallvec::SmallVec;
+use bytes::BytesMut;
 use tenure_host::{Instant, hooks, now, sleep, spawn};
 use tenure_pool::Lane;
+use tenure_verbs::Link;
 
+use super::Write;
+use super::encode::Encoded;
 use super::layout::{Step, lay_out};
-use super::{Log, Write};
-use crate::format::footer::{Footer, Listing};
-use crate::format::place::{Place, Pointer};
-use crate::format::record::MARKER_BYTES;
-use crate::segments::Piece;
+use crate::format::opening::FIRST_BATCH_AT;
+use crate::format::record::Marker;
+use crate::format::root::Run;
+use crate::segments::{Cursor, Piece, RETRY_PAUSE, Written};
+use crate::space::{Claimed, Purpose};
 use crate::{Error, Partition};
 
-/// How long an unsent batch may wait for space, for a checkpoint or for its lease.
+/// How long an unsent batch may wait for space, for a checkpoint or for its seats.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A batch may fill this many segments, times the share of its home that is free.
+/// A batch may fill this many segments, times the share of its memory nodes that is free.
 const BATCH_SEGMENTS: f32 = 24.0;
+
+/// One batch, through however many tries it takes.
+struct Attempt {
+    purpose: Purpose,
+    /// S3: it was sent to a run that a root names, so an heir may find it there.
+    is_in_doubt: bool,
+    /// C11: an heir may follow links to these, until a root that closes their run counts.
+    abandoned: Vec<Claimed>,
+}
 
 impl Partition {
     /// The size at which a batch should be closed. It needs all its space before it kills any old value, so
     /// large batches in every partition would each hold part of the last free segments, and none commit (S10).
     pub fn batch_bytes(&self) -> usize {
-        let free_share = self.site.space.free_share(self.segments().pool.home(self.id));
+        let free_share = self.site.space.least_free_share(&self.usual_members());
         (self.segments().geometry.segment_bytes as f32 * (BATCH_SEGMENTS * free_share).max(1.0)) as usize
     }
 
-    /// Commits `writes`, whose keys are distinct and within the limits, all or none. It waits for room no longer
-    /// than `room_patience`.
+    /// Commits `writes`, whose keys are distinct and within the limits, all or none. Until they are first sent, it
+    /// waits for room no longer than `room_patience`. After that it goes on until they are saved or it is deposed.
     ///
     /// At the moment that they become visible, `committed` is called for each. It returns true if it knows
     /// that the key had a value until now, which spares the next checkpoint a read.
@@ -39,49 +54,181 @@ impl Partition {
         room_patience: Duration,
         committed: impl FnMut(&Write) -> bool,
     ) -> Result<(), Error> {
-        let segments = self.segments();
-        let steps = {
-            let log = self.log.borrow();
-            lay_out(&segments.geometry, log.cursor.offset, log.listings.len(), writes)
-        };
-        let new_segments = steps.iter().filter(|step| step.opens_segment).count();
-        let deadline = now() + PATIENCE;
-        let has_puts = writes.iter().any(|write| write.value.is_some());
-        if self.log.borrow().spares.len() < new_segments || has_puts && self.tail_is_at_limit() {
-            let deadline = deadline.min(now() + room_patience);
-            Box::pin(self.make_room(new_segments, has_puts, deadline)).await.inspect_err(|_| {
-                self.log.borrow_mut().spares.truncate(1);
-            })?;
-        }
+        let has_puts = writes.iter().any(|write| write.value.is_some()) || hooks::sabotaged("S10");
+        self.append_for(
+            if has_puts { Purpose::Puts } else { Purpose::Relief },
+            writes,
+            room_patience,
+            committed,
+        )
+        .await
+    }
 
-        let members: SmallVec<[_; 2]> = {
-            let log = self.log.borrow();
-            let spares = log.spares[..new_segments].iter().map(|spare| spare.cursor());
-            [log.cursor].into_iter().chain(spares).map(|cursor| cursor.segment.member).collect()
+    pub(crate) async fn append_for(
+        self: &Rc<Self>,
+        purpose: Purpose,
+        writes: &[Write],
+        room_patience: Duration,
+        committed: impl FnMut(&Write) -> bool,
+    ) -> Result<(), Error> {
+        let mut attempt = Attempt { purpose, is_in_doubt: false, abandoned: Vec::new() };
+        assert!(!self.log.borrow().is_appending, "one batch is in flight at a time");
+        self.log.borrow_mut().is_appending = true;
+        let mut deadline = now() + PATIENCE.min(room_patience);
+        let saved = loop {
+            match self.try_append(writes, &mut attempt, deadline).await {
+                Ok(Some(saved)) => break Ok(saved),
+                Ok(None) if attempt.is_in_doubt || now() < deadline => {}
+                Ok(None) => break Err(Error::TimedOut("memory nodes that keep answering")),
+                Err(Error::Deposed | Error::InDoubt) if attempt.is_in_doubt => break Err(Error::InDoubt),
+                Err(_) if attempt.is_in_doubt => sleep(RETRY_PAUSE).await,
+                Err(error) => break Err(error),
+            }
+            if attempt.is_in_doubt {
+                (attempt.purpose, deadline) = (Purpose::Relief, now() + PATIENCE);
+            }
         };
-        let links =
-            segments.clear_to_send(members.iter().copied(), Lane::Request, &self.lease, deadline).await;
-        // A spare on a memory node that is down must not hold up the next batch too.
-        let links = links.inspect_err(|_| self.log.borrow_mut().spares.clear())?;
-        if self.deposed.get() {
-            return Err(Error::Deposed);
+        {
+            let log = &mut *self.log.borrow_mut();
+            (log.is_appending, log.was_quiet) = (false, false);
+            log.spares.truncate(1);
         }
-        let encoded = self.encode(&steps, writes, new_segments);
-        // S4: after any failure this log is never extended, so nothing can link what was refused.
-        let written = segments.write(self.id, &encoded.pieces, &links, Lane::Request, &self.lease).await;
-        written.inspect_err(|_| {
-            hooks::probe("log: an append was fenced");
-            self.deposed.set(true);
-        })?;
+        let (steps, encoded, _linked) = saved?;
         self.publish(&steps, writes, encoded, committed);
+        attempt.abandoned.into_iter().for_each(Claimed::free);
         self.fetch_spare_in_time();
         Ok(())
     }
 
-    async fn make_room(&self, new_segments: usize, has_puts: bool, deadline: Instant) -> Result<(), Error> {
-        let space = &self.site.space;
+    /// `None` if the log has moved, and the batch must be laid out again.
+    async fn try_append<'a>(
+        &self,
+        writes: &'a [Write],
+        attempt: &mut Attempt,
+        deadline: Instant,
+    ) -> Result<Option<(Vec<Step<'a>>, Encoded, Vec<Claimed>)>, Error> {
+        let (segments, authority) = (self.segments(), &self.authority);
+        if !authority.may_send() {
+            Box::pin(authority.await_sending(now() + PATIENCE)).await?;
+        }
+        self.close_run_if_unfit();
+        let open = self.open_cursor();
+        let steps = match open {
+            Some(cursor) => {
+                lay_out(&segments.geometry, cursor.offset, self.log.borrow().listings.len(), writes)
+            }
+            None => lay_out(&segments.geometry, FIRST_BATCH_AT, 0, writes),
+        };
+        let needed = steps.iter().filter(|step| step.opens_segment).count() + usize::from(open.is_none());
+        if self.log.borrow().spares.len() < needed
+            || attempt.purpose == Purpose::Puts && self.tail_is_at_limit()
+        {
+            Box::pin(self.make_room(needed, attempt.purpose, deadline)).await?;
+        }
+        let spare = self.log.borrow().spares.first().map(Claimed::cursor).filter(|_| needed > 0);
+        if let Some((open, spare)) = open.zip(spare)
+            && !open.shares_boots_with(spare)
+        {
+            hooks::probe("log: it moved to the pair that its next segment is on");
+            authority.close_run();
+            return Box::pin(self.try_append(writes, attempt, deadline)).await;
+        }
+
+        let first = open.or(spare).expect("room was made");
+        let links = match segments.links(first, Lane::Request).await {
+            Ok(links) => links,
+            Err(error) => {
+                self.log.borrow_mut().spares.clear();
+                self.close_run_if_unfit();
+                return if self.open_cursor().is_none() { Ok(None) } else { Err(error.into()) };
+            }
+        };
+        if self.open_cursor().is_some() != open.is_some() || !authority.may_send() {
+            return Ok(None);
+        }
+        let mut fresh: Vec<Claimed> = self.log.borrow_mut().spares.drain(..needed).collect();
+        let opening = open.is_none().then(|| authority.opening());
+        let encoded = self.encode(&steps, writes, opening, fresh.iter().map(Claimed::cursor));
+        // C12: a deposed owner that went on appending could outrun its heir's re-stamp for ever.
+        authority.confirm(segments.pool.moment());
+        let is_saved = match opening {
+            None => self.extend_run(&encoded, &links, &mut fresh, attempt).await?,
+            Some(_) => Box::pin(self.open_run(&encoded, &links, &mut fresh, attempt)).await?,
+        };
+        Ok(is_saved.then_some((steps, encoded, fresh)))
+    }
+
+    async fn extend_run(
+        &self,
+        encoded: &Encoded,
+        links: &[Link],
+        linked: &mut Vec<Claimed>,
+        attempt: &mut Attempt,
+    ) -> Result<bool, Error> {
+        linked.iter_mut().for_each(Claimed::keep);
+        let written = self.segments().write(self.id, &encoded.pieces, links).await;
+        // C7: a root may have closed the run meanwhile, before this batch.
+        if written == Written::Saved && (self.open_cursor().is_some() || hooks::sabotaged("C7.believed")) {
+            self.authority.note_saved(encoded.end_in(self.log.borrow().end.run));
+            return Ok(true);
+        }
+        attempt.is_in_doubt |= written != Written::Refused && !hooks::sabotaged("S3.append");
+        if matches!(written, Written::Refused | Written::Disputed) {
+            hooks::probe("log: an append was fenced");
+            self.authority.depose();
+            return Err(Error::Deposed);
+        }
+        hooks::probe("log: a batch in flight was cut off");
+        self.authority.close_run();
+        attempt.abandoned.append(linked);
+        Ok(false)
+    }
+
+    /// C7: the root follows only when both copies have the run's first record, and the batch that comes with it.
+    async fn open_run(
+        &self,
+        encoded: &Encoded,
+        links: &[Link],
+        fresh: &mut [Claimed],
+        attempt: &mut Attempt,
+    ) -> Result<bool, Error> {
+        let writing = self.segments().write(self.id, &encoded.pieces, links);
+        if !hooks::sabotaged("C7.early") && writing.await != Written::Saved {
+            hooks::probe("log: a new run was cut off before any root named it");
+            return Ok(false);
+        }
+        fresh.iter_mut().for_each(Claimed::keep);
+        attempt.is_in_doubt = true;
+        let Cursor { segment: start, boots, .. } = encoded.pieces[0].at;
+        let rank = self.authority.open_run(Run { start, boots, end: None }, encoded.end_in(start.generation));
+        if !hooks::sabotaged("C6.unnamed") {
+            self.authority.counted(rank).await?;
+        }
+        Ok(true)
+    }
+
+    fn open_cursor(&self) -> Option<Cursor> {
+        self.log.borrow().cursor.filter(|_| self.authority.has_open_run())
+    }
+
+    /// C7: never because all are slow, so only if some pair is fitter.
+    fn close_run_if_unfit(&self) {
+        let (segments, space) = (self.segments(), &self.site.space);
+        let is_unfit = |cursor: Cursor| {
+            segments.has_restarted(cursor) && !hooks::sabotaged("C6.boot")
+                || space.has_fitter_pair(self.id, &cursor.segment.members())
+        };
+        if self.open_cursor().is_some_and(is_unfit) {
+            hooks::probe("log: it left a copy that had failed");
+            self.authority.close_run();
+        }
+        self.log.borrow_mut().spares.retain(|spare| !is_unfit(spare.cursor()));
+    }
+
+    /// Claims until `needed` spares are on one pair.
+    async fn make_room(&self, needed: usize, purpose: Purpose, deadline: Instant) -> Result<(), Error> {
         // S10: a takeover must stay quick, so puts wait rather than outrun the checkpoints.
-        while has_puts && self.tail_is_at_limit() {
+        while purpose == Purpose::Puts && self.tail_is_at_limit() {
             hooks::probe("log: puts were throttled by the tail's length");
             if now() >= deadline {
                 return Err(self.cleaner.borrow().last_failure().unwrap_or(Error::TimedOut("a checkpoint")));
@@ -89,152 +236,66 @@ impl Partition {
             sleep(Duration::from_millis(1)).await;
         }
         loop {
-            let missing = new_segments.saturating_sub(self.log.borrow().spares.len());
+            let missing = needed.saturating_sub(self.log.borrow().spares.len());
             if missing == 0 {
                 return Ok(());
             }
-            // Claims take turns. One for a home that is out of reach would hold up those for every other.
-            self.segments().clear_to_send(std::iter::empty(), Lane::Request, &self.lease, deadline).await?;
-            let claimed = match has_puts || hooks::sabotaged("S10") {
-                true => space.claim_for_puts(self.claimant(), missing, deadline).await?,
-                false => space.claim_for_deletes(self.claimant(), missing, deadline).await?,
-            };
-            self.log.borrow_mut().spares.extend(claimed);
+            let claimed = self.site.space.claim_for_log(self.claimant(), purpose, missing, deadline).await?;
+            let spares = &mut self.log.borrow_mut().spares;
+            spares.retain(|spare| spare.cursor().shares_boots_with(claimed[0].cursor()));
+            spares.extend(claimed);
         }
-    }
-
-    fn encode(&self, steps: &[Step<'_>], writes: &[Write], new_segments: usize) -> Encoded {
-        let log = &mut *self.log.borrow_mut();
-        let segment_bytes = self.segments().geometry.segment_bytes;
-        let mut spares = log.spares.drain(..new_segments).map(|spare| spare.keep());
-        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
-        let mut bytes =
-            bytes::BytesMut::with_capacity(length + MARKER_BYTES + new_segments * segment_bytes / 16);
-        let (mut at, mut slot) = (log.cursor, log.chain.open_slot());
-        let mut earliest_deadline_ms = log.chain.open().review_at_ms;
-        let mut pieces = SmallVec::new();
-        let mut pointers = Vec::with_capacity(steps.len());
-        for step in steps {
-            if step.opens_segment {
-                let (next, offset) = (spares.next().expect("room was made"), at.offset + bytes.len());
-                let footer = Footer { next: next.segment, earliest_deadline_ms, listings: &log.listings };
-                footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, &mut bytes);
-                pieces.push(Piece { at, bytes: bytes.split().freeze() });
-                log.listings.clear();
-                (at, slot, earliest_deadline_ms) = (next, slot + 1, u64::MAX);
-            }
-            let (write, offset) = (&writes[step.write], at.offset + bytes.len());
-            let value = write.value.as_ref().map_or(&[][..], |value| &value.bytes[step.part.clone()]);
-            step.head.encode(value, Place::new(self.id, at.segment, offset), &mut bytes);
-            let pointer = Pointer::new(slot, offset, step.head.record_length(value.len()));
-            log.listings.push(Listing::new(write.hash.filed, pointer, &step.head));
-            earliest_deadline_ms = earliest_deadline_ms.min(step.head.deadline_ms.unwrap_or(u64::MAX));
-            pointers.push(pointer);
-        }
-        let end = at.advance(self.id, self.epoch(), &mut bytes);
-        pieces.push(Piece { at, bytes: bytes.freeze() });
-        Encoded { pieces, pointers, end }
-    }
-
-    /// S4: only now, with every piece and link acknowledged, can a lookup see the batch.
-    fn publish(
-        &self,
-        steps: &[Step<'_>],
-        writes: &[Write],
-        encoded: Encoded,
-        mut committed: impl FnMut(&Write) -> bool,
-    ) {
-        let (log, index) = (&mut *self.log.borrow_mut(), &mut *self.index.borrow_mut());
-        let mut opened = encoded.pieces[1..].iter();
-        for step in steps {
-            if step.opens_segment {
-                log.chain.push(opened.next().expect("a piece for each segment").at.segment);
-            }
-            let review_at_ms = &mut log.chain.open().review_at_ms;
-            *review_at_ms = step.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
-        }
-        let mut pointers = &encoded.pointers[..];
-        for records in steps.chunk_by(|left, right| left.write == right.write) {
-            let write = &writes[records[0].write];
-            let pointers = pointers.split_off(..records.len()).expect("a pointer for each record");
-            index.tail.insert(
-                write.hash.filed,
-                &write.key,
-                write.value.is_none(),
-                pointers,
-                committed(write),
-            );
-        }
-        log.cursor = encoded.end;
-        log.records += steps.len();
     }
 
     /// Claims the next segment shortly before it is needed: no append waits, and few segments sit empty.
     fn fetch_spare_in_time(self: &Rc<Self>) {
         let mut log = self.log.borrow_mut();
-        let wanted = |log: &Log| log.spares.is_empty() && !log.fetching_spare;
-        if log.cursor.offset < self.segments().geometry.segment_bytes / 8 * 7
-            || !wanted(&log)
+        if (log.end.offset as usize) < self.segments().geometry.segment_bytes / 8 * 7
+            || !log.spares.is_empty()
+            || log.is_fetching_spare
             || self.site.is_full()
         {
             return;
         }
-        log.fetching_spare = true;
+        log.is_fetching_spare = true;
         let partition = self.clone();
         spawn(async move {
             let claimed = partition.site.space.try_claim_for_puts(partition.claimant(), 1, false).await;
             let mut log = partition.log.borrow_mut();
-            log.spares.extend(claimed);
-            log.fetching_spare = false;
+            let first = log.spares.first().map(Claimed::cursor);
+            let fits = |new: &Claimed| first.is_none_or(|first| first.shares_boots_with(new.cursor()));
+            log.spares.extend(claimed.into_iter().filter(fits));
+            log.is_fetching_spare = false;
         });
     }
-}
 
-struct Encoded {
-    pieces: SmallVec<[Piece; 2]>,
-    /// One for each step.
-    pointers: Vec<Pointer>,
-    end: crate::segments::Cursor,
-}
-
-#[cfg(test)]
-mod tests {
-    use tenure_host::os::block_on;
-    use tenure_memory::testing::TestNode;
-    use tenure_pool::{Leases, Options, Pool, init};
-    use tenure_verbs::Secrets;
-
-    use super::*;
-    use crate::{Site, Value, format_member, used_segments};
-
-    #[test]
-    fn an_append_whose_lease_has_lapsed_claims_no_space() {
-        let mut nodes = [(); 2].map(|()| TestNode::start(16 << 20));
-        let (addresses, secrets) =
-            (nodes.each_ref().map(|node| node.address().to_string()), Secrets::default());
-        let test = async move {
-            init(&addresses, &secrets, &Options::default(), format_member).await.unwrap();
-            let pool = Pool::open(&addresses, &secrets).await.unwrap();
-            let leases = Leases::new(pool.clone());
-            leases.set_cell(0);
-            let site = Site::new(pool.clone(), leases);
-            let partition = site.take_over(0, 0).await.unwrap().settle().await.unwrap();
-            let [home, other] = pool.members()[..] else { panic!("the pool has two members") };
-            assert_eq!(pool.home(0), home);
-            let used = used_segments(&pool, other).await.unwrap();
-
-            nodes[0].stop();
-            while partition.lease().is_valid() {
-                sleep(Duration::from_millis(10)).await;
+    /// For every moment that passes. An idle log, too, leaves a node that has restarted (C4), and records that its
+    /// last batch is saved, so that no heir copies that again (C6).
+    pub(crate) fn tend_log(self: &Rc<Self>) {
+        let Some(cursor) = self.open_cursor().filter(|_| !self.log.borrow().is_appending) else { return };
+        if self.segments().has_restarted(cursor) && !hooks::sabotaged("C6.boot") {
+            return self.authority.close_run();
+        }
+        let was_quiet = std::mem::replace(&mut self.log.borrow_mut().was_quiet, true);
+        if !was_quiet || cursor.marker.unsaved_batches == 0 {
+            return;
+        }
+        let Some(links) = self.segments().live_links(cursor, Lane::Request) else { return };
+        // The next batch need not wait: it follows on the same links, and fails if this does.
+        let mut bytes = BytesMut::new();
+        self.log.borrow_mut().cursor =
+            Some(cursor.advance(self.id, Marker::fresh(self.epoch(), 0), &mut bytes));
+        let written = self.segments().write(self.id, &[Piece { at: cursor, bytes: bytes.freeze() }], &links);
+        let (partition, run) = (self.clone(), self.log.borrow().end.run);
+        spawn(async move {
+            match written.await {
+                Written::Saved => {}
+                Written::Refused | Written::Disputed => partition.authority.depose(),
+                Written::Unanswered(_) if partition.authority.opening().previous_end.run == run => {
+                    partition.authority.close_run();
+                }
+                Written::Unanswered(_) => {}
             }
-            let bytes = vec![1; 2 * site.segments.geometry.segment_bytes].into();
-            let value = Some(Value { kind: 0, deadline_ms: None, bytes });
-            let write = Write { key: b"large"[..].into(), hash: site.hash(b"large"), value };
-            let outcome = partition.append(&[write], Duration::from_millis(300), |_| false).await;
-            assert_eq!(outcome, Err(Error::TimedOut("the lease")));
-            assert_eq!(used_segments(&pool, other).await.unwrap(), used);
-            assert_eq!(site.counters().segments_freed.get(), 0);
-        };
-        block_on(test).unwrap();
+        });
     }
 }

@@ -71,7 +71,8 @@ pub(super) fn lay_out<'a>(
             }
         }
     }
-    steps.first_mut().expect("a batch has a write").head.starts_batch = true;
-    steps.last_mut().expect("a batch has a write").head.ends_batch = true;
+    // A batch with no writes only opens a run.
+    steps.first_mut().into_iter().for_each(|step| step.head.starts_batch = true);
+    steps.last_mut().into_iter().for_each(|step| step.head.ends_batch = true);
     steps
 }

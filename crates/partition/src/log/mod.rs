@@ -1,17 +1,20 @@
-//! The log: a chain of segments that ends in a tail marker.
+//! The log: a chain of runs, each a chain of segments on one pair of memory nodes. An open run ends in a marker.
 //!
 //! A batch of writes is atomic. It usually is one CAS; one that spans segments is a CAS in each, sent
 //! together, and counts only if its last record can be reached through the links.
 
 mod append;
+mod encode;
 mod layout;
 mod replay;
+mod settle;
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
 pub(crate) use replay::Replay;
+pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
 
 use crate::format::footer::Listing;
 use crate::format::place::{Location, Pointer, Segment};
@@ -79,21 +82,36 @@ impl Chain {
     }
 }
 
-/// The chain and the cursor cover only what is committed.
+/// It covers only what is saved.
 pub(crate) struct Log {
     pub chain: Chain,
-    pub cursor: Cursor,
+    pub end: LogPosition,
+    /// At the end. It is of no use once its run has been closed.
+    cursor: Option<Cursor>,
     /// For the open segment's footer.
     listings: Vec<Listing>,
     /// Records since the replay point, live or not: what a successor would inherit.
     pub records: usize,
-    /// Claimed, empty, and not yet named by any link.
+    /// Claimed, empty, and not yet named by any link. All are on one pair.
     spares: Vec<Claimed>,
-    fetching_spare: bool,
+    is_fetching_spare: bool,
+    is_appending: bool,
+    /// Nothing has been appended since it was last tended.
+    was_quiet: bool,
 }
 
 impl Log {
-    pub fn end(&self) -> LogPosition {
-        LogPosition { segment: self.cursor.segment, offset: self.cursor.offset as u32 }
+    pub fn new(replay: &Replay, cursor: Option<Cursor>) -> Log {
+        Log {
+            chain: replay.chain.clone(),
+            end: replay.position,
+            cursor,
+            listings: replay.open_listings(),
+            records: replay.records(),
+            spares: Vec::new(),
+            is_fetching_spare: false,
+            is_appending: false,
+            was_quiet: false,
+        }
     }
 }

@@ -1,169 +1,281 @@
-//! Reading a log that another worker wrote, and fencing it.
+//! Reading a log that another worker wrote.
 
-use bytes::BytesMut;
+use std::ops::Range;
+
 use tenure_host::hooks;
-use tenure_pool::{Lane, PartitionId, Swapped};
+use tenure_pool::{Lane, MemberId, PartitionId};
 
-use super::{Chain, Log};
+use super::Chain;
 use crate::Error;
 use crate::format::footer::{Footer, Listing};
 use crate::format::header::HEADER_BYTES;
-use crate::format::place::{Place, Pointer, Segment};
+use crate::format::opening::{FIRST_BATCH_AT, OPENING_BYTES, Opening};
+use crate::format::place::{Place, Pointer, Segment, SegmentCopy};
 use crate::format::record::{self, Kind, MARKER_BYTES, Marker};
-use crate::format::root::LogPosition;
-use crate::index::Inherited;
-use crate::segments::{Cursor, Segments};
+use crate::format::root::{LogPosition, Root};
+use crate::segments::{Checked, Segments};
 
 /// Holds the footer of a segment of 1 KB records.
 const FOOTER_GUESS: usize = 2048;
 
+/// The log from the replay point, as far as it has been read.
+#[derive(Clone)]
 pub(crate) struct Replay {
     partition: PartitionId,
     pub chain: Chain,
-    /// Where reading of the open segment began, and how far it has come.
-    start: usize,
-    offset: usize,
-    closed: Vec<(u32, Listing)>,
-    open: Vec<Listing>,
-    ending: Option<Ending>,
+    /// In the chain's last segment.
+    pub position: LogPosition,
+    /// Each with its segment's slot in the chain.
+    listings: Vec<(u32, Listing)>,
+    /// In the run that is being read: where reading began, and the end of each batch since.
+    pub(super) boundaries: Vec<Boundary>,
     /// Not counting the zeros after the marker, which replies leave out.
     pub bytes_read: usize,
 }
 
-/// The end of the log as last read.
-struct Ending {
-    marker: Marker,
-    /// The marker, and after it any stray bits that would make every append fail.
-    bytes: Vec<u8>,
+#[derive(Clone, Copy)]
+pub(super) struct Boundary {
+    slot: u32,
+    offset: u32,
+    /// How many records come before it.
+    listings: usize,
+}
+
+/// Where the reading of one copy of a segment stopped.
+#[derive(Clone)]
+pub(super) enum Ending {
+    Link(Segment),
+    /// With the bytes from there to the last that is not zero. Stray bits would make every append fail.
+    Marker(Marker, Vec<u8>),
+    /// At the offset that was asked for.
+    Limit,
+    Invalid,
+}
+
+/// What was read of one segment.
+struct Stretch {
+    /// Each record, and where it ends.
+    records: Vec<(Listing, u32)>,
+    review_at_ms: u64,
+    bytes_read: usize,
+    ending: Ending,
 }
 
 impl Replay {
     pub fn new(partition: PartitionId, from: LogPosition, slot: u32) -> Replay {
-        let (chain, offset) = (Chain::new(slot, from.segment), from.offset as usize);
-        let (closed, open, ending, bytes_read) = Default::default();
-        Replay { partition, chain, start: offset, offset, closed, open, ending, bytes_read }
+        let (chain, boundary) =
+            (Chain::new(slot, from.segment), Boundary { slot, offset: from.offset, listings: 0 });
+        Replay {
+            partition,
+            chain,
+            position: from,
+            listings: Vec::new(),
+            boundaries: vec![boundary],
+            bytes_read: 0,
+        }
     }
 
-    /// Reads on to the tail marker. S5: bytes that do not validate are an error, never the end of the log.
-    pub async fn advance(&mut self, segments: &Segments) -> Result<(), Error> {
-        // A segment that was open a moment ago most likely still is.
-        if self.ending.take().is_some() {
-            self.read_records(segments).await?;
+    /// Reads all the runs that have been ended. Stops at the start of the last if that is open.
+    pub async fn read_ended_runs(&mut self, segments: &Segments, root: &Root) -> Result<(), Error> {
+        let mut runs = vec![(root.run.start, root.run.end)];
+        while let Some(&(start, _)) = runs.last().filter(|(start, _)| start.generation != root.replay.run) {
+            let opening = self.read_opening(segments, start).await?;
+            runs.push((opening.previous_start, Some(opening.previous_end)));
         }
-        while self.ending.is_none() {
-            if !self.read_footer(segments).await? {
-                self.read_records(segments).await?;
+        for (start, end) in runs.into_iter().rev() {
+            if start.generation != root.replay.run {
+                self.enter_run(start);
+            }
+            if let Some(end) = end {
+                self.read_until(segments, end).await?;
             }
         }
         Ok(())
     }
 
-    /// False if the segment does not end in one.
-    async fn read_footer(&mut self, segments: &Segments) -> Result<bool, Error> {
-        let (size, segment) = (segments.geometry.segment_bytes, self.chain.open().segment);
-        let mut from = (size - FOOTER_GUESS).max(self.offset);
-        let mut bytes = segments.read(segment.at(from, size), Lane::Bulk).await?;
-        let Some(hint) = Footer::hint(&bytes).filter(|hint| (self.offset..size).contains(hint)) else {
-            return Ok(false);
-        };
-        if hint < from {
-            (from, bytes) = (hint, segments.read(segment.at(hint, size), Lane::Bulk).await?);
+    async fn read_opening(&self, segments: &Segments, start: Segment) -> Result<Opening, Error> {
+        let location = start.at(HEADER_BYTES, OPENING_BYTES);
+        let invalid = || Error::damaged_at(self.partition, location, "the first record of a run");
+        if start == Segment::NONE {
+            return Err(invalid());
         }
-        self.bytes_read += bytes.len();
-        let footer = Footer::decode(&bytes[hint - from..], Place::new(self.partition, segment, hint));
-        Ok(footer.map(|footer| self.close(&footer)).is_some())
+        let bytes = segments.read(self.partition, location, Lane::Bulk).await?;
+        Opening::decode(&bytes, location.place(self.partition)).ok_or_else(invalid)
     }
 
-    /// Reads the rest of the segment, which ends in the tail marker or a footer.
-    async fn read_records(&mut self, segments: &Segments) -> Result<(), Error> {
-        let (partition, segment, from) = (self.partition, self.chain.open().segment, self.offset);
-        let bytes = segments.read(segment.at(from, segments.geometry.segment_bytes), Lane::Bulk).await?;
-        let place = |offset| Place::new(partition, segment, offset);
+    pub fn enter_run(&mut self, start: Segment) {
+        self.chain.push(start);
+        self.position = LogPosition { run: start.generation, segment: start, offset: FIRST_BATCH_AT as u32 };
+        self.boundaries = vec![self.boundary()];
+    }
+
+    /// C8: a run that has been ended is read exactly to that end, whatever a marker or a footer says. A copy that
+    /// stops short is a failed read, and never the end of the log (S5).
+    async fn read_until(&mut self, segments: &Segments, end: LogPosition) -> Result<(), Error> {
+        while self.position != end {
+            let limit = (self.position.segment == end.segment).then_some(end.offset as usize);
+            let attempt = async |copy| {
+                let stretch = self.read_stretch(segments, copy, limit, true).await?;
+                let is_whole = match stretch.ending {
+                    Ending::Link(_) | Ending::Limit => true,
+                    Ending::Marker(..) => hooks::sabotaged("C10.short"),
+                    Ending::Invalid => false,
+                };
+                Ok(Checked::new(is_whole, stretch))
+            };
+            let checked = segments.either(self.partition, self.position.segment, attempt).await?;
+            let is_whole = matches!(checked, Checked::Valid(_));
+            match self.take(checked.into_inner()) {
+                _ if !is_whole => return Err(self.broken_off()),
+                Ending::Marker(..) => break,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// C8: walks one copy of the open run by its own links, to its marker or to the first place that is invalid.
+    pub(super) async fn walk(
+        &mut self,
+        segments: &Segments,
+        member: MemberId,
+        is_resumed: bool,
+    ) -> Result<Ending, Error> {
+        // A segment that was open a moment ago most likely still is.
+        let mut expects_footer = !is_resumed;
+        loop {
+            let Some(copy) = self.position.segment.copy_on(member) else { return Ok(Ending::Invalid) };
+            let stretch = self.read_stretch(segments, copy, None, expects_footer).await?;
+            match self.take(stretch) {
+                Ending::Link(_) => expects_footer = true,
+                ending => return Ok(ending),
+            }
+        }
+    }
+
+    pub fn broken_off(&self) -> Error {
+        Error::damaged_at(
+            self.partition,
+            self.position.segment.at(self.position.offset as usize, 0),
+            "its log",
+        )
+    }
+
+    async fn read_stretch(
+        &self,
+        segments: &Segments,
+        copy: SegmentCopy,
+        limit: Option<usize>,
+        expects_footer: bool,
+    ) -> Result<Stretch, Error> {
+        if limit.is_none()
+            && expects_footer
+            && let Some(stretch) = self.read_footer(segments, copy).await?
+        {
+            return Ok(stretch);
+        }
+        let (segment, from) = (self.position.segment, self.position.offset as usize);
+        let length = limit.unwrap_or(segments.geometry.segment_bytes).saturating_sub(from);
+        let bytes = segments.read_copy(copy, segment.at(from, length), Lane::Bulk).await?;
+        let place = |offset| Place::new(self.partition, segment, offset);
+        let mut stretch =
+            Stretch { records: Vec::new(), review_at_ms: u64::MAX, bytes_read: 0, ending: Ending::Invalid };
         for (offset, record) in record::walk(&bytes, from, place) {
             let rest = &bytes[offset - from..];
             if let Some(marker) = record.as_marker() {
                 let used = rest.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-                self.ending = Some(Ending { marker, bytes: rest[..used.max(MARKER_BYTES)].to_vec() });
-                return Ok(());
-            }
-            if let Some(footer) = Footer::decode(rest, place(offset)) {
+                stretch.ending = Ending::Marker(marker, rest[..used.max(MARKER_BYTES)].to_vec());
+            } else if let Some(footer) = Footer::decode(rest, place(offset)) {
                 hooks::probe("replay: a segment was closed while it was being read");
-                self.close(&footer);
-                return Ok(());
-            }
-            if !matches!(record.head.kind, Kind::Value | Kind::Tombstone) {
-                break;
-            }
-            let hash = segments.geometry.hash(record.head.key).filed;
-            self.open.push(Listing::new(hash, Pointer::new(0, offset, record.length()), &record.head));
-            let review_at_ms = &mut self.chain.open().review_at_ms;
-            *review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
-            self.offset = offset + record.length();
-            self.bytes_read += record.length();
-        }
-        Err(Error::damaged_on(
-            segment.member,
-            partition,
-            format_args!("its log breaks off at {}", segment.at(self.offset, 0)),
-        ))
-    }
-
-    fn close(&mut self, footer: &Footer<'_>) {
-        let slot = self.chain.open_slot();
-        let wanted = footer.listings.iter().filter(|listing| listing.pointer(slot).offset() >= self.start);
-        self.closed.extend(wanted.map(|&listing| (slot, listing)));
-        self.chain.open().review_at_ms = footer.earliest_deadline_ms;
-        self.chain.push(footer.next);
-        self.open.clear();
-        (self.start, self.offset) = (HEADER_BYTES, HEADER_BYTES);
-    }
-
-    /// Keeps what has been read of a damaged log, and goes on in the empty segment `next`.
-    pub fn break_off(&mut self, next: Segment) {
-        let (listings, earliest_deadline_ms) =
-            (std::mem::take(&mut self.open), self.chain.open().review_at_ms);
-        self.close(&Footer { next, earliest_deadline_ms, listings: &listings });
-    }
-
-    /// S14, step 3: replaces the tail marker, so that no append of an earlier epoch can follow it.
-    pub async fn fence(&mut self, segments: &Segments, epoch: u32) -> Result<Cursor, Error> {
-        loop {
-            // If the log has grown since it was read, the CAS fails.
-            let Some(ending) = &self.ending else {
-                self.advance(segments).await?;
+                stretch.ending = Ending::Link(footer.next);
+            } else if matches!(record.head.kind, Kind::Value | Kind::Tombstone) {
+                let (hash, end) = (segments.geometry.hash(record.head.key).filed, offset + record.length());
+                let listing = Listing::new(hash, Pointer::new(0, offset, record.length()), &record.head);
+                stretch.records.push((listing, end as u32));
+                stretch.review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(stretch.review_at_ms);
+                stretch.bytes_read += record.length();
+                if limit == Some(end) {
+                    stretch.ending = Ending::Limit;
+                }
                 continue;
-            };
-            if ending.marker.epoch > epoch {
-                hooks::probe("replay: a rival had fenced the log");
-                return Err(Error::Deposed);
             }
-            let found =
-                Cursor { segment: self.chain.open().segment, offset: self.offset, marker: ending.marker };
-            if hooks::sabotaged("S14.restamp") {
-                return Ok(found);
-            }
-            let mut marker = BytesMut::new();
-            let cursor = found.advance(self.partition, epoch, &mut marker);
-            let (member, address) = (found.segment.member, segments.address(found.segment, found.offset));
-            let length = ending.bytes.len() as u32;
-            match segments
-                .pool
-                .swap(member, Lane::Request, address, length, &ending.bytes, marker.freeze())
-                .await?
-            {
-                Swapped::Applied => return Ok(cursor),
-                _ => hooks::probe("replay: the log grew before it was fenced"),
-            }
-            self.advance(segments).await?;
+            break;
         }
+        Ok(stretch)
     }
 
-    /// The records of complete batches. One that its owner left unfinished is followed by the start of
-    /// another, or by nothing.
-    pub fn committed(&self) -> Inherited {
-        let open = self.open.iter().map(|&listing| (self.chain.open_slot(), listing));
+    /// `None` if this copy of the segment does not end in one.
+    async fn read_footer(&self, segments: &Segments, copy: SegmentCopy) -> Result<Option<Stretch>, Error> {
+        let (size, segment) = (segments.geometry.segment_bytes, self.position.segment);
+        let start = self.position.offset as usize;
+        let mut from = (size - FOOTER_GUESS).max(start);
+        let mut bytes = segments.read_copy(copy, segment.at(from, size), Lane::Bulk).await?;
+        let Some(hint) = Footer::hint(&bytes).filter(|hint| (start..size).contains(hint)) else {
+            return Ok(None);
+        };
+        if hint < from {
+            (from, bytes) = (hint, segments.read_copy(copy, segment.at(hint, size), Lane::Bulk).await?);
+        }
+        let footer = Footer::decode(&bytes[hint - from..], Place::new(self.partition, segment, hint));
+        Ok(footer.map(|footer| {
+            let offset = |listing: &Listing| listing.pointer(0).offset();
+            let unread =
+                &footer.listings[footer.listings.partition_point(|listing| offset(listing) < start)..];
+            let ends = unread.iter().skip(1).map(offset).chain([hint]).map(|end| end as u32);
+            Stretch {
+                records: unread.iter().copied().zip(ends).collect(),
+                review_at_ms: footer.earliest_deadline_ms,
+                bytes_read: bytes.len(),
+                ending: Ending::Link(footer.next),
+            }
+        }))
+    }
+
+    fn take(&mut self, stretch: Stretch) -> Ending {
+        for (listing, end) in stretch.records {
+            self.listings.push((self.chain.open_slot(), listing));
+            self.position.offset = end;
+            if listing.ends_batch() {
+                self.boundaries.push(self.boundary());
+            }
+        }
+        let open = self.chain.open();
+        open.review_at_ms = open.review_at_ms.min(stretch.review_at_ms);
+        self.bytes_read += stretch.bytes_read;
+        if let Ending::Link(next) = stretch.ending {
+            self.chain.push(next);
+            (self.position.segment, self.position.offset) = (next, HEADER_BYTES as u32);
+        }
+        stretch.ending
+    }
+
+    fn boundary(&self) -> Boundary {
+        Boundary { slot: self.chain.open_slot(), offset: self.position.offset, listings: self.listings.len() }
+    }
+
+    /// Forgets all that follows one of the boundaries.
+    pub(super) fn cut_at(&mut self, boundary: usize) {
+        let Boundary { slot, offset, listings } = self.boundaries[boundary];
+        self.boundaries.truncate(boundary + 1);
+        self.listings.truncate(listings);
+        self.chain.links.truncate((slot - self.chain.first_slot) as usize + 1);
+        (self.position.segment, self.position.offset) = (self.chain.open().segment, offset);
+    }
+
+    /// The records of complete batches.
+    pub fn committed(&self) -> Vec<(u32, Listing)> {
+        self.whole_batches(0..self.listings.len())
+    }
+
+    /// The same, after one of the boundaries.
+    pub(super) fn committed_after(&self, boundary: usize) -> Vec<(u32, Listing)> {
+        self.whole_batches(self.boundaries[boundary].listings..self.listings.len())
+    }
+
+    /// A batch that its owner left unfinished is followed by the start of another, or by nothing.
+    fn whole_batches(&self, range: Range<usize>) -> Vec<(u32, Listing)> {
         let (mut records, mut complete) = (Vec::new(), 0);
-        for (slot, listing) in self.closed.iter().copied().chain(open) {
+        for &(slot, listing) in &self.listings[range] {
             if listing.starts_batch() && records.len() > complete {
                 hooks::probe("replay: an unfinished batch was dropped");
                 records.truncate(complete);
@@ -174,18 +286,16 @@ impl Replay {
             }
         }
         records.truncate(complete);
-        Inherited::new(records)
+        records
     }
 
-    pub fn into_log(self, cursor: Cursor) -> Log {
-        let records = self.closed.len() + self.open.len();
-        Log {
-            chain: self.chain,
-            cursor,
-            listings: self.open,
-            records,
-            spares: Vec::new(),
-            fetching_spare: false,
-        }
+    pub(super) fn records(&self) -> usize {
+        self.listings.len()
+    }
+
+    /// For the footer of the chain's last segment.
+    pub(super) fn open_listings(&self) -> Vec<Listing> {
+        let in_open = self.listings.iter().filter(|&&(slot, _)| slot == self.chain.open_slot());
+        in_open.map(|&(_, listing)| listing).collect()
     }
 }

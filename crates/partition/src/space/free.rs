@@ -11,8 +11,9 @@ use tenure_pool::{Lane, MemberId};
 use tenure_verbs::{Link, LinkLost};
 
 use super::Space;
+use super::survey::Knowledge;
 use crate::format::header::{HEADER_BYTES, Header, State};
-use crate::format::place::Segment;
+use crate::format::place::{Segment, SegmentCopy};
 use crate::segments::RETRY_PAUSE;
 
 /// A crash strands the segments that are condemned but whose write is unsent, so these are capped. They
@@ -24,31 +25,52 @@ const SEGMENTS_PER_FREEING: usize = 32;
 const MOST_SWAPPING_BYTES: usize = 2 << 20;
 
 impl Space {
-    /// Frees segments that were judged dead in `epoch`, in the background. The reserve is repaid first (S10).
-    pub fn free(self: &Rc<Self>, mut dead: Vec<Segment>, epoch: u32) {
-        dead.sort_unstable();
-        dead.dedup();
-        for on_member in dead.chunk_by(|left, right| left.member == right.member) {
-            let (space, member, dead) = (self.clone(), on_member[0].member, on_member.to_vec());
+    /// Frees each copy of segments that were judged dead in `epoch`, in the background. The reserve is repaid first (S10).
+    pub fn free(self: &Rc<Self>, dead: impl IntoIterator<Item = Segment>, epoch: u32) {
+        let mut copies = Vec::new();
+        for segment in dead {
+            copies.extend(segment.copies().iter().map(|&copy| (copy, segment.generation)));
+        }
+        copies.sort_unstable();
+        copies.dedup();
+        for on_member in copies.chunk_by(|left, right| left.0.member == right.0.member) {
+            let (space, member, dead) = (self.clone(), on_member[0].0.member, on_member.to_vec());
             spawn(async move {
+                if !space.await_member(member).await {
+                    return;
+                }
                 let owed = space.reserve_shortfall(member).await.min(dead.len());
                 let state = |position: usize| if position < owed { State::Reserved } else { State::Free };
-                join_all(
-                    dead.iter()
-                        .enumerate()
-                        .map(|(position, &segment)| space.free_one(segment, epoch, state(position))),
-                )
-                .await;
-                space.enlist(member, dead[..owed].iter().map(|segment| segment.index).collect()).await;
+                let free = |(position, &(copy, generation))| {
+                    space.free_one(copy, generation, epoch, state(position))
+                };
+                join_all(dead.iter().enumerate().map(free)).await;
+                space.enlist(member, dead[..owed].iter().map(|(copy, _)| copy.index).collect()).await;
             });
         }
     }
 
-    async fn free_one(&self, segment: Segment, judged_in: u32, state: State) {
-        let Segment { member, index, generation } = segment;
+    /// Frees pile up while a member is away, so only one of them at a time keeps trying it. False if it has lost data:
+    /// then an older root that needs the segment may come back into force (S15).
+    async fn await_member(&self, member: MemberId) -> bool {
+        let (pool, knowledge) = (&self.segments.pool, self.knowledge(member));
+        if pool.live_link(member, Lane::Request).is_some() {
+            return true;
+        }
+        let _turn = knowledge.awaiting.lock().await;
+        while !pool.failure(member).is_some_and(|failure| failure.is_permanent()) {
+            if pool.link(member, Lane::Request).await.is_ok() {
+                return true;
+            }
+            sleep(5 * RETRY_PAUSE).await;
+        }
+        false
+    }
+
+    async fn free_one(&self, copy: SegmentCopy, generation: u64, judged_in: u32, state: State) {
+        let SegmentCopy { member, index } = copy;
         let (stranding, mut was_tried) = (&self.knowledge(member).stranding, false);
-        // If the node has lost data, an older root that needs the segment may come back into force (S15).
-        while !self.segments.pool.failure(member).is_some_and(|failure| failure.is_permanent()) {
+        while self.await_member(member).await {
             if let Some((link, headers)) = self.read_headers(member, &[index]).await {
                 let Some(header) = headers[0].filter(|&header| is_judged(header, generation, judged_in))
                 else {
@@ -59,7 +81,7 @@ impl Space {
                     return;
                 };
                 let is_done = if stranding.is_excessive() {
-                    self.swap_whole(segment, header, state).await
+                    self.swap_whole(copy, header, state).await
                 } else {
                     self.wipe(&link, member, index, header, state).await.is_ok()
                 };
@@ -97,7 +119,7 @@ impl Space {
             link.cas(address, HEADER_BYTES as u32, &seen.encode(member, index), condemned).await
         };
         let share = self.segments.pool.segment_count(member) as usize / SEGMENTS_PER_FREEING;
-        if self.in_turn(share, condemn).await? {
+        if self.in_turn(member, share, condemn).await? {
             let header = Header::fresh(state);
             link.write(address, self.segments.geometry.segment_bytes as u32, encoded(header)).await?;
             self.count_freed(member, index, header);
@@ -107,20 +129,20 @@ impl Space {
 
     /// Frees by one CAS over the whole segment, which a crash cannot cut in two. It costs reading the segment and
     /// sending it back. False if the caller must look at the header again.
-    async fn swap_whole(&self, segment: Segment, seen: Header, state: State) -> bool {
-        let (Segment { member, index, .. }, length) = (segment, self.segments.geometry.segment_bytes);
+    async fn swap_whole(&self, copy: SegmentCopy, seen: Header, state: State) -> bool {
+        let (SegmentCopy { member, index }, length) = (copy, self.segments.geometry.segment_bytes);
         let header = Header::fresh(state);
         let swap = async || {
             let link = self.segments.pool.link(member, Lane::Bulk).await.ok()?;
-            let bytes = self.segments.read_on(&link, segment.at(0, length)).await.ok()?;
+            let bytes = link.read(self.segments.address(copy, 0), length as u32).await.ok()?;
             // S2 and S8: the expected bytes hold the stamp of the use that was judged dead.
             if !bytes.starts_with(&seen.encode(member, index)) {
                 return None;
             }
             let new = Bytes::copy_from_slice(&header.encode(member, index));
-            link.cas(self.segments.address(segment, 0), length as u32, &bytes, new).await.ok()
+            link.cas(self.segments.address(copy, 0), length as u32, &bytes, new).await.ok()
         };
-        let is_freed = self.in_turn(MOST_SWAPPING_BYTES / length, swap).await == Some(true);
+        let is_freed = self.in_turn(member, MOST_SWAPPING_BYTES / length, swap).await == Some(true);
         if is_freed {
             hooks::probe("space: a segment was freed by one CAS");
             self.count_freed(member, index, header);
@@ -128,13 +150,14 @@ impl Space {
         is_freed
     }
 
-    /// Runs `free` once fewer than `most` others are under way.
-    async fn in_turn<T>(&self, most: usize, free: impl AsyncFnOnce() -> T) -> T {
-        self.freeing_ended.until(|| self.freeing.get() < most.clamp(1, MOST_FREEING)).await;
-        self.freeing.update(|count| count + 1);
+    /// Runs `free` once fewer than `most` others are under way on the member.
+    async fn in_turn<T>(&self, member: MemberId, most: usize, free: impl AsyncFnOnce() -> T) -> T {
+        let Knowledge { freeing, freeing_ended, .. } = &*self.knowledge(member);
+        freeing_ended.until(|| freeing.get() < most.clamp(1, MOST_FREEING)).await;
+        freeing.update(|count| count + 1);
         let outcome = free().await;
-        self.freeing.update(|count| count - 1);
-        self.freeing_ended.notify();
+        freeing.update(|count| count - 1);
+        freeing_ended.notify();
         outcome
     }
 

@@ -1,12 +1,12 @@
 //! Reading segment headers. An invalid one comes back as `None`.
 
+use futures_util::future::try_join_all;
 use tenure_pool::{Lane, MemberId, Pool};
 use tenure_verbs::Link;
 
 use super::Space;
 use crate::Error;
 use crate::format::header::{HEADER_BYTES, Header, State};
-use crate::format::place::Segment;
 use crate::segments::Segments;
 
 const HEADERS_AT_ONCE: usize = 1024;
@@ -52,12 +52,15 @@ async fn read_in_bulk(
     member: MemberId,
     indices: impl Iterator<Item = u32>,
 ) -> Result<Vec<Option<Header>>, Error> {
-    let locations: Vec<_> =
-        indices.map(|index| Segment { member, index, generation: 0 }.at(0, HEADER_BYTES)).collect();
-    let mut headers = Vec::with_capacity(locations.len());
-    for locations in locations.chunks(HEADERS_AT_ONCE) {
-        let read = locations.iter().zip(segments.read_many(locations, Lane::Bulk).await?.0);
-        headers.extend(read.map(|(location, bytes)| Header::decode(&bytes, member, location.segment.index)));
+    let (pool, indices) = (&segments.pool, Vec::from_iter(indices));
+    let read = async |&index: &u32| {
+        let bytes =
+            pool.read(member, Lane::Bulk, pool.segment_address(member, index), HEADER_BYTES as u32).await;
+        bytes.map(|bytes| Header::decode(&bytes, member, index))
+    };
+    let mut headers = Vec::with_capacity(indices.len());
+    for indices in indices.chunks(HEADERS_AT_ONCE) {
+        headers.extend(try_join_all(indices.iter().map(read)).await?);
     }
     Ok(headers)
 }

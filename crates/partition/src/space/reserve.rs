@@ -1,23 +1,21 @@
 //! The segments that each memory node keeps for deletes and for cleaning, so that a full pool can always
 //! make room (S10). Puts never take them.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tenure_host::{Instant, hooks, now, sleep};
+use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, Pool, Swapped};
 
-use super::{Claimant, Claimed, Space};
-use crate::Error;
+use super::{Claimed, Space};
 use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::place::SegmentCopy;
 use crate::format::reserve::{Quota, decode_list, encode_list};
-use crate::segments::RETRY_PAUSE;
 
 const ATTEMPTS: usize = 4;
 
 pub(crate) fn quota(pool: &Pool, member: MemberId) -> Quota {
-    Quota::new(pool.segment_count(member), pool.layout().partitions, pool.layout().founders as usize)
+    let layout = pool.layout();
+    Quota::new(pool.segment_count(member), layout.partitions * layout.copies, layout.ring as usize)
 }
 
 struct List {
@@ -30,41 +28,16 @@ impl Space {
         quota(&self.segments.pool, member).bundle
     }
 
-    /// Deletes leave a whole bundle behind, for the cycle that turns them into free space.
-    pub async fn claim_for_deletes(
-        self: &Rc<Self>,
-        claimant: Claimant,
-        count: usize,
-        deadline: Instant,
-    ) -> Result<Vec<Claimed>, Error> {
-        loop {
-            let claimed = self.claim_anywhere(claimant, count).await;
-            if !claimed.is_empty() {
-                return Ok(claimed);
-            }
-            for member in self.preferred_members(claimant) {
-                if let Some(claimed) = self.claim_reserved(member, claimant, count, self.bundle(member)).await
-                {
-                    hooks::probe("space: deletes drew on the reserve");
-                    return Ok(claimed);
-                }
-            }
-            if now() >= deadline {
-                return Err(Error::TimedOut("the cleaner to make room"));
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-
-    /// Takes `count` segments off the list with one CAS, if `leave` remain. It is all or nothing, so that
+    /// Takes a copy for each of `lacking` off the list with one CAS, if `leave` remain. It is all or nothing, so that
     /// two cycles cannot each hold half of what they need.
-    pub async fn claim_reserved(
-        self: &Rc<Self>,
+    pub(super) async fn claim_reserved<'a>(
+        &self,
         member: MemberId,
-        claimant: Claimant,
-        count: usize,
+        position: usize,
+        lacking: &[&'a Claimed],
         leave: usize,
-    ) -> Option<Vec<Claimed>> {
+    ) -> Option<()> {
+        let count = lacking.len();
         for _ in 0..ATTEMPTS {
             let mut list = self.read_list(member).await?;
             let (listed, mut chosen) = (list.indices.len(), Vec::new());
@@ -81,11 +54,12 @@ impl Space {
                 chosen.extend(self.still_reserved(member, list.indices.split_off(kept)).await?);
             }
             if self.write_list(member, &list).await {
-                let claims =
-                    chosen.iter().map(|&(index, header)| self.claim(member, index, header, claimant));
-                let claimed = join_all(claims).await.into_iter().collect();
+                let take = |(claimed, &(index, header)): (&'_ &'a Claimed, _)| {
+                    claimed.take(position, SegmentCopy { member, index }, header)
+                };
+                let has_won_all = !join_all(lacking.iter().zip(&chosen).map(take)).await.contains(&false);
                 self.strike_off(member, chosen.into_iter().map(|(index, _)| index).collect()).await;
-                return claimed;
+                return has_won_all.then_some(());
             }
         }
         None

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, random_below, sleep, spawn};
+use futures_util::lock::Mutex;
+use tenure_host::{Instant, Signal, hooks, random_below, sleep, spawn};
 use tenure_pool::{Lane, MemberId};
 
 use super::Space;
@@ -13,7 +14,7 @@ use super::candidates::Candidates;
 use super::stranding::Stranding;
 use crate::Partition;
 use crate::format::header::{Header, State};
-use crate::format::place::Segment;
+use crate::format::place::{Segment, SegmentCopy};
 
 /// The estimates rest on about this many of the latest headers.
 const WINDOW: u32 = 512;
@@ -22,8 +23,8 @@ const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_TICKS: u32 = 10;
 const IDLE_HEADERS: u32 = 32;
 const HEADERS_PER_TICK: u32 = 128;
-/// After a takeover, this many of the home's headers are swept. Heirs are busiest just then, so unless space is
-/// tight, a worker sweeps one home at a time, and only [`IDLE_HEADERS`] a tick.
+/// After a takeover or a restart, this many of a member's headers are swept. Heirs are busiest just then, so unless
+/// space is tight, a worker sweeps one member at a time, and only [`IDLE_HEADERS`] a tick.
 const SWEEP_AFTER_TAKEOVER: u32 = 8192;
 
 /// What this worker knows of one memory node's segments.
@@ -43,6 +44,12 @@ pub(super) struct Knowledge {
     owed_for_claims: Cell<u32>,
     unswept: Cell<u32>,
     patrolling: Cell<bool>,
+    /// The member's, when the patrol last looked.
+    boot: Cell<Option<u128>>,
+    /// Frees that are under way.
+    pub freeing: Cell<usize>,
+    pub freeing_ended: Signal,
+    pub awaiting: Mutex<()>,
 }
 
 impl Knowledge {
@@ -86,14 +93,17 @@ impl Space {
     }
 
     /// Lets this worker sweep the partition's orphans, from now until it drops the partition.
-    pub fn watch_over(&self, partition: &Rc<Partition>) {
+    pub fn watch_over(&self, partition: &Rc<Partition>, is_takeover: bool) {
         self.fenced.borrow_mut().insert(partition.id, Rc::downgrade(partition));
-        if !partition.root.get().handed_over {
-            let home = self.segments.pool.home(partition.id);
-            self.knowledge(home)
-                .unswept
-                .set(SWEEP_AFTER_TAKEOVER.min(self.segments.pool.segment_count(home)));
+        if is_takeover {
+            partition.usual_members().into_iter().for_each(|member| self.sweep_soon(member));
         }
+    }
+
+    fn sweep_soon(&self, member: MemberId) {
+        self.knowledge(member)
+            .unswept
+            .set(SWEEP_AFTER_TAKEOVER.min(self.segments.pool.segment_count(member)));
     }
 
     pub(super) fn note_freed(&self, member: MemberId, index: u32, header: Header) {
@@ -142,15 +152,14 @@ impl Space {
                     self.full.set(false);
                 }
                 State::Reserved => sample.reserved.push(index),
-                State::Claimed { epoch, .. } if self.is_orphan(header) => {
+                State::Claimed { epoch, .. } if self.is_orphan(SegmentCopy { member, index }, header) => {
                     hooks::probe("space: an orphan was swept");
-                    orphans.entry(epoch).or_default().push(Segment {
-                        member,
-                        index,
-                        generation: header.generation(),
-                    });
+                    orphans
+                        .entry(epoch)
+                        .or_default()
+                        .push(Segment::new(header.generation(), [SegmentCopy { member, index }]));
                 }
-                State::Claimed { .. } => {}
+                State::Claimed { .. } | State::Seats => {}
                 // S9: the write that it waits for may still arrive, unless its boot has ended.
                 State::Condemned { boot } if boot != link.greeting().boot || hooks::sabotaged("S9.boot") => {
                     self.free_stranded(&link, member, index, header);
@@ -169,14 +178,18 @@ impl Space {
         Some(sample)
     }
 
-    /// S8: only a segment of an earlier epoch that the fenced log and its checkpoint do not reach. No later
-    /// owner can reach it either: only `accept-loss` adopts segments, and it ends this lease first.
-    fn is_orphan(&self, header: Header) -> bool {
+    /// S8 and C11: only a segment of this epoch or an earlier one, which the owner neither reaches nor may yet name,
+    /// and only while its newest root counts. No later owner can reach it either: only `accept-loss` adopts segments,
+    /// and under a later epoch.
+    fn is_orphan(&self, copy: SegmentCopy, header: Header) -> bool {
         let State::Claimed { partition, epoch } = header.state else { return false };
         let owned = self.fenced.borrow().get(&partition).and_then(Weak::upgrade);
-        // An owner without its lease may be judging by a history that an operator has since undone (S15).
-        owned.filter(|owned| owned.lease.is_valid()).is_some_and(|owned| {
-            (epoch < owned.epoch() || hooks::sabotaged("S8.epoch")) && !owned.reaches(header.generation())
+        // An owner that has lost touch with its seats may be judging by a history that an operator has since undone.
+        owned.filter(|owned| owned.authority.is_settled() && owned.can_confirm()).is_some_and(|owned| {
+            (epoch <= owned.epoch() || hooks::sabotaged("S8.epoch"))
+                && (!self.unreached.borrow().contains(&header.generation())
+                    || hooks::sabotaged("C11.unnamed"))
+                && !owned.reaches(copy, header.generation())
         })
     }
 
@@ -224,13 +237,19 @@ pub(super) async fn patrol(space: Weak<Space>) {
         } else if tick % IDLE_TICKS == 0 {
             space.fenced.borrow_mut().retain(|_, partition| partition.strong_count() > 0);
             let mut due: BTreeSet<_> =
-                space.fenced.borrow().keys().map(|&partition| pool.home(partition)).collect();
+                space.fenced.borrow().keys().flat_map(|&partition| space.usual_members(partition)).collect();
             let members = pool.members();
             due.insert(members[(tick / IDLE_TICKS) as usize % members.len()]);
             due.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));
         }
         let (mut leisurely, known) = (IDLE_HEADERS, space.members.borrow().clone());
         for (member, knowledge) in known {
+            // An old disk brings back segments that were freed.
+            if let Some(boot) = pool.boot(member)
+                && knowledge.boot.replace(Some(boot)).is_some_and(|before| before != boot)
+            {
+                space.sweep_soon(member);
+            }
             if knowledge.unswept.get() > 0 && space.is_tight(member) {
                 knowledge.owe(knowledge.unswept.take());
             } else if knowledge.unswept.get() > 0 && !knowledge.patrolling.get() {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::lock::Mutex;
-use tenure_host::{Instant, Signal, hooks, now, timeout};
+use tenure_host::{Instant, Signal, hooks, now, sleep, timeout};
 use tenure_pool::MemberId;
 
 use super::{Claimant, Claimed, Space};
@@ -26,6 +26,14 @@ const LAST_RESORT: Duration = Duration::from_millis(700);
 const HOPELESS: Duration = Duration::from_millis(900);
 /// One that no put has met for this long is over, for all this worker knows.
 const STALE_FAMINE: Duration = Duration::from_secs(3);
+
+/// What a log needs a segment for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Puts,
+    /// Deletes, or a batch that must be written again after a cut. These may use the reserve.
+    Relief,
+}
 
 /// A time in which puts have wanted a segment and had none, and no cycle has had a victim.
 #[derive(Clone, Copy)]
@@ -69,6 +77,10 @@ impl Space {
         self.free_share(member) < TIGHT_FREE_SHARE || self.knowledge(member).was_just_exhausted()
     }
 
+    pub fn is_any_tight(&self, members: &[MemberId]) -> bool {
+        members.iter().any(|&member| self.is_tight(member))
+    }
+
     /// A cycle has freed this many segments more than it took, or is about to.
     pub fn note_gain(&self, segments: usize) {
         let throttle = &self.throttle;
@@ -83,8 +95,8 @@ impl Space {
     }
 
     /// How many of `count` segments puts may have now.
-    fn ration(&self, member: MemberId, count: usize) -> usize {
-        match self.cleaning_pays() && self.is_tight(member) {
+    fn ration(&self, pair: &[MemberId], count: usize) -> usize {
+        match self.cleaning_pays() && self.is_any_tight(pair) {
             true => count.min(self.throttle.credit.get()),
             false => count,
         }
@@ -97,7 +109,7 @@ impl Space {
         count: usize,
         is_last_resort: bool,
     ) -> Vec<Claimed> {
-        let count = self.ration(self.preferred_members(claimant)[0], count);
+        let count = self.ration(&self.best_pair(claimant.partition).unwrap_or_default(), count);
         self.throttle.credit.update(|credit| credit.saturating_sub(count));
         match self.cleaning_pays() && !is_last_resort {
             true => self.claim_nearby(claimant, count).await,
@@ -105,9 +117,44 @@ impl Space {
         }
     }
 
-    /// At least one segment and at most `count`. After [`Error::Full`], puts are refused at once until a free
-    /// segment is seen.
-    pub async fn claim_for_puts(
+    /// At least one segment and at most `count`, on one pair.
+    pub async fn claim_for_log(
+        self: &Rc<Self>,
+        claimant: Claimant,
+        purpose: Purpose,
+        count: usize,
+        deadline: Instant,
+    ) -> Result<Vec<Claimed>, Error> {
+        let claimed = match purpose {
+            Purpose::Puts => self.claim_for_puts(claimant, count, deadline).await,
+            Purpose::Relief => self.claim_for_relief(claimant, count, deadline).await,
+        };
+        claimed.map_err(|error| self.lack_of_pair(claimant.partition).unwrap_or(error))
+    }
+
+    async fn claim_for_relief(
+        self: &Rc<Self>,
+        claimant: Claimant,
+        count: usize,
+        deadline: Instant,
+    ) -> Result<Vec<Claimed>, Error> {
+        loop {
+            let claimed = self.claim_anywhere(claimant, count).await;
+            if !claimed.is_empty() {
+                return Ok(claimed);
+            }
+            if let Some(claimed) = self.claim_from_any_reserve(claimant, count).await {
+                return Ok(claimed);
+            }
+            if now() >= deadline {
+                return Err(Error::TimedOut("the cleaner to make room"));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// After [`Error::Full`], puts are refused at once until a free segment is seen.
+    async fn claim_for_puts(
         self: &Rc<Self>,
         claimant: Claimant,
         count: usize,
@@ -116,12 +163,16 @@ impl Space {
         let throttle = &self.throttle;
         let mut turn = None;
         while now() < deadline {
+            let Some(pair) = self.best_pair(claimant.partition) else {
+                turn = None;
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
             if turn.is_some() || throttle.queue.try_lock().is_some() {
                 // The next in turn waits for a search, but not for the commit of a claim.
-                let member = self.preferred_members(claimant)[0];
-                if (1..=self.knowledge(member).candidates.borrow().len())
-                    .contains(&self.ration(member, count))
-                {
+                let at_hand =
+                    pair.iter().map(|&member| self.knowledge(member).candidates.borrow().len()).min();
+                if (1..=at_hand.unwrap_or(0)).contains(&self.ration(&pair, count)) {
                     turn = None;
                 }
                 let claimed = self.try_claim_for_puts(claimant, count, deadline < now() + LAST_RESORT).await;

@@ -97,7 +97,7 @@ impl Connection {
         self.unanswered_bytes.get() >= LADEN_BYTES
     }
 
-    async fn lost(&self) {
+    pub async fn lost(&self) {
         self.ended.until(|| self.loss().is_some()).await;
     }
 
@@ -186,6 +186,7 @@ impl Connection {
             self.traffic.round_trips.update(|count| count + 1);
             while !self.outbox.borrow().is_empty() {
                 poll_fn(|context| stream.poll_writable(context)).await;
+                self.traffic.sends.update(|count| count + 1);
                 let sent =
                     self.outbox.borrow_mut().send(stream, &(), usize::MAX).map_err(|_| LinkLost::Closed)?;
                 self.traffic.bytes_out.update(|count| count + sent as u64);

@@ -10,9 +10,10 @@ use std::time::Duration;
 use tenure_host::{hooks, sleep, spawn};
 use tenure_verbs::{Link, LinkLost};
 
+use super::history::History;
+use super::notes::doubt_if_contradicted;
 use crate::Pool;
-use crate::member::{History, Member};
-use crate::notes::doubt_if_contradicted;
+use crate::member::Member;
 use crate::pool::WeakPool;
 use crate::records::{NOTE_BYTES, Point};
 
@@ -23,7 +24,7 @@ const PATROL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Pool {
     /// The objection on the disk, after adding this worker's if it has one and none stands.
-    pub(crate) async fn exchange_objections(
+    pub(super) async fn exchange_objections(
         &self,
         member: &Member,
         link: &Link,

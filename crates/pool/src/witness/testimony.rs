@@ -5,20 +5,46 @@
 //! For the rest of the log, the giver leaves notes on the home, and so they reach whoever sees that root.
 
 use std::cell::Cell;
+use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tenure_host::{hooks, sleep_until, timeout};
+use tenure_host::{hooks, now, sleep_until, timeout};
 
-use crate::lease::outlasting;
+use super::TIME_TO_TESTIFY;
 use crate::member::Member;
 use crate::records::{NOTE_BYTES, Point};
-use crate::{Lane, MemberId, Pool, PoolError};
+use crate::{Lane, Lease, MemberId, Pool, PoolError};
 
 /// A keeper that is slower than this counts as a lost witness, so that it cannot stop a takeover.
 const TAKEOVER_PATIENCE: Duration = Duration::from_millis(400);
 
 impl Pool {
+    /// Watches a member on which this worker holds `lease`. If that falls silent, the worker notes what it has seen
+    /// there, in time for an heir to read it. Once is enough until the member answers again.
+    pub(crate) async fn bear_witness(&self, member: MemberId, lease: &Lease) {
+        if !self.needs_witnesses() {
+            return pending().await;
+        }
+        let mut has_testified = false;
+        loop {
+            let (began, moment) = (now(), self.moment());
+            lease.ask(moment);
+            sleep_until(began + TIME_TO_TESTIFY / 4).await;
+            let is_in_trouble = !lease.confirms(moment);
+            if is_in_trouble && !has_testified {
+                self.note_soon(member);
+            }
+            has_testified = is_in_trouble;
+        }
+    }
+
+    /// For a revocation, made or suffered. A rollback to before it would revive a lease, and the revoked owner's
+    /// logs may end on any member.
+    pub fn note_revocation(&self) {
+        self.0.urgent_news.notify();
+    }
+
     /// Makes sure that `home` has a note of all that this worker has seen of `member`.
     pub async fn leave_note(&self, home: MemberId, member: MemberId) -> Result<(), PoolError> {
         let (member, address) = (self.member(member)?, self.note_address(member));
@@ -50,12 +76,11 @@ impl Pool {
     pub async fn heed_keepers(&self, member: MemberId) -> Result<(), PoolError> {
         let member = self.member(member)?;
         let Some(since) = member.unnoted_start() else { return Ok(()) };
-        // A root that the rollback left without an owner was taken with no wait.
-        sleep_until(since + outlasting(self.layout().lease)).await;
+        sleep_until(since + TIME_TO_TESTIFY).await;
         let keepers = self.keepers();
         let others = keepers.iter().filter(|keeper| keeper.id != member.id);
         timeout(TAKEOVER_PATIENCE, join_all(others.map(|keeper| self.consult(keeper)))).await;
-        for note in member.notes.iter().filter_map(Cell::get) {
+        for note in member.witness.notes.iter().filter_map(Cell::get) {
             self.confront(&member, note).await?;
         }
         Ok(())
@@ -66,7 +91,7 @@ impl Pool {
         // An admission that was already under way may not have heard of the note.
         while member.is_contradicted_by(note) {
             hooks::probe("pool: a change of owner met a note of another run");
-            member.hearsay.set(Some(note));
+            member.witness.hearsay.set(Some(note));
             member.doubt();
             self.link(member.id, Lane::Request).await?;
         }

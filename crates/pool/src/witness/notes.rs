@@ -16,7 +16,7 @@ use futures_util::future::{join_all, select};
 use tenure_host::{Instant, hooks, now, random_below, sleep, sleep_until, spawn, timeout};
 use tenure_verbs::Link;
 
-use crate::lease::outlasting;
+use super::TIME_TO_TESTIFY;
 use crate::member::Member;
 use crate::pool::WeakPool;
 use crate::records::{NOTE_BYTES, Point};
@@ -68,7 +68,7 @@ impl Pool {
     /// A connection that an earlier fault left hanging is given up only after seconds, so a new one is tried too.
     async fn testify(&self, keeper: &Rc<Member>, seen: &Points, is_urgent: impl Fn() -> bool) {
         let afresh = async {
-            sleep(self.layout().lease / 3).await;
+            sleep(TIME_TO_TESTIFY / 3).await;
             if is_urgent()
                 && !hooks::sabotaged("S15.afresh")
                 && let Ok(link) = self.connect_aside(keeper, None).await
@@ -85,19 +85,19 @@ impl Pool {
     /// Until when this worker leaves the notes of the member's previous run to that run's witnesses.
     ///
     /// If it loses touch with the new run, it has testimony of its own. Then it waits only for the owners among
-    /// those witnesses, who testify within a lease.
+    /// those witnesses, who testify promptly.
     fn probation_end(&self, member: &Member) -> Option<Instant> {
-        let began = member.probation_began.get().filter(|_| !hooks::sabotaged("S15.probation"))?;
+        let began = member.witness.probation_began.get().filter(|_| !hooks::sabotaged("S15.probation"))?;
         if hooks::sabotaged("S15.twice") {
             return Some(began + PROBATION);
         }
         let out_of_touch = member.last_answer().map_or(began, |at| at + LOST_TOUCH);
-        Some(out_of_touch.max(began + outlasting(self.layout().lease)).min(began + PROBATION))
+        Some(out_of_touch.max(began + TIME_TO_TESTIFY).min(began + PROBATION))
     }
 
     /// Notes the member's new run as soon as it may be: at once where there is no note of an earlier one.
     pub(crate) fn begin_probation(&self, member: &Member) {
-        member.probation_began.set(Some(now()));
+        member.witness.probation_began.set(Some(now()));
         let urgent = self.0.urgent_news.clone();
         urgent.notify();
         spawn(async move {
@@ -153,7 +153,7 @@ impl Pool {
             let record =
                 notes.slice(usize::from(member.id.0) * NOTE_BYTES as usize..).slice(..NOTE_BYTES as usize);
             if let Some(note) = Point::decode(&record) {
-                member.notes[usize::from(keeper.id.0)].set(Some(note));
+                member.witness.notes[usize::from(keeper.id.0)].set(Some(note));
                 doubt_if_contradicted(&member, note);
             }
             (member, record)
@@ -189,7 +189,7 @@ impl Pool {
                 due.then(|| link.cas(self.note_address(member.id), NOTE_BYTES, &record, end.encode()))?;
             Some(async move {
                 write.await.ok()?.then(|| {
-                    member.notes[usize::from(keeper.id.0)].set(Some(end));
+                    member.witness.notes[usize::from(keeper.id.0)].set(Some(end));
                     (member.id, end)
                 })
             })
@@ -198,7 +198,7 @@ impl Pool {
     }
 
     fn has_news_for(&self, keeper: MemberId, seen: &Points) -> bool {
-        let noted = |id| self.member(id).ok()?.notes[usize::from(keeper.0)].get();
+        let noted = |id| self.member(id).ok()?.witness.notes[usize::from(keeper.0)].get();
         seen.iter().any(|(&id, &seen)| id != keeper && noted(id).is_none_or(|note| lacks(note, seen)))
     }
 }
@@ -208,7 +208,7 @@ fn lacks(note: Point, seen: Point) -> bool {
 }
 
 pub(crate) fn doubt_if_contradicted(member: &Member, note: Point) {
-    if member.is_contradicted_by(note) && member.vouched.get() {
+    if member.is_contradicted_by(note) && member.boot.get().is_some() {
         hooks::probe("pool: a note contradicted an admitted member");
         member.doubt();
     }

@@ -1,0 +1,184 @@
+//! C3: which root some seats stand for, and whether they are enough to tell.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tenure_host::hooks;
+use tenure_pool::{Lane, Lease, MemberId, Members, PartitionId, Pool, PoolError};
+use tenure_verbs::Link;
+
+use crate::Error;
+use crate::format::root::{Root, SeatName};
+use crate::format::seat::{Seat, WORD_BYTES};
+
+/// One seat as it was last read or written, in one boot of its memory node.
+#[derive(Clone)]
+pub(crate) struct Sighting {
+    pub name: SeatName,
+    pub boot: u128,
+    /// A damaged one has no promise and no root, like that of an empty disk.
+    pub seat: Seat,
+    /// The bytes of one that is damaged.
+    damage: Option<Bytes>,
+}
+
+/// A seat on which this worker's promise stood, under `lease`.
+#[derive(Clone)]
+pub(crate) struct Held {
+    pub sighting: Sighting,
+    pub lease: Rc<Lease>,
+}
+
+impl AsRef<Sighting> for Sighting {
+    fn as_ref(&self) -> &Sighting {
+        self
+    }
+}
+
+impl AsRef<Sighting> for Held {
+    fn as_ref(&self) -> &Sighting {
+        &self.sighting
+    }
+}
+
+impl SeatName {
+    pub(crate) fn present(pool: &Pool, member: MemberId) -> SeatName {
+        // A lone seat is never replaced: `accept-loss` mends it where it is.
+        SeatName { member, incarnation: if pool.majority() == 1 { 0 } else { pool.incarnation(member) } }
+    }
+
+    pub(crate) fn is_lost(self, pool: &Pool) -> bool {
+        pool.is_lost(self.member) || SeatName::present(pool, self.member).incarnation > self.incarnation
+    }
+}
+
+impl Sighting {
+    pub async fn read(
+        pool: &Pool,
+        id: PartitionId,
+        member: MemberId,
+        link: &Link,
+    ) -> Result<Sighting, PoolError> {
+        // A change of incarnation closes the links, so a read that succeeds is of this one.
+        let name = SeatName::present(pool, member);
+        let bytes = link.read(pool.seat_address(member, id), WORD_BYTES).await;
+        let bytes = bytes.map_err(|lost| pool.unreachable(member, lost))?;
+        let seat = Seat::decode(&bytes, id);
+        let damage = seat.is_none().then(|| Bytes::copy_from_slice(&bytes));
+        Ok(Sighting { name, boot: link.greeting().boot, seat: seat.unwrap_or_default(), damage })
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.seat.is_trusted_in(self.boot)
+    }
+
+    /// C1: a CAS on these very bytes, which is queued at once. `None` if the seat has changed.
+    pub fn replace<'a>(
+        &self,
+        pool: &'a Pool,
+        id: PartitionId,
+        link: &Link,
+        new: Seat,
+    ) -> impl Future<Output = Result<Option<Sighting>, PoolError>> + use<'a> {
+        assert!(
+            link.greeting().boot == self.boot || hooks::sabotaged("C2.lease"),
+            "C2: a verb is for one boot"
+        );
+        assert!(
+            new.promise.bid.epoch >= self.seat.promise.bid.epoch || hooks::sabotaged("C1.falls"),
+            "C1: a seat's epoch never falls"
+        );
+        let (member, new) = (self.name.member, Sighting { seat: new.restamped(), damage: None, ..*self });
+        let expected = self.damage.clone().unwrap_or_else(|| self.seat.encode(id));
+        let swap = link.cas(pool.seat_address(member, id), WORD_BYTES, &expected, new.seat.encode(id));
+        async move { Ok(swap.await.map_err(|lost| pool.unreachable(member, lost))?.then_some(new)) }
+    }
+}
+
+pub(crate) fn greatest_root(seats: &[impl AsRef<Sighting>]) -> Option<Root> {
+    let rank =
+        |root: &Root| (if hooks::sabotaged("C3.epoch") { 0 } else { root.rank.epoch }, root.rank.sequence);
+    seats.iter().filter_map(|seat| seat.as_ref().seat.root).max_by_key(rank)
+}
+
+/// The greatest root on these seats, if among those that it names they are a trusted majority, or all.
+pub(crate) fn choose(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Option<Root> {
+    let root = greatest_root(seats)?;
+    let find = |name| seats.iter().map(AsRef::as_ref).find(|sighting| sighting.name == name);
+    let votes = |sighting: &&Sighting| sighting.is_trusted() || hooks::sabotaged("C3.any");
+    let trusted = root.seats.iter().filter_map(find).filter(votes).count();
+    // C13: one lost seat counts towards "all", and never as one of a majority.
+    let mut absent = root.seats.iter().filter(|&name| find(name).is_none());
+    let is_all = absent.next().is_none_or(|name| name.is_lost(pool)) && absent.next().is_none();
+    (trusted >= pool.majority() || is_all).then_some(root)
+}
+
+/// Visits `members` at once, and any others that a root on them names, until those visited are enough to choose.
+/// The visits that are unfinished then are dropped.
+pub(crate) async fn gather<Visited: AsRef<Sighting>>(
+    pool: &Pool,
+    id: PartitionId,
+    mut members: Members,
+    visit: impl AsyncFn(MemberId) -> Result<Visited, Error>,
+) -> Result<(Root, Vec<Visited>), Error> {
+    let mut visits: FuturesUnordered<_> = members.iter().map(|&member| visit(member)).collect();
+    let (mut visited, mut failures) = (Vec::new(), Vec::new());
+    while let Some(outcome) = visits.next().await {
+        match outcome {
+            Ok(seat) => visited.push(seat),
+            Err(failure) => failures.push(failure),
+        }
+        if let Some(root) = choose(pool, &visited) {
+            return Ok((root, visited));
+        }
+        let named = greatest_root(&visited).into_iter().flat_map(|root| root.seats.members());
+        for member in named {
+            if !members.contains(&member) {
+                members.push(member);
+                visits.push(visit(member));
+            }
+        }
+    }
+    // A rival explains most, and a failure that may pass comes before one that needs an operator.
+    let order = |failure: &Error| match failure {
+        Error::Deposed => 0,
+        Error::Pool(error) => 1 + u8::from(error.is_permanent()) + u8::from(error.is_final()),
+        _ => 1,
+    };
+    Err(failures.into_iter().min_by_key(order).unwrap_or_else(|| match &visited[..] {
+        // Never an empty partition.
+        [only] => Error::damaged_on(only.as_ref().name.member, id, "its root is invalid"),
+        _ => Error::damaged(id, "too few of its seats have a root"),
+    }))
+}
+
+/// The root that a new owner would most likely choose now, and the seats that show it. Nothing is changed.
+pub(crate) async fn read_root(pool: &Pool, id: PartitionId) -> Result<(Root, Vec<Sighting>), Error> {
+    let read =
+        async |member| Ok(Sighting::read(pool, id, member, &pool.link(member, Lane::Request).await?).await?);
+    gather(pool, id, pool.seats(id), read).await
+}
+
+/// C3: the choice among the seats that are still held once all their promises have been answered. That second look
+/// shows that there was one instant at which they were all held.
+pub(crate) async fn look_again(
+    pool: &Pool,
+    id: PartitionId,
+    held: Vec<Held>,
+) -> Result<(Root, Vec<Held>), Error> {
+    let look = async |member| {
+        let before = held.iter().find(|held| held.sighting.name.member == member).ok_or(Error::Deposed)?;
+        if hooks::sabotaged("C3.look") {
+            return Ok(before.clone());
+        }
+        let sighting = Sighting::read(pool, id, member, &before.lease.link().await?).await?;
+        (sighting.seat == before.sighting.seat).then(|| before.clone()).ok_or(Error::Deposed)
+    };
+    gather(pool, id, held.iter().map(|held| held.sighting.name.member).collect(), look).await
+}
+
+pub(crate) fn greatest_epoch(seats: &[Sighting]) -> u32 {
+    seats.iter().map(|sighting| sighting.seat.promise.bid.epoch).max().unwrap_or(0)
+}

@@ -1,0 +1,141 @@
+//! One of a partition's seats, and beside it the word where a would-be owner offers to receive it.
+
+use bytes::Bytes;
+use tenure_host::hooks;
+use tenure_pool::{LeaseId, PartitionId, SEAT_BYTES};
+use zerocopy::little_endian::{U32, U64, U128};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::root::{Root, StoredRoot};
+use super::{is_signed, sign};
+
+/// Covers all that a root leads to.
+const VERSION: u8 = 2;
+pub const WORD_BYTES: u32 = size_of::<StoredSeat>() as u32;
+pub const OFFER_AT: u32 = 320;
+pub const OFFER_BYTES: u32 = size_of::<StoredOffer>() as u32;
+const _: () = assert!(WORD_BYTES <= OFFER_AT && OFFER_AT + OFFER_BYTES <= SEAT_BYTES);
+
+/// One worker's one attempt to own a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bid {
+    pub epoch: u32,
+    /// Random. Rivals may bid the same epoch, and a bidder's leases change.
+    pub token: u64,
+}
+
+impl Bid {
+    pub fn new(epoch: u32) -> Bid {
+        Bid { epoch, token: tenure_host::random() as u64 }
+    }
+}
+
+/// C1: only the bidder that it names writes a root in this seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Promise {
+    pub bid: Bid,
+    /// The bidder's, on this seat's memory node. `None` if the partition is unowned.
+    pub lease: Option<LeaseId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Seat {
+    pub stamp: u128,
+    pub promise: Promise,
+    pub root: Option<Root>,
+    /// The boot in which the root was written.
+    pub boot: u128,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredPromise {
+    epoch: U32,
+    token: U64,
+    lease_word: U32,
+    /// Zero for no owner.
+    lease_stamp: U128,
+}
+
+impl StoredPromise {
+    fn new(Promise { bid, lease }: Promise) -> StoredPromise {
+        let LeaseId { word, stamp } = lease.unwrap_or_default();
+        let (epoch, token) = (bid.epoch.into(), bid.token.into());
+        StoredPromise { epoch, token, lease_word: word.into(), lease_stamp: stamp.into() }
+    }
+
+    fn get(&self) -> Promise {
+        let lease = LeaseId { word: self.lease_word.get(), stamp: self.lease_stamp.get() };
+        let bid = Bid { epoch: self.epoch.get(), token: self.token.get() };
+        Promise { bid, lease: (lease.stamp != 0).then_some(lease) }
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredSeat {
+    stamp: U128,
+    version: u8,
+    has_root: u8,
+    promise: StoredPromise,
+    boot: U128,
+    root: StoredRoot,
+    check: U64,
+}
+
+impl Seat {
+    /// C2: a seat from before a restart may be from an old disk.
+    pub fn is_trusted_in(&self, boot: u128) -> bool {
+        self.root.is_some() && (self.boot == boot || hooks::sabotaged("C2.trust"))
+    }
+
+    /// S2: what may replace a seat has a stamp of its own.
+    pub fn restamped(self) -> Seat {
+        Seat { stamp: tenure_host::random(), ..self }
+    }
+
+    pub fn encode(&self, partition: PartitionId) -> Bytes {
+        let mut stored = StoredSeat {
+            stamp: self.stamp.into(),
+            version: VERSION,
+            has_root: self.root.is_some().into(),
+            promise: StoredPromise::new(self.promise),
+            boot: self.boot.into(),
+            root: self.root.map_or_else(StoredRoot::new_zeroed, Into::into),
+            check: U64::ZERO,
+        };
+        sign(stored.as_mut_bytes(), partition.into());
+        Bytes::copy_from_slice(stored.as_bytes())
+    }
+
+    pub fn decode(bytes: &[u8], partition: PartitionId) -> Option<Seat> {
+        let (stored, _) = StoredSeat::ref_from_prefix(bytes).ok()?;
+        (is_signed(stored.as_bytes(), partition.into()) && stored.version == VERSION).then(|| Seat {
+            stamp: stored.stamp.get(),
+            promise: stored.promise.get(),
+            root: (stored.has_root != 0).then(|| (&stored.root).into()),
+            boot: stored.boot.get(),
+        })
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredOffer {
+    stamp: U128,
+    promise: StoredPromise,
+    check: U64,
+}
+
+/// An offer is the promise that its maker would like the present owner to write in this seat.
+pub fn encode_offer(promise: Promise, partition: PartitionId) -> Bytes {
+    let stamp = tenure_host::random().into();
+    let mut stored = StoredOffer { stamp, promise: StoredPromise::new(promise), check: U64::ZERO };
+    sign(stored.as_mut_bytes(), partition.into());
+    Bytes::copy_from_slice(stored.as_bytes())
+}
+
+pub fn decode_offer(bytes: &[u8], partition: PartitionId) -> Option<Promise> {
+    let stored = StoredOffer::ref_from_bytes(bytes).ok()?;
+    is_signed(bytes, partition.into()).then(|| stored.promise.get())
+}

@@ -1,0 +1,133 @@
+//! Turning a batch into the bytes that append it, and making it visible once those are saved.
+
+use bytes::BytesMut;
+use smallvec::SmallVec;
+
+use super::layout::Step;
+use super::{Log, Write};
+use crate::Partition;
+use crate::format::footer::{Footer, Listing};
+use crate::format::opening::{OPENING_BYTES, Opening};
+use crate::format::place::{Place, Pointer, Segment};
+use crate::format::record::{MARKER_BYTES, Marker};
+use crate::format::root::LogPosition;
+use crate::segments::{Cursor, Piece};
+
+pub(super) struct Encoded {
+    pub pieces: SmallVec<[Piece; 2]>,
+    /// One for each step.
+    pointers: Vec<Pointer>,
+    /// Of the batch's records in its last segment.
+    listings: Vec<Listing>,
+    pub end: Cursor,
+    opens_run: bool,
+}
+
+impl Encoded {
+    pub fn end_in(&self, run: u64) -> LogPosition {
+        LogPosition { run, segment: self.end.segment, offset: self.end.offset as u32 }
+    }
+}
+
+impl Partition {
+    /// With an `opening`, the batch starts a run in the first of the `fresh` segments. Otherwise it goes on at the
+    /// log's cursor.
+    pub(super) fn encode(
+        &self,
+        steps: &[Step<'_>],
+        writes: &[Write],
+        opening: Option<Opening>,
+        mut fresh: impl ExactSizeIterator<Item = Cursor>,
+    ) -> Encoded {
+        let (log, segment_bytes) = (self.log.borrow(), self.segments().geometry.segment_bytes);
+        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
+        let mut bytes =
+            BytesMut::with_capacity(OPENING_BYTES + length + MARKER_BYTES + fresh.len() * segment_bytes / 16);
+        let (mut at, mut slot, mut listed, mut earliest_deadline_ms) = match opening {
+            Some(opening) => {
+                let at = fresh.next().expect("room was made");
+                opening.encode(Place::new(self.id, at.segment, at.offset), &mut bytes);
+                (at, log.chain.open_slot() + 1, &[][..], u64::MAX)
+            }
+            None => {
+                let review_at_ms = log.chain.links.back().expect("a chain has an open segment").review_at_ms;
+                (log.cursor.expect("the run is open"), log.chain.open_slot(), &log.listings[..], review_at_ms)
+            }
+        };
+        let (mut pieces, mut listings) = (SmallVec::new(), Vec::with_capacity(steps.len()));
+        let mut pointers = Vec::with_capacity(steps.len());
+        for step in steps {
+            if step.opens_segment {
+                let (next, offset) = (fresh.next().expect("room was made"), at.offset + bytes.len());
+                let footer = Footer {
+                    next: next.segment,
+                    earliest_deadline_ms,
+                    listings: &[listed, &listings].concat(),
+                };
+                footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, &mut bytes);
+                pieces.push(Piece { at, bytes: bytes.split().freeze() });
+                listings.clear();
+                (at, slot, listed, earliest_deadline_ms) = (next, slot + 1, &[], u64::MAX);
+            }
+            let (write, offset) = (&writes[step.write], at.offset + bytes.len());
+            let value = write.value.as_ref().map_or(&[][..], |value| &value.bytes[step.part.clone()]);
+            step.head.encode(value, Place::new(self.id, at.segment, offset), &mut bytes);
+            let pointer = Pointer::new(slot, offset, step.head.record_length(value.len()));
+            listings.push(Listing::new(write.hash.filed, pointer, &step.head));
+            earliest_deadline_ms = earliest_deadline_ms.min(step.head.deadline_ms.unwrap_or(u64::MAX));
+            pointers.push(pointer);
+        }
+        // C6: one batch is in flight at a time, so all before this one are saved. So is this one, by the time that
+        // any root names a run which it opens.
+        let may_have_one_copy = opening.is_none() && at.segment.copies().len() > 1;
+        let end = at.advance(self.id, Marker::fresh(self.epoch(), may_have_one_copy.into()), &mut bytes);
+        pieces.push(Piece { at, bytes: bytes.freeze() });
+        Encoded { pieces, pointers, listings, end, opens_run: opening.is_some() }
+    }
+
+    /// S4: only now, with the batch saved, can a lookup see it.
+    pub(super) fn publish(
+        &self,
+        steps: &[Step<'_>],
+        writes: &[Write],
+        encoded: Encoded,
+        mut committed: impl FnMut(&Write) -> bool,
+    ) {
+        let (log, index) = (&mut *self.log.borrow_mut(), &mut *self.index.borrow_mut());
+        let mut segments = encoded.pieces.iter().map(|piece| piece.at.segment);
+        let first = segments.next().expect("a batch has a piece");
+        if encoded.opens_run {
+            log.enter(first);
+            log.end.run = first.generation;
+        }
+        for step in steps {
+            if step.opens_segment {
+                log.enter(segments.next().expect("a piece for each segment"));
+            }
+            let review_at_ms = &mut log.chain.open().review_at_ms;
+            *review_at_ms = step.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
+        }
+        let mut pointers = &encoded.pointers[..];
+        for records in steps.chunk_by(|left, right| left.write == right.write) {
+            let write = &writes[records[0].write];
+            let pointers = pointers.split_off(..records.len()).expect("a pointer for each record");
+            index.tail.insert(
+                write.hash.filed,
+                &write.key,
+                write.value.is_none(),
+                pointers,
+                committed(write),
+            );
+        }
+        log.listings.extend_from_slice(&encoded.listings);
+        (log.cursor, log.end) = (Some(encoded.end), encoded.end_in(log.end.run));
+        log.records += steps.len();
+    }
+}
+
+impl Log {
+    fn enter(&mut self, segment: Segment) {
+        self.chain.push(segment);
+        self.listings.clear();
+    }
+}

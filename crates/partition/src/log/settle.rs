@@ -1,0 +1,265 @@
+//! C8: deciding where an open run ends, for a new owner. A copy is trusted if its node is still in the run's boot.
+//!
+//! | the heir has | it does |
+//! |---|---|
+//! | both copies trusted and re-stamped, at the same place | goes on in the same run |
+//! | both trusted and re-stamped, apart | cuts at the shorter, since a saved write is on both |
+//! | one trusted and re-stamped | cuts where both are known to reach, and appends that copy's later batches again |
+//! | neither trusted, both read | the same, from the longer |
+//! | one untrusted copy only | waits |
+
+use std::pin::pin;
+
+use bytes::{Bytes, BytesMut};
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use tenure_host::hooks;
+use tenure_pool::{Lane, MemberId, PartitionId};
+
+use super::replay::{Ending, Replay};
+use super::{Key, Write};
+use crate::format::place::Place;
+use crate::format::record::{Kind, Marker, Record};
+use crate::format::root::Run;
+use crate::segments::{Cursor, Segments};
+use crate::{Error, Value};
+
+/// One copy of the open run, as far as it has been read.
+#[derive(Clone)]
+pub(crate) struct Walk {
+    member: MemberId,
+    /// The run's.
+    boot: u128,
+    pub replay: Replay,
+    /// `None` until it has been read.
+    ending: Option<Ending>,
+    is_restamped: bool,
+}
+
+pub(crate) struct Settled {
+    /// Up to where the new owner goes on.
+    pub replay: Replay,
+    /// `None` if the run ends there.
+    pub cursor: Option<Cursor>,
+    /// Writes that may have been acknowledged, and may have only one copy. No root may end the run without them.
+    pub again: Vec<Write>,
+}
+
+impl Walk {
+    /// From `replay`, which stands where the open run is to be read from.
+    pub fn begin(replay: &Replay, run: &Run) -> Vec<Walk> {
+        let walk =
+            |(member, boot)| Walk { member, boot, replay: replay.clone(), ending: None, is_restamped: false };
+        run.start.members().into_iter().zip(run.boots).map(walk).collect()
+    }
+
+    pub fn marker(&self) -> Option<Marker> {
+        if let Some(Ending::Marker(marker, _)) = self.ending { Some(marker) } else { None }
+    }
+
+    pub fn batches(&self) -> usize {
+        self.replay.boundaries.len() - 1
+    }
+
+    async fn read(&mut self, segments: &Segments) -> Result<(), Error> {
+        let is_resumed = self.ending.take().is_some();
+        self.ending = Some(match segments.pool.is_lost(self.member) {
+            // C13: a lost copy counts as untrusted, read and empty.
+            true => Ending::Invalid,
+            false => self.replay.walk(segments, self.member, is_resumed).await?,
+        });
+        Ok(())
+    }
+
+    /// Reads to the end. If the copy is trusted, puts a marker there, so that no earlier epoch's append can follow.
+    async fn fence(&mut self, segments: &Segments, partition: PartitionId, new: Marker) -> Result<(), Error> {
+        let pool = &segments.pool;
+        loop {
+            let link = if pool.is_lost(self.member) {
+                None
+            } else {
+                Some(pool.link(self.member, Lane::Request).await?)
+            };
+            let Some(link) = link.filter(|link| link.greeting().boot == self.boot) else {
+                return self.read(segments).await;
+            };
+            // If the log has grown since it was read, the CAS fails.
+            if let Some(Ending::Marker(found, bytes)) = &self.ending {
+                if found.epoch > new.epoch {
+                    hooks::probe("settle: a rival had fenced the log");
+                    return Err(Error::Deposed);
+                }
+                let (segment, offset) = (self.replay.position.segment, self.replay.position.offset as usize);
+                let address =
+                    segments.address(segment.copy_on(self.member).expect("it was read there"), offset);
+                let (new, mut encoded) =
+                    (Marker { unsaved_batches: found.unsaved_batches, ..new }, BytesMut::new());
+                new.encode(Place::new(partition, segment, offset), &mut encoded);
+                if hooks::sabotaged("C8.restamp") {
+                    self.is_restamped = true;
+                    return Ok(());
+                }
+                if link.cas(address, bytes.len() as u32, bytes, encoded.clone().freeze()).await == Ok(true) {
+                    (self.ending, self.is_restamped) = (Some(Ending::Marker(new, encoded.to_vec())), true);
+                    return Ok(());
+                }
+                hooks::probe("settle: the log grew before it was fenced");
+            }
+            self.read(segments).await?;
+            // S5: a trusted copy ends only at its marker.
+            if self.marker().is_none() && pool.boot(self.member) == Some(self.boot) {
+                return Err(self.replay.broken_off());
+            }
+        }
+    }
+}
+
+/// Runs `step` on each walk. Once one that `suffices` has ended, the other is not waited for if its node lags.
+/// Returns those on which it succeeded, and a failure if there was one.
+async fn on_each(
+    segments: &Segments,
+    walks: Vec<Walk>,
+    step: impl AsyncFn(&mut Walk) -> Result<(), Error>,
+    suffices: impl Fn(&Walk) -> bool,
+) -> (Vec<Walk>, Option<Error>) {
+    let members: Vec<_> = walks.iter().map(|walk| walk.member).collect();
+    let mut running: FuturesUnordered<_> =
+        walks.into_iter().map(async |mut walk| step(&mut walk).await.map(|()| walk)).collect();
+    let (mut done, mut failure) = (Vec::<Walk>::new(), None);
+    loop {
+        let enough = done.iter().find(|walk| suffices(walk)).map(|walk| walk.member);
+        let is_spare =
+            |member| enough.is_some_and(|enough| enough != member && !segments.pool.is_lost(member));
+        match select(running.next(), pin!(segments.pool.straggler(&members, is_spare))).await {
+            Either::Left((Some(Ok(walk)), _)) => done.push(walk),
+            Either::Left((Some(Err(Error::Deposed)), _)) => return (Vec::new(), Some(Error::Deposed)),
+            // Waiting may mend a failure of the pool, and then the damage does not matter.
+            Either::Left((Some(Err(error @ Error::Pool(_))), _)) => failure = Some(error),
+            Either::Left((Some(Err(error)), _)) => failure = failure.or(Some(error)),
+            Either::Left((None, _)) => return (done, failure),
+            Either::Right((member, _)) => return (done, Some(segments.pool.why_unsound(member).into())),
+        }
+    }
+}
+
+/// Reads the copies that are in reach, and changes nothing. Returns those, of which one at least ends in a marker.
+pub(crate) async fn read_open_run(segments: &Segments, walks: Vec<Walk>) -> Result<Vec<Walk>, Error> {
+    let has_marker = |walk: &Walk| walk.marker().is_some();
+    let (walks, failure) = on_each(segments, walks, async |walk| walk.read(segments).await, has_marker).await;
+    match walks.iter().any(has_marker) {
+        true => Ok(walks),
+        false => Err(failure.unwrap_or_else(|| longest(walks).replay.broken_off())),
+    }
+}
+
+/// Whether a new owner could settle the run from the copies that these walks have read.
+pub(crate) fn can_settle(segments: &Segments, run: &Run, walks: &[Walk]) -> bool {
+    let is_trusted = |walk: &Walk| segments.pool.boot(walk.member) == Some(walk.boot);
+    walks.len() == run.start.copies().len() || walks.iter().any(is_trusted)
+}
+
+pub(crate) fn longest(walks: Vec<Walk>) -> Walk {
+    let rank = |walk: &Walk| (walk.is_restamped, walk.batches(), walk.marker().is_some());
+    walks.into_iter().max_by_key(rank).expect("a copy was read")
+}
+
+/// `read` are the walks that have been made already. `replay` stands where the others begin.
+pub(crate) async fn settle(
+    segments: &Segments,
+    partition: PartitionId,
+    epoch: u32,
+    run: &Run,
+    (replay, read): (&Replay, Vec<Walk>),
+) -> Result<Settled, Error> {
+    let mut walks = Walk::begin(replay, run);
+    for walk in read {
+        // What was read of a copy that has restarted since may be gone.
+        let is_current = segments.pool.boot(walk.member) == Some(walk.boot);
+        walks
+            .iter_mut()
+            .filter(|fresh| is_current && fresh.member == walk.member)
+            .for_each(|fresh| *fresh = walk.clone());
+    }
+    let marker = Marker::fresh(epoch, 0);
+    let fence = async |walk: &mut Walk| walk.fence(segments, partition, marker).await;
+    let (walks, failure) = on_each(segments, walks, fence, |walk| walk.is_restamped).await;
+
+    let is_all_read = walks.len() == run.start.copies().len();
+    let restamped = walks.iter().filter(|walk| walk.is_restamped).count();
+    if !is_all_read && restamped == 0 && (walks.is_empty() || !hooks::sabotaged("C8.untrusted")) {
+        hooks::probe("settle: waited for a second copy");
+        return Err(failure.expect("a copy was not read"));
+    }
+    let is_all_trusted = is_all_read && restamped == walks.len();
+    let end = |walk: &Walk| (walk.replay.position, walk.marker());
+    let is_level = walks.iter().all(|walk| end(walk) == end(&walks[0]));
+    let has_marker = walks.iter().any(|walk| walk.marker().is_some());
+    let common = walks.iter().map(Walk::batches).min().filter(|_| is_all_read).unwrap_or(0);
+    let source = longest(walks);
+    if !has_marker {
+        return Err(source.replay.broken_off());
+    }
+    if is_all_trusted && is_level {
+        hooks::probe("settle: went on in the same run");
+        let (position, marker) = (source.replay.position, source.marker().expect("it was re-stamped"));
+        let boot_of = |member| run.boots[usize::from(run.start.members()[0] != member)];
+        let mut boots = position.segment.members().into_iter().map(boot_of);
+        let boots = std::array::from_fn(|_| boots.next().unwrap_or(0));
+        let cursor = Cursor { segment: position.segment, offset: position.offset as usize, marker, boots };
+        return Ok(Settled { replay: source.replay, cursor: Some(cursor), again: Vec::new() });
+    }
+
+    let unsaved = source.marker().map_or(1, |marker| marker.unsaved_batches.into());
+    let (kept, again) = if is_all_trusted {
+        hooks::probe("settle: cut at the shorter of two trusted copies");
+        (if hooks::sabotaged("C8.longer") { source.batches() } else { common }, Vec::new())
+    } else {
+        hooks::probe(if restamped > 0 {
+            "settle: cut by one trusted copy"
+        } else {
+            "settle: cut by untrusted copies"
+        });
+        let kept = common.max(source.batches().saturating_sub(unsaved));
+        (kept, read_writes(segments, partition, &source, kept).await?)
+    };
+    let mut replay = source.replay;
+    replay.cut_at(kept);
+    Ok(Settled { replay, cursor: None, again: if hooks::sabotaged("C8.again") { Vec::new() } else { again } })
+}
+
+/// The newest write of each key in the walk's whole batches after `boundary`.
+async fn read_writes(
+    segments: &Segments,
+    partition: PartitionId,
+    walk: &Walk,
+    boundary: usize,
+) -> Result<Vec<Write>, Error> {
+    let listings = walk.replay.committed_after(boundary);
+    let locations: Vec<_> =
+        listings.iter().map(|&(slot, listing)| walk.replay.chain.locate(listing.pointer(slot))).collect();
+    let (records, _) = segments.read_many(partition, &locations, Lane::Bulk).await?;
+    let mut writes: Vec<(Write, Vec<u8>)> = Vec::new();
+    for (&location, bytes) in locations.iter().zip(&records) {
+        let record = Record::decode_indexed(bytes, location.place(partition));
+        let (head, part) = record
+            .and_then(|record| Some((record.head, record.value()?)))
+            .ok_or_else(|| Error::damaged_at(partition, location, "its record"))?;
+        // A value's fragments follow one another in order.
+        if head.kind == Kind::Tombstone || head.starts_value() {
+            let value = Value { kind: head.value_kind, deadline_ms: head.deadline_ms, bytes: Bytes::new() };
+            let (key, hash) = (Key::from_slice(head.key), segments.geometry.hash(head.key));
+            writes
+                .push((Write { key, hash, value: (head.kind == Kind::Value).then_some(value) }, Vec::new()));
+        }
+        writes.last_mut().expect("a batch starts with a key's first record").1.extend_from_slice(part);
+        segments.counters.reappended_bytes.update(|total| total + part.len() as u64);
+    }
+    let mut met = rustc_hash::FxHashSet::default();
+    let newest = writes.into_iter().rev().filter(|(write, _)| met.insert(write.key.clone()));
+    let whole = |(write, bytes): (Write, Vec<u8>)| Write {
+        value: write.value.map(|value| Value { bytes: bytes.into(), ..value }),
+        ..write
+    };
+    Ok(newest.map(whole).collect())
+}

@@ -1,0 +1,60 @@
+//! Reading and writing inside segments. This is the one place that deals with a segment's two copies.
+
+mod read;
+mod write;
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tenure_pool::{MemberId, PartitionId, Pool};
+
+pub(crate) use self::read::Checked;
+pub(crate) use self::write::{Cursor, Piece, Written};
+use crate::format::place::{Segment, SegmentCopy};
+use crate::geometry::Geometry;
+
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Cumulative counts for one worker. A byte counts once, however many copies it has.
+#[derive(Default)]
+pub struct Counters {
+    /// Records, footers and checkpoints; not the zeros of a free.
+    pub bytes_written: Cell<u64>,
+    pub survivor_bytes: Cell<u64>,
+    /// Of the survivors, those that went to other memory nodes than they came from.
+    pub relocated_bytes: Cell<u64>,
+    /// Of the writes that were in flight when their owner and one of their copies failed together (C8).
+    pub reappended_bytes: Cell<u64>,
+    pub checkpoints: Cell<u64>,
+    pub segments_freed: Cell<u64>,
+    pub cuts: Cell<u64>,
+}
+
+pub(crate) struct Segments {
+    pub pool: Pool,
+    pub geometry: Geometry,
+    pub counters: Counters,
+    /// Where a copy has proved missing, short or corrupt, for each partition's segments (C13).
+    pub bad_copies: RefCell<FxHashMap<PartitionId, FxHashMap<Segment, MemberId>>>,
+}
+
+impl Segments {
+    pub fn new(pool: Pool) -> Segments {
+        let (counters, bad_copies) = Default::default();
+        Segments { geometry: Geometry::new(pool.layout()), pool, counters, bad_copies }
+    }
+
+    pub fn address(&self, copy: SegmentCopy, offset: usize) -> u64 {
+        self.pool.segment_address(copy.member, copy.index) + offset as u64
+    }
+
+    pub fn note_bad_copy(&self, partition: PartitionId, segment: Segment, member: MemberId) {
+        self.bad_copies.borrow_mut().entry(partition).or_default().insert(segment, member);
+    }
+
+    #[inline]
+    pub fn bad_copy(&self, partition: PartitionId, segment: Segment) -> Option<MemberId> {
+        self.bad_copies.borrow().get(&partition)?.get(&segment).copied()
+    }
+}

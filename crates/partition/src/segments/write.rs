@@ -1,0 +1,145 @@
+//! C6: a write is the same CAS to both copies, sent together, and only to the boots that they were claimed in.
+
+use bytes::{Bytes, BytesMut};
+use futures_util::future::{join_all, try_join_all};
+use smallvec::SmallVec;
+use tenure_host::hooks;
+use tenure_pool::{Lane, PartitionId, PoolError};
+use tenure_verbs::Link;
+
+use super::Segments;
+use crate::format::place::{Place, Segment, SegmentCopy};
+use crate::format::record::{self, Marker};
+use crate::format::root::Boots;
+
+/// The end of what has been written to a segment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cursor {
+    pub segment: Segment,
+    pub offset: usize,
+    pub marker: Marker,
+    /// C2: the marker is known to be there only in these.
+    pub boots: Boots,
+}
+
+impl Cursor {
+    /// Ends `bytes`, which are to be written here, with `marker`, and returns the cursor after that.
+    /// S2: its stamp is fresh, so a CAS that expects any earlier marker fails, however late it arrives.
+    pub fn advance(self, partition: PartitionId, marker: Marker, bytes: &mut BytesMut) -> Cursor {
+        let marker = if hooks::sabotaged("S2") { self.marker } else { marker };
+        let next = Cursor { offset: self.offset + bytes.len(), marker, ..self };
+        marker.encode(Place::new(partition, next.segment, next.offset), bytes);
+        next
+    }
+
+    pub fn marker_bytes(self, partition: PartitionId) -> BytesMut {
+        let mut bytes = BytesMut::with_capacity(record::MARKER_BYTES);
+        self.marker.encode(Place::new(partition, self.segment, self.offset), &mut bytes);
+        bytes
+    }
+
+    /// Whether one run can hold both.
+    pub fn shares_boots_with(self, other: Cursor) -> bool {
+        self.boots == other.boots || self.boots == [other.boots[1], other.boots[0]]
+    }
+}
+
+/// One CAS, from `marker | zeros` to bytes that end in a new marker or a footer.
+pub(crate) struct Piece {
+    pub at: Cursor,
+    pub bytes: Bytes,
+}
+
+/// One for each copy of a segment, in its order.
+pub(crate) type Links = SmallVec<[Link; 2]>;
+
+/// What became of some pieces.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Written {
+    /// Both copies have them all.
+    Saved,
+    /// C9: every copy refused one, so none can ever hold them all.
+    Refused,
+    /// One copy refused one, and the other may hold them all.
+    Disputed,
+    /// A copy gave no answer, so nothing more may be written at this cursor (C7).
+    Unanswered(PoolError),
+}
+
+impl Segments {
+    /// Whether this worker knows of a later boot than one that the cursor's copies were claimed in.
+    pub fn has_restarted(&self, at: Cursor) -> bool {
+        let mut copies = at.segment.copies().iter().zip(at.boots);
+        copies.any(|(copy, boot)| self.pool.boot(copy.member).is_some_and(|present| present != boot))
+    }
+
+    /// `None` unless all are up now.
+    #[inline]
+    pub fn live_links(&self, at: Cursor, lane: Lane) -> Option<Links> {
+        let live = |(copy, boot): (&SegmentCopy, u128)| {
+            let is_own = |link: &Link| link.greeting().boot == boot || hooks::sabotaged("C6.boot");
+            self.pool.live_link(copy.member, lane).filter(is_own)
+        };
+        at.segment.copies().iter().zip(at.boots).map(live).collect()
+    }
+
+    pub async fn links(&self, at: Cursor, lane: Lane) -> Result<Links, PoolError> {
+        if let Some(links) = self.live_links(at, lane) {
+            return Ok(links);
+        }
+        let members = at.segment.members();
+        let linking = try_join_all(members.iter().zip(at.boots).map(async |(&member, boot)| {
+            let link = self.pool.link(member, lane).await?;
+            let is_own = link.greeting().boot == boot || hooks::sabotaged("C6.boot");
+            if is_own { Ok(link) } else { Err(self.pool.unreachable(member, "it has restarted")) }
+        }));
+        Ok(Box::pin(self.pool.unless_one_lags(&members, linking)).await??.into())
+    }
+
+    /// Queues every CAS at once. The pieces lie on one pair, and `links` are those of the first.
+    pub fn write(
+        &self,
+        partition: PartitionId,
+        pieces: &[Piece],
+        links: &[Link],
+    ) -> impl Future<Output = Written> + use<> {
+        let (members, length) =
+            (pieces[0].at.segment.members(), pieces.iter().map(|piece| piece.bytes.len()));
+        self.counters.bytes_written.update(|total| total + length.sum::<usize>() as u64);
+        let pool = self.pool.clone();
+        let send_to = |(&member, link): (_, &Link)| {
+            let send = |Piece { at, bytes }: &Piece| {
+                let copy = at.segment.copy_on(member).expect("the pieces lie on one pair");
+                link.cas(
+                    self.address(copy, at.offset),
+                    bytes.len() as u32,
+                    &at.marker_bytes(partition),
+                    bytes.clone(),
+                )
+            };
+            let replies: SmallVec<[_; 1]> = pieces.iter().map(send).collect();
+            let pool = pool.clone();
+            async move {
+                for reply in replies {
+                    if !reply.await.map_err(|lost| pool.unreachable(member, lost))? {
+                        return Ok(hooks::sabotaged("S4.refused"));
+                    }
+                }
+                Ok(true)
+            }
+        };
+        let copies = members.iter().zip(links).take(if hooks::sabotaged("C6.one") { 1 } else { 2 });
+        let answers = join_all(copies.map(send_to).collect::<SmallVec<[_; 2]>>());
+        async move {
+            let answers: Vec<Result<bool, PoolError>> = match pool.unless_one_lags(&members, answers).await {
+                Ok(answers) => answers,
+                Err(lag) => return Written::Unanswered(lag),
+            };
+            match answers.iter().filter(|answer| **answer == Ok(false)).count() {
+                0 => answers.into_iter().find_map(Result::err).map_or(Written::Saved, Written::Unanswered),
+                refusals if refusals == answers.len() || hooks::sabotaged("C9") => Written::Refused,
+                _ => Written::Disputed,
+            }
+        }
+    }
+}

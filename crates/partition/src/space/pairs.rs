@@ -1,0 +1,180 @@
+//! Which memory nodes a partition's new segments go to. A *pair* has one member in a pool of one copy.
+
+use std::rc::Rc;
+
+use tenure_pool::{Health, MemberId, Members, PartitionId};
+
+use super::{Claimant, Claimed, Space};
+use crate::Partition;
+
+/// New segments leave a seat's memory node when it has less free than this and another node has plenty.
+const CROWDED: f32 = 0.04;
+const PLENTY: f32 = 0.2;
+/// More than the error of two estimates of the free share.
+const ROOMIER: f32 = 0.08;
+
+impl Partition {
+    /// Where its segments go while those are healthy and have room: to its first seats, so that a worker talks to few
+    /// nodes and its frames fill.
+    pub(crate) fn usual_members(&self) -> Members {
+        self.site.space.usual_members(self.id)
+    }
+}
+
+impl Space {
+    fn copies(&self) -> usize {
+        self.segments.pool.layout().copies as usize
+    }
+
+    pub(super) fn usual_members(&self, partition: PartitionId) -> Members {
+        let pool = &self.segments.pool;
+        let mut seats = pool.seats(partition);
+        seats.sort_by_key(|&member| pool.health(member));
+        seats.truncate(self.copies());
+        seats
+    }
+
+    pub fn least_free_share(&self, members: &[MemberId]) -> f32 {
+        members.iter().map(|&member| self.free_share(member)).fold(1.0, f32::min)
+    }
+
+    /// Of those that take new segments and are not down: the sound first; of those the seats while they have room, and
+    /// then the others, emptiest first. Those that have yet to be sampled tie, and then the newest goes first: members
+    /// are added when the older ones fill.
+    fn preferred_members(&self, partition: PartitionId) -> Vec<MemberId> {
+        let (pool, usual) = (&self.segments.pool, self.usual_members(partition));
+        let mut members = pool.members();
+        members.retain(|&member| pool.is_active(member) && pool.health(member) != Health::Down);
+        let preference =
+            |member: MemberId| match (usual.iter().position(|&seat| seat == member), self.free_share(member))
+            {
+                (None, free) => free,
+                (Some(_), free) if free < CROWDED => PLENTY,
+                (Some(position), _) => 3.0 - position as f32,
+            };
+        members.sort_by(|&left, &right| {
+            let by_room = || preference(right).total_cmp(&preference(left));
+            pool.health(left).cmp(&pool.health(right)).then_with(by_room).then(right.cmp(&left))
+        });
+        members
+    }
+
+    /// The first of `members`, and the next that is not likely to fail with it.
+    fn pair_among(&self, members: &[MemberId]) -> Option<Members> {
+        let (pool, (&first, rest)) = (&self.segments.pool, members.split_first()?);
+        let mut pair = Members::from_slice(&[first]);
+        if self.copies() == 2 {
+            let drawbacks = |&member: &MemberId| (pool.health(member), pool.may_fail_together(first, member));
+            pair.push(rest.iter().copied().min_by_key(drawbacks)?);
+        }
+        Some(pair)
+    }
+
+    pub(super) fn best_pair(&self, partition: PartitionId) -> Option<Members> {
+        self.pair_among(&self.preferred_members(partition))
+    }
+
+    /// Pairs to try in turn: the best, then the best without each member that is `spent`.
+    pub(super) fn next_pair(&self, members: &mut Vec<MemberId>, tried: Option<&Members>) -> Option<Members> {
+        if let Some(tried) = tried {
+            let is_spent = |member| self.knowledge(member).was_just_exhausted() || !self.is_fit(member);
+            let spent = tried.iter().copied().max_by_key(|&member| is_spent(member));
+            members.retain(|&member| Some(member) != spent);
+        }
+        self.pair_among(members)
+    }
+
+    #[inline]
+    pub fn is_fit(&self, member: MemberId) -> bool {
+        self.segments.pool.health(member) == Health::Sound && self.segments.pool.is_active(member)
+    }
+
+    /// Whether segments on `members` would be better on a pair that has room.
+    #[inline]
+    pub fn has_fitter_pair(&self, partition: PartitionId, members: &[MemberId]) -> bool {
+        if members.iter().all(|&member| self.is_fit(member)) {
+            return false;
+        }
+        let pool = &self.segments.pool;
+        let worst = |members: &[MemberId]| {
+            members.iter().map(|&member| (pool.health(member), !pool.is_active(member))).max()
+        };
+        let mut others = self.preferred_members(partition);
+        let is_down = members.iter().any(|&member| pool.health(member) == Health::Down);
+        others.retain(|&member| is_down || !self.is_starved(member));
+        self.pair_among(&others).is_some_and(|pair| worst(&pair) < worst(members))
+    }
+
+    /// C11: where the survivors of a victim on `members` go. That is its own pair, unless part of that is missing or unfit.
+    pub fn pair_for_survivors(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
+        let pool = &self.segments.pool;
+        let is_usable = |&member: &MemberId| pool.is_active(member) && pool.health(member) != Health::Down;
+        if members.len() == self.copies() && members.iter().all(is_usable) {
+            return Some(members.into());
+        }
+        let mut preferred = self.preferred_members(partition);
+        preferred.sort_by_key(|&member| !(members.contains(&member) && self.is_fit(member)));
+        self.pair_among(&preferred)
+    }
+
+    /// Up to `count` free segments on one pair, from the memory nodes that puts need not wait for: the usual ones, and
+    /// those with clearly more free. If puts took the others' last segments too, every partition would soon be spread
+    /// over every node, and each would eat what the others' cleaning had won.
+    pub(super) async fn claim_nearby(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        let (mut members, usual) =
+            (self.preferred_members(claimant.partition), self.usual_members(claimant.partition));
+        let is_usual_fit = usual.iter().all(|&member| self.is_fit(member));
+        let is_roomier = |member| self.free_share(member) > self.least_free_share(&usual) + ROOMIER;
+        members.retain(|&member| usual.contains(&member) || is_roomier(member) || !is_usual_fit);
+        self.claim_among(members, claimant, count).await
+    }
+
+    /// Up to `count` free segments on one pair.
+    pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        self.claim_among(self.preferred_members(claimant.partition), claimant, count).await
+    }
+
+    async fn claim_among(
+        self: &Rc<Self>,
+        mut members: Vec<MemberId>,
+        claimant: Claimant,
+        count: usize,
+    ) -> Vec<Claimed> {
+        let mut tried = None;
+        while let Some(pair) = self.next_pair(&mut members, tried.as_ref()).filter(|_| count > 0) {
+            let claimed = self.claim_on(&pair, claimant, count).await;
+            if !claimed.is_empty() {
+                return claimed;
+            }
+            tried = Some(pair);
+        }
+        Vec::new()
+    }
+
+    /// `count` segments on one pair, with the reserve's help. A whole bundle is left, for the cycle that turns
+    /// deletes into free space.
+    pub(super) async fn claim_from_any_reserve(
+        self: &Rc<Self>,
+        claimant: Claimant,
+        count: usize,
+    ) -> Option<Vec<Claimed>> {
+        let (mut members, mut tried) = (self.preferred_members(claimant.partition), None);
+        loop {
+            let pair = self.next_pair(&mut members, tried.as_ref())?;
+            let claimed =
+                self.claim_with_reserve(&pair, claimant, count, |member, _| self.bundle(member)).await;
+            if claimed.is_some() {
+                return claimed;
+            }
+            tried = Some(pair);
+        }
+    }
+
+    /// Why no pair can be written to, if none can.
+    pub(super) fn lack_of_pair(&self, partition: PartitionId) -> Option<crate::Error> {
+        let pool = &self.segments.pool;
+        let failures = || pool.members().into_iter().filter_map(|member| pool.failure(member));
+        let failure = || failures().min_by_key(tenure_pool::PoolError::is_permanent);
+        self.best_pair(partition).is_none().then(failure)?.map(Into::into)
+    }
+}

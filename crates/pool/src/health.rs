@@ -1,0 +1,143 @@
+//! Which memory nodes this worker should do without for now.
+//!
+//! A member **lags** if it takes far longer than a partner to sync a mutation. Nothing lags because all are slow
+//! (C7). This only chooses among copies and seats, so a wrong verdict costs time and nothing else.
+
+use std::future::pending;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
+
+use crate::member::Member;
+use crate::{Lane, MemberId, Pool, PoolError, STAMP_BYTES};
+
+/// After this long, whoever waits for a member has it tested, and asks another if that can answer too.
+pub const SECOND_CHOICE_AFTER: Duration = Duration::from_millis(15);
+/// A member lags if it takes this long, and [`LAG_FACTOR`] times as long as its partner.
+const LEAST_LAG: Duration = Duration::from_millis(60);
+const LAG_FACTOR: u32 = 4;
+/// One that lags is tested this often, and must pass [`PASSES`] tests in a row.
+const TEST_INTERVAL: Duration = Duration::from_millis(100);
+const PASSES: u32 = 5;
+
+/// From the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Sound,
+    Lagging,
+    Down,
+}
+
+impl Member {
+    #[inline]
+    pub fn health(&self) -> Health {
+        if self.admitted.has_failed() && self.admitted.live(Lane::Request as usize).is_none()
+            || self.is_lost()
+        {
+            Health::Down
+        } else if self.is_lagging.get() {
+            Health::Lagging
+        } else {
+            Health::Sound
+        }
+    }
+}
+
+impl Pool {
+    /// A member that has not been tried is sound.
+    #[inline]
+    pub fn health(&self, member: MemberId) -> Health {
+        self.0.members.borrow().get(&member).map_or(Health::Sound, |member| member.health())
+    }
+
+    /// Tests each of `members` against the next, in the background.
+    pub fn compare(&self, members: &[MemberId]) {
+        let partners = members.iter().cycle().skip(1);
+        for (&member, &partner) in members.iter().zip(partners).filter(|(member, partner)| member != partner)
+        {
+            if let (Ok(member), Ok(partner)) = (self.member(member), self.member(partner))
+                && !member.is_being_tested.replace(true)
+            {
+                spawn(self.clone().test_until_prompt(member, partner));
+            }
+        }
+    }
+
+    /// Resolves with the first of `members` that `is_wanted` and is not sound. It has them tested meanwhile.
+    pub async fn straggler(&self, members: &[MemberId], is_wanted: impl Fn(MemberId) -> bool) -> MemberId {
+        let is_straggler = |member: &MemberId| is_wanted(*member) && self.health(*member) != Health::Sound;
+        loop {
+            if let Some(member) = members.iter().copied().find(is_straggler) {
+                return member;
+            }
+            if timeout(SECOND_CHOICE_AFTER, self.0.found_lagging.notified()).await.is_none() {
+                self.compare(members);
+            }
+        }
+    }
+
+    /// Drops `work`, which needs all of `members`, if one of them begins to lag. One that lags already was chosen
+    /// for want of a better, and is waited for.
+    pub async fn unless_one_lags<T>(
+        &self,
+        members: &[MemberId],
+        work: impl Future<Output = T>,
+    ) -> Result<T, PoolError> {
+        let &[first, second] = members else { return Ok(work.await) };
+        let were_sound = [first, second].map(|member| self.health(member) == Health::Sound);
+        let straggler = self.straggler(members, |member| were_sound[usize::from(member == second)]);
+        match select(pin!(work), pin!(straggler)).await {
+            Either::Left((output, _)) => Ok(output),
+            Either::Right((member, _)) => Err(self.why_unsound(member)),
+        }
+    }
+
+    pub fn why_unsound(&self, member: MemberId) -> PoolError {
+        self.failure(member)
+            .unwrap_or_else(|| self.unreachable(member, "it answers far later than the others"))
+    }
+
+    async fn test_until_prompt(self, member: Rc<Member>, partner: Rc<Member>) {
+        let mut passes_due = 1;
+        while !member.is_lost() {
+            if self.is_prompt(&member, &partner).await {
+                passes_due -= 1;
+            } else {
+                passes_due = PASSES;
+                if !member.is_lagging.replace(true) {
+                    hooks::probe("pool: a memory node lagged");
+                    tracing::warn!(member = %member.id, "a memory node lags, and is avoided");
+                    self.0.found_lagging.notify();
+                }
+            }
+            if passes_due == 0 {
+                break;
+            }
+            sleep(TEST_INTERVAL).await;
+        }
+        member.is_lagging.set(false);
+        member.is_being_tested.set(false);
+    }
+
+    async fn is_prompt(&self, member: &Member, partner: &Member) -> bool {
+        let began = now();
+        let overtaken = async {
+            if !self.sync(partner).await {
+                pending::<()>().await;
+            }
+            sleep_until(began + LEAST_LAG.max(began.elapsed() * LAG_FACTOR)).await;
+        };
+        matches!(select(pin!(self.sync(member)), pin!(overtaken)).await, Either::Left((true, _)))
+    }
+
+    /// Swaps the superblock's stamp for itself, which changes nothing but waits for the disk as an append does.
+    async fn sync(&self, member: &Member) -> bool {
+        let Ok(link) = self.link(member.id, Lane::Request).await else { return false };
+        let stamp = member.superblock_stamp.get();
+        link.cas(0, STAMP_BYTES, &stamp, Bytes::copy_from_slice(&stamp)).await.is_ok()
+    }
+}

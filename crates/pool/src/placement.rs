@@ -1,0 +1,136 @@
+//! Where each partition's seats belong. It follows from the directory alone, so every node computes the same.
+//!
+//! The first members stand in a ring, ordered so that neighbours are in different failure domains. Each is the
+//! first seat of one run of partitions, whose other seats follow it in the ring. Workers own runs too, so each
+//! talks to few members and its frames fill; and a member shares segments with only its two neighbours, so two
+//! losses at once seldom share one. When a member departs, its seats are dealt out to the others.
+
+use std::collections::BTreeMap;
+
+use crate::records::{Departure, Entry};
+use crate::{Layout, MemberId, Members};
+
+/// A departed member's run of seats is dealt out in this many pieces.
+const PIECES: u32 = 8;
+
+type Directory = BTreeMap<MemberId, Entry>;
+
+/// By partition. The directory has an entry for each member of the ring.
+pub(crate) fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
+    let by_first_seat = ring_seats(layout, directory);
+    let mut departures: Vec<_> =
+        directory.iter().filter_map(|(&member, entry)| Some((entry.departure?, member))).collect();
+    departures.sort_unstable();
+    let seats_of = |partition: u32| {
+        let piece = partition * layout.ring * PIECES / layout.partitions;
+        let mut seats = by_first_seat[(piece / PIECES) as usize].clone();
+        for &(departure, departed) in &departures {
+            if let Some(position) = seats.iter().position(|&seat| seat == departed) {
+                seats.remove(position);
+                seats.push(substitute(directory, &seats, departure, piece).unwrap_or(departed));
+            }
+        }
+        seats
+    };
+    (0..layout.partitions).map(seats_of).collect()
+}
+
+fn ring_seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
+    let members = || (0..layout.ring as u16).map(MemberId);
+    let domain = |member| directory[&member].domain;
+    let mut ring: Vec<_> = members().collect();
+    ring.sort_by_cached_key(|&member| {
+        let peers = || members().filter(|&other| domain(other) == domain(member));
+        (peers().position(|peer| peer == member), peers().next())
+    });
+    let seats_from = |first: MemberId| {
+        let mut seats = Members::from_slice(&[first]);
+        while seats.len() < layout.seats() {
+            let onward = ring.iter().cycle().skip_while(|&&member| member != first).take(ring.len());
+            let vacant = onward.copied().filter(|member| !seats.contains(member));
+            let next = vacant.min_by_key(|&member| sharing(directory, &seats, member));
+            seats.push(next.expect("a ring has a member for each seat"));
+        }
+        seats
+    };
+    members().map(seats_from).collect()
+}
+
+fn substitute(
+    directory: &Directory,
+    others: &[MemberId],
+    departure: Departure,
+    piece: u32,
+) -> Option<MemberId> {
+    let stayed = directory.range(..MemberId(departure.members));
+    let stayed = stayed.filter(|(_, entry)| entry.departure.is_none_or(|other| other > departure));
+    let mut candidates: Vec<_> = stayed.map(|(&id, _)| id).filter(|id| !others.contains(id)).collect();
+    let least = candidates.iter().map(|&member| sharing(directory, others, member)).min()?;
+    candidates.retain(|&member| sharing(directory, others, member) == least);
+    Some(candidates[piece as usize % candidates.len()])
+}
+
+/// How many of `seats` would fail together with `member`.
+fn sharing(directory: &Directory, seats: &[MemberId], member: MemberId) -> usize {
+    seats.iter().filter(|seat| directory[seat].domain == directory[&member].domain).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::Stage;
+
+    fn pool(domains: &[u32]) -> (Layout, Directory) {
+        let entry = |&domain: &u32| Entry {
+            incarnation: 0,
+            revision: 0,
+            stage: Stage::Active,
+            disk: 0,
+            size: 0,
+            address: String::new(),
+            domain,
+            departure: None,
+        };
+        let layout = Layout { partitions: 1024, copies: 2, ring: domains.len() as u32, ..Layout::example() };
+        (layout, (0..).map(MemberId).zip(domains.iter().map(entry)).collect())
+    }
+
+    fn counts(seats: &[Members], positions: usize) -> Vec<usize> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        seats
+            .iter()
+            .flat_map(|seats| &seats[..positions])
+            .for_each(|&seat| *counts.entry(seat).or_default() += 1);
+        counts.into_values().collect()
+    }
+
+    #[test]
+    fn seats_are_in_different_domains_and_shared_evenly() {
+        let (layout, directory) = pool(&[7, 7, 8, 8, 9, 9]);
+        let seats = seats(&layout, &directory);
+        for seats in &seats {
+            assert!(seats.iter().all(|&seat| sharing(&directory, seats, seat) == 1), "{seats:?}");
+        }
+        assert!(counts(&seats, 2).iter().all(|count| count.abs_diff(2 * 1024 / 6) <= 2));
+    }
+
+    #[test]
+    fn one_domain_still_gives_three_members() {
+        let (layout, directory) = pool(&[1, 1, 1]);
+        assert_eq!(counts(&seats(&layout, &directory), 3), [1024; 3]);
+    }
+
+    #[test]
+    fn a_departure_moves_only_its_own_seats_and_a_later_member_moves_none() {
+        let (layout, mut directory) = pool(&[1, 2, 3, 4, 5]);
+        let before = seats(&layout, &directory);
+        directory.get_mut(&MemberId(1)).unwrap().departure = Some(Departure { order: 1, members: 5 });
+        let after = seats(&layout, &directory);
+        for (before, after) in before.iter().zip(&after) {
+            assert!(after.len() == 3 && !after.contains(&MemberId(1)));
+            assert!(before.iter().all(|seat| *seat == MemberId(1) || after.contains(seat)));
+        }
+        directory.insert(MemberId(5), directory[&MemberId(0)].clone());
+        assert_eq!(seats(&layout, &directory), after);
+    }
+}

@@ -1,0 +1,128 @@
+//! C12: an answer that no saved append backs waits here, until the partition's seats show that this worker was still
+//! its owner after the request arrived. All that arrive between two frames share the two reads that show it.
+//!
+//! A partition's answers leave in the order that they were made. Those that were made before a batch left are
+//! released by that batch if it is saved first, and share its fate if it is not.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::rc::{Rc, Weak};
+
+use futures_util::future::{Either, select};
+use tenure_host::{Signal, hooks, sleep, spawn};
+use tenure_partition::Partition;
+use tenure_pool::{Leases, Moment, Pool, SECOND_CHOICE_AFTER};
+
+use crate::Operation;
+use crate::job::Job;
+use crate::tenancy::{Book, Finished, Tenancy};
+
+/// One partition's jobs that have been executed, and wrote nothing.
+pub(crate) struct Unconfirmed<O> {
+    pub jobs: VecDeque<Job<O>>,
+    /// This many of the first were executed before the batch in flight left.
+    before_flight: usize,
+    is_listed: bool,
+}
+
+impl<O> Default for Unconfirmed<O> {
+    fn default() -> Self {
+        Unconfirmed { jobs: VecDeque::new(), before_flight: 0, is_listed: false }
+    }
+}
+
+impl<O> Book<O> {
+    pub fn note_flight(&mut self) {
+        self.unconfirmed.before_flight = self.unconfirmed.jobs.len();
+    }
+
+    /// Such a job must not be run again, or refused, while a later write of its session may yet apply.
+    pub fn join_flight(&mut self) {
+        let count = std::mem::take(&mut self.unconfirmed.before_flight);
+        if count > 0 {
+            self.flying.jobs.splice(..0, self.unconfirmed.jobs.drain(..count));
+            self.sent_jobs += count;
+        }
+    }
+}
+
+/// The worker's partitions that have such jobs.
+pub(crate) struct Confirmations<O> {
+    waiting: RefCell<Vec<Rc<Tenancy<O>>>>,
+    more_waiting: Signal,
+}
+
+impl<O: Operation> Confirmations<O> {
+    /// The task holds the only lasting reference, since this and tenancies refer to each other.
+    pub fn start(pool: Pool, leases: Leases) -> Weak<Confirmations<O>> {
+        let confirmations =
+            Rc::new(Confirmations { waiting: RefCell::default(), more_waiting: Signal::default() });
+        let handle = Rc::downgrade(&confirmations);
+        spawn(confirmations.run(pool, leases));
+        handle
+    }
+
+    async fn run(self: Rc<Self>, pool: Pool, leases: Leases) {
+        let (mut waiting, is_idle) = (Vec::new(), || self.waiting.borrow().is_empty());
+        loop {
+            self.more_waiting.until(|| !is_idle()).await;
+            let (since, mut patience) = (pool.moment(), sleep(SECOND_CHOICE_AFTER));
+            let mut slow = None;
+            while slow.is_none() && !is_idle() {
+                if let Either::Left(_) = select(&mut patience, pin!(leases.news().notified())).await {
+                    slow = Some(since);
+                }
+                std::mem::swap(&mut waiting, &mut self.waiting.borrow_mut());
+                waiting.retain(|tenancy| tenancy.release_confirmed(slow));
+                self.waiting.borrow_mut().append(&mut waiting);
+            }
+        }
+    }
+}
+
+impl<O: Operation> Tenancy<O> {
+    #[inline]
+    pub fn await_confirmation(
+        self: &Rc<Self>,
+        partition: &Partition,
+        book: &mut Book<O>,
+        job: Job<O>,
+        finished: &mut Finished<O>,
+    ) {
+        if (partition.confirm(job.arrived) || hooks::sabotaged("C12")) && book.unconfirmed.jobs.is_empty() {
+            return finished.push(job);
+        }
+        book.unconfirmed.jobs.push_back(job);
+        if !std::mem::replace(&mut book.unconfirmed.is_listed, true)
+            && let Some(confirmations) = self.confirmations.upgrade()
+        {
+            confirmations.waiting.borrow_mut().push(self.clone());
+            confirmations.more_waiting.notify();
+        }
+    }
+
+    /// Those that arrived by `slow` have waited too long. Returns whether any job is left.
+    fn release_confirmed(self: &Rc<Self>, slow: Option<Moment>) -> bool {
+        let mut is_waiting = false;
+        if self.serving().is_some_and(|partition| partition.is_deposed()) {
+            self.depart_soon();
+        }
+        self.run_jobs(|book, finished| {
+            let Unconfirmed { jobs, before_flight, is_listed } = &mut book.unconfirmed;
+            if let Some(partition) = self.serving() {
+                while let Some(job) = jobs.pop_front_if(|job| partition.confirm(job.arrived)) {
+                    *before_flight = before_flight.saturating_sub(1);
+                    finished.push(job);
+                }
+                if let Some(job) = jobs.front().filter(|job| Some(job.arrived) <= slow) {
+                    hooks::probe("store: a confirmation was slow");
+                    partition.hurry_confirmation(job.arrived);
+                }
+            }
+            is_waiting = !jobs.is_empty();
+            *is_listed = is_waiting;
+        });
+        is_waiting
+    }
+}
