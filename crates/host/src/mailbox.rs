@@ -1,9 +1,6 @@
 //! Messages between threads.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Poll;
 
 use crate::{Doorbell, runtime};
 
@@ -54,16 +51,15 @@ impl<T> Mailbox<T> {
 
     /// Waits for at least one message, and moves all that have come into `batch`.
     pub async fn receive(&self, batch: &mut Vec<T>) {
-        poll_fn(|context| {
+        let rung = runtime::with(|core| core.doorbell.clone());
+        rung.until(|| {
             let mut shared = self.0.lock();
-            if !shared.messages.is_empty() {
-                batch.append(&mut shared.messages);
-                return Poll::Ready(());
+            if shared.messages.is_empty() {
+                shared.doorbell = Some(runtime::with(|core| core.host.doorbell()));
+                return false;
             }
-            runtime::with(|core| {
-                shared.doorbell = Some(core.host.doorbell());
-                pin!(core.doorbell.notified()).poll(context)
-            })
+            batch.append(&mut shared.messages);
+            true
         })
         .await;
     }

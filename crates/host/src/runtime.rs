@@ -34,7 +34,7 @@ pub(crate) struct Core {
     at_next_turn: Suspended,
     pub timers: RefCell<BTreeMap<TimerKey, Waker>>,
     pub sockets: RefCell<Vec<Readiness>>,
-    pub doorbell: Signal,
+    pub doorbell: Rc<Signal>,
     pub turns: Cell<u64>,
     serial: Cell<u64>,
 }
@@ -69,7 +69,7 @@ impl Runtime {
             at_next_turn: Suspended::default(),
             timers: RefCell::default(),
             sockets: RefCell::default(),
-            doorbell: Signal::default(),
+            doorbell: Rc::default(),
             turns: Cell::new(0),
             serial: Cell::new(0),
         };
