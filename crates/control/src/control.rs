@@ -13,6 +13,7 @@ use crate::board::heartbeat::Heartbeat;
 use crate::board::report::LIST_LIMIT;
 use crate::plan::log::PlanLog;
 use crate::second_opinion::SecondOpinion;
+use crate::shares::{self, NoShares, Share};
 use crate::split::{self, FarSide, Lookout};
 use crate::steward::Steward;
 use crate::ticker::{BEAT, TICK, Ticker};
@@ -59,6 +60,7 @@ pub(crate) struct Shared {
     pub unfinished: Cell<usize>,
     /// What the planner wants of the reports; see [`crate::Effort`].
     pub counts_pool_work: Cell<bool>,
+    pub shares_wanted_at: Cell<Instant>,
     pub far_side: RefCell<FarSide>,
     pub lookout: Lookout,
     suspicions: RefCell<BTreeMap<NodeId, Instant>>,
@@ -158,6 +160,7 @@ impl Control {
             releasing: Cell::new(false),
             unfinished: Cell::new(0),
             counts_pool_work: Cell::default(),
+            shares_wanted_at: Cell::default(),
             far_side: RefCell::default(),
             lookout: Lookout::default(),
             suspicions: RefCell::default(),
@@ -196,6 +199,12 @@ impl Control {
 
     pub fn stats(&self) -> Stats {
         Stats { is_planner: self.0.is_planner(), ..self.0.stats.get() }
+    }
+
+    /// What this node covers of a command that a client sends to every node in turn. It stands for
+    /// [`crate::LONGEST_PAUSE`] after any worker's last call.
+    pub async fn share(&self) -> Result<Share, NoShares> {
+        shares::own_share(&self.0).await
     }
 
     /// The few nodes to which one thread should keep an idle connection, so that it can call [`Control::suspect`]

@@ -115,9 +115,12 @@ pub struct Report {
     /// Worst first. Stored after the rest, and only if there are any: releases up to 0.2.0 stop reading before it.
     #[serde(skip)]
     pub stalls: Vec<Stall>,
-    /// Stored last, and only if it is not the default: releases up to 0.2.1 stop reading before it.
+    /// Stored next, and only if it is not the default: releases up to 0.2.1 stop reading before it.
     #[serde(skip)]
     pub effort: Effort,
+    /// See [`crate::Shares`]. Stored last, and only if true.
+    #[serde(skip)]
+    pub wants_shares: bool,
 }
 
 impl Report {
@@ -137,6 +140,7 @@ impl Report {
             busiest: Vec::new(),
             stalls: Vec::new(),
             effort: Effort::default(),
+            wants_shares: false,
         }
     }
 
@@ -155,7 +159,13 @@ impl Report {
     pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
         let (report, rest) = postcard::take_from_bytes(bytes).ok()?;
         let (stalls, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        Some(Report { stalls, effort: postcard::from_bytes(rest).unwrap_or_default(), ..report })
+        let (effort, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Some(Report {
+            stalls,
+            effort,
+            wants_shares: postcard::from_bytes(rest).unwrap_or_default(),
+            ..report
+        })
     }
 
     pub(crate) fn sum_of_rates(&self) -> f32 {
@@ -172,6 +182,7 @@ impl Report {
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let bytes = match &self.stalls[..] {
+            stalls if self.wants_shares => postcard::to_stdvec(&(self, stalls, self.effort, true)),
             stalls if self.effort != Effort::default() => postcard::to_stdvec(&(self, stalls, self.effort)),
             [] => postcard::to_stdvec(self),
             stalls => postcard::to_stdvec(&(self, stalls)),
@@ -220,7 +231,9 @@ pub(crate) mod tests {
     fn the_largest_report_is_cut_to_fit() {
         assert!(largest_report().encode().len() <= REPORT_BYTES);
         assert!(
-            Report { stalls: STALLS.into(), effort: EFFORT, ..largest_report() }.encode().len()
+            Report { stalls: STALLS.into(), effort: EFFORT, wants_shares: true, ..largest_report() }
+                .encode()
+                .len()
                 <= REPORT_BYTES
         );
     }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Placement, Plan, Relays, Version};
-use crate::{CellId, PartitionId, Seat, Worker};
+use crate::{CellId, PartitionId, Seat, Shares, Worker};
 
-/// The order of the fields is the stored format.
+/// The order of the fields is the stored format. The plan's shares follow, if they have changed.
 #[derive(Serialize, Deserialize)]
 struct Changes {
     planner: Option<Seat>,
@@ -48,7 +48,11 @@ impl Delta {
         }
         let relays = (old.relays != new.relays).then(|| new.relays.clone());
         let changes = Changes { planner: new.planner, departed, workers, runs, relays };
-        let changes = postcard::to_stdvec(&changes).expect("a plan has only plain fields").into();
+        let changes = match old.shares == new.shares {
+            true => postcard::to_stdvec(&changes),
+            false => postcard::to_stdvec(&(changes, &new.shares)),
+        };
+        let changes = changes.expect("a plan has only plain fields").into();
         Delta { base: old.version, version: new.version, changes }
     }
 
@@ -62,7 +66,10 @@ impl Delta {
 
     /// `None` if the changes do not decode, or name a partition or a cell that the pool lacks.
     pub fn apply(&self, mut plan: Plan, cells: u32) -> Option<Plan> {
-        let changes: Changes = postcard::from_bytes(&self.changes).ok()?;
+        let (changes, rest) = postcard::take_from_bytes::<Changes>(&self.changes).ok()?;
+        if !rest.is_empty() {
+            plan.shares = postcard::from_bytes::<Option<Rc<Shares>>>(rest).ok()?;
+        }
         let in_range = |cell: CellId| (cell < cells).then_some(cell);
         for cell in changes.departed {
             Rc::make_mut(&mut plan.workers).remove(&cell);

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, NodeId, PartitionId, Seat, Worker};
+use crate::{CellId, NodeId, PartitionId, Seat, Shares, Worker};
 
 /// Orders all plans, rival planners' included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +62,7 @@ pub struct Plan {
     pub workers: Rc<Workers>,
     pub placements: Vec<Placement>,
     pub relays: Relays,
+    pub shares: Option<Rc<Shares>>,
 }
 
 impl Plan {
@@ -72,6 +73,7 @@ impl Plan {
             workers: Rc::default(),
             placements: vec![Placement::default(); partitions],
             relays: Relays::new(),
+            shares: None,
         }
     }
 

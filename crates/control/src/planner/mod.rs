@@ -28,6 +28,7 @@ use tenure_pool::MemberId;
 
 use crate::control::Shared;
 use crate::plan::{Plan, Version, Workers};
+use crate::shares::Sharer;
 use crate::ticker::TICK;
 use crate::{NodeId, StallLevel};
 use complaints::Sighting;
@@ -92,6 +93,7 @@ struct Planner {
     ledger: Ledger,
     pace: Pace,
     hot_slots: HotSlots,
+    sharer: Sharer,
     strain: Strain,
     quarantine: Quarantine,
     /// See [`common_level`].
@@ -122,6 +124,7 @@ impl Planner {
             ledger: Ledger::new(&view.plan, homes, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&view.plan.relays, now()),
+            sharer: Sharer::new(now()),
             strain: Strain::default(),
             quarantine: Quarantine::default(),
             common_level: StallLevel::NONE,
@@ -179,10 +182,12 @@ impl Planner {
         }
         let peak = self.roll_call.census().reports().map(|(_, report)| report.requests_per_second).max();
         let peak = peak.unwrap_or(0).max(LEAST_SURGING_LOAD);
+        let wants_shares = self.roll_call.census().reports().any(|(_, report)| report.wants_shares);
         if urgent || due || f64::from(peak) > SURGE * f64::from(self.balanced_peak) {
             self.balanced_peak = peak;
             self.balance(&workers).await;
         } else if Rc::ptr_eq(&workers, &view.plan.workers)
+            && !(wants_shares && Sharer::would_open(&view.plan))
             && (self.ledger.is_settled()
                 || self.planned_at.elapsed() < (PLAN_GAP * workers.len() as u32).min(TICK))
         {
@@ -204,13 +209,15 @@ impl Planner {
             random_below(1 << 16) as usize,
             now(),
         );
-        let plan = Plan {
+        let mut plan = Plan {
             version: view.plan.version,
             planner: view.plan.planner.filter(|_| !(due && self.should_resign())),
             workers,
             placements: self.ledger.placements(),
             relays: self.hot_slots.relays(),
+            shares: None,
         };
+        plan.shares = self.sharer.revise(&view.plan, &plan, wants_shares, now());
         if plan != view.plan {
             self.publish(plan);
         }
