@@ -96,7 +96,7 @@ impl Partition {
         &self.site.segments
     }
 
-    /// Whether the committed checkpoint or the log after it reaches this use of a segment.
+    /// Whether the committed checkpoint, the log after it or a pin reaches this use of a segment.
     pub(crate) fn reaches(&self, generation: u64) -> bool {
         let (index, log) = (self.index.borrow(), self.log.borrow());
         index
@@ -104,5 +104,6 @@ impl Partition {
             .segments()
             .chain(log.chain.segments())
             .any(|segment| segment.generation == generation)
+            || self.cleaner.borrow().pins.reach(generation)
     }
 }

@@ -29,7 +29,7 @@ pub use self::urgency::Urgency;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
 use crate::format::root::LogPosition;
-use crate::index::{Checkpoint, Inherited, Tail};
+use crate::index::{Checkpoint, Inherited, Pins, Tail};
 use crate::log::Chain;
 use crate::segments::Cursor;
 use crate::{Error, Partition};
@@ -52,6 +52,7 @@ pub(crate) struct Cleaner {
     met_unreadable: bool,
     /// The bytes that could not be copied out of each victim, because they were unreadable.
     left_behind: FxHashMap<Segment, u32>,
+    pub pins: Pins,
 }
 
 impl Default for Cleaner {
@@ -66,6 +67,7 @@ impl Default for Cleaner {
             sat_out: false,
             met_unreadable: false,
             left_behind: FxHashMap::default(),
+            pins: Pins::default(),
         }
     }
 }

@@ -91,7 +91,7 @@ impl Partition {
         if dead.len() > written {
             self.site.space.note_gain(dead.len() - written);
         }
-        self.site.space.free(dead, self.epoch());
+        self.free_unless_pinned(dead);
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
     }

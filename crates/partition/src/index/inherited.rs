@@ -2,8 +2,10 @@
 //! so overwritten ones are still here.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use crate::format::footer::Listing;
+use crate::format::place::Pointer;
 
 /// Each listing with its segment's slot in the log's chain; by hash, then newest first.
 #[derive(Default)]
@@ -23,6 +25,12 @@ impl Inherited {
     pub fn find(&self, hash: u32) -> &[(u32, Listing)] {
         let rest = &self.0[self.0.partition_point(|(_, listing)| listing.hash() < hash)..];
         &rest[..rest.iter().take_while(|(_, listing)| listing.hash() == hash).count()]
+    }
+
+    pub fn within(&self, hashes: &RangeInclusive<u32>) -> impl Iterator<Item = (u32, Pointer)> {
+        let rest = &self.0[self.0.partition_point(|(_, listing)| listing.hash() < *hashes.start())..];
+        let records = rest.iter().map(|&(slot, listing)| (listing.hash(), listing.pointer(slot)));
+        records.take_while(|(hash, _)| hashes.contains(hash))
     }
 
     pub fn bytes(&self) -> usize {

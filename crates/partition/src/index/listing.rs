@@ -1,10 +1,16 @@
 //! Listing a partition's keys in the order of their hashes, which no move or checkpoint disturbs.
 
+use std::ops::{Range, RangeInclusive};
+
 use bytes::Bytes;
 
+use super::Checkpoint;
 use crate::format::place::Location;
-use crate::format::record::{Kind, Record};
+use crate::format::record::{Head, Kind, Record};
 use crate::{Error, Partition};
+
+/// Roughly bounds the keys of one listing.
+const LISTED_BYTES: usize = 2 << 20;
 
 pub struct Listed {
     pub key: Bytes,
@@ -13,62 +19,112 @@ pub struct Listed {
     pub deadline_ms: Option<u64>,
 }
 
+/// A few of a checkpoint's pages, and the hashes that they decide.
+pub(super) struct Window {
+    pages: Range<usize>,
+    pub hashes: RangeInclusive<u32>,
+    count: usize,
+}
+
+/// Records by hash, then newest first. No hash has only some of its records here.
+pub(super) struct Candidates {
+    hashes: Vec<u32>,
+    pub locations: Vec<Location>,
+    pub next_hash: Option<u32>,
+}
+
+impl Window {
+    /// For about `count` records.
+    pub fn new(checkpoint: &Checkpoint, from_hash: u32, count: usize) -> Window {
+        let (pages, first) = (&checkpoint.manifest.pages, checkpoint.page_of(from_hash).unwrap_or(0));
+        let end = pages.len().min(first + 2 + count / 128);
+        let last_hash = pages.get(end).map_or(u32::MAX, |page| page.first_hash - 1);
+        Window { pages: first..end, hashes: from_hash..=last_hash, count }
+    }
+}
+
 impl Partition {
     /// About `count` keys whose hashes are at least `from_hash`, and the hash to go on from, if any.
     pub async fn list(&self, from_hash: u32, count: usize) -> Result<(Vec<Listed>, Option<u32>), Error> {
         self.despite_cleaning(async || {
-            let (candidates, next_hash) = self.candidates_from(from_hash, count.max(1)).await?;
-            let locations: Vec<_> = candidates.iter().map(|&(_, location)| location).collect();
-            let mut heads = locations.iter().zip(self.segments().read_heads(&locations).await?);
-            let mut listed = Vec::new();
-            for same_hash in candidates.chunk_by(|left, right| left.0 == right.0) {
-                let mut seen: Vec<Bytes> = Vec::new();
-                for (location, bytes) in heads.by_ref().take(same_hash.len()) {
-                    let invalid =
-                        || Error::damaged(self.id, format_args!("its record at {location} is invalid"));
-                    let head =
-                        Record::decode_indexed(&bytes, location.place(self.id)).ok_or_else(invalid)?.head;
-                    if !seen.iter().any(|key| key == head.key) {
-                        let key = Bytes::copy_from_slice(head.key);
-                        seen.push(key.clone());
-                        if head.kind == Kind::Value {
-                            listed.push(Listed { key, kind: head.value_kind, deadline_ms: head.deadline_ms });
-                        }
-                    }
-                }
-            }
-            Ok((listed, next_hash))
+            let checkpoint = self.index.borrow().checkpoint.clone();
+            let window = Window::new(&checkpoint, from_hash, count);
+            let logged = {
+                let (index, log) = (self.index.borrow(), self.log.borrow());
+                let tail = index.tail.iter().map(|newest| (newest.hash, newest.pointers[0]));
+                let logged = tail.chain(index.inherited.within(&window.hashes));
+                let logged = logged.filter(|(hash, _)| window.hashes.contains(hash));
+                logged.map(|(hash, pointer)| (hash, log.chain.locate(pointer))).collect()
+            };
+            let key_bytes = self.site.limits().key_bytes;
+            let fits = within(LISTED_BYTES, |location| key_bytes.min(location.length as usize));
+            let candidates = self.candidates(&checkpoint, window, logged, fits).await?;
+            let heads = self.segments().read_heads(&candidates.locations).await?;
+            let listed = self.live_records(&candidates, &heads)?.into_iter().map(|(head, _)| Listed {
+                key: Bytes::copy_from_slice(head.key),
+                kind: head.value_kind,
+                deadline_ms: head.deadline_ms,
+            });
+            Ok((listed.collect(), candidates.next_hash))
         })
         .await
     }
 
-    /// Records by hash, then newest first.
-    async fn candidates_from(
+    /// `logged` has the log's records in the window, and of those with one hash the newest first. They are taken, with the
+    /// checkpoint's, up to the hash of the first that no longer `fits`.
+    pub(super) async fn candidates(
         &self,
-        from_hash: u32,
-        count: usize,
-    ) -> Result<(Vec<(u32, Location)>, Option<u32>), Error> {
-        let (mut candidates, checkpoint) = {
-            let (index, log) = (self.index.borrow(), self.log.borrow());
-            let tail = index.tail.iter().map(|newest| (newest.hash, newest.pointers[0]));
-            let inherited =
-                index.inherited.all().iter().map(|&(slot, listing)| (listing.hash(), listing.pointer(slot)));
-            let logged = tail.chain(inherited).filter(|&(hash, _)| hash >= from_hash);
-            let logged: Vec<_> = logged.map(|(hash, pointer)| (hash, log.chain.locate(pointer))).collect();
-            (logged, index.checkpoint.clone())
-        };
-        let (pages, first) = (&checkpoint.manifest.pages, checkpoint.page_of(from_hash).unwrap_or(0));
-        let end = pages.len().min(first + 2 + count / 128);
-        let mut next_hash = pages.get(end).map(|page| page.first_hash);
-        let entries = checkpoint.entries(self.segments(), first..end).await?;
-        let paged = entries.iter().filter(|entry| entry.hash >= from_hash);
-        candidates.extend(paged.map(|entry| (entry.hash, checkpoint.locate(entry.pointer))));
-        candidates.sort_by_key(|&(hash, _)| hash);
-        if let Some(&(last, _)) = candidates.get(count - 1) {
-            let beyond = candidates.iter().map(|&(hash, _)| hash).find(|&hash| hash > last);
-            next_hash = next_hash.into_iter().chain(beyond).min();
+        checkpoint: &Checkpoint,
+        window: Window,
+        mut logged: Vec<(u32, Location)>,
+        mut fits: impl FnMut(Location) -> bool,
+    ) -> Result<Candidates, Error> {
+        let entries = checkpoint.entries(self.segments(), window.pages).await?;
+        let paged = entries.iter().filter(|entry| window.hashes.contains(&entry.hash));
+        logged.extend(paged.map(|entry| (entry.hash, checkpoint.locate(entry.pointer))));
+        logged.sort_by_key(|&(hash, _)| hash);
+        let fitting = logged.iter().take(window.count).take_while(|&&(_, location)| fits(location)).count();
+        let last_hash = logged.get(fitting.saturating_sub(1)).map(|&(hash, _)| hash);
+        let taken = logged.partition_point(|&(hash, _)| Some(hash) <= last_hash);
+        let next_hash = logged.get(taken).map(|&(hash, _)| hash).or(window.hashes.end().checked_add(1));
+        let (hashes, locations) = logged[..taken].iter().copied().unzip();
+        Ok(Candidates { hashes, locations, next_hash })
+    }
+
+    /// The head of each key's newest record, unless that deletes it, and the candidates from there to the end of its hash.
+    /// `records` has at least the head of each candidate.
+    pub(super) fn live_records<'a>(
+        &self,
+        candidates: &Candidates,
+        records: &'a [Bytes],
+    ) -> Result<Vec<(Head<'a>, Range<usize>)>, Error> {
+        let (mut live, mut seen, mut start) = (Vec::new(), Vec::new(), 0);
+        for same_hash in candidates.hashes.chunk_by(|left, right| left == right) {
+            let end = start + same_hash.len();
+            seen.clear();
+            for (which, &location) in (start..end).zip(&candidates.locations[start..]) {
+                let record = Record::decode_indexed(&records[which], location.place(self.id));
+                let head = record.ok_or_else(|| self.invalid_record(location))?.head;
+                if !seen.contains(&head.key) {
+                    seen.push(head.key);
+                    live.extend((head.kind == Kind::Value).then_some((head, which..end)));
+                }
+            }
+            start = end;
         }
-        candidates.retain(|&(hash, _)| next_hash.is_none_or(|next_hash| hash < next_hash));
-        Ok((candidates, next_hash))
+        Ok(live)
+    }
+
+    pub(super) fn invalid_record(&self, location: Location) -> Error {
+        Error::damaged(self.id, format_args!("its record at {location} is invalid"))
+    }
+}
+
+/// True until the costs of the records that it is asked about come to more than `budget`.
+pub(super) fn within(budget: usize, cost: impl Fn(Location) -> usize) -> impl FnMut(Location) -> bool {
+    let mut spent = 0;
+    move |location| {
+        spent += cost(location);
+        spent <= budget
     }
 }

@@ -1,0 +1,191 @@
+//! Reading a whole partition as it was at one instant, for a backup.
+//!
+//! Records are never changed in place, so that instant's pointers are enough, for as long as their segments are not
+//! freed. A [`Pin`] holds the pointers and withholds the frees. Writes and cycles go on, and no value is copied.
+//! A pin lives only in its owner's memory, and its reader must start again if it is lost.
+
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use tenure_host::{Instant, hooks, next_turn, now, sleep, spawn};
+use tenure_pool::Lane;
+
+use super::listing::{Window, within};
+use super::verdict::{Order, Verdict};
+use super::{Checkpoint, Inherited};
+use crate::format::place::{Pointer, Segment};
+use crate::log::Chain;
+use crate::{Error, Partition, Value};
+
+/// Of one partition. Each takes less memory than the tail did.
+const MOST_PINS: usize = 4;
+/// A pin that nobody has read for this long is dropped.
+const LONGEST_IDLE: Duration = Duration::from_secs(30);
+const REVIEW_PAUSE: Duration = Duration::from_millis(100);
+/// A page ends here, unless its first value is longer.
+const PAGE_BYTES: usize = 256 << 10;
+/// As many pointers as are sorted in one turn.
+const RUN: usize = 32 << 10;
+
+struct Pin {
+    /// The tail's hashes and pointers. Each [`RUN`] is in order.
+    tail: Vec<(u32, Pointer)>,
+    inherited: Rc<Inherited>,
+    checkpoint: Rc<Checkpoint>,
+    chain: Chain,
+}
+
+struct Holder {
+    /// `None` while it is being made.
+    pin: Option<Rc<Pin>>,
+    checkpoint: Rc<Checkpoint>,
+    /// Of every segment that it reads.
+    generations: FxHashSet<u64>,
+    used_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Pins {
+    holders: BTreeMap<u64, Holder>,
+    /// Dead but for a pin. If this owner goes, its successor's sweep finds them.
+    withheld: Vec<Segment>,
+    is_reviewed: bool,
+}
+
+impl Pins {
+    pub fn reach(&self, generation: u64) -> bool {
+        self.holders.values().any(|holder| holder.generations.contains(&generation))
+    }
+}
+
+/// Some keys with their values, whose deadlines may have passed, and the hash to go on from.
+pub type PinnedPage = (Vec<(Bytes, Value)>, Option<u32>);
+
+impl Partition {
+    /// A page of the partition as it was when pin `id` was last read from hash zero, or `None` if that pin is lost. The last
+    /// page drops the pin. A `count` of zero only keeps it.
+    pub async fn read_pinned(
+        self: &Rc<Self>,
+        id: u64,
+        from_hash: u32,
+        count: usize,
+    ) -> Result<Option<PinnedPage>, Error> {
+        if from_hash == 0 {
+            self.pin(id).await?;
+        }
+        let Some(pin) = self.use_pin(id) else { return Ok(None) };
+        if count == 0 {
+            return Ok(Some((Vec::new(), Some(from_hash))));
+        }
+        let page = self.despite_cleaning(async || self.read_page(&pin, from_hash, count).await).await;
+        // Its segments may have been freed during the read, which is no damage.
+        if !self.use_pin(id).is_some_and(|held| Rc::ptr_eq(&held, &pin)) {
+            return Ok(None);
+        }
+        if let Ok((_, None)) = page {
+            self.cleaner.borrow_mut().pins.holders.remove(&id);
+        }
+        page.map(Some)
+    }
+
+    fn use_pin(&self, id: u64) -> Option<Rc<Pin>> {
+        let mut cleaner = self.cleaner.borrow_mut();
+        let holder = cleaner.pins.holders.get_mut(&id)?;
+        holder.used_at = now();
+        holder.pin.clone()
+    }
+
+    /// A batch enters the index all at once, so no transaction is pinned in part.
+    async fn pin(self: &Rc<Self>, id: u64) -> Result<(), Error> {
+        let (mut pin, pinned_at) = {
+            let (index, log) = (self.index.borrow(), self.log.borrow());
+            let pins = &mut self.cleaner.borrow_mut().pins;
+            pins.holders.remove(&id);
+            if pins.holders.len() >= MOST_PINS {
+                return Err(Error::TimedOut("other backups of the partition to end"));
+            }
+            let mut tail = Vec::with_capacity(index.tail.len());
+            for newest in index.tail.iter() {
+                tail.extend(newest.pointers.iter().map(|&pointer| (newest.hash, pointer)));
+            }
+            let (checkpoint, used_at) = (index.checkpoint.clone(), now());
+            let segments = checkpoint.segments().chain(log.chain.segments());
+            let generations = segments.map(|segment| segment.generation).collect();
+            pins.holders
+                .insert(id, Holder { pin: None, checkpoint: checkpoint.clone(), generations, used_at });
+            if !std::mem::replace(&mut pins.is_reviewed, true) {
+                spawn(review_pins(Rc::downgrade(self)));
+            }
+            (Pin { tail, inherited: index.inherited.clone(), checkpoint, chain: log.chain.clone() }, used_at)
+        };
+        for run in pin.tail.chunks_mut(RUN) {
+            next_turn().await;
+            run.sort_unstable_by_key(|&(hash, _)| hash);
+        }
+        let pins = &mut self.cleaner.borrow_mut().pins;
+        if let Some(holder) = pins.holders.get_mut(&id).filter(|holder| holder.used_at == pinned_at) {
+            holder.pin = Some(Rc::new(pin));
+        }
+        Ok(())
+    }
+
+    async fn read_page(&self, pin: &Pin, from_hash: u32, count: usize) -> Result<PinnedPage, Error> {
+        let window = Window::new(&pin.checkpoint, from_hash, count);
+        let tail = pin.tail.chunks(RUN).flat_map(|run| {
+            let rest = &run[run.partition_point(|&(hash, _)| hash < from_hash)..];
+            rest.iter().copied().take_while(|(hash, _)| window.hashes.contains(hash))
+        });
+        let logged = tail.chain(pin.inherited.within(&window.hashes));
+        let logged = logged.map(|(hash, pointer)| (hash, pin.chain.locate(pointer))).collect();
+        let fits = within(PAGE_BYTES, |location| location.length as usize);
+        let candidates = self.candidates(&pin.checkpoint, window, logged, fits).await?;
+        let (records, _) = self.segments().read_many(&candidates.locations, Lane::Bulk).await?;
+        let mut entries = Vec::new();
+        for (head, span) in self.live_records(&candidates, &records)? {
+            let locations = &candidates.locations[span.clone()];
+            match self.judge(head.key, locations, &records[span.clone()], Order::NewestFirst) {
+                Verdict::Present(value) => entries.push((records[span.start].slice_ref(head.key), value)),
+                _ => return Err(self.invalid_record(locations[0])),
+            }
+        }
+        Ok((entries, candidates.next_hash))
+    }
+
+    /// Frees what a committed checkpoint has made dead (S8): at once, or when no pin reads it.
+    pub(crate) fn free_unless_pinned(&self, mut dead: Vec<Segment>) {
+        let (pins, space) = (&mut self.cleaner.borrow_mut().pins, &self.site.space);
+        pins.holders.retain(|_, holder| holder.used_at.elapsed() < LONGEST_IDLE);
+        dead.append(&mut pins.withheld);
+        // S10: writes and cleaning come before a backup.
+        if dead.iter().any(|segment| pins.reach(segment.generation) && space.is_starved(segment.member)) {
+            hooks::probe("index: pins were dropped for space");
+            pins.holders.clear();
+        }
+        pins.withheld = dead.extract_if(.., |segment| pins.reach(segment.generation)).collect();
+        space.free(dead, self.epoch());
+        // The cache's budget counts only the present checkpoint's pages.
+        let present = self.index.borrow().checkpoint.clone();
+        let earlier = pins.holders.values().filter(|holder| !Rc::ptr_eq(&holder.checkpoint, &present));
+        earlier.for_each(|holder| holder.checkpoint.drop_pages_beyond(0));
+    }
+}
+
+async fn review_pins(partition: Weak<Partition>) {
+    loop {
+        sleep(REVIEW_PAUSE).await;
+        let Some(partition) = partition.upgrade() else { return };
+        // An owner without its lease may have judged by a history that has since been undone (S15).
+        if !partition.lease.is_valid() {
+            continue;
+        }
+        partition.free_unless_pinned(Vec::new());
+        let pins = &mut partition.cleaner.borrow_mut().pins;
+        if pins.holders.is_empty() {
+            pins.is_reviewed = false;
+            return;
+        }
+    }
+}
