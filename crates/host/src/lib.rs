@@ -6,7 +6,9 @@
 
 mod address;
 mod clock;
+mod descriptors;
 pub mod hooks;
+mod lobby;
 mod mailbox;
 mod names;
 mod net;
@@ -25,7 +27,10 @@ use bytes::BytesMut;
 
 pub use address::host_and_port;
 pub use clock::{Instant, now, sleep, sleep_until, timeout, wall_ms};
+pub use descriptors::Room;
+pub use lobby::Lobby;
 pub use mailbox::{Mailbox, Postbox};
+pub use names::look_up;
 pub use net::{Listener, Stream};
 pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
@@ -73,6 +78,14 @@ pub trait Host {
     fn unacknowledged(&self, socket: SocketId) -> Option<u64>;
     fn close(&self, socket: SocketId);
     fn doorbell(&self) -> Arc<dyn Doorbell>;
+    /// How many more sockets the process can afford.
+    fn room(&self) -> Room {
+        Room::Ample
+    }
+}
+
+pub fn room() -> Room {
+    runtime::with(|core| core.host.room())
 }
 
 pub fn random() -> u128 {

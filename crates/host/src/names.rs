@@ -1,65 +1,127 @@
-//! Host names, looked up without holding up a serving thread: only a name's first use waits. Later uses
+//! Host names, looked up without holding up a serving thread. A name's first use is told to come back. Later uses
 //! get the last answer at once, and renew it in the background if it is old. A renewal that fails changes
 //! nothing, so an outage of the name service does not become the store's.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::Doorbell;
+
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
-struct Answer {
-    address: Result<SocketAddr, String>,
-    /// `None` while it is being renewed.
-    received: Option<Instant>,
+#[derive(Default)]
+struct Name {
+    /// `None` until the first lookup ends.
+    answer: Option<(Result<SocketAddr, String>, Instant)>,
+    is_being_looked_up: bool,
+    /// Rung when the first lookup ends.
+    waiting: Vec<Arc<dyn Doorbell>>,
 }
 
-fn answers() -> MutexGuard<'static, BTreeMap<String, Answer>> {
-    static ANSWERS: Mutex<BTreeMap<String, Answer>> = Mutex::new(BTreeMap::new());
-    ANSWERS.lock().expect("no thread panics while it holds the names")
+fn names() -> MutexGuard<'static, BTreeMap<String, Name>> {
+    static NAMES: Mutex<BTreeMap<String, Name>> = Mutex::new(BTreeMap::new());
+    NAMES.lock().expect("no thread panics while it holds the names")
 }
 
-pub(crate) fn resolve(name: &str) -> io::Result<SocketAddr> {
-    if let Ok(address) = name.parse() {
-        return Ok(address);
+/// Never waits for the name service. After `None`, `answered` is rung when it is worth asking again.
+pub(crate) fn resolve(text: &str, answered: &Arc<impl Doorbell + 'static>) -> io::Result<Option<SocketAddr>> {
+    if let Ok(address) = text.parse() {
+        return Ok(Some(address));
     }
-    let known = answers().get_mut(name).map(|answer| {
-        if answer.received.take_if(|received| received.elapsed() > FRESH_FOR).is_some() {
-            let name = name.to_owned();
-            thread::spawn(move || look_up(&name));
-        }
-        answer.address.clone()
-    });
-    known.unwrap_or_else(|| look_up(name)).map_err(io::Error::other)
+    let mut names = names();
+    let name = names.entry(text.to_owned()).or_default();
+    let is_fresh = name.answer.as_ref().is_some_and(|(_, received)| received.elapsed() <= FRESH_FOR);
+    if !is_fresh && !name.is_being_looked_up {
+        let text = text.to_owned();
+        thread::Builder::new().name("lookup".into()).spawn(move || look_up(&text))?;
+        name.is_being_looked_up = true;
+    }
+    let answered: Arc<dyn Doorbell> = answered.clone();
+    if name.answer.is_none() && !name.waiting.iter().any(|waiting| Arc::ptr_eq(waiting, &answered)) {
+        name.waiting.push(answered);
+    }
+    name.answer.as_ref().map(|(address, _)| address.clone().map_err(io::Error::other)).transpose()
 }
 
-fn look_up(name: &str) -> Result<SocketAddr, String> {
-    let found = name.to_socket_addrs().map_err(|error| error.to_string());
+/// Waits for the name service, so it is not for a thread that is serving. Later connections use its answer.
+pub fn look_up(text: &str) -> io::Result<SocketAddr> {
+    let found = text.to_socket_addrs().map_err(|error| error.to_string());
     let address =
         found.and_then(|all| all.min_by_key(SocketAddr::is_ipv6).ok_or("the name has no address".into()));
-    let mut answers = answers();
-    let address =
-        address.or_else(|error| answers.get(name).and_then(|old| old.address.clone().ok()).ok_or(error));
-    answers.insert(name.to_owned(), Answer { address: address.clone(), received: Some(Instant::now()) });
-    address
+    let mut names = names();
+    let name = names.entry(text.to_owned()).or_default();
+    let address = address.or_else(|error| name.answer.take().and_then(|(old, _)| old.ok()).ok_or(error));
+    (name.answer, name.is_being_looked_up) = (Some((address.clone(), Instant::now())), false);
+    name.waiting.drain(..).for_each(|waiting| waiting.ring());
+    address.map_err(io::Error::other)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use bytes::BytesMut;
+
     use super::*;
+    use crate::os::block_on;
+    use crate::{Stream, timeout};
+
+    struct Nobody;
+
+    impl Doorbell for Nobody {
+        fn ring(&self) {}
+    }
+
+    fn known(name: &str) -> SocketAddr {
+        resolve(name, &Arc::new(Nobody)).unwrap().unwrap()
+    }
+
+    fn remember(name: &str, address: SocketAddr) {
+        names().insert(name.into(), Name { answer: Some((Ok(address), Instant::now())), ..Name::default() });
+    }
+
+    #[test]
+    fn a_thread_goes_on_while_the_name_service_is_silent_and_connects_when_it_answers() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let name = format!("localhost:{}", listener.local_addr().unwrap().port());
+        names().insert(name.clone(), Name { is_being_looked_up: true, ..Name::default() });
+        let test = async move {
+            let (stream, mut input) = (Stream::connect(&name).unwrap(), BytesMut::with_capacity(8));
+            drop(Stream::connect(&name).unwrap());
+            assert!(timeout(Duration::from_millis(50), stream.write_all(b"?")).await.is_none());
+            thread::spawn(move || {
+                look_up(&name).unwrap();
+                listener.accept().unwrap().0.write_all(b"hello").unwrap();
+            });
+            timeout(Duration::from_secs(60), stream.read(&mut input)).await.unwrap().unwrap();
+            input
+        };
+        assert_eq!(block_on(test).unwrap(), "hello");
+    }
+
+    #[test]
+    fn a_failed_first_lookup_fails_the_connection() {
+        let test = async {
+            let stream = Stream::connect("no port").unwrap();
+            timeout(Duration::from_secs(60), stream.write_all(b"?")).await.unwrap().unwrap_err()
+        };
+        assert!(block_on(test).unwrap().to_string().contains("invalid socket address"));
+    }
 
     #[test]
     fn an_old_answer_is_used_while_it_is_renewed() {
         let (name, old) = ("localhost:1", "127.0.0.9:1".parse().unwrap());
-        answers().insert(name.into(), Answer { address: Ok(old), received: Some(Instant::now()) });
+        remember(name, old);
         thread::sleep(FRESH_FOR * 2);
-        assert_eq!(resolve(name).unwrap(), old);
+        assert_eq!(known(name), old);
         let renewed = (0..3000).any(|_| {
             thread::sleep(Duration::from_millis(10));
-            resolve(name).unwrap() != old
+            known(name) != old
         });
         assert!(renewed);
     }
@@ -67,9 +129,9 @@ mod tests {
     #[test]
     fn a_failed_renewal_keeps_the_last_address() {
         let (name, old) = ("a name with no port", "127.0.0.9:1".parse().unwrap());
-        assert!(resolve(name).is_err());
-        answers().insert(name.into(), Answer { address: Ok(old), received: None });
-        assert_eq!(look_up(name), Ok(old));
-        assert_eq!(resolve(name).unwrap(), old);
+        assert!(look_up(name).is_err());
+        remember(name, old);
+        assert_eq!(look_up(name).unwrap(), old);
+        assert_eq!(known(name), old);
     }
 }

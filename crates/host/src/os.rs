@@ -1,10 +1,11 @@
 //! The real machine: Linux, epoll and TCP.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,8 +17,9 @@ use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+use crate::descriptors::{self, Counted};
 use crate::waiting::Waiter;
-use crate::{Doorbell, Event, Host, Instant, Runtime, SocketId};
+use crate::{Doorbell, Event, Host, Instant, Room, Runtime, SocketId, names};
 
 const DOORBELL: Token = Token(usize::MAX);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
@@ -45,7 +47,9 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
 ) -> io::Result<T> {
     let poll = Poll::new()?;
     let doorbell = Arc::new(mio::Waker::new(poll.registry(), DOORBELL)?);
-    let host = Rc::new(Os { poll, doorbell, sockets: RefCell::default() });
+    let _poll_and_doorbell = [Counted::own(), Counted::own()];
+    let lookups = Arc::new(Lookups { have_news: AtomicBool::new(false), doorbell: doorbell.clone() });
+    let host = Rc::new(Os { poll, doorbell, lookups, sockets: RefCell::default() });
     let layer = wrap(host.clone());
     let runtime = Runtime::new(layer.clone());
     let output = Rc::new(RefCell::new(None));
@@ -55,7 +59,8 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     let mut ready: Vec<epoll::Event> = Vec::new();
     let mut waiter = Waiter::default();
     loop {
-        let due = runtime.turn(ready.drain(..).flat_map(translate).inspect(|&event| layer.notice(event)));
+        let events = ready.drain(..).flat_map(translate).chain(host.connect_to_names_now_known());
+        let due = runtime.turn(events.inspect(|&event| layer.notice(event)));
         if let Some(output) = output.take() {
             return Ok(output);
         }
@@ -85,7 +90,31 @@ fn translate(event: epoll::Event) -> impl Iterator<Item = Event> {
 pub struct Os {
     poll: Poll,
     doorbell: Arc<mio::Waker>,
-    sockets: RefCell<Slab<Socket>>,
+    lookups: Arc<Lookups>,
+    sockets: RefCell<Slab<Endpoint>>,
+}
+
+enum Endpoint {
+    Open {
+        socket: Socket,
+        _counted: Counted,
+    },
+    /// To its user, a connection that is slow to be made.
+    AwaitingLookup(String),
+    Failed(io::Error),
+}
+
+/// Tells a thread that a name has been looked up.
+struct Lookups {
+    have_news: AtomicBool,
+    doorbell: Arc<mio::Waker>,
+}
+
+impl Doorbell for Lookups {
+    fn ring(&self) {
+        self.have_news.store(true, Ordering::SeqCst);
+        self.doorbell.ring();
+    }
 }
 
 impl Doorbell for mio::Waker {
@@ -95,7 +124,54 @@ impl Doorbell for mio::Waker {
 }
 
 impl Os {
-    fn register(&self, socket: Socket) -> io::Result<SocketId> {
+    #[inline]
+    fn socket(&self, id: SocketId) -> io::Result<Ref<'_, Socket>> {
+        let open = Ref::filter_map(self.sockets.borrow(), |sockets| match &sockets[id] {
+            Endpoint::Open { socket, .. } => Some(socket),
+            _ => None,
+        });
+        open.map_err(|sockets| match &sockets[id] {
+            Endpoint::Failed(error) => io::Error::new(error.kind(), error.to_string()),
+            _ => ErrorKind::WouldBlock.into(),
+        })
+    }
+
+    fn add(&self, make: impl FnOnce(SocketId) -> io::Result<Endpoint>) -> io::Result<SocketId> {
+        let mut sockets = self.sockets.borrow_mut();
+        let endpoint = make(sockets.vacant_key())?;
+        Ok(sockets.insert(endpoint))
+    }
+
+    fn dial(&self, id: SocketId, name: &str) -> io::Result<Endpoint> {
+        let Some(address) = names::resolve(name, &self.lookups)? else {
+            return Ok(Endpoint::AwaitingLookup(name.to_owned()));
+        };
+        let socket = socket_for(address)?;
+        socket.set_nonblocking(true)?;
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {
+                Err(error)
+            }
+            _ => self.register(id, socket, Counted::own()),
+        }
+    }
+
+    /// Returns an event for each connection that has failed.
+    fn connect_to_names_now_known(&self) -> Vec<Event> {
+        let (mut failures, have_news) = (Vec::new(), &self.lookups.have_news);
+        if have_news.load(Ordering::SeqCst) {
+            have_news.store(false, Ordering::SeqCst);
+            for (id, endpoint) in self.sockets.borrow_mut().iter_mut() {
+                if let Endpoint::AwaitingLookup(name) = endpoint {
+                    let dialled = self.dial(id, name).inspect_err(|_| failures.push(Event::HungUp(id)));
+                    *endpoint = dialled.unwrap_or_else(Endpoint::Failed);
+                }
+            }
+        }
+        failures
+    }
+
+    fn register(&self, id: SocketId, socket: Socket, counted: Counted) -> io::Result<Endpoint> {
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
         // Where BBR is the default, it paces bursts by a timer. Reno is the one that every kernel allows.
@@ -105,19 +181,20 @@ impl Os {
         _ = socket.set_tcp_thin_linear_timeouts(true);
         // Otherwise an idle connection to a machine that lost power would stay open for ever.
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
-        let mut sockets = self.sockets.borrow_mut();
-        let entry = sockets.vacant_entry();
-        let id = entry.key();
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), Token(id), interest)?;
-        entry.insert(socket);
-        Ok(id)
+        Ok(Endpoint::Open { socket, _counted: counted })
     }
 }
 
+fn socket_for(address: SocketAddr) -> io::Result<Socket> {
+    Socket::new(Domain::for_address(address), Type::STREAM, None)
+}
+
+/// For a listener, which is made before its thread serves.
 fn resolve(address: &str) -> io::Result<(Socket, SocketAddr)> {
-    let address = crate::names::resolve(address)?;
-    Ok((Socket::new(Domain::for_address(address), Type::STREAM, None)?, address))
+    let address = names::look_up(address)?;
+    Ok((socket_for(address)?, address))
 }
 
 impl Host for Os {
@@ -135,14 +212,7 @@ impl Host for Os {
     }
 
     fn connect(&self, address: &str) -> io::Result<SocketId> {
-        let (socket, address) = resolve(address)?;
-        socket.set_nonblocking(true)?;
-        match socket.connect(&address.into()) {
-            Err(error) if error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {
-                Err(error)
-            }
-            _ => self.register(socket),
-        }
+        self.add(|id| self.dial(id, address))
     }
 
     fn listen(&self, address: &str) -> io::Result<SocketId> {
@@ -158,24 +228,24 @@ impl Host for Os {
         socket.listen(BACKLOG)?;
         socket.set_reuse_port(true)?;
         own.extend((!is_own).then_some(resolved));
-        self.register(socket)
+        self.add(|id| self.register(id, socket, Counted::own()))
     }
 
     fn accept(&self, listener: SocketId) -> io::Result<(SocketId, IpAddr)> {
-        let (socket, peer) = self.sockets.borrow()[listener].accept()?;
+        let (socket, peer) = self.socket(listener)?.accept()?;
         let peer = peer.as_socket().ok_or(ErrorKind::Unsupported)?.ip().to_canonical();
-        Ok((self.register(socket)?, peer))
+        Ok((self.add(|id| self.register(id, socket, Counted::accepted()))?, peer))
     }
 
     fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
-        let count = self.sockets.borrow()[socket].recv(buffer.spare_capacity_mut())?;
+        let count = self.socket(socket)?.recv(buffer.spare_capacity_mut())?;
         // SAFETY: the kernel has initialised the first `count` bytes of the spare capacity.
         unsafe { buffer.set_len(buffer.len() + count) };
         Ok(count)
     }
 
     fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
-        let socket = &self.sockets.borrow()[socket];
+        let socket = self.socket(socket)?;
         match pieces {
             [piece] => socket.send(piece),
             _ => socket.send_vectored(pieces),
@@ -183,8 +253,7 @@ impl Host for Os {
     }
 
     fn unacknowledged(&self, socket: SocketId) -> Option<u64> {
-        let (fd, mut length) =
-            (self.sockets.borrow()[socket].as_raw_fd(), size_of::<libc::tcp_info>() as u32);
+        let (fd, mut length) = (self.socket(socket).ok()?.as_raw_fd(), size_of::<libc::tcp_info>() as u32);
         // SAFETY: the struct has only integers, and the kernel writes at most `length` bytes of it.
         let info = unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
@@ -200,6 +269,10 @@ impl Host for Os {
 
     fn doorbell(&self) -> Arc<dyn Doorbell> {
         self.doorbell.clone()
+    }
+
+    fn room(&self) -> Room {
+        descriptors::room()
     }
 }
 
@@ -278,8 +351,8 @@ mod tests {
                 far.write_all(b"x").unwrap();
             }
             // The kernel may defer the delivery of a packet, even to this machine.
-            for (_, socket) in os.get().unwrap().sockets.borrow().iter() {
-                while socket.peek(&mut [MaybeUninit::uninit()]).is_err() {}
+            for id in 0..pairs.len() {
+                while os.get().unwrap().socket(id).unwrap().peek(&mut [MaybeUninit::uninit()]).is_err() {}
             }
             next_turn().await;
             assert!(pairs.iter().all(|(near, _)| read(near) == Some(1)));

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{Instant, Listener, Stream, hooks};
+use tenure_host::{Instant, Listener, Lobby, Stream, hooks};
 use tenure_verbs::wire::HEARTBEAT_INTERVAL;
 use tenure_verbs::{ConnectError, Secrets, handshake};
 
@@ -24,6 +24,8 @@ use crate::storage::{self, Storage};
 use crate::{Disk, Error};
 
 const MOST_CONNECTIONS: usize = 32_768;
+/// Enough for a large fleet to reconnect at once.
+const MOST_UNPROVEN: usize = 16_384;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// After a failed `accept`, which mostly means that the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -75,17 +77,24 @@ pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Res
 
 impl Node {
     async fn accept_forever(self: &Rc<Node>, listener: &Listener) -> Infallible {
+        let lobby = Lobby::new(MOST_UNPROVEN);
         loop {
+            lobby.make_room().await;
             match listener.accept().await {
-                // Each connection's task holds the node.
-                Ok((_, peer)) if Rc::strong_count(self) > MOST_CONNECTIONS => {
+                Ok((_, peer)) if self.connections.borrow().len() >= MOST_CONNECTIONS => {
                     self.warn(Some(peer), &"too many connections")
                 }
                 Ok((stream, peer)) => {
-                    let node = self.clone();
+                    let (node, secrets) = (self.clone(), self.options.secrets.clone());
+                    let admission = lobby.attend(HANDSHAKE_PATIENCE, async move {
+                        handshake::admit(&stream, &secrets).await.map(|admitted| (stream, admitted))
+                    });
                     tenure_host::spawn(async move {
-                        if let Err(error) = node.attend(&stream, peer).await {
-                            node.warn(Some(peer), &error);
+                        match admission.await.unwrap_or(Err(ConnectError::TimedOut)) {
+                            Ok((stream, admitted)) => node.attend(&stream, peer, admitted).await,
+                            // Port probes and health checks connect and leave.
+                            Err(ConnectError::Network(_)) => {}
+                            Err(error) => node.warn(Some(peer), &error),
                         }
                     });
                 }
@@ -97,14 +106,7 @@ impl Node {
         }
     }
 
-    async fn attend(&self, stream: &Stream, peer: IpAddr) -> Result<(), ConnectError> {
-        let admission =
-            tenure_host::timeout(HANDSHAKE_PATIENCE, handshake::admit(stream, &self.options.secrets));
-        let admitted = match admission.await.ok_or(ConnectError::TimedOut)? {
-            // Port probes and health checks connect and leave.
-            Err(ConnectError::Network(_)) => return Ok(()),
-            admitted => admitted?,
-        };
+    async fn attend(&self, stream: &Stream, peer: IpAddr, admitted: handshake::Admitted) {
         if let Some(predecessor) = self.connections.borrow().get(&admitted.replaces) {
             hooks::probe("memory: a connection replaced one that was still open");
             predecessor.close();
@@ -123,7 +125,6 @@ impl Node {
         }
         replies.close();
         self.connections.borrow_mut().remove(&admitted.name);
-        Ok(())
     }
 
     async fn beat_forever(&self) -> Infallible {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_host::{Doorbell, Event, Host, Instant, SocketId};
+use tenure_host::{Doorbell, Event, Host, Instant, Room, SocketId};
 
 use crate::Tls;
 use crate::session::{Raw, Session};
@@ -81,9 +81,8 @@ impl Layer {
         session.is_flushed()
     }
 
-    fn end_long_lingers(&self) {
+    fn end_long_lingers(&self, crowded: bool) {
         let mut lingering = self.lingering.borrow_mut();
-        let crowded = lingering.len() > MOST_LINGERING;
         if let Some(oldest) = lingering.pop_front_if(|oldest| crowded || oldest.until < self.os.now()) {
             self.os.close(oldest.socket);
         }
@@ -101,7 +100,7 @@ impl Layer {
 
 impl tenure_host::os::Layer for Layer {
     fn notice(&self, event: Event) {
-        self.end_long_lingers();
+        self.end_long_lingers(false);
         let (Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket)) = event else {
             return;
         };
@@ -182,7 +181,8 @@ impl Host for Layer {
         {
             let until = self.os.now() + LONGEST_LINGER;
             self.lingering.borrow_mut().push_back(Lingering { socket, session: open.session, until });
-            return self.end_long_lingers();
+            let crowded = self.lingering.borrow().len() > MOST_LINGERING || self.room() == Room::Exhausted;
+            return self.end_long_lingers(crowded);
         }
         self.os.close(socket);
     }
@@ -201,5 +201,9 @@ impl Host for Layer {
 
     fn doorbell(&self) -> Arc<dyn Doorbell> {
         self.os.doorbell()
+    }
+
+    fn room(&self) -> Room {
+        self.os.room()
     }
 }

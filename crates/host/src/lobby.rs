@@ -1,0 +1,113 @@
+//! Accepted connections that have not yet shown who they are. When there is no room for the next one, the oldest
+//! gives way. A node says who it is at once, so callers that say nothing cannot keep it out.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+
+use crate::{Instant, Room, Signal, now, room, runtime, timeout};
+
+/// Many round trips, yet short enough that a full queue of the listener's is worked off within a dialler's patience.
+const LEAST_STAY: Duration = Duration::from_millis(20);
+
+type Arrival = (Instant, u64);
+
+#[derive(Default)]
+struct Guests {
+    /// Each with the signal that sends it away.
+    by_arrival: RefCell<BTreeMap<Arrival, Rc<Signal>>>,
+    departed: Signal,
+}
+
+/// For one listener.
+pub struct Lobby {
+    guests: Rc<Guests>,
+    capacity: usize,
+}
+
+impl Lobby {
+    pub fn new(capacity: usize) -> Lobby {
+        Lobby { guests: Rc::default(), capacity }
+    }
+
+    /// To be awaited before each accept.
+    pub async fn make_room(&self) {
+        let Guests { by_arrival, departed } = &*self.guests;
+        loop {
+            let Some((arrival, dismissal)) = self.oldest_if_crowded() else { return };
+            let has_left = || departed.until(|| !by_arrival.borrow().contains_key(&arrival));
+            if timeout(LEAST_STAY.saturating_sub(arrival.0.elapsed()), has_left()).await.is_none() {
+                dismissal.notify();
+                has_left().await;
+            }
+        }
+    }
+
+    fn oldest_if_crowded(&self) -> Option<(Arrival, Rc<Signal>)> {
+        let guests = self.guests.by_arrival.borrow();
+        let (&arrival, dismissal) = guests.first_key_value()?;
+        (guests.len() >= self.capacity || room() == Room::Exhausted).then(|| (arrival, dismissal.clone()))
+    }
+
+    /// Runs a new connection's `introduction`. After `None` its time is up, or it must give way: close it at once.
+    pub fn attend<Work: Future>(
+        &self,
+        patience: Duration,
+        introduction: Work,
+    ) -> impl Future<Output = Option<Work::Output>> + use<Work> {
+        let (arrival, dismissal) =
+            ((now(), runtime::with(|core| core.next_serial())), Rc::<Signal>::default());
+        self.guests.by_arrival.borrow_mut().insert(arrival, dismissal.clone());
+        let place = Place { guests: self.guests.clone(), arrival };
+        async move {
+            let _place = place;
+            match select(pin!(timeout(patience, introduction)), pin!(dismissal.notified())).await {
+                Either::Left((output, _)) => output,
+                Either::Right(_) => None,
+            }
+        }
+    }
+}
+
+struct Place {
+    guests: Rc<Guests>,
+    arrival: Arrival,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.guests.by_arrival.borrow_mut().remove(&self.arrival);
+        self.guests.departed.notify();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+    use crate::os::block_on;
+    use crate::spawn;
+
+    #[test]
+    fn the_oldest_give_way_but_only_after_their_least_stay() {
+        let test = async {
+            let (lobby, dismissed) = (Lobby::new(3), Rc::new(RefCell::new(Vec::new())));
+            for guest in 0..5 {
+                lobby.make_room().await;
+                let (came, dismissed) = (now(), dismissed.clone());
+                let stay = lobby.attend(Duration::from_secs(600), pending::<()>());
+                spawn(async move {
+                    assert!(stay.await.is_none() && came.elapsed() >= LEAST_STAY);
+                    dismissed.borrow_mut().push(guest);
+                });
+            }
+            dismissed.take()
+        };
+        assert_eq!(block_on(test).unwrap(), [0, 1]);
+    }
+}
