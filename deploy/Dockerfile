@@ -8,6 +8,8 @@ RUN cargo build --release --locked --package tenure && strip --strip-debug targe
 FROM debian:bookworm-slim
 COPY --from=build /source/target/release/tenure /usr/local/bin/tenure
 RUN install --directory --owner 10001 --group 10001 /data
+# A memory node refuses the container's own layer. Mount a named volume here, or a new container starts empty.
+VOLUME /data
 USER 10001:10001
 WORKDIR /data
 ENTRYPOINT ["tenure"]

@@ -116,7 +116,7 @@ seconds_of() {
 }
 
 head -c 24 /dev/urandom | base64 >"$work/secret"
-export TENURE_SECRET_FILE=$work/secret
+export TENURE_SECRET_FILE=$work/secret TENURE_NO_TLS=true TENURE_ALLOW_VOLATILE=true
 pool=$(addresses 7100 "${founders[@]}")
 for host in "${memory[@]}"; do
     start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" \

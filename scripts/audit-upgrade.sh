@@ -12,6 +12,8 @@ binaries=$1 old=$2 new=$1/tenure work=$(mktemp -d) seconds_a_step=4
 # A node is known by its port.
 mapfile -t memory < <(seq 7100 $((7099 + ${3:-5})))
 compute=(7000 7001 7002 7003 7004)
+# Not a flag, because earlier releases would refuse that.
+export TENURE_ALLOW_VOLATILE=true
 declare -A release pid
 
 addresses() {

@@ -9,6 +9,7 @@ fixture="$(realpath "$(dirname "$0")/..")/crates/tenure/tests/releases/$("$tenur
 work=$(mktemp -d)
 trap 'jobs -p | xargs -r kill -9; rm -rf "$work"' EXIT
 cd "$work"
+export TENURE_ALLOW_VOLATILE=true
 
 # The pool remembers these addresses, so they are ones at which nothing else will listen.
 host=127.77.0.1

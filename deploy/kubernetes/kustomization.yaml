@@ -15,8 +15,8 @@ configMapGenerator:
       - TENURE_SECRET_FILE=/etc/tenure/secret
       - TENURE_PASSWORD_FILE=/etc/tenure/password
       - TENURE_LOG_FORMAT=json
-      # For TLS, add these files to the Secret before the first start.
-      # - TENURE_TLS_CERT=/etc/tenure/node.pem
-      # - TENURE_TLS_KEY=/etc/tenure/node.key
-      # - TENURE_TLS_CA=/etc/tenure/ca.pem
-      # - TENURE_TLS_NAME=tenure
+      # To do without TLS, put TENURE_NO_TLS=true in place of these four.
+      - TENURE_TLS_CERT=/etc/tenure/node.pem
+      - TENURE_TLS_KEY=/etc/tenure/node.key
+      - TENURE_TLS_CA=/etc/tenure/ca.pem
+      - TENURE_TLS_NAME=tenure.internal

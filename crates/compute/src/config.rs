@@ -7,6 +7,8 @@ pub struct Config {
     pub listen: String,
     /// The `host:port` that slot maps name.
     pub advertise: String,
+    /// Whether a name or a proxy stands between `advertise` and `listen`, and could be pointed at another node.
+    pub advertise_is_indirect: bool,
     /// Addresses of memory nodes.
     pub pool: Vec<String>,
     pub secrets: Secrets,
@@ -31,6 +33,7 @@ impl Config {
         let listen = listen.into();
         Config {
             advertise: listen.clone(),
+            advertise_is_indirect: false,
             listen,
             pool,
             secrets: Secrets::none(),

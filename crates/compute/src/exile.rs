@@ -8,6 +8,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_control::NodeId;
 use tenure_host::{hooks, now, sleep, spawn, timeout};
 
 use crate::forward::{Channel, Message};
@@ -19,11 +20,10 @@ const REPEAT: Duration = Duration::from_secs(1);
 /// An exile ends with a new plan, with a beat that lands, or when the news is not repeated.
 const TERM: Duration = Duration::from_secs(3);
 
-/// Tells the node at `address` whenever the plan has no live one there. It goes by the address, because the
-/// channel may have reached the successor of the node that was dialled.
-pub async fn announce(worker: &Worker, channel: &Channel, address: &str) -> ! {
+/// Tells `node`, at the other end of `channel`, whenever the plan does not have it alive.
+pub async fn announce(worker: &Worker, channel: &Channel, node: NodeId) -> ! {
     let control = &worker.control;
-    let is_vacant = || !control.view().nodes().iter().any(|node| node.alive && node.address == address);
+    let is_vacant = || !control.view().node(node).is_some_and(|node| node.alive);
     loop {
         control.changed().until(is_vacant).await;
         channel.push(Message::Replaced { plan_version: control.view().version() });

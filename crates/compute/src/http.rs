@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tenure_host::{Listener, Stream, spawn, timeout};
+use tenure_host::{Listener, Lobby, Stream, spawn, timeout};
 
 use crate::client::next_connection;
 use crate::metrics;
@@ -20,21 +20,22 @@ const UNAVAILABLE: &str = "503 Service Unavailable";
 
 /// `worker` is empty while the node waits for its pool.
 pub async fn serve(listener: Listener, worker: Rc<OnceCell<Rc<Worker>>>) {
-    let in_progress = Rc::new(());
+    // Callers that say nothing give way, or they would make a health check fail.
+    let lobby = Lobby::new(MAX_CONNECTIONS);
     loop {
-        let (stream, _) = next_connection(&listener).await;
-        if Rc::strong_count(&in_progress) > MAX_CONNECTIONS {
-            continue;
-        }
-        let (worker, in_progress) = (worker.get().cloned(), in_progress.clone());
+        lobby.make_room().await;
+        let ((stream, _), worker) = (next_connection(&listener).await, worker.get().cloned());
+        let request =
+            lobby.attend(PATIENCE, async move { read_request(&stream).await.map(|text| (stream, text)) });
         spawn(async move {
-            timeout(PATIENCE, exchange(&stream, worker.as_deref())).await;
-            drop(in_progress);
+            if let Some(Ok((stream, request))) = request.await {
+                timeout(PATIENCE, respond(&stream, &request, worker.as_deref())).await;
+            }
         });
     }
 }
 
-async fn exchange(stream: &Stream, worker: Option<&Worker>) -> io::Result<()> {
+async fn read_request(stream: &Stream) -> io::Result<BytesMut> {
     let mut request = BytesMut::with_capacity(MAX_REQUEST_BYTES);
     while !request.windows(4).any(|window| window == b"\r\n\r\n") {
         if request.len() >= MAX_REQUEST_BYTES {
@@ -42,7 +43,11 @@ async fn exchange(stream: &Stream, worker: Option<&Worker>) -> io::Result<()> {
         }
         stream.read(&mut request).await?;
     }
-    let mut words = request[..].split(|byte| b" ?".contains(byte));
+    Ok(request)
+}
+
+async fn respond(stream: &Stream, request: &[u8], worker: Option<&Worker>) -> io::Result<()> {
+    let mut words = request.split(|byte| b" ?".contains(byte));
     let (status, body) = match (words.next(), words.next()) {
         (Some(b"GET"), Some(b"/metrics")) => prometheus(worker).await,
         (Some(b"GET"), Some(b"/health")) => verdict(why_unhealthy(worker).await),

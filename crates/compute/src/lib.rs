@@ -23,6 +23,7 @@ mod holder;
 mod http;
 mod lifecycle;
 mod metrics;
+mod namesakes;
 mod node;
 mod operation;
 mod routing;

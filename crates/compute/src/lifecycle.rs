@@ -13,8 +13,9 @@ use tenure_host::{Listener, Mailbox, now, sleep, spawn, timeout};
 use tenure_pool::{Pool, PoolError};
 
 use crate::client::{self, Port};
+use crate::node::Shared;
 use crate::worker::Worker;
-use crate::{Config, Seed, http};
+use crate::{Seed, http, namesakes};
 
 /// A start is usually quick, so early clients wait this long in the listener's queue before they hear of it.
 const START_PATIENCE: Duration = Duration::from_secs(1);
@@ -50,7 +51,7 @@ pub(crate) async fn run(Seed { node, thread, letters, leave }: Seed) -> Result<(
         spawn(http::serve(bind(address)?, started.clone()));
     }
 
-    let Some(pool) = open_pool(config, &listeners[0].0, &leave).await? else {
+    let Some(pool) = open_pool(&node, &listeners[0].0, &leave).await? else {
         node.still_needed.fetch_sub(1, Ordering::SeqCst);
         node.still_draining.fetch_sub(1, Ordering::SeqCst);
         return Ok(());
@@ -86,20 +87,24 @@ fn bind(address: &str) -> Result<Listener, Error> {
 }
 
 /// `None` if the node was asked to leave first.
-async fn open_pool(config: &Config, listener: &Listener, leave: &Mailbox<()>) -> Result<Option<Pool>, Error> {
+async fn open_pool(node: &Shared, listener: &Listener, leave: &Mailbox<()>) -> Result<Option<Pool>, Error> {
     let turn_clients_away = async {
         sleep(START_PATIENCE).await;
         loop {
             let (stream, _) = client::next_connection(listener).await;
             client::turn_away(
-                stream,
+                &stream,
                 "-CLUSTERDOWN this node is waiting for its pool; its log says for what\r\n",
             );
         }
     };
     let asked_to_leave = async { leave.receive(&mut Vec::new()).await };
     let (turn_clients_away, asked_to_leave) = (pin!(turn_clients_away), pin!(asked_to_leave));
-    let opening = pin!(Pool::open(&config.pool, &config.secrets));
+    let opening = pin!(async {
+        let pool = Pool::open(&node.config.pool, &node.config.secrets).await?;
+        namesakes::wait_for_address(node, &pool).await;
+        Ok::<_, PoolError>(pool)
+    });
     match select(opening, select(asked_to_leave, turn_clients_away)).await {
         Either::Left((pool, _)) => Ok(Some(pool?)),
         Either::Right(_) => Ok(None),
@@ -113,7 +118,8 @@ async fn hand_over_and_linger(worker: &Worker) {
     }
     // Clients still have the old slot map. Each learns the new one from a redirect, and meets no error.
     let (deadline, mut silence) = (now() + LONGEST_LINGER, Duration::ZERO);
-    while now() < deadline {
+    // But no redirect can lead them to a node that has this one's address.
+    while now() < deadline && !worker.node.has_successor() {
         let before = worker.counters.cluster_requests.get();
         sleep(QUIET).await;
         silence =

@@ -1,7 +1,7 @@
 //! What a node's threads have in common, and how they are handed out.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use tenure_control::NodeId;
@@ -21,6 +21,8 @@ pub(crate) struct Shared {
     /// For each thread, the memory nodes that have long been silent to it.
     pub silences: Mutex<Vec<BTreeSet<MemberId>>>,
     pub clients: AtomicUsize,
+    handle: Handle,
+    has_successor: AtomicBool,
     /// Threads that have not yet reached each stage of leaving.
     pub still_needed: AtomicUsize,
     pub still_draining: AtomicUsize,
@@ -32,6 +34,16 @@ impl Shared {
             let drawn = NodeId(tenure_host::random());
             *self.id.get_or_init(|| drawn)
         })
+    }
+
+    /// See [`crate::namesakes`].
+    pub fn leave_to_successor(&self) {
+        self.has_successor.store(true, Ordering::SeqCst);
+        self.handle.leave();
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.has_successor.load(Ordering::SeqCst)
     }
 }
 
@@ -57,7 +69,10 @@ impl Node {
     pub fn new(config: Config) -> Node {
         assert!((1..=1024).contains(&config.threads), "a node has from 1 to 1024 threads");
         let mailboxes: Vec<Mailbox<Letter>> = (0..config.threads).map(|_| Mailbox::default()).collect();
+        let leaves: Vec<Mailbox<()>> = (0..config.threads).map(|_| Mailbox::default()).collect();
         let node = Arc::new(Shared {
+            handle: Handle(leaves.iter().map(Mailbox::postbox).collect()),
+            has_successor: AtomicBool::new(false),
             id: OnceLock::new(),
             postboxes: mailboxes.iter().map(Mailbox::postbox).collect(),
             servers: Servers::default(),
@@ -67,13 +82,12 @@ impl Node {
             still_draining: AtomicUsize::new(config.threads),
             config,
         });
-        let seed =
-            |(thread, letters)| Seed { node: node.clone(), thread, letters, leave: Mailbox::default() };
-        Node { seeds: (0..).zip(mailboxes).map(seed).collect() }
+        let seed = |(thread, (letters, leave))| Seed { node: node.clone(), thread, letters, leave };
+        Node { seeds: (0..).zip(mailboxes.into_iter().zip(leaves)).map(seed).collect() }
     }
 
     pub fn handle(&self) -> Handle {
-        Handle(self.seeds.iter().map(|seed| seed.leave.postbox()).collect())
+        self.seeds[0].node.handle.clone()
     }
 
     /// Every seed must be run, each on a runtime of its own.

@@ -19,6 +19,7 @@ use crate::forward::{self, Channels, Message};
 use crate::heat::Heat;
 use crate::holder::StoreHolder;
 use crate::metrics::Counters;
+use crate::namesakes;
 use crate::node::Shared;
 use crate::operation::Operation;
 use crate::routing::{self, Lanes, Placement};
@@ -99,6 +100,9 @@ impl Worker {
         spawn(routing::tend_stalled_lanes(worker.clone()));
         forward::start_sibling_channels(&worker);
         spawn(worker.clone().read_letters(letters));
+        if thread == 0 && worker.node.config.advertise_is_indirect {
+            spawn(namesakes::leave_when_replaced(worker.clone()));
+        }
         Ok(worker)
     }
 

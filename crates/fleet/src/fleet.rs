@@ -268,7 +268,8 @@ impl Fleet {
                 command.env_remove(name);
             }
         }
-        command.args(arguments);
+        // A local cluster is for trying things, so it runs in a container too. Earlier releases ignore the variable.
+        command.env("TENURE_ALLOW_VOLATILE", "true").args(arguments);
         let (memory_cpus, compute_cpus) = self.config.cpus.split_at(self.config.memory_cpus);
         let is_apart = name.starts_with("memory") && !memory_cpus.is_empty();
         Process::spawn(command, &self.log_named(name), if is_apart { memory_cpus } else { compute_cpus })

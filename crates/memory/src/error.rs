@@ -9,8 +9,6 @@ pub enum Error {
     Setting(&'static str),
     #[error("cannot listen on {0:?}: {1}")]
     Listen(String, io::Error),
-    #[error("{0:?} is not a loopback address, so a cluster secret is needed: pass --secret-file")]
-    SecretNeeded(String),
     #[error("{0:?} is in use by another memory node")]
     Locked(PathBuf),
     #[error("cannot {action} {path:?}: {cause}")]

@@ -1,7 +1,6 @@
 //! A memory node on the real machine.
 
 use std::convert::Infallible;
-use std::net::ToSocketAddrs;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -36,12 +35,8 @@ impl Config {
         Config { listen, dir, size, delay: Duration::ZERO, bandwidth_bits: None, secrets: Secrets::none() }
     }
 
-    fn check(&self) -> Result<(), Error> {
-        let mut addresses =
-            self.listen.to_socket_addrs().map_err(|cause| Error::Listen(self.listen.clone(), cause))?;
-        if self.secrets.is_empty() && addresses.any(|address| !address.ip().to_canonical().is_loopback()) {
-            Err(Error::SecretNeeded(self.listen.clone()))
-        } else if !(1..=LARGEST_SIZE).contains(&self.size) {
+    pub fn check(&self) -> Result<(), Error> {
+        if !(1..=LARGEST_SIZE).contains(&self.size) {
             Err(Error::Setting("--size must be above zero, and at most 64TiB"))
         } else if self.delay > LONGEST_DELAY {
             Err(Error::Setting("--delay must be at most 500ms, or clients would take the node for dead"))
@@ -86,17 +81,4 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
         },
     )
     .await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_loopback_needs_no_secret() {
-        let config = |listen: &str| Config::new(listen.to_owned(), PathBuf::new(), 1);
-        assert!(config("127.0.0.2:1").check().is_ok() && config("[::1]:1").check().is_ok());
-        assert!(matches!(config("0.0.0.0:1").check(), Err(Error::SecretNeeded(_))));
-        assert!(Config { secrets: Secrets::new(["secret"]), ..config("0.0.0.0:1") }.check().is_ok());
-    }
 }

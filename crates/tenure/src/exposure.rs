@@ -1,9 +1,35 @@
-//! Safe by default: whatever other machines can reach must ask who they are.
+//! Safe by default: whatever other machines can reach must ask who they are, and keep what is said private.
 
 use std::net::ToSocketAddrs;
 
 use anyhow::{Context, Result, ensure};
+use tenure_tls::{Identity, IdentityArgs};
 use tenure_verbs::Secrets;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct ListenerTlsArgs {
+    #[command(flatten)]
+    identity: IdentityArgs,
+    /// Allow listening beyond loopback without --tls-cert. Passwords and data then travel in the clear
+    #[arg(long, help_heading = "TLS")]
+    no_tls: bool,
+}
+
+impl ListenerTlsArgs {
+    /// What to show to those who connect to these addresses.
+    pub fn load<'a>(&self, listens: impl IntoIterator<Item = &'a String>) -> Result<Option<Identity>> {
+        let identity = self.identity.load()?;
+        for listen in listens {
+            ensure!(
+                identity.is_some() || self.no_tls || is_loopback(listen)?,
+                "listening on {listen} lets other machines in, so it needs TLS: give --tls-cert and --tls-key, or \
+                 --no-tls to let passwords and data travel in the clear"
+            );
+        }
+        Ok(identity)
+    }
+}
 
 fn is_loopback(address: &str) -> Result<bool> {
     let mut resolved = address.to_socket_addrs().with_context(|| format!("cannot listen on {address}"))?;

@@ -70,6 +70,8 @@ pub fn with_pool<T: 'static>(
     secrets: Secrets,
     work: impl AsyncFnOnce(Pool) -> Result<T> + 'static,
 ) -> Result<T> {
+    // A slow name service must not count against a memory node's time to answer. A failure shows when it is dialled.
+    addresses.iter().for_each(|address| _ = tenure_host::look_up(address));
     tls.block_on(async move { work(Pool::open_now(&addresses, &secrets).await?).await })?
 }
 

@@ -7,6 +7,7 @@ mod process;
 mod subcommands;
 mod survey;
 mod table;
+mod volatility;
 
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;

@@ -18,6 +18,8 @@ const RETRIED_ERRORS: [&[u8]; 4] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOA
 
 pub(crate) struct Cluster {
     seed: Endpoint,
+    /// Every connection must show it, because a node's address can pass to another cluster.
+    pool: Option<String>,
     map: SlotMap,
     connections: BTreeMap<String, Connection>,
     refreshes: usize,
@@ -26,7 +28,13 @@ pub(crate) struct Cluster {
 /// A client of the same cluster, with connections of its own.
 impl Clone for Cluster {
     fn clone(&self) -> Cluster {
-        Cluster { seed: self.seed.clone(), map: self.map.clone(), connections: BTreeMap::new(), refreshes: 0 }
+        Cluster {
+            seed: self.seed.clone(),
+            pool: self.pool.clone(),
+            map: self.map.clone(),
+            connections: BTreeMap::new(),
+            refreshes: 0,
+        }
     }
 }
 
@@ -36,7 +44,8 @@ impl Cluster {
         let known = connection.call(&["COMMAND", "INFO", "TENURE.LOAD"])?;
         ensure!(known != Value::Array(vec![Value::Null]), "{} is not a Tenure node", seed.address);
         let map = SlotMap::fetch(&mut connection, &seed.address)?;
-        Ok(Cluster { seed, map, connections: BTreeMap::new(), refreshes: 0 })
+        let pool = pool_of(&mut connection)?;
+        Ok(Cluster { seed, pool, map, connections: BTreeMap::new(), refreshes: 0 })
     }
 
     /// The sum of the nodes' counts, which is approximate while partitions move.
@@ -122,8 +131,21 @@ impl Cluster {
     fn using<T>(&mut self, node: &str, action: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         let connection = match self.connections.entry(node.to_owned()) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Connection::open(&self.seed.at(node))?),
+            Entry::Vacant(entry) => {
+                let mut connection = Connection::open(&self.seed.at(node))?;
+                ensure!(pool_of(&mut connection)? == self.pool, "{node} now belongs to another cluster");
+                entry.insert(connection)
+            }
         };
         action(connection).inspect_err(|_| drop(self.connections.remove(node)))
     }
+}
+
+/// `None` for a release before 0.3.0, which can still be backed up.
+fn pool_of(connection: &mut Connection) -> Result<Option<String>> {
+    let info = connection.call(&["INFO", "server"])?;
+    Ok(info
+        .as_text()
+        .and_then(|info| info.lines().find_map(|line| line.strip_prefix("pool_id:")))
+        .map(str::to_owned))
 }

@@ -7,6 +7,7 @@
 mod connection;
 mod input;
 mod output;
+mod overflow;
 mod pauses;
 mod refusals;
 mod writing;
@@ -201,12 +202,17 @@ pub async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
 }
 
 pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
+    let lobby = overflow::lobby();
     loop {
         for _ in 0..ACCEPTS_PER_TURN {
+            lobby.make_room().await;
             let (stream, address) = next_connection(&listener).await;
-            if let Some(notice) = why_unwelcome(worker) {
+            if worker.is_exiled() {
                 worker.counters.rejected_connections.add();
-                turn_away(stream, notice);
+                turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
+                continue;
+            } else if overflow::is_full(worker) {
+                overflow::admit_if_peer(worker, &lobby, stream);
                 continue;
             }
             worker.node.clients.fetch_add(1, Ordering::Relaxed);
@@ -221,14 +227,7 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
     }
 }
 
-fn why_unwelcome(worker: &Worker) -> Option<&'static str> {
-    if worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients {
-        return Some("-ERR max number of clients reached\r\n");
-    }
-    worker.is_exiled().then_some("-CLUSTERDOWN this node is cut off from the pool; use another\r\n")
-}
-
-pub fn turn_away(stream: Stream, notice: &str) {
+pub fn turn_away(stream: &Stream, notice: &str) {
     drop(stream.try_write(&[IoSlice::new(notice.as_bytes())]));
 }
 

@@ -83,6 +83,7 @@ pub async fn info(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         ("Server", "tenure_version", env!("CARGO_PKG_VERSION").to_owned()),
         ("Server", "redis_mode", if is_cluster { "cluster" } else { "standalone" }.to_owned()),
         ("Server", "run_id", worker.node.id().to_string()),
+        ("Server", "pool_id", format!("{:032x}", worker.pool.layout().pool_id)),
         ("Server", "tcp_port", host_and_port(&config.advertise).1.to_string()),
         ("Server", "threads", config.threads.to_string()),
         ("Server", "uptime_in_seconds", worker.started.elapsed().as_secs().to_string()),

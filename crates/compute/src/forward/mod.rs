@@ -5,6 +5,7 @@
 //! a move, and relays.
 
 mod channel;
+mod handshake;
 mod message;
 mod peer;
 mod questions;
@@ -18,8 +19,9 @@ use tenure_control::NodeId;
 use tenure_host::{Stint, spawn};
 
 pub use channel::{Channel, Requester};
+pub use handshake::{examine as examine_peer, is_hello, leads_to_another_node};
 pub use message::Message;
-pub use peer::admit as admit_peer;
+pub use peer::{admit as admit_peer, serve as serve_peer};
 
 use crate::worker::{Letter, Worker};
 

@@ -1,47 +1,36 @@
-//! A channel to another node, over a connection to its client port.
-//!
-//! ```text
-//! dialler    TENURE.PEER <version> <challenge>      (a RESP request)
-//! listener   '+' challenge                          (or a RESP error)
-//! dialler    proof
-//! listener   '+' proof                              (or a RESP error)
-//! ```
-//!
-//! Then both send [`wire`] messages. The dialler proves itself first, so a stranger learns nothing to test
-//! guesses of the secret against.
+//! A channel to another node, over a connection to its client port. After the [`handshake`], both ends send
+//! [`wire`] messages.
 
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use futures_util::future::select;
 use tenure_control::NodeId;
-use tenure_host::{Stream, hooks, next_turn, now, random, sleep, timeout};
-use tenure_resp::{Request, parse_integer, write_request};
-use tenure_verbs::{Proof, Secrets};
+use tenure_host::{Stream, hooks, next_turn, now, sleep, timeout};
+use tenure_resp::Request;
 
 use super::Channel;
+use super::handshake::{self, Callee};
 use super::wire::{self, Malformed};
 use crate::exile;
 use crate::worker::Worker;
 
-const DIALLER: &str = "tenure peer: dialler";
-const LISTENER: &str = "tenure peer: listener";
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that owes answers is given up after this much silence...
 const SILENCE_PATIENCE: Duration = Duration::from_secs(4);
 /// ...or after this much, once the plan says that it is dead.
 const SILENCE_CHECK: Duration = Duration::from_millis(50);
 const REDIAL_AFTER_BREAK: Duration = Duration::from_millis(20);
+const REDIAL_AFTER_WRONG_NODE: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 64 << 10;
 /// No more orders are read while this much waits to be sent.
 const BACKLOG_BYTES: usize = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub(super) enum Failure {
     #[error(transparent)]
     Broken(#[from] io::Error),
     #[error(transparent)]
@@ -52,6 +41,8 @@ enum Failure {
     Refused(String),
     #[error("it has a different cluster secret")]
     WrongSecret,
+    #[error("another node has its address")]
+    WrongNode,
     #[error("it speaks another version of the peer protocol")]
     WrongVersion,
     #[error("it is not reading its answers")]
@@ -64,10 +55,11 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
     let failure = {
         let converse = async {
             let stream = Stream::connect(address)?;
-            let handshake = introduce(&stream, worker.node.config.peer_secrets());
-            timeout(HANDSHAKE_PATIENCE, handshake).await.ok_or(Failure::Silent)??;
+            let callee = Callee::new(&worker.pool, node);
+            let introduction = handshake::introduce(&stream, worker.node.config.peer_secrets(), callee);
+            timeout(handshake::PATIENCE, introduction).await.ok_or(Failure::Silent)??;
             reached = true;
-            let announce = async { exile::announce(worker, channel, address).await };
+            let announce = async { exile::announce(worker, channel, node).await };
             select(pin!(carry(worker, channel, &stream)), pin!(announce)).await.factor_first().0
         };
         let (converse, silence) = (pin!(converse), pin!(notice_silence(worker, channel, node)));
@@ -82,6 +74,12 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
             worker.control.suspect(node);
             REDIAL_AFTER_BREAK
         }
+        // Usually its restarted successor.
+        Failure::WrongNode => {
+            tracing::info!(peer = address, "cannot forward to a node: {failure}");
+            worker.control.suspect(node);
+            REDIAL_AFTER_WRONG_NODE
+        }
         Failure::Silent => REDIAL_AFTER_BREAK,
         _ => {
             tracing::warn!(peer = address, "cannot forward to a node: {failure}");
@@ -93,64 +91,17 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
 
 /// Serves a node that has sent `hello` on what was until then a client's connection.
 pub async fn admit(worker: Rc<Worker>, stream: Stream, hello: Request) {
-    let handshake = challenge(&stream, worker.node.config.peer_secrets(), &hello);
-    match timeout(HANDSHAKE_PATIENCE, handshake).await {
-        Some(Ok(())) => {
-            let channel = Rc::new(Channel::default());
-            let Err(failure) = carry(&worker, &channel, &stream).await;
-            tracing::debug!("a node that forwarded to this one is gone: {failure}");
-            channel.close(&worker, true);
-        }
-        Some(Err(failure)) => {
-            let refusal = worker.encode_error(format_args!("ERR this node refuses the caller: {failure}"));
-            timeout(HANDSHAKE_PATIENCE, stream.write_all(&refusal)).await;
-        }
-        None => {}
+    if handshake::examine(&worker, &stream, &hello).await {
+        serve(&worker, &stream).await;
     }
 }
 
-async fn introduce(stream: &Stream, secrets: &Secrets) -> Result<(), Failure> {
-    let mine = random();
-    let mut hello = BytesMut::new();
-    write_request(
-        &mut hello,
-        &[&b"TENURE.PEER"[..], wire::VERSION.to_string().as_bytes(), &mine.to_le_bytes()],
-    );
-    stream.write_all(&hello).await?;
-    let challenges = [mine, read_consent(stream, size_of::<u128>()).await?.get_u128_le()];
-    stream.write_all(&secrets.prove(DIALLER, challenges)).await?;
-    let proof = read_consent(stream, size_of::<Proof>()).await?;
-    if secrets.accepts(LISTENER, challenges, &proof) { Ok(()) } else { Err(Failure::WrongSecret) }
-}
-
-async fn challenge(stream: &Stream, secrets: &Secrets, hello: &Request) -> Result<(), Failure> {
-    if parse_integer(hello.argument(1)) != Some(wire::VERSION.into()) {
-        return Err(Failure::WrongVersion);
-    }
-    let challenges = [hello.argument(2).try_get_u128_le().map_err(Malformed::from)?, random()];
-    stream.write_all(&[&b"+"[..], &challenges[1].to_le_bytes()].concat()).await?;
-    let mut proof = BytesMut::with_capacity(size_of::<Proof>());
-    while proof.len() < size_of::<Proof>() {
-        stream.read(&mut proof).await?;
-    }
-    if !secrets.accepts(DIALLER, challenges, &proof) {
-        return Err(Failure::WrongSecret);
-    }
-    Ok(stream.write_all(&[&b"+"[..], &secrets.prove(LISTENER, challenges)].concat()).await?)
-}
-
-/// Reads `+` and `length` bytes more, or an error.
-async fn read_consent(stream: &Stream, length: usize) -> Result<BytesMut, Failure> {
-    let mut input = BytesMut::with_capacity(256);
-    loop {
-        stream.read(&mut input).await?;
-        if input[0] != b'+' {
-            return Err(Failure::Refused(input[1..].trim_ascii().escape_ascii().to_string()));
-        }
-        if input.len() > length {
-            return Ok(input.split_off(1));
-        }
-    }
+/// For a caller that has passed [`handshake::examine`].
+pub async fn serve(worker: &Rc<Worker>, stream: &Stream) {
+    let channel = Rc::new(Channel::default());
+    let Err(failure) = carry(worker, &channel, stream).await;
+    tracing::debug!("a node that forwarded to this one is gone: {failure}");
+    channel.close(worker, true);
 }
 
 type Never = std::convert::Infallible;

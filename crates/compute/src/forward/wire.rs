@@ -23,7 +23,7 @@ use crate::operation::Answer;
 use crate::work::{Chore, Question, Step, Transaction, Work};
 
 /// Nodes with different versions refuse each other.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// Room for the largest reply to a transaction.
 const MAX_MESSAGE_BYTES: usize = 160 << 20;
 

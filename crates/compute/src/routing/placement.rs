@@ -131,7 +131,8 @@ impl Placement {
         try_receiver: bool,
     ) -> Option<NodeId> {
         let view = self.view();
-        let route = live_route(worker, &view, partition)?;
+        // Work can go to a node that has this one's address, as no client can: the handshake finds out who is there.
+        let route = view.route(partition).filter(|route| !route.failed)?;
         let mut candidates = [Some(route.owner), route.target];
         if try_receiver {
             candidates.reverse();
@@ -155,11 +156,11 @@ impl Placement {
 }
 
 fn live_route<'a>(worker: &Worker, view: &'a View, partition: PartitionId) -> Option<Route<'a>> {
-    view.route(partition).filter(|route| !route.failed && !is_predecessor(worker, &route.owner.identity))
+    view.route(partition).filter(|route| !route.failed && !is_namesake(worker, &route.owner.identity))
 }
 
-/// A process that had this node's address is dead, whatever the plan says.
-fn is_predecessor(worker: &Worker, other: &Identity) -> bool {
+/// Of two nodes with one address, one is dead or about to leave, whatever the plan says.
+fn is_namesake(worker: &Worker, other: &Identity) -> bool {
     other.node != worker.node.id() && other.address == worker.node.config.advertise
 }
 

@@ -8,8 +8,9 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use tenure_compute::{Config, Node};
 use tenure_store::Policy;
-use tenure_tls::{IdentityArgs, Tls};
+use tenure_tls::Tls;
 
+use crate::exposure::ListenerTlsArgs;
 use crate::flags::{self, PoolArgs};
 use crate::{exposure, process};
 
@@ -45,7 +46,13 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_listen: Option<String>,
     #[command(flatten)]
-    identity: IdentityArgs,
+    tls: ListenerTlsArgs,
+}
+
+impl Args {
+    fn client_ports(&self) -> impl Iterator<Item = &String> {
+        [&self.listen].into_iter().chain(&self.any_key_listen)
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -62,8 +69,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "huge pages stay on");
     }
+    let config = configure(&args)?;
     let tls = Tls {
-        identity: args.identity.load()?,
+        identity: args.tls.load(args.client_ports())?,
         plain_listen: args.metrics_listen.clone(),
         ..args.pool.tls()?
     };
@@ -71,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
         tls.identity.is_some() == tls.trust.is_some(),
         "compute nodes connect to each other, so TLS needs all of --tls-cert, --tls-key and --tls-ca"
     );
-    let node = Node::new(configure(args)?);
+    let node = Node::new(config);
     let handle = node.handle();
     process::survive_reload_signal();
     let mut leaving = false;
@@ -94,18 +102,19 @@ pub fn run(args: Args) -> Result<()> {
     endings.into_iter().try_for_each(|ending| Ok(ending??))
 }
 
-fn configure(args: Args) -> Result<Config> {
+fn configure(args: &Args) -> Result<Config> {
     let secrets = args.pool.secret.load()?;
     let passwords = flags::load_secrets(args.password_file.as_deref())?;
-    let client_ports = || [&args.listen].into_iter().chain(&args.any_key_listen);
-    client_ports()
+    args.client_ports()
         .chain(&args.metrics_listen)
         .try_for_each(|listen| exposure::require_secret(listen, &secrets))?;
     if !args.no_password {
-        client_ports().try_for_each(|listen| exposure::require_password(listen, &passwords))?;
+        args.client_ports().try_for_each(|listen| exposure::require_password(listen, &passwords))?;
     }
-    let advertise = args.advertise.map_or_else(|| reachable_address(&args.listen, &args.pool.pool[0]), Ok)?;
-    let mut defaults = Config::new(args.listen, args.pool.pool);
+    let advertise_is_indirect = args.advertise.as_ref().is_some_and(|advertise| *advertise != args.listen);
+    let advertise =
+        args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.pool[0]), Ok)?;
+    let mut defaults = Config::new(&args.listen, args.pool.pool.clone());
     defaults.store.cache_policy = match args.cache_policy {
         CachePolicy::Adaptive => Policy::Adaptive,
         CachePolicy::NoPages => Policy::ShortcutsOnly,
@@ -113,12 +122,13 @@ fn configure(args: Args) -> Result<Config> {
     };
     Ok(Config {
         advertise,
+        advertise_is_indirect,
         secrets,
         passwords,
         cache_bytes: args.cache as usize,
         threads: args.threads.into(),
-        any_key_listen: args.any_key_listen,
-        metrics_listen: args.metrics_listen,
+        any_key_listen: args.any_key_listen.clone(),
+        metrics_listen: args.metrics_listen.clone(),
         ..defaults
     })
 }

@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tenure_memory::Config;
-use tenure_tls::{IdentityArgs, Tls};
+use tenure_tls::Tls;
 
+use crate::exposure::ListenerTlsArgs;
 use crate::flags::{self, SecretArgs};
-use crate::process;
+use crate::{exposure, process, volatility};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,6 +18,9 @@ pub struct Args {
     /// Where the data is kept. Created if missing
     #[arg(long)]
     dir: PathBuf,
+    /// Allow a --dir that lives in memory or in a container's own layer, where the data will not last
+    #[arg(long)]
+    allow_volatile: bool,
     /// The array's size, such as 4GiB. Fixed at the first start
     #[arg(long, value_parser = flags::size)]
     size: u64,
@@ -29,7 +33,7 @@ pub struct Args {
     #[command(flatten)]
     secret: SecretArgs,
     #[command(flatten)]
-    identity: IdentityArgs,
+    tls: ListenerTlsArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -37,7 +41,16 @@ pub fn run(args: Args) -> Result<()> {
     config.delay = args.delay;
     config.bandwidth_bits = args.bandwidth;
     config.secrets = args.secret.load()?;
-    let tls = Tls { identity: args.identity.load()?, ..Tls::default() };
+    exposure::require_secret(&config.listen, &config.secrets)?;
+    let tls = Tls { identity: args.tls.load([&config.listen])?, ..Tls::default() };
+    config.check()?;
+    match volatility::require_durable(&config.dir) {
+        Err(risk) if args.allow_volatile => tracing::warn!("the data may be lost: {risk:#}"),
+        Err(risk) => {
+            bail!("{risk:#}. Give a --dir on a disk or a volume, or --allow-volatile if the data may be lost")
+        }
+        Ok(()) => {}
+    }
     process::survive_reload_signal();
     // Everything that was answered is synced, so there is nothing to finish.
     process::on_stop_signal(|| std::process::exit(0))?;

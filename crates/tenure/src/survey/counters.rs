@@ -103,7 +103,6 @@ impl Reader {
     }
 
     fn ask(&self, node: &ComputeNode) -> Option<Answer> {
-        // A dead node's address may already be its successor's.
         let address = node
             .is_beating()
             .then_some(&node.address)?
@@ -114,7 +113,9 @@ impl Reader {
             self.options.trust.as_ref().map(|trust| trust.for_address(&node.address)).transpose().ok()?;
         let mut client =
             Client::connect_with(address, &ClientOptions { trust, ..self.options.clone() }).ok()?;
-        let (info, hot) = (client.fields(&["INFO"]).ok()?, client.call(&["TENURE.HOT"]).ok()?);
+        // The address may have passed to another node.
+        let info = client.fields(&["INFO"]).ok().filter(|info| info.get("run_id") == Some(&node.id))?;
+        let hot = client.call(&["TENURE.HOT"]).ok()?;
         let hot_keys = match field(&hot, "keys") {
             Some(Reply::Array(keys)) => keys.iter().filter_map(hot_key).collect(),
             _ => Vec::new(),

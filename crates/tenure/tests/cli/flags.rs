@@ -5,7 +5,7 @@ use crate::support::{Tenure, fails, port, succeeds};
 #[test]
 fn bad_flags_are_named_and_change_nothing() {
     let parent = TempDir::new().unwrap();
-    let memory = format!("memory --dir {}", parent.path().join("data").display());
+    let memory = format!("memory --allow-volatile --dir {}", parent.path().join("data").display());
     fails(&format!("{memory} --size lots"), "expected a size");
     fails(&format!("{memory} --size 0"), "--size");
     fails(&format!("{memory} --size 64MiB --delay 5"), "--delay");
@@ -20,7 +20,7 @@ fn bad_flags_are_named_and_change_nothing() {
 #[test]
 fn flags_come_from_the_environment_unless_given() {
     let (directory, port) = (TempDir::new().unwrap(), port());
-    let memory = Tenure::start_with("memory --size 64MiB", |command| {
+    let memory = Tenure::start_with("memory --size 64MiB --allow-volatile", |command| {
         command.env("TENURE_LISTEN", port.address.to_string()).env("TENURE_DIR", directory.path());
         command.envs([("TENURE_SIZE", "1KiB"), ("TENURE_DELAY", "5us"), ("TENURE_BANDWIDTH", "2Gbit")]);
         command.env("TENURE_LOG_FORMAT", "json");

@@ -1,5 +1,7 @@
 //! The `tenure` binary, as an operator uses it.
 
+mod addresses;
+mod descriptors;
 mod dev;
 mod flags;
 mod load;

@@ -1,26 +1,31 @@
 //! Safe by default.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 
 use tempfile::TempDir;
 use tenure_fleet::{Client, ClientOptions, NodeId, Reply};
+use tenure_tls::testing::Authority;
 
 use crate::support::{
     Tenure, check_keys, eventually, fails, file, fleet, memory_line, port, succeeds, write_keys,
 };
 
 #[test]
-fn listening_beyond_loopback_needs_a_secret_and_a_password() {
+fn listening_beyond_loopback_needs_a_secret_a_password_and_tls() {
     let (directory, pool, port) = (TempDir::new().unwrap(), port(), port());
     let (everywhere, secret) =
         (format!("0.0.0.0:{}", port.address.port()), file(&directory, "secret", "open sesame"));
-    fails(&memory_line(everywhere.parse().unwrap(), &directory.path().join("data")), "--secret-file");
+    let memory = memory_line(everywhere.parse().unwrap(), &directory.path().join("data"));
+    fails(&format!("{memory} --no-tls"), "--secret-file");
+    fails(&format!("{memory} --secret-file {secret}"), "--no-tls");
 
     let compute = format!("compute --pool {}", pool.address);
     for flag in ["--listen", "--any-key-listen"] {
         fails(&format!("{compute} {flag} {everywhere}"), "--secret-file");
         fails(&format!("{compute} {flag} {everywhere} --no-password"), "--secret-file");
-        fails(&format!("{compute} {flag} {everywhere} --secret-file {secret}"), "--password-file");
+        fails(&format!("{compute} {flag} {everywhere} --secret-file {secret} --no-tls"), "--password-file");
+        fails(&format!("{compute} {flag} {everywhere} --secret-file {secret} --no-password"), "--no-tls");
     }
     let empty = file(&directory, "empty", "\r\n");
     fails(
@@ -28,6 +33,29 @@ fn listening_beyond_loopback_needs_a_secret_and_a_password() {
         "empty",
     );
     fails(&format!("{compute} --secret-file {secret}.missing"), "secret.missing");
+
+    let (waived, certificate) = ("--no-tls".to_owned(), file(&directory, "node", ""));
+    let authority = Authority::new("ours");
+    authority.issue("127.0.0.1", 2999, certificate.as_ref());
+    for tls in [waived, format!("--tls-cert {certificate} --tls-key {certificate}")] {
+        Tenure::start(&format!("{memory} --secret-file {secret} {tls}")).expect("memory node starting");
+    }
+    let open = format!("--listen {everywhere} --secret-file {secret} --no-password --no-tls");
+    Tenure::start(&format!("{compute} {open}")).expect("waiting for the pool");
+}
+
+#[test]
+fn a_directory_that_a_reboot_would_empty_is_refused_by_any_path_unless_it_is_allowed() {
+    let (directory, volatile, port) = (TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap(), port());
+    let (link, node) = (directory.path().join("link"), directory.path().join("node"));
+    symlink(volatile.path(), &link).unwrap();
+    fs::create_dir(&node).unwrap();
+    symlink(volatile.path(), node.join("disk")).unwrap();
+    let memory = format!("memory --listen {} --size 1MiB --dir", port.address);
+    for path in [volatile.path(), &link.join("not/yet"), &node] {
+        fails(&format!("{memory} {}", path.display()), "tmpfs");
+    }
+    Tenure::start(&format!("{memory} {} --allow-volatile", link.display())).expect("may be lost");
 }
 
 #[test]

@@ -102,7 +102,7 @@ pub fn file(directory: &TempDir, name: &str, contents: &str) -> String {
 }
 
 pub fn memory_line(address: SocketAddr, directory: &Path) -> String {
-    format!("memory --listen {address} --dir {} --size 64MiB", directory.display())
+    format!("memory --listen {address} --dir {} --size 64MiB --allow-volatile", directory.display())
 }
 
 pub fn fleet(directory: impl Into<PathBuf>) -> Fleet {

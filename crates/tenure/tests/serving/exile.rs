@@ -5,9 +5,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::Buf;
 use tenure_fleet::NodeId;
-use tenure_resp::write_request;
 use tenure_verbs::{Proof, Secrets};
 
 use crate::support::*;
@@ -17,13 +16,14 @@ struct Informant(TcpStream);
 
 impl Informant {
     fn connect(address: SocketAddr) -> Informant {
-        let (mut stream, mut hello, mine) = (Wire::connect(address).stream, BytesMut::new(), 7_u128);
-        write_request(&mut hello, &[&b"TENURE.PEER"[..], b"1", &mine.to_le_bytes()]);
-        stream.write_all(&hello).unwrap();
+        let (callee @ [pool, node], mine) = (Wire::connect(address).pool_and_node(), 7);
+        let mut stream = Wire::connect(address).stream;
+        stream.write_all(&peer_hello(mine, callee)).unwrap();
         let (mut challenge, mut consent) = ([0; 1 + size_of::<u128>()], [0; 1 + size_of::<Proof>()]);
         stream.read_exact(&mut challenge).unwrap();
         let challenges = [mine, (&challenge[1..]).get_u128_le()];
-        stream.write_all(&Secrets::none().prove("tenure peer: dialler", challenges)).unwrap();
+        let purpose = format!("tenure peer: dialler {pool:032x} {node:032x}");
+        stream.write_all(&Secrets::none().prove(&purpose, challenges)).unwrap();
         stream.read_exact(&mut consent).unwrap();
         assert_eq!(consent[0], b'+');
         Informant(stream)

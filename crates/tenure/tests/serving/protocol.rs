@@ -95,7 +95,15 @@ fn a_password_guards_commands_and_the_peer_protocol() {
     assert_eq!(error_code(&wire.call("GET k")), Some("NOAUTH"));
 
     assert_eq!(error_code(&cluster.connect(0).call("TENURE.PEER 99 0123456789abcdef")), Some("ERR"));
-    wire.stream.write_all(&encode(&["TENURE.PEER 1 0123456789abcdef"])).unwrap();
+    let mut informed = cluster.connect(0);
+    informed.call("AUTH previous");
+    let callee = informed.pool_and_node();
+    for stranger in [[callee[0] ^ 1, callee[1]], [callee[0], callee[1] ^ 1]] {
+        let mut lost = cluster.connect(0);
+        lost.stream.write_all(&peer_hello(7, stranger)).unwrap();
+        assert_eq!(error_code(&lost.receive().unwrap()), Some("WRONGNODE"));
+    }
+    wire.stream.write_all(&peer_hello(7, callee)).unwrap();
     std::io::Read::read_exact(&mut wire.stream, &mut [0; 17]).unwrap();
     wire.stream.write_all(&[0; 32]).unwrap();
     assert_eq!(error_code(&wire.receive().unwrap()), Some("ERR"));

@@ -116,9 +116,17 @@ impl Wire {
     }
 
     pub fn counter(&mut self, name: &str) -> u64 {
+        self.info(name).parse().unwrap()
+    }
+
+    pub fn pool_and_node(&mut self) -> [u128; 2] {
+        ["pool_id", "run_id"].map(|name| u128::from_str_radix(&self.info(name)[..32], 16).unwrap())
+    }
+
+    fn info(&mut self, name: &str) -> String {
         let info = self.call("INFO");
         let mut fields = info.as_text().unwrap().lines().filter_map(|line| line.split_once(':'));
-        fields.find(|(field, _)| *field == name).unwrap().1.parse().unwrap()
+        fields.find(|(field, _)| *field == name).unwrap().1.to_owned()
     }
 
     /// The node that this node's slot map names for `key`.
@@ -145,6 +153,13 @@ pub fn encode(commands: &[impl AsRef<str>]) -> BytesMut {
         write_request(&mut bytes, &command.as_ref().split(' ').collect::<Vec<_>>());
     }
     bytes
+}
+
+/// What a node sends first, to the one with this pool and id.
+pub fn peer_hello(challenge: u128, [pool, node]: [u128; 2]) -> BytesMut {
+    let (mut hello, body) = (BytesMut::new(), [challenge, pool, node].map(u128::to_le_bytes));
+    write_request(&mut hello, &[&b"TENURE.PEER"[..], b"2", body.as_flattened()]);
+    hello
 }
 
 pub fn status(text: &'static str) -> Value {

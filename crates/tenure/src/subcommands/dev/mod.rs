@@ -14,7 +14,7 @@ use anyhow::Result;
 use tenure_fleet::{Config, Fleet, NodeId};
 
 use self::console::Console;
-use crate::{flags, process};
+use crate::{flags, process, volatility};
 
 const CRASH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -72,7 +72,11 @@ pub fn run(args: Args) -> Result<()> {
         ..Config::new(env::current_exe()?, &args.dir)
     };
     say(&format!("Starting {} memory and {} compute nodes...", config.memory_nodes, config.compute_nodes));
-    let mut console = Console::new(Fleet::start(config)?, args.dir)?;
+    let fleet = Fleet::start(config)?;
+    if let Err(risk) = volatility::require_durable(&args.dir) {
+        say(&format!("The data may be lost: {risk:#}."));
+    }
+    let mut console = Console::new(fleet, args.dir)?;
     started.store(true, Ordering::SeqCst);
     say(&console.welcome(args.port));
 

@@ -1,0 +1,58 @@
+//! Callers that come when the node has no room for another client. Other nodes use the clients' port, and must
+//! get in all the same, so each caller is heard out before it is turned away.
+
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tenure_host::{Lobby, Room, Stream, room, spawn};
+use tenure_resp::{Parser, Request};
+
+use super::turn_away;
+use crate::forward;
+use crate::worker::Worker;
+
+const MOST_WAITING: usize = 1024;
+/// A client that sends nothing hears of its refusal after this long.
+const PATIENCE: Duration = Duration::from_secs(1);
+const LONGEST_HELLO: usize = 256;
+const NO_ROOM: &str = "-ERR max number of clients reached\r\n";
+
+pub fn lobby() -> Lobby {
+    Lobby::new(MOST_WAITING)
+}
+
+pub fn is_full(worker: &Worker) -> bool {
+    worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients || room() != Room::Ample
+}
+
+pub fn admit_if_peer(worker: &Rc<Worker>, lobby: &Lobby, stream: Stream) {
+    let (worker, stream) = (worker.clone(), Rc::new(stream));
+    let introduction = lobby.attend(PATIENCE, hear_out(worker.clone(), stream.clone()));
+    spawn(async move {
+        if introduction.await.flatten().is_some() {
+            return forward::serve_peer(&worker, &stream).await;
+        }
+        worker.counters.rejected_connections.add();
+        turn_away(&stream, NO_ROOM);
+    });
+}
+
+/// `None` unless the caller has proved to be a node.
+async fn hear_out(worker: Rc<Worker>, stream: Rc<Stream>) -> Option<()> {
+    let hello = first_request(&stream).await.filter(forward::is_hello)?;
+    forward::examine_peer(&worker, &stream, &hello).await.then_some(())
+}
+
+async fn first_request(stream: &Stream) -> Option<Request> {
+    let (mut parser, mut input, mut received) = (Parser::default(), BytesMut::new(), 0);
+    while received < LONGEST_HELLO {
+        input.reserve(LONGEST_HELLO);
+        received += stream.read(&mut input).await.ok()?;
+        if let Some(request) = parser.parse(&mut input).ok()? {
+            return Some(request);
+        }
+    }
+    None
+}

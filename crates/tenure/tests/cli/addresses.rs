@@ -1,0 +1,181 @@
+//! An address that passes to another node, of this cluster or of another.
+
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::{fs, io, thread};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tenure_fleet::NodeId::Compute;
+use tenure_fleet::{Client, Config, Fleet, NodeId, Reply};
+
+use crate::support::{BINARY, KEYS, Tenure, call, check_keys, eventually, port, succeeds, write_keys};
+
+/// An advertised address. New connections go where it points, and open ones stay where they are.
+struct Name {
+    address: SocketAddr,
+    target: Arc<Mutex<Option<SocketAddr>>>,
+}
+
+impl Name {
+    fn new() -> Name {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let name = Name { address: listener.local_addr().unwrap(), target: Arc::default() };
+        let target = name.target.clone();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Some(Ok(far)) = target.lock().unwrap().map(TcpStream::connect) else { continue };
+                let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
+                for (mut from, mut to) in [(near, far), back] {
+                    to.set_nodelay(true).unwrap();
+                    thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+                }
+            }
+        });
+        name
+    }
+
+    fn point_at(&self, fleet: &Fleet, node: NodeId) {
+        *self.target.lock().unwrap() = Some(fleet.address(node).unwrap());
+    }
+
+    fn add_node(&self, fleet: &mut Fleet) -> NodeId {
+        fleet.add_compute_with(&["--advertise", &self.address.to_string()]).unwrap()
+    }
+
+    /// Waits until it leads to a new node that has slots.
+    fn give_to_new_node(&self, fleet: &mut Fleet) -> NodeId {
+        let node = self.add_node(fleet);
+        self.point_at(fleet, node);
+        eventually("the node to have slots", || {
+            let mut client = Client::connect(fleet.address(node).unwrap()).ok()?;
+            let Reply::Bulk(nodes) = client.call(&["CLUSTER", "NODES"]).ok()? else { return None };
+            let has_slots = |line: &str| line.contains("myself") && !line.ends_with("connected");
+            String::from_utf8(nodes).unwrap().lines().any(has_slots).then_some(())
+        });
+        node
+    }
+}
+
+fn one_node(directory: &TempDir) -> Fleet {
+    let config = Config::new(BINARY, directory.path());
+    Fleet::start(Config { compute_nodes: 1, memory_bytes: 64 << 20, ..config }).unwrap()
+}
+
+fn wait_for_log(fleet: &Fleet, node: NodeId, text: &str) {
+    eventually(text, || fs::read_to_string(fleet.log_path(node)).unwrap().contains(text).then_some(()));
+}
+
+/// Two clusters with the same secret, the first of which has a node behind a name.
+struct Neighbours {
+    ours: Fleet,
+    theirs: Fleet,
+    name: Name,
+    named: NodeId,
+    directories: [TempDir; 2],
+}
+
+impl Neighbours {
+    fn start() -> Neighbours {
+        let (directories, name) = ([(); 2].map(|()| TempDir::new().unwrap()), Name::new());
+        let [mut ours, theirs] = directories.each_ref().map(one_node);
+        let named = name.give_to_new_node(&mut ours);
+        write_keys(ours.address(Compute(0)).unwrap(), "ours");
+        write_keys(theirs.address(Compute(0)).unwrap(), "theirs");
+        Neighbours { ours, theirs, name, named, directories }
+    }
+
+    fn misdirect(&self) {
+        self.name.point_at(&self.theirs, Compute(0));
+    }
+
+    fn check_theirs(&self) {
+        check_keys(self.theirs.address(Compute(0)).unwrap(), "theirs");
+    }
+}
+
+#[test]
+fn a_node_forwards_nothing_to_another_cluster() {
+    let (mut clusters, any_key) = (Neighbours::start(), port());
+    clusters.misdirect();
+    let flags = ["--any-key-listen", &any_key.address.to_string()];
+    let gateway = clusters.ours.add_compute_with(&flags).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| write_keys(any_key.address, "new"));
+        wait_for_log(&clusters.ours, gateway, "another node has its address");
+        clusters.ours.kill(clusters.named).unwrap();
+    });
+    check_keys(any_key.address, "new");
+    clusters.check_theirs();
+}
+
+#[test]
+fn tools_neither_read_nor_write_another_cluster() {
+    let mut clusters = Neighbours::start();
+    let (seed, file) =
+        (clusters.ours.address(Compute(0)).unwrap(), clusters.directories[0].path().join("backup"));
+    succeeds(&format!("backup --cluster {seed} {}", file.display()));
+    KEYS.for_each(|key| drop(call(seed, &["DEL", &key.to_string()])));
+    clusters.misdirect();
+
+    let status: Value =
+        serde_json::from_str(&succeeds(&format!("status --json --pool {}", clusters.ours.pool()))).unwrap();
+    let mut nodes = status["compute_nodes"].as_array().unwrap().iter();
+    let named = nodes.find(|node| node["address"] == clusters.name.address.to_string()).unwrap();
+    assert_eq!(named.get("takeovers"), Some(&Value::Null), "{named}");
+
+    let mut theirs = Client::connect(clusters.theirs.address(Compute(0)).unwrap()).unwrap();
+    let mut connections = || theirs.fields(&["INFO"]).unwrap().remove("total_connections_received").unwrap();
+    let before = connections();
+    let mut restore = Tenure::start(&format!("restore --overwrite --cluster {seed} {}", file.display()));
+    eventually("the other cluster to be dialled", || (connections() != before).then_some(()));
+    clusters.ours.kill(clusters.named).unwrap();
+    assert!(restore.wait().success());
+    check_keys(seed, "ours");
+    clusters.check_theirs();
+}
+
+#[test]
+fn a_replacement_waits_for_the_name_and_then_the_old_node_serves_its_clients_until_it_leaves() {
+    let (directory, name) = (TempDir::new().unwrap(), Name::new());
+    let mut fleet = one_node(&directory);
+    let old = name.give_to_new_node(&mut fleet);
+    write_keys(name.address, "kept");
+    let mut client = Client::connect(name.address).unwrap();
+    let new = name.add_node(&mut fleet);
+    wait_for_log(&fleet, new, "the advertised address leads to another node");
+    check_keys(name.address, "kept");
+
+    name.point_at(&fleet, new);
+    let mut replies = KEYS.cycle().map(|key| client.call(&["GET", &key.to_string()]));
+    eventually("the old node to close the connection", || match replies.next().unwrap() {
+        Ok(Reply::Error(error)) => {
+            assert!(!error.ends_with(&name.address.to_string()), "sent back to where it is: {error}");
+            None
+        }
+        reply => reply.err(),
+    });
+    assert!(fleet.wait_for_exit(old).unwrap().success());
+    check_keys(name.address, "kept");
+    assert!(fleet.running().contains(&new));
+}
+
+#[test]
+fn a_replaced_node_that_wakes_from_a_pause_leaves_and_its_replacement_stays() {
+    let (directory, name) = (TempDir::new().unwrap(), Name::new());
+    let mut fleet = one_node(&directory);
+    let (seed, old) = (fleet.address(Compute(0)).unwrap(), name.give_to_new_node(&mut fleet));
+    write_keys(seed, "kept");
+    fleet.freeze(old).unwrap();
+    eventually("the plan to forget it", || {
+        let info = Client::connect(seed).unwrap().fields(&["CLUSTER", "INFO"]).unwrap();
+        (info["cluster_known_nodes"] == "1").then_some(())
+    });
+    let new = name.give_to_new_node(&mut fleet);
+    fleet.thaw(old).unwrap();
+    assert!(fleet.wait_for_exit(old).unwrap().success());
+    // Longer than the replacement would take to decide that it must leave.
+    thread::sleep(std::time::Duration::from_millis(1500));
+    check_keys(name.address, "kept");
+    assert!(fleet.running().contains(&new));
+}

@@ -1,0 +1,89 @@
+//! Callers that would use up a node's file descriptors keep it from no other node.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tempfile::TempDir;
+use tenure_fleet::NodeId::{self, Compute, Memory};
+use tenure_fleet::{Client, Config, Fleet, Reply};
+
+use crate::support::{BINARY, KEYS, check_keys, eventually, port, write_keys};
+
+const LIMIT: u64 = 256;
+
+fn lone_node(directory: &TempDir, threads: usize) -> Fleet {
+    let config = Config::new(BINARY, directory.path());
+    Fleet::start(Config { compute_nodes: 1, threads, memory_bytes: 64 << 20, ..config }).unwrap()
+}
+
+fn limit_open_files(fleet: &Fleet, node: NodeId) {
+    let pid = Pid::from_raw(fleet.pid(node).unwrap() as i32);
+    prlimit(pid, Resource::Nofile, Rlimit { current: Some(LIMIT), maximum: Some(LIMIT) }).unwrap();
+}
+
+/// More connections than the limit allows, none of which says anything.
+fn crowd(address: SocketAddr) -> Vec<TcpStream> {
+    (0..LIMIT + 50).map(|_| TcpStream::connect(address).unwrap()).collect()
+}
+
+#[track_caller]
+fn every_key_is_served(client: &mut Client) {
+    for key in KEYS {
+        let (set, ok) = (["SET", &key.to_string(), "v"], Reply::Status("OK".into()));
+        eventually("a write", || (client.call(&set).unwrap() == ok).then_some(()));
+    }
+}
+
+#[test]
+fn a_crowded_compute_node_reconnects_to_the_pool_and_lets_other_nodes_in() {
+    let (directory, any_key) = (TempDir::new().unwrap(), port());
+    let mut fleet = lone_node(&directory, 2);
+    let crowded = fleet.address(Compute(0)).unwrap();
+    let mut client = Client::connect(crowded).unwrap();
+    every_key_is_served(&mut client);
+    limit_open_files(&fleet, Compute(0));
+    let mut callers = crowd(crowded);
+    let mut notice = String::new();
+    BufReader::new(callers.last().unwrap()).read_line(&mut notice).unwrap();
+    assert_eq!(notice, "-ERR max number of clients reached\r\n");
+
+    let memory: Vec<NodeId> = fleet.ids().filter(|node| !node.is_compute()).collect();
+    memory.iter().for_each(|&node| fleet.kill(node).unwrap());
+    callers.extend(crowd(crowded));
+    memory.iter().for_each(|&node| fleet.restart(node).unwrap());
+    every_key_is_served(&mut client);
+
+    fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
+    every_key_is_served(&mut eventually("the new node", || Client::connect(any_key.address).ok()));
+    assert!(client.slots().unwrap().iter().any(|range| range.owner == crowded));
+}
+
+#[test]
+fn silent_callers_give_way_to_compute_nodes_at_a_memory_node() {
+    let directory = TempDir::new().unwrap();
+    let mut fleet = lone_node(&directory, 1);
+    let seed = fleet.address(Compute(0)).unwrap();
+    write_keys(seed, "kept");
+    limit_open_files(&fleet, Memory(0));
+    let callers = crowd(fleet.address(Memory(0)).unwrap());
+    fleet.restart(Compute(0)).unwrap();
+    check_keys(seed, "kept");
+    // It did not get in by outwaiting them: the later ones are still connected.
+    let last = callers.last().unwrap();
+    last.set_nonblocking(true).unwrap();
+    assert_eq!(last.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+#[test]
+fn silent_callers_give_way_to_a_health_check() {
+    let (directory, metrics) = (TempDir::new().unwrap(), port());
+    let mut fleet = lone_node(&directory, 1);
+    fleet.add_compute_with(&["--metrics-listen", &metrics.address.to_string()]).unwrap();
+    fleet.wait_until_ready().unwrap();
+    let _callers = crowd(metrics.address);
+    let (mut check, mut response) = (TcpStream::connect(metrics.address).unwrap(), String::new());
+    check.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    check.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+}
