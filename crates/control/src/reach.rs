@@ -79,7 +79,7 @@ async fn reaches(shared: &Shared, home: MemberId, member: MemberId) -> bool {
     let has_lease = member == home && shared.heartbeat.seat().is_some();
     // Asking for a lease that is being renewed is free. Load can delay that, so only a member that gives
     // no reply at all counts as out of reach.
-    let is_fresh = |lease: &Lease| lease.is_valid_at(now() + shared.pool.layout().lease / 2);
+    let is_fresh = |lease: &Lease| lease.health() == tenure_pool::Health::Sound;
     has_lease
         && matches!(timeout(PERIOD, shared.leases.hold(home)).await, Some(Ok(lease)) if is_fresh(&lease))
         || answers(&shared.pool, member).await

@@ -11,6 +11,8 @@ pub struct Config {
     /// Holds a directory for each memory node, and `logs/`. A later fleet here finds the same data.
     pub directory: PathBuf,
     pub memory_nodes: usize,
+    /// `None` is two, if there are three memory nodes or more.
+    pub copies: Option<u32>,
     pub compute_nodes: usize,
     /// Of each memory node.
     pub memory_bytes: u64,
@@ -38,12 +40,17 @@ pub struct Config {
 }
 
 impl Config {
-    /// Two memory nodes of 128 MiB and two one-thread compute nodes, on free ports.
+    pub fn copies(&self) -> u32 {
+        self.copies.unwrap_or(if self.memory_nodes < 3 { 1 } else { 2 })
+    }
+
+    /// Three memory nodes of 128 MiB and two one-thread compute nodes, on free ports.
     pub fn new(binary: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
         Self {
             binary: binary.into(),
             directory: directory.into(),
-            memory_nodes: 2,
+            memory_nodes: 3,
+            copies: None,
             compute_nodes: 2,
             memory_bytes: 128 << 20,
             cache_bytes: 16 << 20,

@@ -123,11 +123,12 @@ impl Partition {
         &self.site.segments
     }
 
-    /// Whether the committed checkpoint or the log after it reaches this copy of a segment.
+    /// Whether the committed checkpoint, the log after it or a pin reaches this copy of a segment.
     pub(crate) fn reaches(&self, copy: SegmentCopy, generation: u64) -> bool {
         let (index, log) = (self.index.borrow(), self.log.borrow());
         let is_it = |segment: Segment| segment.generation == generation && segment.copies().contains(&copy);
         index.checkpoint.segments().chain(log.chain.segments()).any(is_it)
+            || self.cleaner.borrow().pins.reach(generation)
     }
 }
 

@@ -27,7 +27,11 @@ async fn measure(workers: u32) {
     let mut nodes: Vec<TestNode> = (0..4).map(|_| TestNode::start(16 << 20)).collect();
     let (addresses, secrets): (Vec<String>, _) =
         (nodes.iter().map(|node| node.address().into()).collect(), Secrets::none());
-    init(&addresses, &secrets, &Options::default(), async |_, _| Ok::<(), Infallible>(())).await.unwrap();
+    init(&addresses, &secrets, &Options { copies: 1, ..Options::default() }, async |_, _| {
+        Ok::<(), Infallible>(())
+    })
+    .await
+    .unwrap();
     let open = async || Pool::open(&addresses, &secrets).await.unwrap();
     let (renewals, mut pools) = (Rc::new(Cell::new(0)), Vec::new());
     spawn(write_for_ever(open().await));
@@ -50,7 +54,7 @@ async fn measure(workers: u32) {
     sleep(Duration::from_millis(300)).await;
     nodes[3].restart();
     let back = now();
-    while pools.iter().any(|pool| pool.live_link(HOME, Lane::Lease).is_none()) {
+    while pools.iter().any(|pool| pool.live_link(HOME, Lane::Request).is_none()) {
         sleep(Duration::from_millis(1)).await;
     }
     let rate = |count: u64| count as f64 / WINDOW.as_secs_f64();
@@ -62,7 +66,7 @@ async fn measure(workers: u32) {
 async fn read_for_ever(pool: Pool, reads: Rc<Cell<u64>>) {
     sleep(Duration::from_nanos(random_below(RENEWAL.as_nanos() as u64))).await;
     loop {
-        let Ok(link) = pool.link(HOME, Lane::Lease).await else { continue };
+        let Ok(link) = pool.link(HOME, Lane::Request).await else { continue };
         reads.set(reads.get() + 1);
         if link.read(0, STAMP_BYTES).await.is_ok() {
             sleep(RENEWAL).await;

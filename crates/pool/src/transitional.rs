@@ -18,3 +18,7 @@ impl Leases {
     }
     pub fn give_up_if_lapsed(&self, _: MemberId) {}
 }
+impl crate::Lane {
+    #[allow(non_upper_case_globals)]
+    pub const Lease: crate::Lane = crate::Lane::Request;
+}

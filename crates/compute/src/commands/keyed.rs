@@ -78,7 +78,7 @@ fn moved(worker: &Worker, slot: u16, address: &str) -> Bytes {
 #[cold]
 fn across_split(worker: &Worker, slot: u16, address: &str) -> Bytes {
     const EXPLAINED_ONE_IN: u64 = 3;
-    let failure = worker.pool.failure(worker.pool.home(worker.pool.partition_of(slot)));
+    let failure = worker.pool.seat_failure(worker.pool.partition_of(slot));
     match failure.filter(|_| random_below(EXPLAINED_ONE_IN) == 0) {
         Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
         None => {

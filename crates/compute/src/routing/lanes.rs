@@ -279,7 +279,7 @@ fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outloo
         Origin::Client(connection, ticket) if connection.has_requests_after(*ticket) => {
             if outlook.is_expected_soon { HOLD_DURING_MOVE } else { HOLD_DURING_TAKEOVER }
         }
-        _ if worker.pool.failure(worker.pool.home(operation.partition)).is_some() => HOLD_WITHOUT_HOME,
+        _ if worker.pool.seat_failure(operation.partition).is_some() => HOLD_WITHOUT_HOME,
         _ => HOLD_ALONE,
     };
     if operation.held_since.is_some_and(|since| now - since >= patience) {
@@ -292,10 +292,12 @@ fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outloo
 /// S15: a partition that has no owner because of a memory node says so. Its log may be on any of them.
 fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
     let pool = &worker.pool;
-    let refused =
-        || pool.members().into_iter().find_map(|member| pool.failure(member).filter(PoolError::is_permanent));
-    let home = pool.home(partition);
-    match pool.failure(home).or_else(refused).or_else(|| pool.silence(home)) {
+    let refused = || {
+        pool.members().into_iter().find_map(|member| {
+            pool.failure(member).filter(|failure| failure.is_permanent() && pool.needs_witnesses())
+        })
+    };
+    match pool.seat_failure(partition).or_else(refused).or_else(|| pool.silence(partition)) {
         Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
         None => TRY_AGAIN,
     }

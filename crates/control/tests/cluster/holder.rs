@@ -36,7 +36,7 @@ impl Shelf {
 
     fn get(&self, id: u16) -> Result<Holding, Error> {
         let held = self.held.borrow().get(&id).cloned();
-        held.filter(|(partition, _)| !partition.lease().is_revoked()).ok_or(Error::Deposed)
+        held.filter(|(partition, _)| !partition.is_deposed()).ok_or(Error::Deposed)
     }
 }
 
@@ -68,7 +68,7 @@ impl Holder for Shelf {
     }
 
     async fn take_over(&self, id: u16, seen_epoch: u32) -> Result<(), Error> {
-        let partition = self.site.take_over(id, seen_epoch).await?.settle().await?;
+        let partition = self.site.take_over(id, seen_epoch).await?;
         self.held.borrow_mut().insert(id, (partition, now()));
         Ok(())
     }

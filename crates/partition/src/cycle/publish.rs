@@ -97,7 +97,7 @@ impl Partition {
         if let Some(bad_copies) = self.segments().bad_copies.borrow_mut().get_mut(&self.id) {
             dead.iter().for_each(|segment| _ = bad_copies.remove(segment));
         }
-        self.site.space.free(dead, self.epoch());
+        self.free_unless_pinned(dead);
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
     }

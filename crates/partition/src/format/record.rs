@@ -314,14 +314,15 @@ mod tests {
     #[test]
     fn the_marker_that_a_record_replaced_does_not_pass_for_it() {
         let mut marker = BytesMut::new();
-        Marker { epoch: 1, stamp: 2 }.encode(Place(41), &mut marker);
+        Marker { epoch: 1, stamp: 2, unsaved_batches: 1 }.encode(Place(41), &mut marker);
         assert!(Record::decode_indexed(&marker, Place(41)).is_none());
         assert!(Record::decode_indexed(&sample().1, Place(41)).is_some());
     }
 
     #[test]
     fn a_marker_keeps_its_size_and_fields() {
-        let (marker, mut bytes) = (Marker { epoch: 5, stamp: u128::MAX - 3 }, BytesMut::new());
+        let (marker, mut bytes) =
+            (Marker { epoch: 5, stamp: u128::MAX - 3, unsaved_batches: 1 }, BytesMut::new());
         marker.encode(Place(1), &mut bytes);
         assert_eq!(bytes.len(), MARKER_BYTES);
         assert_eq!(Record::decode(&bytes, Place(1)).unwrap().as_marker(), Some(marker));

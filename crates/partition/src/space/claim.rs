@@ -40,7 +40,7 @@ pub(crate) struct Claimed {
 }
 
 impl Claimed {
-    fn blank(space: &Rc<Space>, claimant: Claimant) -> Claimed {
+    pub(super) fn blank(space: &Rc<Space>, claimant: Claimant) -> Claimed {
         let (generation, marker) = (tenure_host::random() as u64, Marker::fresh(claimant.epoch, 0));
         space.unreached.borrow_mut().insert(generation);
         Claimed {

@@ -72,6 +72,9 @@ impl Space {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tenure_host::now;
     use tenure_host::os::block_on;
     use tenure_memory::testing::TestNode;
     use tenure_pool::{Options, Pool, add_member, init};
@@ -79,7 +82,7 @@ mod tests {
 
     use super::testing::CLAIMANT;
     use super::*;
-    use crate::format_member;
+    use crate::{format_member, found_member};
 
     #[test]
     fn a_new_worker_spills_to_the_member_that_was_added() {
@@ -88,16 +91,18 @@ mod tests {
             (nodes.each_ref().map(|node| node.address().to_string()), Secrets::default());
         let test = async move {
             let founders = &addresses[..2];
-            init(founders, &secrets, &Options::default(), format_member).await.unwrap();
+            init(founders, &secrets, &Options { copies: 1, ..Options::default() }, found_member)
+                .await
+                .unwrap();
             let pool = Pool::open(founders, &secrets).await.unwrap();
-            let added = add_member(&pool, &addresses[2], format_member).await.unwrap();
+            let added = add_member(&pool, &addresses[2], None, format_member).await.unwrap();
             let space = Space::start(Rc::new(Segments::new(pool.clone())));
             space
-                .knowledge(pool.home(CLAIMANT.partition))
+                .knowledge(pool.seats(CLAIMANT.partition)[0])
                 .exhausted_at
                 .set(Some(now() + Duration::from_secs(60)));
             let claimed = space.claim_anywhere(CLAIMANT, 1).await;
-            assert_eq!(claimed[0].cursor().segment.member, added);
+            assert_eq!(claimed[0].cursor().segment.members()[..], [added]);
         };
         block_on(test).unwrap();
     }

@@ -143,6 +143,8 @@ impl Space {
 
 #[cfg(test)]
 mod tests {
+    use std::rc::Rc;
+
     use futures_util::future::join;
 
     use super::*;
@@ -157,6 +159,11 @@ mod tests {
         });
     }
 
+    async fn claim_reserved(space: &Rc<Space>, member: MemberId, count: usize) -> Option<Vec<Claimed>> {
+        let claimed: Vec<_> = (0..count).map(|_| Claimed::blank(space, CLAIMANT)).collect();
+        space.claim_reserved(member, 0, &Vec::from_iter(&claimed), 0).await.map(|()| claimed)
+    }
+
     #[test]
     fn segments_that_a_survey_lists_while_they_are_claimed_are_still_owed() {
         with_reserve(async |space, member, listed| {
@@ -164,7 +171,7 @@ mod tests {
                 while space.reserve_shortfall(member).await == 0 {}
                 space.enlist(member, listed.clone()).await;
             };
-            let (claimed, ()) = join(space.claim_reserved(member, CLAIMANT, 3, 0), survey).await;
+            let (claimed, ()) = join(claim_reserved(&space, member, 3), survey).await;
             assert_eq!(claimed.as_ref().map(Vec::len), Some(3));
             assert_eq!(space.reserve_shortfall(member).await, 3);
         });
@@ -173,10 +180,10 @@ mod tests {
     #[test]
     fn a_claim_that_fails_for_stale_entries_reveals_the_shortfall() {
         with_reserve(async |space, member, listed| {
-            let _claimed = space.claim_reserved(member, CLAIMANT, 3, 0).await.unwrap();
+            let _claimed = claim_reserved(&space, member, 3).await.unwrap();
             let stale = List { indices: listed.clone(), ..space.read_list(member).await.unwrap() };
             assert!(space.write_list(member, &stale).await);
-            assert!(space.claim_reserved(member, CLAIMANT, listed.len(), 0).await.is_none());
+            assert!(claim_reserved(&space, member, listed.len()).await.is_none());
             assert_eq!(space.reserve_shortfall(member).await, 3);
         });
     }

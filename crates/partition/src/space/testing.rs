@@ -17,9 +17,11 @@ pub fn with_space(test: impl AsyncFnOnce(Rc<Space>, MemberId) + 'static) {
     let node = TestNode::start(16 << 20);
     let (addresses, secrets) = ([node.address().to_string()], Secrets::default());
     let run = async move {
-        init(&addresses, &secrets, &Options::default(), crate::format_member).await.unwrap();
+        init(&addresses, &secrets, &Options { copies: 1, ..Options::default() }, crate::found_member)
+            .await
+            .unwrap();
         let space = Space::start(Rc::new(Segments::new(Pool::open(&addresses, &secrets).await.unwrap())));
-        let member = space.segments.pool.home(CLAIMANT.partition);
+        let member = space.segments.pool.seats(CLAIMANT.partition)[0];
         test(space, member).await;
     };
     block_on(run).unwrap();

@@ -103,7 +103,9 @@ fn bad_settings_change_nothing() {
             Options { segment_bytes: Some(1 << 20), ..options() },
             Options { cells: Some(0), ..options() },
             Options { hash_bits: Some(33), ..options() },
-            Options { lease: Duration::ZERO, ..options() },
+            Options { copies: 3, ..options() },
+            Options { copies: 2, ..options() },
+            Options { zones: vec![String::new(); 7], ..options() },
         ] {
             assert!(matches!(init_at(&once, bad.clone()).await, Err(AdminError::Invalid(_))), "{bad:?}");
         }

@@ -10,8 +10,8 @@ fn running_workers_learn_of_added_members() {
     run(async {
         let (nodes, added) = (initialised(1).await, start(2));
         let (running, admin, rival) = (open(&nodes).await, open(&nodes).await, open(&nodes).await);
-        let adding = add_member(&admin, added[0].address(), format);
-        let (first, second) = join(adding, add_member(&rival, added[1].address(), format)).await;
+        let adding = add_member(&admin, added[0].address(), None, format);
+        let (first, second) = join(adding, add_member(&rival, added[1].address(), None, format)).await;
         let (first, second) = (first.unwrap(), second.unwrap());
         assert_ne!(first, second);
 
@@ -27,9 +27,9 @@ fn an_interrupted_addition_is_invisible_and_can_be_run_again() {
     run(async {
         let (nodes, added) = (initialised(2).await, start(1));
         let pool = open(&nodes).await;
-        add_member(&pool, added[0].address(), async |_, _| Err("interrupted")).await.unwrap_err();
+        add_member(&pool, added[0].address(), None, async |_, _| Err("interrupted")).await.unwrap_err();
         assert_eq!(open(&nodes).await.members().len(), 2);
-        assert_eq!(add_member(&open(&nodes).await, added[0].address(), format).await, Ok(MemberId(2)));
+        assert_eq!(add_member(&open(&nodes).await, added[0].address(), None, format).await, Ok(MemberId(2)));
         assert_eq!(open(&nodes).await.members().len(), 3);
     });
 }
@@ -40,10 +40,13 @@ fn only_an_empty_memory_node_can_be_added() {
         let (nodes, foreign) = (initialised(1).await, initialised(1).await);
         let pool = open(&nodes).await;
         assert!(matches!(
-            add_member(&pool, foreign[0].address(), format).await,
+            add_member(&pool, foreign[0].address(), None, format).await,
             Err(AdminError::HoldsData(_))
         ));
-        assert!(matches!(add_member(&pool, nodes[0].address(), format).await, Err(AdminError::Invalid(_))));
+        assert!(matches!(
+            add_member(&pool, nodes[0].address(), None, format).await,
+            Err(AdminError::Invalid(_))
+        ));
         assert!(matches!(set_address(&pool, foreign[0].address()).await, Err(AdminError::Invalid(_))));
         assert_eq!(open(&nodes).await.members(), [MemberId(0)]);
     });

@@ -170,7 +170,7 @@ fn accepting_a_loss_begins_a_new_history() {
             assert_eq!(verdict(&running, VICTIM).await, Some(refusal));
             accept(&open(&nodes).await).await.unwrap();
             assert_eq!(verdict(&running, VICTIM).await, None);
-            lease.changed().until(|| lease.is_revoked()).await;
+            lease.ended().await;
             let written = write(&running, VICTIM).await;
             assert_eq!(word(&open(&nodes[1..]).await, VICTIM).await.unwrap(), written);
 

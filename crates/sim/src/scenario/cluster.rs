@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tenure_host::{Listener, sleep};
 use tenure_memory::{Error, image_area_bytes};
-use tenure_pool::{CLOCK_RATE_TOLERANCE_PPM, Pool};
+use tenure_pool::Pool;
 use tenure_verbs::Secrets;
 
 use super::setup::{STILL_PREFIX, Setup};
@@ -15,6 +15,7 @@ use crate::workload::{Client, Workload};
 use crate::world::{Clock, Death, Drive, MachineId, Mounted, Platters, Process, World};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(10);
+const MOST_DRIFT_PPM: i64 = 20_000;
 const MOST_COMPUTE_NODES: usize = 6;
 
 pub struct MemoryNode {
@@ -109,7 +110,7 @@ impl Cluster {
 
     /// Its clock runs as fast or slow as the stated bound allows, more often than not.
     pub fn new_process(&self, role: &str, machine: MachineId) -> Rc<Process> {
-        let (dice, bound) = (&self.world.dice, i64::from(CLOCK_RATE_TOLERANCE_PPM));
+        let (dice, bound) = (&self.world.dice, MOST_DRIFT_PPM);
         let clock = Clock {
             origin_ns: dice.magnitude(1..=1 << 50),
             drift_ppm: dice.pick(&[-bound, 0, bound]),

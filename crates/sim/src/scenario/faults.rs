@@ -186,7 +186,7 @@ impl Cluster {
     /// As an operator would: again and again until it works.
     async fn add_member(self: Rc<Self>, address: String) {
         while let Ok(pool) = self.open_pool().await {
-            match tenure_pool::add_member(&pool, &address, tenure_partition::format_member).await {
+            match tenure_pool::add_member(&pool, &address, None, tenure_partition::format_member).await {
                 Ok(_) | Err(tenure_pool::AdminError::Invalid(_)) => return,
                 Err(error) => self.world.note(format_args!("add_member: {error}")),
             }

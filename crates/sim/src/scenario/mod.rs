@@ -177,7 +177,7 @@ impl Cluster {
             &self.founders(),
             &Secrets::none(),
             &self.setup.pool,
-            tenure_partition::format_member,
+            tenure_partition::found_member,
         )
         .await
         .map_err(|error| format!("init failed: {error}"))?;

@@ -9,7 +9,6 @@ use super::drills::Drill;
 use super::faults::Fault::*;
 use super::setup::{MIXED_CACHE, Setup, Theme};
 
-const DEFAULT_LEASE: Duration = Duration::from_millis(250);
 const RIVALS: &str = "control: a rival takes a partition";
 const RELAYS: &str = "control: the busiest slot counts as hot";
 const SHARED_READS: &str = "compute: share a read of a cool key";
@@ -113,12 +112,12 @@ impl Recipe {
             }
             Recipe::Isolation => {
                 press(&[CutFromPool], 1200, &[]);
-                (setup.pool.lease, setup.stubborn_odds) = (Duration::from_secs(1), 2);
+                setup.stubborn_odds = 2;
                 (setup.busy_groups, setup.clients) = (setup.busy_groups.min(8), 7);
             }
             Recipe::Aftershock => {
                 press(&[CutFromPool, CutOneWay, FreezeCompute, KillFleet, KillMemory, Join, Leave], 700, &[]);
-                (setup.pool.lease, setup.lasting_fault_odds) = (Duration::from_secs(1), 1);
+                setup.lasting_fault_odds = 1;
                 (setup.compute_nodes, setup.clients, setup.trouble) = (2, 2, setup.trouble / 2);
                 (setup.busy_groups, setup.pause_ms) = (setup.busy_groups.min(16), 20..=200);
             }
@@ -170,7 +169,7 @@ impl Recipe {
                 (setup.theme, setup.damaged_member) = (Theme::OldDisk, 1);
             }
             Recipe::Flapping => {
-                (setup.theme, setup.pool.lease) = (Theme::Flapping, setup.pool.lease.min(DEFAULT_LEASE));
+                setup.theme = Theme::Flapping;
                 (setup.pool.partitions, setup.busy_groups) = (Some(8), 32);
                 (setup.clients, setup.pause_ms) = (2, 50..=200);
                 setup.member_bytes += 128 * u64::from(setup.pool.segment_bytes.unwrap_or(0));

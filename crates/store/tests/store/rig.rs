@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use tenure_host::{os::block_on, sleep};
 use tenure_memory::testing::TestNode;
-use tenure_partition::{Report, check, format_member};
+use tenure_partition::{Report, check, found_member};
 use tenure_pool::{Leases, PartitionId, Pool, init};
 use tenure_store::{Access, Keys, Operation, Options, Outcome, Store};
 use tenure_verbs::Secrets;
@@ -58,19 +58,31 @@ pub struct Rig {
 
 /// Runs `test` on a fresh pool of two memory nodes with about `segments` each.
 pub fn with_pool(segments: u64, partitions: PartitionId, test: impl AsyncFnOnce(Rig) + 'static) {
-    let nodes = (0..2).map(|_| TestNode::start((320 << 10) + segments * u64::from(SEGMENT_BYTES))).collect();
+    with_members(2, segments, partitions, test);
+}
+
+/// From three members on, it keeps two copies.
+pub fn with_members(
+    members: usize,
+    segments: u64,
+    partitions: PartitionId,
+    test: impl AsyncFnOnce(Rig) + 'static,
+) {
+    let nodes =
+        (0..members).map(|_| TestNode::start((320 << 10) + segments * u64::from(SEGMENT_BYTES))).collect();
     let rig = Rig { nodes, partitions };
     let options = tenure_pool::Options {
         partitions: Some(partitions.into()),
         segment_bytes: Some(SEGMENT_BYTES),
         cells: Some(16),
         member_limit: 4,
+        copies: if members < 3 { 1 } else { 2 },
         // Few enough that keys often share a hash.
         hash_bits: Some(10),
         ..Default::default()
     };
     let run = async move {
-        init(&rig.addresses(), &Secrets::default(), &options, format_member).await.unwrap();
+        init(&rig.addresses(), &Secrets::default(), &options, found_member).await.unwrap();
         test(rig).await;
     };
     block_on(run).unwrap();

@@ -1,7 +1,6 @@
 //! `tenure init`.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tenure_pool::Options;
@@ -22,9 +21,12 @@ pub struct Args {
     /// The most compute threads that the cluster can have at once [default: 256 to 4096, by pool size]
     #[arg(long, value_name = "N")]
     cells: Option<u32>,
-    /// How long a silent owner may go on answering reads, and so the least that a takeover takes
-    #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = humantime::parse_duration)]
-    lease: Duration,
+    /// Of all data. Two need three memory nodes or more; with one, a lost disk loses keys
+    #[arg(long, value_name = "1|2", default_value_t = 2)]
+    copies: u32,
+    /// The zone of each memory node, in the order of --pool. Copies go to different zones [default: each host is a zone]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    zones: Vec<String>,
     /// The bits of each key's hash that the index keeps [default: 20 to 32, by partition size]
     #[arg(long, value_name = "N")]
     hash_bits: Option<u32>,
@@ -42,14 +44,15 @@ pub fn run(args: Args) -> Result<()> {
             .ok()
             .context("the segment size is too large")?,
         cells: args.cells,
-        lease: args.lease,
+        copies: args.copies,
+        zones: args.zones,
         hash_bits: args.hash_bits,
         ..Options::default()
     };
     let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
     let layout = tls.block_on(async move {
         let init =
-            async || tenure_pool::init(&addresses, &secrets, &options, tenure_partition::format_member).await;
+            async || tenure_pool::init(&addresses, &secrets, &options, tenure_partition::found_member).await;
         args.patience.retry(init).await
     })??;
     Ok(writeln!(io::stdout(), "Initialised a pool of {} memory nodes: {layout:?}.", layout.founders)?)

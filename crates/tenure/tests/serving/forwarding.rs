@@ -138,7 +138,7 @@ fn an_heir_that_waits_out_a_lease_is_not_named_and_holds_up_no_other_key() {
     let mut cluster = Cluster::start_with(|config| {
         config.compute_nodes = 2;
         // With one partition each, nothing moves but by the takeover.
-        config.init_flags = ["--partitions", "2", "--lease", "4s"].map(String::from).to_vec();
+        config.init_flags = ["--partitions", "2"].map(String::from).to_vec();
     });
     let (heir, mut wire, mut observer) = (cluster.address(1), cluster.connect(1), cluster.connect(1));
     let mut keys = (0..).map(|key| format!("k{key}"));

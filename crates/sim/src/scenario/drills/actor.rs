@@ -78,7 +78,7 @@ impl Cluster {
 
 impl Actor {
     pub async fn take_over(&self, id: PartitionId) -> Outcome<Rc<Partition>> {
-        Ok(self.site.take_over(id, u32::MAX).await?.settle().await?)
+        Ok(self.site.take_over(id, u32::MAX).await?)
     }
 
     /// One batch. The records have equal lengths if the values do.

@@ -111,7 +111,7 @@ pub async fn contest_the_mending(heir: Actor) -> Outcome {
     heir.cues.wait("silent").await;
     // By then the root is seized, and any revocation of this worker's lease has been seen.
     sleep(LEASE / 3).await;
-    let partition = heir.site.take_over(0, u32::MAX).await?.partition;
+    let partition = heir.site.take_over(0, u32::MAX).await?;
     for _ in 0..2 {
         heir.put(&partition, [CONTESTED_KEYS.end], &[7; 2 * SEGMENT_BYTES as usize]).await?;
         partition.cycle().await?;

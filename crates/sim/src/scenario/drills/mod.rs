@@ -64,11 +64,7 @@ impl Drill {
         let segments = if self == Drill::CutFrees { stranding::SEGMENTS } else { SEGMENTS };
         setup.member_bytes = FIXED_BYTES + u64::from(segments * SEGMENT_BYTES);
         setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
-        (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
-        if self == Drill::CutWitness {
-            // The takeover must be over before the heir would read the notes anyway.
-            setup.pool.lease = LEASE / 4;
-        }
+        setup.pool.segment_bytes = Some(SEGMENT_BYTES);
     }
 
     pub(super) async fn play(self, cluster: &Rc<Cluster>) -> Result<(), String> {

@@ -65,7 +65,9 @@ pub async fn own_quietly(owner: Actor) -> Outcome {
 
 async fn yields_in_time(owner: &Actor, partition: &Partition) -> Outcome {
     match timeout(LATE, owner.cues.wait("serving")).await {
-        Some(()) if partition.lease().is_valid() => Err("two workers may answer for one partition".into()),
+        Some(()) if partition.confirm_now().await.is_ok() => {
+            Err("two workers may answer for one partition".into())
+        }
         _ => Ok(()),
     }
 }

@@ -121,7 +121,7 @@ impl Console {
         let address = self.fleet.address(id)?.to_string();
         self.save_pool_addresses()?;
         with_pool(Tls::default(), members, Secrets::none(), async move |pool| {
-            tenure_pool::add_member(&pool, &address, tenure_partition::format_member).await?;
+            tenure_pool::add_member(&pool, &address, None, tenure_partition::format_member).await?;
             Ok(format!("{id} added on {address}"))
         })
     }
