@@ -11,6 +11,7 @@
 //! - `cycle` cleans segments and writes the next checkpoint.
 //! - `space` claims and frees segments, and sweeps up orphans.
 //! - `segments` reads and writes a segment's two copies.
+//! - `copies` checks and repairs those.
 //! - `authority` holds the seats, and changes owners.
 //!
 //! This crate does not order requests or cache values; `tenure-store` does. Its caller runs at most one
@@ -18,6 +19,7 @@
 
 mod authority;
 mod check;
+mod copies;
 mod cycle;
 mod error;
 mod expiry;
@@ -32,6 +34,9 @@ mod space;
 
 pub use authority::{Offer, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check, lacks_data};
+pub use copies::{
+    Progress, RepairError, Wholeness, declare_lost, drain, repair, replace_empty_disks, survey,
+};
 pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::Review;

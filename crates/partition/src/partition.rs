@@ -1,9 +1,10 @@
 //! What an owner holds in memory: for the worker as a whole, and for each partition.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_host::{Instant, now};
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
 use crate::authority::Authority;
@@ -14,6 +15,9 @@ use crate::log::Log;
 use crate::segments::Segments;
 use crate::space::Space;
 use crate::{Counters, Error, KeyHash, Limits};
+
+/// Repair takes at most one part in this many and one of a worker's time for cycles.
+const REST_PER_REPAIR: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
@@ -28,12 +32,27 @@ pub struct Site {
     pub(crate) segments: Rc<Segments>,
     pub(crate) space: Rc<Space>,
     pub(crate) leases: Leases,
+    repair_rests_until: Cell<Instant>,
 }
 
 impl Site {
     pub fn new(pool: Pool, leases: Leases) -> Rc<Site> {
         let segments = Rc::new(Segments::new(pool));
-        Rc::new(Site { space: Space::start(segments.clone()), segments, leases })
+        Rc::new(Site {
+            space: Space::start(segments.clone()),
+            segments,
+            leases,
+            repair_rests_until: Cell::default(),
+        })
+    }
+
+    pub(crate) fn may_repair(&self) -> bool {
+        self.segments.pool.is_repair_wanted() && now() >= self.repair_rests_until.get()
+    }
+
+    /// After a cycle of repair that `began` then. The busier the worker or the pool, the longer both take.
+    pub(crate) fn rest_from_repair(&self, began: Instant) {
+        self.repair_rests_until.set(now() + began.elapsed() * REST_PER_REPAIR);
     }
 
     pub fn hash(&self, key: &[u8]) -> KeyHash {

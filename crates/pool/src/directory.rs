@@ -49,12 +49,17 @@ impl Pool {
         Ok(())
     }
 
-    /// Asks the keepers for these members' entries. It never ends at once, so that it can be retried.
-    pub(crate) async fn look_up(&self, ids: &[MemberId]) {
-        self.look_up_on(&self.keepers(), ids).await;
+    /// Takes in every copy of the directory that is in reach.
+    pub async fn refresh_directory(&self) {
+        let members: Vec<_> =
+            self.0.members.borrow().values().filter(|member| !member.is_lost()).cloned().collect();
+        let read = async |member| self.read_directory(&self.side_link(member).await.ok()?).await.ok();
+        timeout(LOOK_UP_PATIENCE, join_all(members.iter().map(read))).await;
     }
 
-    async fn look_up_on(&self, keepers: &[Rc<Member>], ids: &[MemberId]) {
+    /// Asks the keepers for these members' entries. It never ends at once, so that it can be retried.
+    pub(crate) async fn look_up(&self, ids: &[MemberId]) {
+        let keepers = self.keepers();
         let words = self.layout().directory();
         let ask = async |keeper| {
             let link = self.side_link(keeper).await.ok()?;
@@ -73,24 +78,29 @@ impl Pool {
         (0..).map(MemberId).find(|&id| self.member(id).is_err()).expect("a pool has few members")
     }
 
-    /// The entries worth reading: of members that may have moved or finished joining, and the next one's.
+    /// The members that may have moved or finished joining. A keeper that was away may have missed the notice.
     fn unsettled_ids(&self) -> Vec<MemberId> {
         let members = self.0.members.borrow();
         let unsettled = members.values().filter(|member| {
             let has_failed = member.admitted.has_failed() || member.side.has_failed();
             !member.is_lost() && (member.entry.borrow().stage != Stage::Active || has_failed)
         });
-        unsettled.map(|member| member.id).chain([self.vacant_id()]).collect()
+        unsettled.map(|member| member.id).collect()
     }
 }
 
 pub(crate) async fn follow_directory(weak: WeakPool) {
-    for turn in 0usize.. {
-        sleep(FOLLOW_INTERVAL).await;
+    let mut notice = None;
+    for turn in tenure_host::random_below(1 << 16) as usize.. {
         let Some(pool) = weak.upgrade() else { return };
-        let (keepers, ids) = (pool.keepers(), pool.unsettled_ids());
-        // Every worker asks, so while all is well and only the next entry is of interest, one keeper will do.
-        let asked = if ids.len() == 1 { &keepers[turn % keepers.len()..][..1] } else { &keepers };
-        pool.look_up_on(asked, &ids).await;
+        let unsettled = pool.unsettled_ids();
+        let look_up = async {
+            if !unsettled.is_empty() {
+                pool.look_up(&unsettled).await;
+            }
+        };
+        join(pool.heed_notice(turn, &mut notice), look_up).await;
+        drop(pool);
+        sleep(FOLLOW_INTERVAL).await;
     }
 }

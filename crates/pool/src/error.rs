@@ -29,6 +29,10 @@ impl PoolError {
         matches!(self, PoolError::Refused { .. } | PoolError::Misconfigured(_))
     }
 
+    pub fn is_empty_disk(&self) -> bool {
+        matches!(self, PoolError::Refused { refusal: Refusal::Empty, .. })
+    }
+
     /// C13: true if the member has been declared lost, and so will never answer.
     pub fn is_final(&self) -> bool {
         matches!(self, PoolError::Refused { refusal: Refusal::Lost, .. })

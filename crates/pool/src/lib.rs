@@ -5,6 +5,7 @@
 //! [`Pool::swap`] settles a CAS of unknown outcome (S3).
 
 mod admission;
+mod departure;
 mod directory;
 mod disk;
 mod error;
@@ -16,6 +17,7 @@ mod line;
 mod loss;
 mod member;
 mod membership;
+mod notice;
 mod open;
 mod options;
 mod placement;
@@ -25,6 +27,7 @@ mod seat_table;
 mod swap;
 mod witness;
 
+pub use departure::{begin_leaving, declare_lost, finish_leaving, spread_directory};
 pub use error::{AdminError, PoolError, Refusal};
 pub use health::{Health, SECOND_CHOICE_AFTER};
 pub use init::init;

@@ -107,7 +107,7 @@ async fn object(pool: &Pool, disk: &Disk, id: MemberId, incarnation: u32) -> Res
 }
 
 /// A private handle on the pool that admits `disk` as `id`, and writes no notes.
-fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, PoolError> {
+pub(crate) fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, PoolError> {
     let private = Pool::new(*pool.layout(), &pool.0.secrets);
     for member in pool.0.members.borrow().values() {
         private.learn(member.id, member.entry.borrow().clone());

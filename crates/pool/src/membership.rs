@@ -1,12 +1,14 @@
 //! Adding a member to a running pool, and moving one. Each can be run again if it is interrupted.
 
 use std::fmt::Display;
+use std::rc::Rc;
 
 use futures_util::future::join_all;
 use tenure_verbs::{Link, LinkLost};
 
 use crate::disk::Disk;
 use crate::init::prepare;
+use crate::member::Member;
 use crate::options::check_member_size;
 use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{AdminError, Lane, MemberId, Pool};
@@ -102,16 +104,24 @@ pub(crate) async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), Admin
 /// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
 pub(crate) async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
     publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
+    publish_all(pool, id, entry).await;
+    Ok(())
+}
+
+/// Puts a new entry on every other member in reach, and tells running workers. Returns how many have it.
+pub(crate) async fn publish_all(pool: &Pool, id: MemberId, entry: Entry) -> usize {
     pool.learn(id, entry.clone());
-    let others: Vec<_> = pool.0.members.borrow().values().filter(|member| member.id != id).cloned().collect();
+    let is_other = |member: &&Rc<Member>| member.id != id && !member.is_lost();
+    let others: Vec<_> = pool.0.members.borrow().values().filter(is_other).cloned().collect();
     let tell = async |member| {
         let link = pool.side_link(member).await?;
         publish(pool, &link, id, &entry).await.map_err(|lost| member.unreachable(lost))
     };
-    for error in join_all(others.iter().map(tell)).await.into_iter().filter_map(Result::err) {
-        tracing::warn!("one copy of the directory was not updated: {error}");
-    }
-    Ok(())
+    let warn = |error: &_| tracing::warn!("one copy of the directory was not updated: {error}");
+    let told =
+        join_all(others.iter().map(tell)).await.into_iter().flat_map(|told| told.inspect_err(warn)).count();
+    pool.post_directory_change().await;
+    told
 }
 
 /// Makes one copy of an entry at least as late as `entry`.

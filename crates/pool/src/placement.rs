@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::records::{Departure, Entry};
+use crate::records::{Departure, Entry, Stage};
 use crate::{Layout, MemberId, Members};
 
 /// A departed member's run of seats is dealt out in this many pieces.
@@ -62,9 +62,14 @@ fn substitute(
     departure: Departure,
     piece: u32,
 ) -> Option<MemberId> {
-    let stayed = directory.range(..MemberId(departure.members));
-    let stayed = stayed.filter(|(_, entry)| entry.departure.is_none_or(|other| other > departure));
-    let mut candidates: Vec<_> = stayed.map(|(&id, _)| id).filter(|id| !others.contains(id)).collect();
+    let has_stayed = |entry: &Entry| entry.departure.is_none_or(|other| other > departure);
+    let eligible = directory.iter().filter(|(id, entry)| has_stayed(entry) && !others.contains(id));
+    let (mut candidates, later): (Vec<_>, Vec<_>) =
+        eligible.map(|(&id, _)| id).partition(|id| id.0 < departure.members);
+    if candidates.is_empty() {
+        // The seat was vacant until a member was added.
+        return later.first().copied().filter(|first| directory[first].stage != Stage::Joining);
+    }
     let least = candidates.iter().map(|&member| sharing(directory, others, member)).min()?;
     candidates.retain(|&member| sharing(directory, others, member) == least);
     Some(candidates[piece as usize % candidates.len()])
@@ -78,7 +83,6 @@ fn sharing(directory: &Directory, seats: &[MemberId], member: MemberId) -> usize
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::records::Stage;
 
     fn pool(domains: &[u32]) -> (Layout, Directory) {
         let entry = |&domain: &u32| Entry {

@@ -1,6 +1,6 @@
 //! One worker's handle on the pool.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::{Rc, Weak};
@@ -44,6 +44,7 @@ pub(crate) struct Shared {
     /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
     pub urgent_news: Rc<Signal>,
     pub found_lagging: Signal,
+    pub repair_wanted_until: Cell<Option<Instant>>,
 }
 
 /// What background tasks hold between rounds, so that they end with the last [`Pool`].
@@ -65,6 +66,7 @@ impl Pool {
             traffic: Rc::default(),
             urgent_news: Rc::default(),
             found_lagging: Signal::default(),
+            repair_wanted_until: Cell::default(),
         }))
     }
 

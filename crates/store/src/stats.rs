@@ -56,6 +56,10 @@ pub struct Stats {
     pub pool_free_share: f32,
     /// Condemned but not yet zeroed, estimated from samples (S9).
     pub stranded_bytes: u64,
+    /// Of segments that are known to lack their second copy.
+    pub single_copy_bytes: u64,
+    /// Partitions that the stopping of one more memory node might stop.
+    pub exposed_partitions: u64,
 }
 
 impl Counters {
@@ -97,6 +101,11 @@ impl<O: Operation> Store<O> {
             pool_full: shared.site.is_full(),
             pool_free_share,
             stranded_bytes,
+            single_copy_bytes: footprints.iter().map(|(partition, _)| partition.single_copy_bytes()).sum(),
+            exposed_partitions: footprints
+                .iter()
+                .filter(|(partition, _)| !partition.can_spare_a_node())
+                .count() as u64,
         }
     }
 }

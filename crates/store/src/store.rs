@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     /// Counts rounds of upkeep. It is the clock for jobs' patience, and stands still while the worker does.
     pub tick: Cell<u32>,
     pub running_cycles: Cell<usize>,
+    pub running_checks: Cell<usize>,
     pub cycle_ended: Signal,
     /// For running held jobs. Seats that come back release those of many partitions at once.
     pub resuming: Stint,
@@ -113,6 +114,7 @@ impl<O: Operation> Store<O> {
             changed: Signal::default(),
             tick: Cell::new(0),
             running_cycles: Cell::new(0),
+            running_checks: Cell::new(0),
             cycle_ended: Signal::default(),
             resuming: Stint::default(),
             copied_bytes: Cell::new(0),

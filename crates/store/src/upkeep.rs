@@ -14,6 +14,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 const MOST_CYCLES: usize = 4;
 /// Cycles compete with requests, so more than this run only if space is tight or a tail is [`OVERDUE`].
 const USUAL_CYCLES: usize = 1;
+const MOST_CHECKS: usize = 32;
 const OVERDUE: Urgency = Urgency(1.3);
 /// Weighing a partition's garbage takes a pass over its segment table, so each is weighed this rarely.
 const TICKS_BETWEEN_WEIGHINGS: u32 = 4;
@@ -62,16 +63,19 @@ impl<O: Operation> Store<O> {
         loop {
             // A cycle that ends too soon for a weighing must not put that off for a whole tick.
             let ended = timeout(pause, shared.cycle_ended.notified()).await.is_some();
-            pause = if ended { SOONEST_WEIGHING } else { TICK };
+            pause = if ended || shared.pool.is_repair_wanted() { SOONEST_WEIGHING } else { TICK };
             let tick = shared.tick.get();
             let is_new_tick = std::mem::replace(&mut weighed_tick, tick) != tick;
             if is_new_tick || due.is_empty() && weighed_at.elapsed() >= SOONEST_WEIGHING {
-                let everyone = !due.is_empty() || shared.site.is_tight();
+                let everyone = !due.is_empty() || shared.site.is_tight() || shared.pool.is_repair_wanted();
                 due.clear();
                 for tenancy in self.tenancies() {
                     let Some(partition) = tenancy.serving() else { continue };
                     let has_turn =
                         is_new_tick && (u32::from(tenancy.id) + tick).is_multiple_of(TICKS_BETWEEN_WEIGHINGS);
+                    if has_turn {
+                        tenancy.start_check();
+                    }
                     let weigh = everyone || has_turn || partition.tail_urgency().is_due();
                     let urgency = if weigh { partition.urgency() } else { Urgency(0.0) };
                     due.extend(urgency.is_due().then_some((urgency, tenancy)));
@@ -91,6 +95,26 @@ impl<O: Operation> Tenancy<O> {
         let is_overdue = || self.serving().is_some_and(|partition| partition.tail_urgency() >= OVERDUE);
         let running = self.shared.running_cycles.get();
         running < USUAL_CYCLES || running < MOST_CYCLES && (self.shared.site.is_tight() || is_overdue())
+    }
+
+    /// C13: a check of copies takes the partition's place for a cycle, but not the worker's: it writes nothing.
+    fn start_check(self: &Rc<Self>) {
+        let running = &self.shared.running_checks;
+        let may_start = !self.cycling.get() && !self.cycles_barred.get() && running.get() < MOST_CHECKS;
+        let Some(partition) = self.serving().filter(|partition| may_start && partition.is_check_due()) else {
+            return;
+        };
+        self.cycling.set(true);
+        running.update(|running| running + 1);
+        let (tenancy, partition) = (self.clone(), partition.clone());
+        spawn(async move {
+            if let Err(error) = partition.check_copies().await {
+                tracing::debug!(partition = tenancy.id, "a check of copies was put off: {error}");
+            }
+            tenancy.cycling.set(false);
+            tenancy.progressed.notify();
+            tenancy.shared.running_checks.update(|running| running - 1);
+        });
     }
 
     /// Does nothing unless a cycle is due and there is room for one.

@@ -219,6 +219,11 @@ impl Authority {
         self.confirmers.borrow().iter().filter(|lease| Authority::is_in_reach(lease)).count() >= self.majority
     }
 
+    /// Whether all three seats are trusted and in reach.
+    pub fn has_spare_seat(&self) -> bool {
+        self.confirmers.borrow().iter().filter(|lease| Authority::is_in_reach(lease)).count() > self.majority
+    }
+
     /// Appends stop at the first sign of an heir, and are not sent while no root could follow a cut.
     #[inline]
     pub fn may_send(&self) -> bool {

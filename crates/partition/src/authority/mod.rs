@@ -17,5 +17,5 @@ mod witnesses;
 pub use self::handover::{Offer, Offering};
 pub(crate) use self::held::Authority;
 pub use self::inspect::{SeatState, read_seats};
-pub(crate) use self::quorum::read_root;
+pub(crate) use self::quorum::{Sighting, greatest_root, read_root};
 pub(crate) use self::recovery::Recovery;

@@ -24,6 +24,7 @@ use tenure_host::{Instant, now};
 
 use self::allowance::Allowance;
 pub use self::urgency::Urgency;
+use crate::copies::Checks;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
 use crate::format::root::LogPosition;
@@ -39,6 +40,7 @@ pub(crate) struct Cleaner {
     /// the next victim, and cycles would copy a few records on one node after another for ever.
     survivors: Vec<Cursor>,
     pages: Option<Cursor>,
+    pub checks: Checks,
     /// Or when the partition arrived.
     ended_at: Instant,
     allowance: Allowance,
@@ -58,6 +60,7 @@ impl Default for Cleaner {
         Cleaner {
             survivors: Vec::new(),
             pages: None,
+            checks: Checks::default(),
             ended_at: now(),
             allowance: Allowance::default(),
             failure: None,
@@ -78,6 +81,10 @@ impl Cleaner {
     /// A segment with only unreadable records left looks like the best of victims, and would be cleaned for ever.
     fn has_nothing_to_copy(&self, holding: &Holding) -> bool {
         holding.live_bytes <= self.left_behind.get(&holding.segment).copied().unwrap_or(0)
+    }
+
+    pub fn was_left_behind(&self, segment: Segment) -> bool {
+        self.left_behind.contains_key(&segment)
     }
 
     /// Whether this cycle takes no victims. S10: survivors need room on their own node, but a checkpoint can
@@ -105,6 +112,10 @@ struct Snapshot {
 impl Partition {
     /// Runs one cycle. It must not be dropped before it ends.
     pub async fn cycle(&self) -> Result<(), Error> {
+        let (began, is_repair) = (now(), self.is_repair_due());
+        if is_repair && self.open_cursor().is_some_and(|open| self.needs_repair(open.segment)) {
+            self.authority.close_run();
+        }
         let outcome = async {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
@@ -113,6 +124,9 @@ impl Partition {
             self.publish_checkpoint(&snapshot, draft, survivors).await
         };
         let outcome = outcome.await;
+        if is_repair {
+            self.site.rest_from_repair(began);
+        }
         let mut cleaner = self.cleaner.borrow_mut();
         (cleaner.ended_at, cleaner.failure) = (now(), outcome.clone().err());
         outcome
@@ -145,7 +159,7 @@ impl Partition {
             inherited: index.inherited.clone(),
             checkpoint: index.checkpoint.clone(),
             chain: log.chain.clone(),
-            end: log.end,
+            end: if self.open_cursor().is_some() { log.end } else { log.end.without_copies() },
             records: log.records,
         }
     }

@@ -10,7 +10,7 @@ use super::spool::Spool;
 use crate::Partition;
 use crate::format::manifest::{Holding, Manifest, PageRef};
 use crate::format::page;
-use crate::format::place::{Location, Place, Segment, StoredLocation, UNIT};
+use crate::format::place::{Location, Place, StoredLocation, UNIT};
 use crate::format::record::{Head, Kind};
 use crate::segments::Cursor;
 
@@ -103,15 +103,15 @@ impl Packed {
         Manifest { keys, clock, table, pages }
     }
 
-    /// Writes the manifest into the room kept for it. Returns its first part and its segments.
-    pub fn fill_in(&mut self, manifest: &Manifest, runs: &[Cursor]) -> (Option<Location>, Vec<Segment>) {
-        let (mut bytes, mut next, mut segments) = (Bytes::from(manifest.encode()), None, Vec::new());
+    /// Writes the manifest into the room kept for it. Returns its first part, and all of them.
+    pub fn fill_in(&mut self, manifest: &Manifest, runs: &[Cursor]) -> (Option<Location>, Vec<Location>) {
+        let (mut bytes, mut next, mut parts) = (Bytes::from(manifest.encode()), None, Vec::new());
         for &(run, offset, length) in self.parts.iter().rev() {
             let record = manifest_part(next, &bytes.split_off(bytes.len() - length));
             self.spool.rewrite(run, offset, &record);
             next = Some(runs[run].segment.at(offset, record.len()));
-            segments.push(runs[run].segment);
+            parts.extend(next);
         }
-        (next, segments)
+        (next, parts)
     }
 }

@@ -18,7 +18,8 @@ use crate::space::Claimed;
 use crate::{Error, Partition};
 
 impl Snapshot {
-    /// S8: the segments of the old checkpoint and log that are not `needed`. The new replay point's always is.
+    /// S8: the segments of the old checkpoint and log that are not `needed`. That of the new replay point
+    /// is, unless its run has ended there.
     fn unneeded(&self, needed: FxHashSet<Segment>) -> Vec<Segment> {
         let replay_segment = Some(self.end.segment).filter(|_| !hooks::sabotaged("S8.replay"));
         let is_dead = |segment: &Segment| !needed.contains(segment) && Some(*segment) != replay_segment;
@@ -55,7 +56,7 @@ impl Partition {
         }
         draft.table.retain(is_live);
         let manifest = packed.manifest(draft.table, draft.keys, snapshot.chain.open_slot(), &page_runs);
-        let (first_part, manifest_segments) = packed.fill_in(&manifest, &page_runs);
+        let (first_part, manifest_parts) = packed.fill_in(&manifest, &page_runs);
 
         let mut pieces = Vec::new();
         let survivors_end = survivors.spool.finish(self.id, self.epoch(), &survivor_runs, &mut pieces);
@@ -76,7 +77,7 @@ impl Partition {
             self.authority.counted(rank).await?;
         }
 
-        let checkpoint = Checkpoint::new(self.id, manifest, manifest_segments, packed.page_bytes);
+        let checkpoint = Checkpoint::new(self.id, manifest, manifest_parts, packed.page_bytes);
         let dead = snapshot.unneeded(checkpoint.segments().collect());
         self.keep_open(survivors_end, pages_end, &dead);
         let moves =
@@ -194,7 +195,8 @@ impl Partition {
         } else {
             index.tail.without(&snapshot.tail)
         };
-        log.chain.forget_before(snapshot.chain.open_slot());
+        log.chain.start_at(snapshot.chain.open_slot(), snapshot.end.segment);
+        log.end.segment = log.chain.open().segment;
         log.records -= snapshot.records;
 
         // S6: a shortcut counts only for its own checkpoint, so each one follows its record or is dropped.

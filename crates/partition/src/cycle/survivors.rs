@@ -31,6 +31,12 @@ impl Partition {
         snapshot: &Snapshot,
         draft: &mut Draft,
     ) -> Result<Survivors, Error> {
+        let is_sound = |&open: &Cursor| {
+            !self.segments().has_restarted(open)
+                && self.segments().bad_copy(self.id, open.segment).is_none()
+                && !self.needs_repair(open.segment)
+        };
+        self.cleaner.borrow_mut().survivors.retain(is_sound);
         let clock = snapshot.chain.open_slot();
         // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
@@ -44,7 +50,6 @@ impl Partition {
         let source = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.members());
         let pair = source.and_then(|source| self.site.space.pair_for_survivors(self.id, &source));
         victims.slots.retain(|_| pair.is_some());
-        self.cleaner.borrow_mut().survivors.retain(|&open| !self.segments().has_restarted(open));
         let is_on_pair = |open: &Cursor| pair.as_ref().is_some_and(|pair| open.segment.is_on(pair));
         let open = self.cleaner.borrow().survivors.iter().copied().find(is_on_pair);
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);

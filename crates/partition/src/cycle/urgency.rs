@@ -54,7 +54,7 @@ impl Partition {
         if cleaner.failure.is_some() && rested < pause {
             return Urgency(0.0);
         }
-        if tail.is_due() || hooks::provoke("cycle: early") {
+        if tail.is_due() || self.is_repair_due() || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
         let (space, usual) = (&self.site.space, self.usual_members());

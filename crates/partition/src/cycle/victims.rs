@@ -90,12 +90,16 @@ impl Partition {
         let size = self.segments().geometry.segment_bytes;
         let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
         let mut bars = SmallVec::<[(Members, Option<(f32, bool)>); 3]>::new();
-        let mut worthy = Vec::new();
+        let (mut worthy, may_repair) = (Vec::new(), self.site.may_repair());
         for (holding, slot) in table.iter().zip(0u32..) {
             if cleaner.has_nothing_to_copy(holding)
                 || open_log == Some(holding.segment)
                 || cleaner.is_filling(holding.segment)
             {
+                continue;
+            }
+            if may_repair && self.needs_repair(holding.segment) {
+                worthy.push((BARGAIN, slot, false));
                 continue;
             }
             let known = bars.iter().position(|(pair, _)| holding.segment.is_on(pair)).unwrap_or_else(|| {

@@ -22,6 +22,8 @@ const KEY_LENGTH_BITS: u32 = 13;
 const DEADLINE_BYTES: usize = 8;
 const FRAGMENT_BYTES: usize = 16;
 
+pub const LONGEST_HEAD_BYTES: usize = HEADER_BYTES + DEADLINE_BYTES + FRAGMENT_BYTES + (1 << KEY_LENGTH_BITS);
+
 const VALUE_KIND_MASK: u8 = 0x0f;
 const HAS_DEADLINE: u8 = 0x10;
 const IS_FRAGMENT: u8 = 0x20;

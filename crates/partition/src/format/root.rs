@@ -58,6 +58,11 @@ pub struct LogPosition {
 }
 
 impl LogPosition {
+    /// For a replay point at the end of a closed run. Nothing is ever read there, so it keeps no copy of the segment.
+    pub fn without_copies(self) -> LogPosition {
+        LogPosition { segment: Segment::new(self.segment.generation, []), ..self }
+    }
+
     /// Of a log that has never had a run.
     pub const NOWHERE: LogPosition =
         LogPosition { run: 0, segment: Segment::NONE, offset: HEADER_BYTES as u32 };
@@ -83,6 +88,33 @@ pub struct CopyCheck {
     /// A hash of the boots in which those were checked. Zero if the check is unfinished.
     pub boots: u64,
     pub single_copy_bytes: u64,
+    pub lack: Lack,
+}
+
+impl CopyCheck {
+    pub fn has(self, member: MemberId) -> bool {
+        self.members[usize::from(member.0) / 8] >> (member.0 % 8) & 1 == 1
+    }
+}
+
+/// Where copies are missing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lack {
+    #[default]
+    None,
+    On(MemberId),
+    /// Or some segment never had a second.
+    Several,
+}
+
+impl Lack {
+    pub fn and(self, other: Lack) -> Lack {
+        match (self, other) {
+            (Lack::None, lack) | (lack, Lack::None) => lack,
+            _ if self == other => self,
+            _ => Lack::Several,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,6 +172,8 @@ pub(super) struct StoredRoot {
     checked_members: [u8; 32],
     checked_boots: U64,
     single_copy_bytes: U64,
+    /// Zero for none, one for several, or else two more than the member.
+    lack: U16,
 }
 
 impl From<Root> for StoredRoot {
@@ -163,6 +197,11 @@ impl From<Root> for StoredRoot {
             checked_members: check.members,
             checked_boots: check.boots.into(),
             single_copy_bytes: check.single_copy_bytes.into(),
+            lack: U16::new(match check.lack {
+                Lack::None => 0,
+                Lack::Several => 1,
+                Lack::On(member) => member.0 + 2,
+            }),
         }
     }
 }
@@ -193,6 +232,11 @@ impl From<&StoredRoot> for Root {
                 members: stored.checked_members,
                 boots: stored.checked_boots.get(),
                 single_copy_bytes: stored.single_copy_bytes.get(),
+                lack: match stored.lack.get() {
+                    0 => Lack::None,
+                    1 => Lack::Several,
+                    code => Lack::On(MemberId(code - 2)),
+                },
             },
         }
     }

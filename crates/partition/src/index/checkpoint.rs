@@ -26,8 +26,8 @@ pub(crate) type Pointers = SmallVec<[Pointer; 2]>;
 pub(crate) struct Checkpoint {
     partition: PartitionId,
     pub manifest: Manifest,
-    /// The segments that hold the manifest itself.
-    manifest_segments: Vec<Segment>,
+    /// Where the manifest itself is.
+    manifest_parts: Vec<Location>,
     /// Where each page would start if all were laid end to end, and where the last would end.
     starts: Vec<u32>,
     /// The first pages, so laid. Keys are spread evenly over pages, so any are as good as any others.
@@ -38,7 +38,7 @@ impl Checkpoint {
     pub fn new(
         partition: PartitionId,
         manifest: Manifest,
-        manifest_segments: Vec<Segment>,
+        manifest_parts: Vec<Location>,
         resident: Vec<u8>,
     ) -> Checkpoint {
         let ends = manifest.pages.iter().scan(0, |end, page| {
@@ -47,11 +47,11 @@ impl Checkpoint {
         });
         let starts: Vec<_> = [0].into_iter().chain(ends).collect();
         let resident = Resident::new(&resident, &starts);
-        Checkpoint { partition, manifest, manifest_segments, starts, resident: resident.into() }
+        Checkpoint { partition, manifest, manifest_parts, starts, resident: resident.into() }
     }
 
     pub async fn load(segments: &Segments, partition: PartitionId, root: &Root) -> Result<Checkpoint, Error> {
-        let (mut next, mut encoded, mut manifest_segments) = (root.manifest, Vec::new(), Vec::new());
+        let (mut next, mut encoded, mut manifest_parts) = (root.manifest, Vec::new(), Vec::new());
         let mut segment_bytes = 0;
         while let Some(location) = next {
             let bytes = segments.read(partition, location, Lane::Bulk).await?;
@@ -60,7 +60,7 @@ impl Checkpoint {
                 .ok_or_else(|| Error::damaged_at(partition, location, "its manifest"))?;
             segment_bytes = width;
             encoded.extend_from_slice(part);
-            manifest_segments.push(location.segment);
+            manifest_parts.push(location);
             next = link.get();
         }
         let manifest = if root.manifest.is_some() {
@@ -69,7 +69,7 @@ impl Checkpoint {
             Some(Manifest::default())
         };
         let manifest = manifest.ok_or_else(|| Error::damaged(partition, "its manifest is malformed"))?;
-        Ok(Checkpoint::new(partition, manifest, manifest_segments, Vec::new()))
+        Ok(Checkpoint::new(partition, manifest, manifest_parts, Vec::new()))
     }
 
     pub async fn without_unreadable_pages(mut self, segments: &Segments) -> Result<Checkpoint, Error> {
@@ -78,7 +78,7 @@ impl Checkpoint {
             readable.extend(if_readable(self.page_run(segments, number..number + 1).await)?.map(|_| page));
         }
         self.manifest.pages = readable;
-        Ok(Checkpoint::new(self.partition, self.manifest, self.manifest_segments, Vec::new()))
+        Ok(Checkpoint::new(self.partition, self.manifest, self.manifest_parts, Vec::new()))
     }
 
     /// Every segment that this checkpoint needs, apart from the log. One may come twice.
@@ -87,7 +87,16 @@ impl Checkpoint {
             .table
             .iter()
             .map(|holding| holding.segment)
-            .chain(self.manifest_segments.iter().copied())
+            .chain(self.manifest_parts.iter().map(|part| part.segment))
+    }
+
+    /// Its pages, and the parts of its manifest.
+    pub fn own_records(&self) -> impl Iterator<Item = Location> {
+        self.manifest
+            .pages
+            .iter()
+            .map(|&page| self.page_location(page))
+            .chain(self.manifest_parts.iter().copied())
     }
 
     /// S5: a packed pointer takes its generation from its own checkpoint's table.

@@ -193,7 +193,9 @@ impl Partition {
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
         let writing = self.segments().write(self.id, &encoded.pieces, links);
-        if !hooks::sabotaged("C7.early") && writing.await != Written::Saved {
+        let is_saved = hooks::sabotaged("C7.early") || writing.await == Written::Saved;
+        // C13: a copy that has restarted since it answered may have been checked already.
+        if !is_saved || self.segments().has_restarted(encoded.end) {
             hooks::probe("log: a new run was cut off before any root named it");
             return Ok(false);
         }
@@ -207,8 +209,19 @@ impl Partition {
         Ok(true)
     }
 
-    fn open_cursor(&self) -> Option<Cursor> {
+    pub(crate) fn open_cursor(&self) -> Option<Cursor> {
         self.log.borrow().cursor.filter(|_| self.authority.has_open_run())
+    }
+
+    /// For a check of copies, which must see all that was written before a restart. Fails while an append is under
+    /// way that may yet add to that.
+    pub(crate) fn leave_earlier_boots(&self) -> Result<(), Error> {
+        if self.open_cursor().is_some_and(|cursor| self.segments().has_restarted(cursor)) {
+            self.authority.close_run();
+        }
+        let is_published =
+            self.authority.opening().previous_end.without_copies() == self.log.borrow().end.without_copies();
+        if is_published { Ok(()) } else { Err(Error::TimedOut("a new run to be named")) }
     }
 
     /// C7: never because all are slow, so only if some pair is fitter.

@@ -97,6 +97,7 @@ impl Partition {
         let mut segments = encoded.pieces.iter().map(|piece| piece.at.segment);
         let first = segments.next().expect("a batch has a piece");
         if encoded.opens_run {
+            log.chain.open().run_end = Some(log.end.offset);
             log.enter(first);
             log.end.run = first.generation;
         }

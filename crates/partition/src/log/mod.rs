@@ -39,6 +39,8 @@ pub(crate) struct LogSegment {
     pub segment: Segment,
     /// When it should next be searched for expired keys.
     pub review_at_ms: u64,
+    /// Where its run was ended, if a later run follows it.
+    pub run_end: Option<u32>,
 }
 
 /// The segments from the replay point on. They are the segment table of the tail's pointers: a segment's
@@ -57,7 +59,7 @@ impl Chain {
     }
 
     pub fn push(&mut self, segment: Segment) {
-        self.links.push_back(LogSegment { segment, review_at_ms: u64::MAX });
+        self.links.push_back(LogSegment { segment, review_at_ms: u64::MAX, run_end: None });
     }
 
     pub fn open(&mut self) -> &mut LogSegment {
@@ -76,9 +78,13 @@ impl Chain {
         self.links.iter().map(|link| link.segment)
     }
 
-    pub fn forget_before(&mut self, slot: u32) {
+    /// For a checkpoint whose replay point is in the segment of `slot`, which it names as `segment`.
+    pub fn start_at(&mut self, slot: u32, segment: Segment) {
         self.links.drain(..(slot - self.first_slot) as usize);
         self.first_slot = slot;
+        if segment.copies().is_empty() {
+            (self.links[0].segment, self.links[0].review_at_ms) = (segment, u64::MAX);
+        }
     }
 }
 

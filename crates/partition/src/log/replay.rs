@@ -104,6 +104,7 @@ impl Replay {
     }
 
     pub fn enter_run(&mut self, start: Segment) {
+        self.chain.open().run_end = Some(self.position.offset);
         self.chain.push(start);
         self.position = LogPosition { run: start.generation, segment: start, offset: FIRST_BATCH_AT as u32 };
         self.boundaries = vec![self.boundary()];
@@ -112,8 +113,9 @@ impl Replay {
     /// C8: a run that has been ended is read exactly to that end, whatever a marker or a footer says. A copy that
     /// stops short is a failed read, and never the end of the log (S5).
     async fn read_until(&mut self, segments: &Segments, end: LogPosition) -> Result<(), Error> {
-        while self.position != end {
-            let limit = (self.position.segment == end.segment).then_some(end.offset as usize);
+        while self.position.without_copies() != end.without_copies() {
+            let limit =
+                (self.position.segment.generation == end.segment.generation).then_some(end.offset as usize);
             let attempt = async |copy| {
                 let stretch = self.read_stretch(segments, copy, limit, true).await?;
                 let is_whole = match stretch.ending {

@@ -53,6 +53,10 @@ impl Segments {
         self.bad_copies.borrow_mut().entry(partition).or_default().insert(segment, member);
     }
 
+    pub fn has_bad_copies(&self, partition: PartitionId) -> bool {
+        self.bad_copies.borrow().get(&partition).is_some_and(|bad| !bad.is_empty())
+    }
+
     #[inline]
     pub fn bad_copy(&self, partition: PartitionId, segment: Segment) -> Option<MemberId> {
         self.bad_copies.borrow().get(&partition)?.get(&segment).copied()

@@ -9,6 +9,7 @@ mod init;
 mod memory;
 mod move_memory;
 mod patience;
+mod repair;
 mod status;
 mod top;
 
@@ -36,6 +37,8 @@ pub enum Subcommand {
     AddMemory(add_memory::Args),
     /// Tell a running cluster that a memory node has a new address
     MoveMemory(move_memory::Args),
+    /// Give a second copy to all that lacks one; declare a memory node lost, or drain one
+    Repair(repair::Args),
     /// Go on with a refused memory node's old or empty disk, giving up the writes that it lacks
     AcceptLoss(accept_loss::Args),
     /// Measure a cluster under load, and check every answer
@@ -60,6 +63,7 @@ impl Subcommand {
             Subcommand::Check(args) => check::run(args)?,
             Subcommand::AddMemory(args) => add_memory::run(args)?,
             Subcommand::MoveMemory(args) => move_memory::run(args)?,
+            Subcommand::Repair(args) => repair::run(args)?,
             Subcommand::AcceptLoss(args) => accept_loss::run(args)?,
             Subcommand::Bench(args) => return tenure_bench::run(*args),
             Subcommand::Backup(args) => tenure_transfer::backup::run(args)?,

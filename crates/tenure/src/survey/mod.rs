@@ -8,10 +8,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
+use tenure_partition::Wholeness;
 use tenure_pool::{Lane, MemberId, Pool};
 use tenure_tls::Trust;
 
@@ -31,8 +32,13 @@ pub struct Args {
 
 #[derive(Serialize)]
 pub struct Survey {
-    /// Every partition has a live owner, and every memory node is in service.
+    /// Every partition has a live owner, trusted seats and checked copies, and every memory node is in service.
     ok: bool,
+    copies: u32,
+    /// Known to have no second copy.
+    single_copy_bytes: u64,
+    /// Any one memory node can be stopped now, and every key will still be served.
+    safe_to_stop_a_memory_node: bool,
     format_version: u32,
     partitions: Partitions,
     memory_nodes: Vec<MemoryNode>,
@@ -48,6 +54,8 @@ struct Partitions {
     total: u32,
     served: u32,
     moving: u32,
+    short_of_seats: u32,
+    unchecked: u32,
 }
 
 #[derive(Serialize)]
@@ -102,11 +110,25 @@ impl Surveyor {
     /// Hit rates cover the time since the last survey, or at first each node's whole life.
     pub async fn survey(&mut self) -> Survey {
         let pool = &self.pool;
-        let memory_nodes = join_all(pool.members().into_iter().map(|member| memory_node(pool, member))).await;
+        let describe = |member| memory_node(pool, member);
+        let (memory_nodes, wholeness) =
+            join(join_all(pool.members().into_iter().map(describe)), tenure_partition::survey(pool)).await;
+        let (copies, &Wholeness { short_of_seats, unchecked, .. }) = (pool.layout().copies, &wholeness);
+        let used_bytes = memory_nodes.iter().filter_map(|node| node.used_bytes).sum();
+        let is_all_up = memory_nodes.iter().all(|node| node.error.is_none());
         let mut survey = Survey {
             ok: false,
+            copies,
+            single_copy_bytes: if copies == 1 { used_bytes } else { wholeness.single_copy_bytes },
+            safe_to_stop_a_memory_node: copies > 1 && is_all_up && wholeness.is_whole(),
             format_version: pool.layout().format_version(),
-            partitions: Partitions { total: pool.layout().partitions, served: 0, moving: 0 },
+            partitions: Partitions {
+                total: pool.layout().partitions,
+                served: 0,
+                moving: 0,
+                short_of_seats,
+                unchecked,
+            },
             memory_nodes,
             compute_nodes: Vec::new(),
             hot_slots: Vec::new(),
@@ -128,10 +150,12 @@ impl Survey {
         for partition in 0..view.partitions() as u16 {
             let Some(route) = view.route(partition) else { continue };
             *owned.entry(route.owner.identity.node).or_insert(0) += 1;
-            let home_is_up = |node: &MemoryNode| node.id == pool.home(partition).0 && node.error.is_none();
+            let is_up = |seat: &&MemberId| {
+                self.memory_nodes.iter().any(|node| node.id == seat.0 && node.error.is_none())
+            };
             let served = !route.failed
                 && board.beats(route.owner.seat.cell)
-                && self.memory_nodes.iter().any(home_is_up);
+                && pool.seats(partition).iter().filter(is_up).count() >= pool.majority();
             self.partitions.served += u32::from(served);
             self.partitions.moving += u32::from(route.target.is_some());
         }
@@ -140,6 +164,7 @@ impl Survey {
         self.compute_nodes.sort_by(|left, right| left.address.cmp(&right.address));
         self.hot_slots = board.hot_slots(pool);
         self.ok = self.partitions.served == self.partitions.total
+            && self.partitions.short_of_seats + self.partitions.unchecked == 0
             && self.memory_nodes.iter().all(|node| node.error.is_none());
     }
 }
@@ -153,9 +178,11 @@ async fn memory_node(pool: &Pool, member: MemberId) -> MemoryNode {
     MemoryNode {
         id: member.0,
         address: pool.address(member).unwrap_or_default().to_string(),
-        state: error.as_ref().map_or("up", |error| if error.is_permanent() { "refused" } else { "down" }),
+        state: error.as_ref().map_or(if pool.is_active(member) { "up" } else { "draining" }, |error| {
+            if error.is_permanent() { "refused" } else { "down" }
+        }),
         error: error.map(|error| error.to_string()),
-        partitions: pool.homed_on(member).len(),
+        partitions: pool.seated_on(member).len(),
         capacity_bytes: u64::from(pool.segment_count(member)) * segment_bytes,
         used_bytes: used_segments.map(|segments| u64::from(segments) * segment_bytes),
     }

@@ -18,7 +18,7 @@ impl Survey {
 
 impl Display for Survey {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Partitions { total, served, moving } = self.partitions;
+        let Partitions { total, served, moving, short_of_seats, unchecked } = self.partitions;
         writeln!(
             formatter,
             "Cluster {}: {served} of {total} partitions served, {moving} moving; {} compute nodes; {} requests/s",
@@ -26,11 +26,21 @@ impl Display for Survey {
             self.compute_nodes.iter().filter(|node| node.is_beating()).count(),
             self.compute_nodes.iter().map(|node| node.requests_per_second).sum::<u64>(),
         )?;
+        match (self.copies, self.safe_to_stop_a_memory_node) {
+            (1, _) => writeln!(formatter, "One copy: a memory node that stops takes its keys with it")?,
+            (_, true) => writeln!(formatter, "Two copies: any one memory node can be stopped")?,
+            (_, false) => writeln!(
+                formatter,
+                "Two copies: NO memory node can be spared; {} has one copy, {short_of_seats} partitions are short of a seat, \
+                 and {unchecked} are unchecked",
+                ByteSize(self.single_copy_bytes)
+            )?,
+        }
         let errors = self.memory_nodes.iter().filter_map(|node| node.error.as_ref());
         errors.chain(&self.board_error).try_for_each(|error| writeln!(formatter, "! {error}"))?;
         // The list that can be long comes last, where a short terminal cuts it.
         [
-            table("MEMORY\tADDRESS\tSTATE\tHOME OF\tCAPACITY\tFILL", self.memory_nodes.iter().map(memory_row)),
+            table("MEMORY\tADDRESS\tSTATE\tSEATS\tCAPACITY\tFILL", self.memory_nodes.iter().map(memory_row)),
             table("HOT SLOT\tREQUESTS/S\tOWNER\tRELAYS", self.hot_slots.iter().map(slot_row)),
             table("SLOT\tREADS/S\tWRITES/S\tHOT KEY", self.hot_keys.iter().map(key_row)),
             table(

@@ -1,0 +1,87 @@
+//! C13: knowing which segments lack their second copy, and giving them one.
+//!
+//! The owner `check`s its copies on each memory node that has restarted, and records the outcome in its root, where a
+//! `survey` finds it. While an operator's `repair` runs, the segments that lack a copy are the cleaner's victims.
+
+mod check;
+mod repair;
+mod survey;
+
+use std::collections::BTreeSet;
+
+use tenure_pool::{MemberId, Pool};
+
+pub(crate) use self::check::Checks;
+pub use self::repair::{Progress, RepairError, declare_lost, drain, repair, replace_empty_disks};
+pub use self::survey::{Wholeness, survey};
+use crate::Partition;
+use crate::format::place::Segment;
+use crate::format::root::Lack;
+
+/// Whether what the member held is known to be gone, or to be out of reach until an operator acts.
+fn is_gone(pool: &Pool, member: MemberId) -> bool {
+    pool.is_lost(member) || pool.failure(member).is_some_and(|failure| failure.is_permanent())
+}
+
+/// Stands for the boots in which members were checked, and for those that are gone. Never zero.
+fn hash_of_boots(boots: impl Iterator<Item = (MemberId, Option<u128>)>) -> u64 {
+    let encode =
+        |(member, boot): (MemberId, Option<u128>)| (boot.unwrap_or(0) ^ u128::from(member.0)).to_le_bytes();
+    xxhash_rust::xxh3::xxh3_64(&boots.flat_map(encode).collect::<Vec<u8>>()).max(1)
+}
+
+impl Partition {
+    /// Each once.
+    fn segments_in_use(&self) -> BTreeSet<Segment> {
+        let (index, log) = (self.index.borrow(), self.log.borrow());
+        index
+            .checkpoint
+            .segments()
+            .chain(log.chain.segments())
+            .filter(|segment| !segment.copies().is_empty())
+            .collect()
+    }
+
+    fn lack_of(&self, segment: Segment) -> Lack {
+        let (segments, pool) = (self.segments(), &self.segments().pool);
+        if segment.copies().len() < pool.layout().copies as usize {
+            return Lack::Several;
+        }
+        let gone = segment.members().into_iter().filter(|&member| is_gone(pool, member));
+        gone.chain(segments.bad_copy(self.id, segment)).map(Lack::On).fold(Lack::None, Lack::and)
+    }
+
+    /// Whether repair should move the segment's records now. A disk that is only refused may yet be brought back.
+    pub(crate) fn needs_repair(&self, segment: Segment) -> bool {
+        let (segments, pool) = (self.segments(), &self.segments().pool);
+        pool.is_repair_wanted()
+            && !segment.copies().is_empty()
+            && (segment.copies().len() < pool.layout().copies as usize
+                || segments.bad_copy(self.id, segment).is_some()
+                || segment.copies().iter().any(|copy| !pool.is_active(copy.member)))
+    }
+
+    /// Whether a cycle would give some segment its second copy.
+    pub(crate) fn is_repair_due(&self) -> bool {
+        self.segments().pool.is_repair_wanted()
+            && self.site.may_repair()
+            && self
+                .segments_in_use()
+                .into_iter()
+                .any(|segment| self.needs_repair(segment) && !self.cleaner.borrow().was_left_behind(segment))
+    }
+
+    /// As its root has it.
+    pub fn single_copy_bytes(&self) -> u64 {
+        self.authority.root().check.single_copy_bytes
+    }
+
+    /// Whether any one memory node could be stopped now without stopping this partition.
+    pub fn can_spare_a_node(&self) -> bool {
+        let pool = &self.segments().pool;
+        let check = self.authority.root().check;
+        self.authority.has_spare_seat()
+            && check.single_copy_bytes == 0
+            && check.is_current(|member| pool.boot(member), pool)
+    }
+}

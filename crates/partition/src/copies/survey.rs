@@ -1,0 +1,97 @@
+//! How whole a pool is, as its seats tell. Looking changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::{join_all, try_join_all};
+use serde::Serialize;
+use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+
+use crate::authority::{Sighting, greatest_root};
+use crate::format::root::{Lack, Root, SeatName};
+
+const SEATS_AT_ONCE: usize = 1024;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Wholeness {
+    /// Of the segments that owners know to lack a copy. Zero in a pool of one copy, where all do.
+    pub single_copy_bytes: u64,
+    /// Partitions that have a seat which is out of reach or not trusted.
+    pub short_of_seats: u32,
+    /// Partitions whose copies have not been checked since one of their memory nodes restarted.
+    pub unchecked: u32,
+    /// Partitions with a seat that has yet to move to where the directory wants it.
+    #[serde(skip)]
+    pub misplaced: u32,
+    /// Those that hold a seat or a copy.
+    #[serde(skip)]
+    pub members_in_use: BTreeSet<MemberId>,
+    /// For each member, a partition there that has a loss elsewhere which has not been repaired.
+    #[serde(skip)]
+    pub other_losses: BTreeMap<MemberId, PartitionId>,
+}
+
+impl Wholeness {
+    /// Whether any one memory node of a two-copy pool could be stopped or lost now.
+    pub fn is_whole(&self) -> bool {
+        self.single_copy_bytes == 0 && self.short_of_seats == 0 && self.unchecked == 0
+    }
+
+    fn add(&mut self, pool: &Pool, id: PartitionId, seats: &[Sighting], boots: &BTreeMap<MemberId, u128>) {
+        let Some(root) = greatest_root(seats) else {
+            self.short_of_seats += 1;
+            return;
+        };
+        let is_trusted = |name| seats.iter().any(|seat| seat.name == name && seat.is_trusted());
+        let is_placed =
+            |&member: &MemberId| pool.is_lost(member) || root.seats.contains(SeatName::present(pool, member));
+        self.short_of_seats += u32::from(!root.seats.iter().all(is_trusted));
+        self.misplaced += u32::from(!pool.seats(id).iter().all(is_placed));
+        if pool.layout().copies == 1 {
+            return;
+        }
+        self.single_copy_bytes += root.check.single_copy_bytes;
+        self.unchecked += u32::from(!root.check.is_current(|member| boots.get(&member).copied(), pool));
+        for member in root.seats.members().into_iter().chain(root.check.members()) {
+            self.members_in_use.insert(member);
+            if has_loss_apart_from(pool, &root, member) {
+                self.other_losses.entry(member).or_insert(id);
+            }
+        }
+    }
+}
+
+fn has_loss_apart_from(pool: &Pool, root: &Root, member: MemberId) -> bool {
+    // A root that was migrated, and has had no owner since.
+    let was_never_checked =
+        root.check.boots == 0 && root.check.members().next().is_none() && root.rank.epoch > 0;
+    was_never_checked && root.manifest.is_some()
+        || ![Lack::None, Lack::On(member)].contains(&root.check.lack)
+        || root.seats.iter().any(|name| name.member != member && name.is_lost(pool))
+        || root.check.members().any(|other| other != member && pool.is_lost(other))
+}
+
+pub async fn survey(pool: &Pool) -> Wholeness {
+    let partitions = Vec::from_iter(0..pool.layout().partitions as PartitionId);
+    let read_member = async |member| {
+        let link = pool.link(member, Lane::Bulk).await.ok()?;
+        // One that is leaving still has seats that the directory no longer gives it.
+        let seated = if pool.is_active(member) { pool.seated_on(member) } else { partitions.clone() };
+        let mut seats = Vec::with_capacity(seated.len());
+        for ids in seated.chunks(SEATS_AT_ONCE) {
+            let read =
+                try_join_all(ids.iter().map(|&id| Sighting::read(pool, id, member, &link))).await.ok()?;
+            seats.extend(ids.iter().copied().zip(read));
+        }
+        Some((member, link.greeting().boot, seats))
+    };
+    let (mut boots, mut seats) = (BTreeMap::new(), vec![Vec::new(); partitions.len()]);
+    for (member, boot, found) in
+        join_all(pool.members().into_iter().map(read_member)).await.into_iter().flatten()
+    {
+        boots.insert(member, boot);
+        found.into_iter().for_each(|(id, sighting)| seats[usize::from(id)].push(sighting));
+    }
+    let mut wholeness = Wholeness::default();
+    partitions.iter().zip(&seats).for_each(|(&id, seats)| wholeness.add(pool, id, seats, &boots));
+    wholeness
+}

@@ -1,0 +1,82 @@
+//! The word by which operators' commands speak to running workers. Each keeper has one, and it is only advice.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join, join_all};
+use tenure_host::{now, sleep, timeout};
+use zerocopy::little_endian::{U64, U128};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::{MemberId, Pool};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+/// Workers go on repairing for this long after they have seen a request. They look twice a second.
+const REQUEST_LIFE: Duration = Duration::from_millis(1200);
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Each field is set to a random number whenever what it stands for happens.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Notice {
+    stamp: U128,
+    directory_change: U64,
+    repair_request: U64,
+}
+
+const NOTICE_BYTES: u32 = size_of::<Notice>() as u32;
+
+impl Pool {
+    /// Whether an operator's `repair` is running.
+    #[inline]
+    pub fn is_repair_wanted(&self) -> bool {
+        self.0.repair_wanted_until.get().is_some_and(|until| now() < until)
+    }
+
+    /// To be called again and again, for as long as owners are to go on.
+    pub async fn ask_for_repair(&self) {
+        join(self.post(|notice, number| notice.repair_request = number), sleep(REQUEST_INTERVAL)).await;
+    }
+
+    pub(crate) async fn post_directory_change(&self) {
+        self.post(|notice, number| notice.directory_change = number).await;
+    }
+
+    async fn post(&self, change: impl Fn(&mut Notice, U64)) {
+        let address = self.layout().notice_address();
+        let post_on = async |keeper| loop {
+            let link = self.side_link(keeper).await.ok()?;
+            let old = link.read(address, NOTICE_BYTES).await.ok()?;
+            let mut new =
+                Notice { stamp: tenure_host::random().into(), ..Notice::read_from_bytes(&old).ok()? };
+            change(&mut new, (tenure_host::random() as u64).into());
+            if link.cas(address, NOTICE_BYTES, &old, Bytes::copy_from_slice(new.as_bytes())).await.ok()? {
+                return Some(());
+            }
+        };
+        timeout(PATIENCE, join_all(self.keepers().iter().map(post_on))).await;
+    }
+
+    /// Reads the notice on one keeper, and acts on what has changed since it `last` read that one. Goes on to the next
+    /// keeper if that does not answer.
+    pub(crate) async fn heed_notice(&self, turn: usize, last: &mut Option<(MemberId, Notice)>) {
+        let keepers = self.keepers();
+        let known = keepers.iter().find(|keeper| last.is_some_and(|(id, _)| id == keeper.id));
+        let keeper = known.unwrap_or(&keepers[turn % keepers.len()]);
+        let before = last.take().filter(|_| known.is_some()).map(|(_, notice)| notice);
+        let heed = async {
+            let link = self.side_link(keeper).await.ok()?;
+            let notice =
+                Notice::read_from_bytes(&link.read(self.layout().notice_address(), NOTICE_BYTES).await.ok()?)
+                    .ok()?;
+            if before.is_none_or(|before| before.directory_change != notice.directory_change) {
+                self.read_directory(&link).await.ok()?;
+            }
+            if before.is_some_and(|before| before.repair_request != notice.repair_request) {
+                self.0.repair_wanted_until.set(Some(now() + REQUEST_LIFE));
+            }
+            Some((keeper.id, notice))
+        };
+        *last = timeout(PATIENCE, heed).await.flatten();
+    }
+}

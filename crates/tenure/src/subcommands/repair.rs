@@ -1,0 +1,104 @@
+//! `tenure repair`.
+
+use std::cell::Cell;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use tenure_host::{Instant, now, sleep};
+use tenure_partition::{Wholeness, declare_lost, drain, repair, replace_empty_disks, survey};
+use tenure_pool::{Lane, MemberId, Pool};
+
+use crate::flags::{self, PoolArgs};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolArgs,
+    /// First declare this memory node lost, for good: its number or address. An empty disk there takes its place.
+    /// One that is in service is drained
+    #[arg(long, value_name = "MEMBER", conflicts_with = "drain")]
+    lost: Option<String>,
+    /// Where an empty replacement for the lost node is served [default: where that was]
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address, requires = "lost")]
+    address: Option<String>,
+    /// Move everything off this memory node, and remove it from the pool: its number or address
+    #[arg(long, value_name = "MEMBER")]
+    drain: Option<String>,
+    /// Keep running, and restore copies whenever some are missing. It declares nothing lost by itself
+    #[arg(long)]
+    watch: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.pool.with_pool(async move |pool| {
+        if let Some(name) = args.lost.as_ref().or(args.drain.as_ref()) {
+            let member = find_member(&pool, name)?;
+            if args.drain.is_some()
+                || args.address.is_none() && pool.link(member, Lane::Request).await.is_ok()
+            {
+                drain(&pool, member).await?;
+                say(format_args!("Memory node {member} is being drained."))?;
+            } else if declare_lost(&pool, member, args.address.as_deref()).await? {
+                say(format_args!("Memory node {member} has a new disk."))?;
+            } else {
+                say(format_args!("Memory node {member} is lost. Its share goes to the others."))?;
+            }
+        }
+        if args.watch {
+            return watch(&pool).await;
+        }
+        for member in replace_empty_disks(&pool).await? {
+            say(format_args!("Memory node {member} has a new disk."))?;
+        }
+        repair_once(&pool).await
+    })
+}
+
+async fn watch(pool: &Pool) -> Result<()> {
+    repair_once(pool).await.unwrap_or_else(|error| tracing::warn!("{error}"));
+    loop {
+        sleep(REPORT_INTERVAL).await;
+        if survey(pool).await.single_copy_bytes > 0 {
+            repair_once(pool).await.unwrap_or_else(|error| tracing::warn!("{error}"));
+        }
+    }
+}
+
+async fn repair_once(pool: &Pool) -> Result<()> {
+    let (began, reported_at) = (now(), Cell::new(None::<Instant>));
+    let report = |left: &Wholeness| {
+        if !left.is_whole() && reported_at.get().is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
+            reported_at.set(Some(now()));
+            let Wholeness { single_copy_bytes, short_of_seats, unchecked, .. } = *left;
+            _ = say(format_args!(
+                "{} has one copy; {unchecked} partitions are unchecked, and {short_of_seats} are short of a seat",
+                ByteSize(single_copy_bytes)
+            ));
+        }
+    };
+    let wholeness = repair(pool, &report).await?;
+    say(format_args!("Everything has two copies, after {:.1} s.", began.elapsed().as_secs_f32()))?;
+    if wholeness.short_of_seats > 0 {
+        say(format_args!(
+            "Two memory nodes remain, and neither can be spared. Add one with `tenure add-memory`."
+        ))?;
+    }
+    Ok(())
+}
+
+fn find_member(pool: &Pool, name: &str) -> Result<MemberId> {
+    let by_number = name.parse().ok().map(MemberId).filter(|&member| pool.address(member).is_some());
+    let by_address =
+        || pool.members().into_iter().find(|&member| pool.address(member).is_some_and(|at| *at == *name));
+    by_number
+        .or_else(by_address)
+        .with_context(|| format!("the pool has no memory node {name:?}; see `tenure status`"))
+}
+
+fn say(line: std::fmt::Arguments<'_>) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
