@@ -25,8 +25,12 @@ pub struct Entry<'a> {
 /// The keys of one call, numbered as [`Call::key`](crate::Call::key) numbers them. A key may appear under
 /// several numbers, and `get` sees every earlier change to it.
 pub trait Keyspace {
-    /// Unix time, the same throughout one execution.
+    /// The Unix time from which lifetimes count, the same throughout one execution. Asking may slow a write.
     fn now_ms(&self) -> u64;
+    /// Where clocks leave the time in doubt, a deadline before `now_ms` may not count as passed yet.
+    fn has_passed(&self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.now_ms()
+    }
     /// `None` if the key is absent or has expired. Never called under [`Access::Overwrite`](crate::Access).
     fn get(&self, key: usize) -> Option<Entry<'_>>;
     /// The deadline is in the future, and the value within `max_value_bytes`. The value may be a slice of the

@@ -73,7 +73,7 @@ pub async fn read_node(worker: &Worker) -> Option<Vec<Reading>> {
 #[rustfmt::skip]
 fn read(worker: &Worker) -> Vec<Reading> {
     use Kind::{Counter, Gauge, Level};
-    let (counters, traffic) = (&worker.counters, worker.pool.traffic());
+    let (counters, traffic, clock) = (&worker.counters, worker.pool.traffic(), worker.store.clock());
     let (store, control, view) = (worker.store.stats(), worker.control.stats(), worker.placement.view());
     let unreachable = worker.pool.members().into_iter().filter(|&member| worker.pool.failure(member).is_some()).count();
     let partitions = 0..view.partitions() as u16;
@@ -121,6 +121,9 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Cluster", Counter, "moves_out", control.moves_out, "Partitions handed over"),
         ("Cluster", Level, "is_planner", control.is_planner.into(), "Whether this node is the planner"),
         ("Cluster", Level, "plan_version", view.version(), "The newest plan that this node has"),
+        ("Cluster", Level, "clock_error_ms", clock.own_error_ms(), "How far this node's wall clock is from the cluster's time"),
+        ("Cluster", Level, "clock_machines", clock.machines() as u64, "Machines whose clocks this node compares, its own included; three outvote a wrong one"),
+        ("Cluster", Level, "clocks_wrong", clock.far_clocks() as u64, "Compared clocks that are over a second from the cluster's time; the log names them"),
         ("Hotkeys", Level, "hot_slots", view.hot_slots().count() as u64, "Slots of the whole cluster that have relays"),
         ("Hotkeys", Level, "relayed_slots", relayed as u64, "Slots for which this node is a relay"),
     ];

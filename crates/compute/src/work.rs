@@ -171,6 +171,10 @@ impl Keyspace for CallKeys<'_, '_> {
         self.keys.now_ms()
     }
 
+    fn has_passed(&self, deadline_ms: u64) -> bool {
+        self.keys.has_passed(deadline_ms)
+    }
+
     fn get(&self, key: usize) -> Option<Entry<'_>> {
         let entry = self.keys.get(self.first + key)?;
         Some(Entry { kind: entry.kind, deadline_ms: entry.deadline_ms, value: entry.value })

@@ -2,6 +2,7 @@
 
 use std::ops::{Add, Sub};
 use std::pin::{Pin, pin};
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -39,10 +40,21 @@ pub fn now() -> Instant {
     runtime::with(|core| core.host.now())
 }
 
-/// Milliseconds since the Unix epoch. May jump either way.
+/// Milliseconds since the Unix epoch, by this machine alone. It may be wrong, and may jump either way.
 pub fn wall_ms() -> u64 {
     runtime::with(|core| core.host.wall_ms())
 }
+
+/// Names the machine whose clock [`wall_ms`] reads.
+pub fn machine() -> u128 {
+    runtime::with(|core| core.host.machine())
+}
+
+/// Zero where the kernel does not say. All such nodes then count as one machine, which errs towards fewer votes.
+pub(crate) static BOOT_ID: LazyLock<u128> = LazyLock::new(|| {
+    let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or(0)
+});
 
 pub fn sleep(span: Duration) -> impl Future<Output = ()> + Unpin {
     sleep_until(now() + span)

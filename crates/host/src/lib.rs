@@ -26,7 +26,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 
 pub use address::host_and_port;
-pub use clock::{Instant, now, sleep, sleep_until, timeout, wall_ms};
+pub use clock::{Instant, machine, now, sleep, sleep_until, timeout, wall_ms};
 pub use descriptors::Room;
 pub use lobby::Lobby;
 pub use mailbox::{Mailbox, Postbox};
@@ -64,6 +64,8 @@ pub trait Host {
     /// A clock that keeps running while the process or machine is suspended.
     fn now(&self) -> Instant;
     fn wall_ms(&self) -> u64;
+    /// The same for all processes that share a kernel, and so a wall clock.
+    fn machine(&self) -> u128;
     /// Bits that no client can predict.
     fn random(&self) -> u128;
     /// Starts to connect. Failure may show only at the first read or write.

@@ -207,6 +207,10 @@ impl Host for Os {
         UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
     }
 
+    fn machine(&self) -> u128 {
+        *crate::clock::BOOT_ID
+    }
+
     fn random(&self) -> u128 {
         rand::random()
     }

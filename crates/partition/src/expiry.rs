@@ -64,13 +64,13 @@ impl Partition {
     }
 
     /// `conclusive` says that every suspect has been looked up, and deleted if it had expired.
-    pub fn conclude_review(&self, review: Review, conclusive: bool) {
+    pub fn conclude_review(&self, review: Review, conclusive: bool, now_ms: u64) {
         let (index, mut log) = (self.index.borrow(), self.log.borrow_mut());
         // A segment that has grown since it was read may hold deadlines that the review did not see.
         let grew = review.root_stamp != self.root.get().stamp
             || review.segment == review.log_end.segment && review.log_end != log.end();
         let again_at_ms = match grew || !conclusive {
-            true => review.again_at_ms.min(tenure_host::wall_ms() + SOONEST_AGAIN_MS),
+            true => review.again_at_ms.min(now_ms + SOONEST_AGAIN_MS),
             false => review.again_at_ms,
         };
         for holding in

@@ -9,7 +9,7 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 33] = [
+const SABOTAGES: [&str; 35] = [
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -27,6 +27,8 @@ const SABOTAGES: [&str; 33] = [
     "S9.bound",
     "S10",
     "S11",
+    "S11.own_clock",
+    "S11.paused",
     "S12.final",
     "S13",
     "S13.from_reply",

@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 use tenure_partition::{Key, KeyHash, Value, Write};
 
 use crate::Operation;
+use crate::clock::Origin;
 use crate::job::Job;
 
 /// A batch that has held more gives its memory back.
@@ -18,6 +19,8 @@ pub(crate) struct Batch<O> {
     positions: HashTable<u32>,
     /// Of the keys and values.
     pub bytes: usize,
+    /// Set if a write counts its deadline from the time.
+    pub origin: Option<Origin>,
     pub jobs: Vec<Job<O>>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
@@ -29,6 +32,7 @@ impl<O> Default for Batch<O> {
             writes: Rc::default(),
             positions: HashTable::new(),
             bytes: 0,
+            origin: None,
             jobs: Vec::new(),
             involved: FxHashSet::default(),
         }
@@ -74,6 +78,7 @@ impl<O: Operation> Batch<O> {
         Rc::get_mut(&mut self.writes).expect("its append has ended").clear();
         self.positions.clear();
         self.bytes = 0;
+        self.origin = None;
     }
 
     /// Empties the batch.

@@ -24,9 +24,7 @@ impl<O: Operation> Tenancy<O> {
             while let Some(writes) = tenancy.launch() {
                 count(&tenancy.pool_work, WORK_OF_A_WRITE * writes.len());
                 tenancy.admit_crowded_out(&partition);
-                let appended = partition
-                    .append(&writes, tenancy.patience_left(), |write| tenancy.note_committed(write))
-                    .await;
+                let appended = tenancy.append(&partition, &writes).await;
                 drop(writes);
                 match appended {
                     Ok(()) => tenancy.acknowledge(&partition).await,
@@ -39,6 +37,14 @@ impl<O: Operation> Tenancy<O> {
             tenancy.committing.set(false);
             tenancy.progressed.notify();
         });
+    }
+
+    async fn append(&self, partition: &Rc<Partition>, writes: &[Write]) -> Result<(), Error> {
+        let origin = self.book.borrow().flying.origin;
+        if let Some(origin) = origin {
+            self.shared.clock.confirm(origin, self.patience_left()).await?;
+        }
+        partition.append(writes, self.patience_left(), |write| self.note_committed(write)).await
     }
 
     fn launch(&self) -> Option<Rc<Vec<Write>>> {

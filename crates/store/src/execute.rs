@@ -1,12 +1,13 @@
 //! Running one job against its `view` of its keys, and staging what it writes.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
-use tenure_host::hooks;
+use tenure_host::{hooks, now};
 use tenure_partition::Partition;
 
 use crate::budget::Cache;
+use crate::clock::Origin;
 use crate::job::Job;
 use crate::keys::{Change, Entry, Keys, Stored};
 use crate::stats::count;
@@ -55,8 +56,8 @@ impl<O: Operation> Tenancy<O> {
         let key_count = job.hashes.len();
         per_key!(let stored = [Stored::default(); key_count]);
         per_key!(let changes = [Change::None; key_count]);
-        let (mut missing, now_ms) = (Missing::new(), OnceCell::new());
-        let view = View { tenancy: self, book, cached, now_ms: &now_ms };
+        let (mut missing, time) = (Missing::new(), OnceCell::new());
+        let view = View { tenancy: self, book, cached, time: &time };
         let dependency = view.look_up(job, stored, &mut missing);
         if job.refusal.is_some() {
             return Ok(dependency);
@@ -79,9 +80,26 @@ impl<O: Operation> Tenancy<O> {
             }
             _ => None,
         };
-        job.work.execute(&mut Keys { stored, changes, firsts: &job.firsts, versions, holder, now_ms });
+        let (clock, origin_ms) = (&*self.shared.clock, &Cell::new(None));
+        job.work.execute(&mut Keys {
+            stored,
+            changes,
+            firsts: &job.firsts,
+            versions,
+            holder,
+            clock,
+            time,
+            origin_ms,
+        });
         if changes.iter().all(|change| matches!(change, Change::None)) {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
+        }
+        if let Some(unix_ms) = origin_ms.get() {
+            if !clock.is_known() {
+                job.refuse(Refusal::NoTime);
+                return Ok(dependency);
+            }
+            book.staged.origin.get_or_insert_with(|| Origin { at: now(), unix_ms });
         }
         Ok(if self.stage(book, job, changes) { Dependency::Staged } else { dependency })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::future::join_all;
-use tenure_host::{sleep, wall_ms};
+use tenure_host::sleep;
 use tenure_partition::Partition;
 use tenure_pool::PartitionId;
 
@@ -22,8 +22,9 @@ impl<O: Operation> Store<O> {
         loop {
             let mut progressed = false;
             for tenancy in self.tenancies() {
-                if let Some(partition) =
-                    tenancy.serving().filter(|partition| partition.review_is_due(wall_ms()))
+                if let Some(partition) = tenancy
+                    .serving()
+                    .filter(|partition| partition.review_is_due(self.clock().time().earliest_ms))
                 {
                     progressed |= self.expire_some(tenancy.id, partition).await.is_some();
                 }
@@ -35,14 +36,14 @@ impl<O: Operation> Store<O> {
     }
 
     async fn expire_some(&self, id: PartitionId, partition: &Partition) -> Option<()> {
-        let mut review = partition.review(wall_ms()).await.ok()??;
+        let mut review = partition.review(self.clock().time().earliest_ms).await.ok()??;
         let suspects = std::mem::take(&mut review.suspects);
         let outcomes = join_all(suspects.into_iter().map(|key| self.touch(id, key))).await;
         if outcomes.iter().filter(|outcome| **outcome == Ok(false)).count() < FEW_KEYS {
             sleep(MEAGRE_PAUSE).await;
         }
         let conclusive = outcomes.iter().all(Result::is_ok);
-        partition.conclude_review(review, conclusive);
+        partition.conclude_review(review, conclusive, self.clock().time().earliest_ms);
         conclusive.then_some(())
     }
 

@@ -1,11 +1,12 @@
 //! An operation's view of its keys while it executes.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 
 use bytes::Bytes;
 use tenure_partition::Value;
 
 use crate::versions::Versions;
+use crate::{Clock, Time};
 
 pub type Entry<'a> = tenure_cache::Cached<'a>;
 
@@ -38,13 +39,26 @@ pub struct Keys<'a> {
     pub(crate) versions: &'a RefCell<Versions>,
     /// What holds the only key's stored value, if that is long and not in the cache's own memory.
     pub(crate) holder: Option<&'a Bytes>,
-    pub(crate) now_ms: OnceCell<u64>,
+    pub(crate) clock: &'a Clock,
+    pub(crate) time: OnceCell<Time>,
+    /// What `now_ms` returned, if it was called.
+    pub(crate) origin_ms: &'a Cell<Option<u64>>,
 }
 
 impl Keys<'_> {
-    /// Unix time, the same throughout one execution.
+    /// The Unix time from which lifetimes count, the same throughout one execution. An operation that asks for
+    /// it and also writes waits for the time to be confirmed.
     pub fn now_ms(&self) -> u64 {
-        *self.now_ms.get_or_init(tenure_host::wall_ms)
+        self.origin_ms.set(Some(self.time().latest_ms));
+        self.time().latest_ms
+    }
+
+    pub fn has_passed(&self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.time().earliest_ms
+    }
+
+    fn time(&self) -> Time {
+        *self.time.get_or_init(|| self.clock.time())
     }
 
     /// `None` if the key is absent or has expired.

@@ -14,6 +14,7 @@
 mod batch;
 mod budget;
 mod census;
+mod clock;
 mod commit;
 mod execute;
 mod expiry;
@@ -31,6 +32,7 @@ mod upkeep;
 mod versions;
 mod view;
 
+pub use clock::{Clock, Time};
 pub use keys::{Entry, Keys};
 pub use moves::MoveError;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};

@@ -32,6 +32,7 @@ impl<O: Operation> Store<O> {
             Ok(arrival) => {
                 // Its pages load during the wait.
                 tenancy.partition.get_or_init(|| Ok(arrival.partition.clone()));
+                self.clock().learn().await;
                 self.welcome(&tenancy, arrival.settle().await)
             }
             Err(error) => self.welcome(&tenancy, Err(error)),
@@ -47,6 +48,7 @@ impl<O: Operation> Store<O> {
         is_wanted: impl Fn() -> bool,
     ) -> Result<u64, MoveError> {
         let shared = &self.0.shared;
+        shared.clock.learn().await;
         let offering =
             shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
         let (tenancy, bytes_read) = (self.expect(id)?, offering.bytes_read());

@@ -47,6 +47,10 @@ pub enum Refusal {
     Full,
     #[error("ERR {what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
+    #[error(
+        "ERR this node cannot set a deadline until it has reached a memory node on another machine, to check its clock"
+    )]
+    NoTime,
     #[error("TRYAGAIN {0}")]
     Busy(Error),
     /// Only an operator can help.

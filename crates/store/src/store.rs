@@ -15,7 +15,7 @@ use crate::loads::Loads;
 use crate::stats::{Counters, count};
 use crate::tenancy::Tenancy;
 use crate::versions::Versions;
-use crate::{Operation, Outcome};
+use crate::{Clock, Operation, Outcome};
 
 const COPIED_BYTES_BETWEEN_PAUSES: usize = 2 << 20;
 
@@ -44,6 +44,7 @@ pub enum Standing {
 pub(crate) struct Shared {
     pub pool: Pool,
     pub site: Rc<Site>,
+    pub clock: Rc<Clock>,
     pub cache: RefCell<Cache>,
     pub versions: RefCell<Versions>,
     pub counters: Counters,
@@ -102,6 +103,7 @@ impl<O: Operation> Store<O> {
     pub fn new(pool: Pool, leases: Leases, options: Options) -> Store<O> {
         let shared = Shared {
             site: Site::new(pool.clone(), leases),
+            clock: Clock::start(pool.clone()),
             pool,
             cache: Cache::new(&options).into(),
             versions: Versions::new().into(),
@@ -172,6 +174,10 @@ impl<O: Operation> Store<O> {
     /// What its loads and writes have cost since it arrived, in units of a request that the cache answers.
     pub fn pool_work(&self, partition: PartitionId) -> u64 {
         self.tenancy(partition).map_or(0, |tenancy| tenancy.pool_work.get())
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.0.shared.clock
     }
 
     pub fn limits(&self) -> Limits {

@@ -13,7 +13,7 @@ use tenure_partition::{Error, KeyHash};
 use crate::job::Job;
 use crate::keys::{Entry, Stored, entry_of};
 use crate::tenancy::{Book, Tenancy};
-use crate::{Access, Operation};
+use crate::{Access, Operation, Time};
 
 /// A shorter value costs less to copy into a reply than to send as a piece of its own. Nor is it dear to load.
 pub(crate) const LONG_VALUE_BYTES: usize = 16 << 10;
@@ -52,15 +52,14 @@ pub(crate) struct View<'a, 'clock, O> {
     pub book: &'a Book<O>,
     pub cached: Cached<'a>,
     /// Read only if a key has a deadline.
-    pub now_ms: &'clock OnceCell<u64>,
+    pub time: &'clock OnceCell<Time>,
 }
 
 impl<'a, O: Operation> View<'a, '_, O> {
     #[inline(always)]
     pub fn has_expired(&self, entry: &Entry<'_>) -> bool {
-        entry
-            .deadline_ms
-            .is_some_and(|deadline_ms| deadline_ms <= *self.now_ms.get_or_init(tenure_host::wall_ms))
+        let time = || self.time.get_or_init(|| self.tenancy.shared.clock.time());
+        entry.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time().earliest_ms)
     }
 
     /// Puts each of the job's keys in `stored` or in `missing`, and refuses the job if one is unreadable.

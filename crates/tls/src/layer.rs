@@ -195,6 +195,10 @@ impl Host for Layer {
         self.os.wall_ms()
     }
 
+    fn machine(&self) -> u128 {
+        self.os.machine()
+    }
+
     fn random(&self) -> u128 {
         self.os.random()
     }

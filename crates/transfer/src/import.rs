@@ -102,7 +102,10 @@ impl Worker {
             Entry::Vacant(entry) => entry.insert(Source::open(node)?),
         };
         while let Some(batch) = self.batcher.take(&mut keys) {
-            let batch = source.read(batch)?;
+            let mut batch = source.read(batch)?;
+            if let Some(time) = source.time_of(&batch.records)? {
+                time.translate(&mut batch.records, &mut self.cluster)?;
+            }
             self.batcher.observe(&batch.records);
             batch.omissions.into_iter().try_for_each(|omission| loader.omit(omission))?;
             loader.load(&mut self.cluster, batch.records)?;

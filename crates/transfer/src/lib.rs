@@ -7,6 +7,7 @@ mod archive;
 pub mod backup;
 mod cluster;
 mod connection;
+mod deadlines;
 mod destination;
 pub mod import;
 mod listing;

@@ -1,6 +1,6 @@
 //! Reading one Redis or Valkey server. Nothing here writes to it.
 
-use std::time::UNIX_EPOCH;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -8,18 +8,21 @@ use tenure_commands::{HASH, STRING, encode_hash};
 use tenure_resp::{Limits, Value, key_slot};
 
 use crate::connection::{Connection, Endpoint, printable};
+use crate::deadlines::SourceTime;
 use crate::record::{Omission, Record};
 
 const SCAN_KEYS: &str = "1000";
 /// More fields than this cannot fit in a request, so the source is not asked to send them.
 const MAX_FIELDS: i64 = Limits::DEFAULT.request_bytes as i64 / 8;
+/// Stands for the present where a source gives only the time left. Zero would mean no deadline.
+const RELATIVE_ORIGIN_MS: u64 = 1;
 const HASH_ATTEMPTS: usize = 4;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
 const LASTING: Value = Value::Integer(-1);
 
 pub(crate) struct Source {
     connection: Connection,
-    /// Before Redis 7 there is only `PTTL`, which is added to this machine's clock.
+    /// Before Redis 7 there is only `PTTL`, which is added to [`RELATIVE_ORIGIN_MS`].
     has_absolute_deadlines: bool,
     has_field_deadlines: bool,
 }
@@ -89,6 +92,24 @@ impl Source {
         }
         hashes.into_iter().for_each(|key| batch.omit(key, "it kept losing fields while it was read"));
         Ok(batch)
+    }
+
+    /// The present, in the terms of these records' deadlines. It comes from one of their keys, because a user who
+    /// may only read is not allowed `TIME`. `None` if none of them has a deadline, or none has one any more.
+    pub fn time_of(&mut self, records: &[Record]) -> Result<Option<SourceTime>> {
+        let mut expiring: Vec<_> = records.iter().filter(|record| record.deadline_ms != 0).collect();
+        expiring.sort_unstable_by_key(|record| record.deadline_ms);
+        while let Some(Record { key, .. }) = expiring.pop() {
+            let asked = Instant::now();
+            if !self.has_absolute_deadlines {
+                return Ok(Some(SourceTime { unix_ms: RELATIVE_ORIGIN_MS as i64, asked }));
+            }
+            let (deadlines, left) = self.with_deadlines("PTTL", &[std::slice::from_ref(key)])?.remove(0);
+            if let (Some(deadline_ms @ 1..), Some(left_ms @ 1..)) = (deadlines[0], left.as_integer()) {
+                return Ok(Some(SourceTime { unix_ms: deadline_ms as i64 - left_ms, asked }));
+            }
+        }
+        Ok(None)
     }
 
     fn keep_hashes(&mut self, keys: Vec<Bytes>, batch: &mut Batch) -> Result<Vec<Bytes>> {
@@ -162,7 +183,7 @@ impl Source {
     ) -> Result<Vec<(Vec<Option<u64>>, Value)>> {
         let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
             true => ("PEXPIRETIME", 0),
-            false => ("PTTL", UNIX_EPOCH.elapsed()?.as_millis() as u64),
+            false => ("PTTL", RELATIVE_ORIGIN_MS),
         };
         for keys in groups {
             self.connection.queue(&["MULTI"]);

@@ -3,12 +3,14 @@
 //! A client uses a [`Link`]. The public modules are what a memory node shares with it.
 
 pub mod buffers;
+mod clock;
 mod greeting;
 pub mod handshake;
 mod link;
 mod secrets;
 pub mod wire;
 
+pub use clock::ClockRegister;
 pub use greeting::{Greeting, Point};
 pub use handshake::ConnectError;
 pub use link::{Link, LinkLost, Read, Traffic};

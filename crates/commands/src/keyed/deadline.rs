@@ -1,6 +1,7 @@
 //! The four ways to spell a deadline.
 
 use super::{integer, is};
+use crate::Keyspace;
 use crate::failure::{Failure, Outcome};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,33 +24,39 @@ impl Unit {
     }
 
     /// Milliseconds in one step of this unit, and the Unix time at which it reads zero.
-    fn scale_and_origin(self, now_ms: u64) -> (i64, i64) {
+    fn scale_and_origin(self, keys: &dyn Keyspace) -> (i64, i64) {
         match self {
-            Unit::SecondsFromNow => (1000, now_ms as i64),
-            Unit::MillisecondsFromNow => (1, now_ms as i64),
+            Unit::SecondsFromNow => (1000, keys.now_ms() as i64),
+            Unit::MillisecondsFromNow => (1, keys.now_ms() as i64),
             Unit::UnixSeconds => (1000, 0),
             Unit::UnixMilliseconds => (1, 0),
         }
     }
 
-    /// The Unix time that `amount` means, or zero if it is earlier than that.
-    pub(super) fn deadline_ms(self, amount: i64, now_ms: u64, command: &'static str) -> Outcome<u64> {
-        let (scale, origin) = self.scale_and_origin(now_ms);
+    /// The Unix time that `amount` means, or zero for one that has passed by any clock.
+    pub(super) fn deadline_ms(self, amount: i64, keys: &dyn Keyspace, command: &'static str) -> Outcome<u64> {
+        let (scale, origin) = self.scale_and_origin(keys);
         let deadline_ms = amount.checked_mul(scale).and_then(|offset| offset.checked_add(origin));
-        Ok(deadline_ms.ok_or(Failure::InvalidExpireTime(command))?.max(0) as u64)
+        let deadline_ms = deadline_ms.ok_or(Failure::InvalidExpireTime(command))?;
+        Ok(if amount > 0 { deadline_ms as u64 } else { 0 })
     }
 
     /// A deadline in this unit, to the nearest step.
-    pub(super) fn amount(self, deadline_ms: u64, now_ms: u64) -> i64 {
-        let (scale, origin) = self.scale_and_origin(now_ms);
+    pub(super) fn amount(self, deadline_ms: u64, keys: &dyn Keyspace) -> i64 {
+        let (scale, origin) = self.scale_and_origin(keys);
         ((deadline_ms.saturating_sub(origin as u64) + scale as u64 / 2) / scale as u64) as i64
     }
 
     /// The deadline that goes with a write, whose amount must be positive.
-    pub(super) fn parse_positive(self, amount: &[u8], now_ms: u64, command: &'static str) -> Outcome<u64> {
+    pub(super) fn parse_positive(
+        self,
+        amount: &[u8],
+        keys: &dyn Keyspace,
+        command: &'static str,
+    ) -> Outcome<u64> {
         match integer(amount)? {
             ..=0 => Err(Failure::InvalidExpireTime(command)),
-            amount => self.deadline_ms(amount, now_ms, command),
+            amount => self.deadline_ms(amount, keys, command),
         }
     }
 }

@@ -60,8 +60,7 @@ pub(crate) fn getex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Repl
             _ => return Err(Failure::Syntax),
         }
     }
-    let deadline_ms =
-        expiry.map(|(unit, amount)| unit.parse_positive(amount, keys.now_ms(), "getex")).transpose()?;
+    let deadline_ms = expiry.map(|(unit, amount)| unit.parse_positive(amount, keys, "getex")).transpose()?;
     reply.bulk_or_null(string_value(keys)?);
     if persist || deadline_ms.is_some() {
         change_deadline(keys, deadline_ms);
@@ -116,7 +115,7 @@ fn expire_in(
     reply: &mut Reply<'_>,
 ) -> Outcome {
     let conditions = Conditions::parse(request)?;
-    let deadline_ms = unit.deadline_ms(integer(request.argument(2))?, keys.now_ms(), command)?;
+    let deadline_ms = unit.deadline_ms(integer(request.argument(2))?, keys, command)?;
     let allowed = keys.get(0).is_some_and(|entry| conditions.allow(entry.deadline_ms, deadline_ms));
     if allowed {
         change_deadline(keys, Some(deadline_ms));
@@ -137,7 +136,7 @@ fn report_in(unit: Unit, keys: &dyn Keyspace, reply: &mut Reply<'_>) -> Outcome 
     reply.integer(match keys.get(0).map(|entry| entry.deadline_ms) {
         None => -2,
         Some(None) => -1,
-        Some(Some(deadline_ms)) => unit.amount(deadline_ms, keys.now_ms()),
+        Some(Some(deadline_ms)) => unit.amount(deadline_ms, keys),
     });
     Ok(())
 }

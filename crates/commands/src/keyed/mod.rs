@@ -39,7 +39,7 @@ fn check_size(keys: &dyn Keyspace, bytes: usize) -> Outcome {
 #[inline]
 fn put_unless_past(keys: &mut dyn Keyspace, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
     match deadline_ms {
-        Some(deadline_ms) if deadline_ms <= keys.now_ms() => keys.delete(key),
+        Some(deadline_ms) if keys.has_passed(deadline_ms) => keys.delete(key),
         _ => keys.put(key, kind, deadline_ms, value),
     }
 }

@@ -57,8 +57,8 @@ impl<'a> Options<'a> {
     }
 
     #[inline]
-    fn deadline_ms(&self, now_ms: u64, command: &'static str) -> Outcome<Option<u64>> {
-        self.expiry.map(|(unit, amount)| unit.parse_positive(amount, now_ms, command)).transpose()
+    fn deadline_ms(&self, keys: &dyn Keyspace, command: &'static str) -> Outcome<Option<u64>> {
+        self.expiry.map(|(unit, amount)| unit.parse_positive(amount, keys, command)).transpose()
     }
 
     fn require(&mut self, condition: Condition<'a>) -> Outcome {
@@ -83,7 +83,7 @@ pub(crate) fn set(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<
     let options = Options::parse(request, 3)?;
     let deadline_ms = match options.keep_deadline {
         true => keys.get(0).and_then(|entry| entry.deadline_ms),
-        false => options.deadline_ms(keys.now_ms(), "set")?,
+        false => options.deadline_ms(keys, "set")?,
     };
     let allowed = match options.condition {
         None => true,
@@ -106,14 +106,13 @@ pub(crate) fn setnx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Repl
 }
 
 pub(crate) fn setex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    let deadline_ms = Unit::SecondsFromNow.parse_positive(request.argument(2), keys.now_ms(), "setex")?;
+    let deadline_ms = Unit::SecondsFromNow.parse_positive(request.argument(2), keys, "setex")?;
     reply.ok();
     store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
 }
 
 pub(crate) fn psetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    let deadline_ms =
-        Unit::MillisecondsFromNow.parse_positive(request.argument(2), keys.now_ms(), "psetex")?;
+    let deadline_ms = Unit::MillisecondsFromNow.parse_positive(request.argument(2), keys, "psetex")?;
     reply.ok();
     store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
 }
@@ -144,7 +143,7 @@ pub(crate) fn msetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Rep
     if options.return_old || matches!(options.condition, Some(Condition::Equals(_))) {
         return Err(Failure::Syntax);
     }
-    let deadline_ms = options.deadline_ms(keys.now_ms(), "msetex")?;
+    let deadline_ms = options.deadline_ms(keys, "msetex")?;
     let allowed = options.condition.is_none_or(|condition| {
         (0..count).all(|key| keys.get(key).is_some() == matches!(condition, Condition::Present))
     });

@@ -14,9 +14,10 @@ use std::rc::Rc;
 use bytes::{Buf, BytesMut};
 use futures_util::future::try_join;
 use tenure_host::{Signal, Stream, hooks};
+use tenure_verbs::ClockRegister;
 use tenure_verbs::buffers::Inbox;
 use tenure_verbs::wire::{Request, Status, Verb};
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::Node;
 use super::lookahead::Lookahead;
@@ -146,6 +147,17 @@ impl Requests<'_> {
 
     fn read(&self, request: &Request) {
         match self.range(request) {
+            None if (request.address.get(), request.length.get())
+                == (ClockRegister::ADDRESS, ClockRegister::BYTES) =>
+            {
+                let clock = ClockRegister::of_this_machine();
+                self.replies.reply(
+                    request.tag.get(),
+                    Status::Done,
+                    clock.as_bytes(),
+                    self.storage.synced_count(),
+                );
+            }
             None => self.refuse(request),
             Some(range) if self.storage.is_loaded(&range) => self.answer_read(request.tag.get(), &range),
             Some(range) => {

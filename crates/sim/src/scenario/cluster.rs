@@ -114,6 +114,7 @@ impl Cluster {
             origin_ns: dice.magnitude(1..=1 << 50),
             drift_ppm: dice.pick(&[-bound, 0, bound]),
             wall_skew_ms: Cell::new(self.draw_wall_skew()),
+            ..Clock::default()
         };
         self.world.network.set_power(&self.world, machine, true);
         self.world.note(format_args!("{role}{} starts", machine.0));

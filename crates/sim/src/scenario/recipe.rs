@@ -219,6 +219,8 @@ impl Recipe {
             "S1" | "S1.mismatch" => Recipe::PowerLoss,
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
+            "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
+            "S11.paused" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,
             "S15.giver" | "S15.heir" => Recipe::Drill(Drill::ShortLog),
             "S15.afresh" | "S15.keepers" | "S15.probation" | "S15.prompt" | "S15.twice" => {

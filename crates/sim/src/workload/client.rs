@@ -255,7 +255,7 @@ impl Client {
         })
     }
 
-    async fn exchange(&mut self, address: &str, requests: Vec<Vec<Vec<u8>>>) -> Vec<Value> {
+    pub async fn exchange(&mut self, address: &str, requests: Vec<Vec<Vec<u8>>>) -> Vec<Value> {
         self.timed_exchange(address, requests).await.0.into_iter().map(|(reply, _)| reply).collect()
     }
 

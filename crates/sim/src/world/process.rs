@@ -41,17 +41,21 @@ pub struct Clock {
     pub origin_ns: u64,
     pub drift_ppm: i64,
     pub wall_skew_ms: Cell<i64>,
+    /// True time that it has not counted.
+    pub stopped_ns: Cell<u64>,
 }
 
 impl Clock {
     fn reading(&self, time: u64) -> Instant {
+        let time = time - self.stopped_ns.get();
         Instant(self.origin_ns + (i128::from(time) * (MILLION + i128::from(self.drift_ppm)) / MILLION) as u64)
     }
 
     /// A true time by which the clock has reached `reading`.
     fn time_of(&self, reading: Instant) -> u64 {
         let elapsed = i128::from(reading.0.saturating_sub(self.origin_ns));
-        u64::try_from(elapsed * MILLION / (MILLION + i128::from(self.drift_ppm)) + 1).unwrap_or(u64::MAX)
+        let counted = elapsed * MILLION / (MILLION + i128::from(self.drift_ppm)) + 1;
+        u64::try_from(counted + i128::from(self.stopped_ns.get())).unwrap_or(u64::MAX)
     }
 }
 
@@ -100,6 +104,13 @@ impl Process {
 
     pub fn freeze(&self, world: &World, span: Duration) {
         self.threads.borrow().iter().for_each(|&id| world.thread(id).freeze(world, span));
+    }
+
+    /// Freezes it as a virtual machine is frozen: none of its clocks counts the pause.
+    pub fn suspend(&self, world: &World, span: Duration) {
+        self.freeze(world, span);
+        self.clock.stopped_ns.update(|stopped| stopped + span.as_nanos() as u64);
+        self.clock.wall_skew_ms.update(|skew| skew - span.as_millis() as i64);
     }
 
     /// At the end of a run, when nobody is left to tell.
@@ -259,6 +270,10 @@ impl Host for Machine {
 
     fn wall_ms(&self) -> u64 {
         self.world.wall_ms().saturating_add_signed(self.thread.process.clock.wall_skew_ms.get())
+    }
+
+    fn machine(&self) -> u128 {
+        self.thread.process.machine.0.into()
     }
 
     fn random(&self) -> u128 {

@@ -1,19 +1,20 @@
-//! Keys that expire while they move between owners whose wall clocks differ.
+//! Deadlines, while wall clocks are wrong or jump. All these nodes are on one machine; the simulator has many.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tenure_audit::Reply;
-use tenure_fleet::NodeId::{self, Compute};
+use tenure_fleet::NodeId::{self, Compute, Memory};
 
 use crate::trial::*;
 
-const SKEW_SECONDS: i64 = 600;
+const SKEW_SECONDS: i64 = 3600;
+const LIFETIME_SECONDS: i64 = SKEW_SECONDS / 4;
 
-/// A program that runs `tenure` with the skew that the file `skew` holds at the time.
+/// A program that runs `tenure`. Each process has a skew of its own, which starts as that in the file `skew`.
 fn skewed_tenure(directory: &Path) -> PathBuf {
     let (library, script) = (directory.join("skewed_clock.so"), directory.join("skewed-tenure"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/audit/skewed_clock.c");
@@ -21,54 +22,203 @@ fn skewed_tenure(directory: &Path) -> PathBuf {
         Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
     );
     let skew = directory.join("skew");
-    fs::write(&skew, "0").unwrap();
+    fs::write(&skew, 0i64.to_ne_bytes()).unwrap();
     let text = format!(
-        "#!/bin/sh\nCLOCK_SKEW_SECONDS=$(cat {skew:?}) LD_PRELOAD={library:?} exec {TENURE:?} \"$@\"\n"
+        "#!/bin/sh\ncp {skew:?} {skew:?}-$$\nCLOCK_SKEW_FILE={skew:?}-$$ LD_PRELOAD={library:?} exec {TENURE:?} \"$@\"\n"
     );
     fs::write(&script, text).unwrap();
     fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
     script
 }
 
+fn start(compute_nodes: usize, memory_nodes: usize) -> Trial {
+    let mut trial = Trial::start(compute_nodes, |config| {
+        (config.binary, config.memory_nodes) = (skewed_tenure(&config.directory), memory_nodes)
+    });
+    trial.settle();
+    trial
+}
+
+fn skew_new_processes(trial: &Trial, seconds: i64) {
+    fs::write(trial.path().join("skew"), seconds.to_ne_bytes()).unwrap();
+}
+
+fn jump(trial: &Trial, node: NodeId, seconds: i64) {
+    let path = trial.path().join(format!("skew-{}", trial.fleet.pid(node).unwrap()));
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
+}
+
 fn unix_seconds() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64
 }
 
-fn restart_with_skew(trial: &mut Trial, node: NodeId, skew: i64) {
-    fs::write(trial.path().join("skew"), skew.to_string()).unwrap();
-    trial.fleet.restart(node).unwrap();
-    trial.settle();
+fn tells_time_with_skew(trial: &Trial, node: NodeId, skew: i64) -> bool {
     let Ok(Reply::Array(time)) = trial.connect(node).call(&["TIME"]) else { panic!("no time") };
     let Reply::Bulk(seconds) = &time[0] else { panic!("{time:?}") };
     let seconds: i64 = str::from_utf8(seconds).unwrap().parse().unwrap();
-    assert!((seconds - unix_seconds() - skew).abs() < SKEW_SECONDS / 2, "the clock was not skewed");
+    (seconds - unix_seconds() - skew).abs() < LIFETIME_SECONDS / 2
+        && trial.reading(node, "clock_error_ms") < 1000
+}
+
+/// Enough keys for every node to own some.
+fn set_keys(trial: &mut Trial, prefix: &str, expiry: &str, amount: i64) -> Vec<String> {
+    let keys: Vec<String> = (0..60).map(|key| format!("{prefix}:{key}")).collect();
+    for key in &keys {
+        assert_eq!(trial.call(&["SET", key, "v", expiry, &amount.to_string()]), ok());
+    }
+    keys
+}
+
+#[track_caller]
+fn assert_lifetimes_are_kept(trial: &mut Trial, keys: &[String]) {
+    for key in keys {
+        let Reply::Integer(left) = trial.call(&["TTL", key]) else { panic!("no lifetime") };
+        assert!((LIFETIME_SECONDS / 2..=LIFETIME_SECONDS + 1).contains(&left), "{key} has {left} s left");
+    }
+}
+
+fn key_count(trial: &Trial) -> Option<usize> {
+    let count = |node| match trial.connect(node).call(&["DBSIZE"]) {
+        Ok(Reply::Integer(count)) => Some(count as usize),
+        _ => None,
+    };
+    trial.compute_nodes().into_iter().map(count).sum()
 }
 
 #[test]
-fn a_key_that_expired_on_a_fast_clock_does_not_return_on_a_slow_one() {
-    let mut trial = Trial::start(2, |config| config.binary = skewed_tenure(&config.directory));
-    let (slow, fast) = (Compute(0), Compute(1));
-    restart_with_skew(&mut trial, slow, -SKEW_SECONDS);
+fn a_node_whose_clock_jumps_is_outvoted_and_reported() {
+    let mut trial = start(2, 3);
+    let mut lasting = set_keys(&mut trial, "before", "EX", LIFETIME_SECONDS);
+    for (node, skew) in [Compute(0), Memory(1)].into_iter().flat_map(|node| [(node, 1), (node, -1)]) {
+        jump(&trial, node, skew * SKEW_SECONDS);
+        assert_lifetimes_are_kept(&mut trial, &lasting);
+        until("the clock is reported", || trial.reading(Compute(0), "clocks_wrong") == 1);
+        assert_eq!(trial.reading(Compute(0), "clock_error_ms") > 3_000_000, node.is_compute());
+
+        lasting.extend(set_keys(&mut trial, &format!("{node}{skew}"), "EX", LIFETIME_SECONDS));
+        set_keys(&mut trial, "brief", "PX", 50);
+        until("keys expire unread", || key_count(&trial) == Some(lasting.len()));
+        assert_lifetimes_are_kept(&mut trial, &lasting);
+        jump(&trial, node, 0);
+        until("the report is withdrawn", || trial.reading(Compute(0), "clocks_wrong") == 0);
+    }
+    assert_lifetimes_are_kept(&mut trial, &lasting);
+    let logs = trial.compute_logs();
+    for clock in ["this node".to_owned(), trial.address(Memory(1)).to_string()] {
+        assert!(logs.lines().any(|line| line.contains("is outvoted") && line.contains(&clock)), "{logs}");
+    }
+}
+
+#[test]
+fn a_node_that_starts_with_a_wrong_clock_is_outvoted_at_once() {
+    let mut trial = start(1, 2);
+    let mut keys = set_keys(&mut trial, "before", "EX", LIFETIME_SECONDS);
+    for skew in [SKEW_SECONDS, -SKEW_SECONDS, 0] {
+        trial.fleet.kill(Compute(0)).unwrap();
+        skew_new_processes(&trial, skew);
+        trial.fleet.restart(Compute(0)).unwrap();
+        keys.extend(set_keys(&mut trial, &skew.to_string(), "EX", LIFETIME_SECONDS));
+        assert_lifetimes_are_kept(&mut trial, &keys);
+        assert_eq!(trial.reading(Compute(0), "clock_error_ms") > 3_000_000, skew != 0);
+    }
+}
+
+#[test]
+fn two_clocks_that_differ_keep_the_data() {
+    let mut trial = start(1, 1);
+    let mut keys = set_keys(&mut trial, "before", "EX", LIFETIME_SECONDS);
+    for (node, skew) in [Compute(0), Memory(0)].into_iter().flat_map(|node| [(node, 1), (node, -1)]) {
+        jump(&trial, node, skew * SKEW_SECONDS);
+        until("the clocks are reported", || trial.reading(Compute(0), "clocks_wrong") == 2);
+        keys.extend(set_keys(&mut trial, &format!("{node}{skew}"), "EX", LIFETIME_SECONDS));
+        keys.extend(set_keys(
+            &mut trial,
+            &format!("at{node}{skew}"),
+            "EXAT",
+            unix_seconds() + LIFETIME_SECONDS,
+        ));
+        keys.iter().for_each(|key| assert_eq!(trial.call(&["EXISTS", key]), Reply::Integer(1), "{key}"));
+
+        let unwanted = keys.pop().unwrap();
+        trial.call(&["EXPIRE", &unwanted, "0"]);
+        assert_eq!(trial.call(&["GET", &unwanted]), Reply::Nil);
+        jump(&trial, node, 0);
+        until("the report is withdrawn", || trial.reading(Compute(0), "clocks_wrong") == 0);
+    }
+    keys.iter().for_each(|key| assert_eq!(trial.call(&["EXISTS", key]), Reply::Integer(1), "{key}"));
+    assert!(trial.compute_logs().contains("too few to outvote"));
+}
+
+#[test]
+fn backup_and_restore_ignore_the_clock_of_their_own_machine() {
+    let mut trial = start(1, 2);
+    let keys = set_keys(&mut trial, "key", "EX", LIFETIME_SECONDS);
+    skew_new_processes(&trial, SKEW_SECONDS);
+    let run = |trial: &Trial, tool| {
+        let mut command = Command::new(trial.path().join("skewed-tenure"));
+        command.arg(tool).arg(trial.path().join("backup")).arg("--cluster");
+        let output = command.arg(trial.address(Compute(0)).to_string()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    run(&trial, "backup");
+    keys.iter().for_each(|key| drop(trial.call(&["DEL", key])));
+    run(&trial, "restore");
+    assert_lifetimes_are_kept(&mut trial, &keys);
+}
+
+#[test]
+fn a_key_that_has_expired_does_not_return_when_every_clock_goes_back() {
+    let mut trial = start(2, 2);
+    let (heir, owner) = (Compute(0), Compute(1));
+    let set_all_clocks = |trial: &mut Trial, skew| {
+        trial.fleet.running().into_iter().for_each(|node| jump(trial, node, skew));
+        for node in trial.fleet.running().into_iter().filter(|node| node.is_compute()) {
+            until("the cluster's time follows", || tells_time_with_skew(trial, node, skew));
+        }
+    };
     let recording =
         trial.record(|options| options.clock_error = Duration::from_secs(SKEW_SECONDS as u64 + 1));
     for round in rounds(2) {
-        trial.fleet.kill(fast).unwrap();
-        let keys: Vec<String> = (0..60).map(|key| format!("{round}:{key}")).collect();
+        set_all_clocks(&mut trial, -SKEW_SECONDS);
+        let keys = set_keys(&mut trial, &round.to_string(), "EXAT", unix_seconds() - LIFETIME_SECONDS);
+        assert_ne!(trial.call(&["GET", &keys[0]]), Reply::Nil);
+        set_all_clocks(&mut trial, SKEW_SECONDS);
         for key in &keys {
-            assert_eq!(trial.call(&["SET", key, "v", "EXAT", &unix_seconds().to_string()]), ok());
+            until("the key expires", || trial.call(&["GET", key]) == Reply::Nil);
         }
-        restart_with_skew(&mut trial, fast, SKEW_SECONDS);
-        let expired: Vec<&String> = eventually("keys expire on the fast clock", || {
-            let expired: Vec<_> = keys.iter().filter(|key| trial.call(&["GET", key]) == Reply::Nil).collect();
-            (!expired.is_empty()).then_some(expired)
-        });
         await_service(&recording);
-        if round % 2 == 0 { trial.fleet.kill(fast) } else { trial.fleet.terminate(fast) }.unwrap();
-        trial.fleet.wait_for_exit(fast).unwrap();
-        for key in expired {
+        set_all_clocks(&mut trial, -SKEW_SECONDS);
+        if round % 2 == 0 { trial.fleet.kill(owner) } else { trial.fleet.terminate(owner) }.unwrap();
+        trial.fleet.wait_for_exit(owner).unwrap();
+        assert!(tells_time_with_skew(&trial, heir, -SKEW_SECONDS));
+        for key in &keys {
             assert_eq!(trial.call(&["GET", key]), Reply::Nil, "{key} came back");
         }
+        trial.fleet.restart(owner).unwrap();
+        trial.settle();
         await_service(&recording);
     }
     trial.judge(recording);
+}
+
+#[cfg(feature = "valkey")]
+#[test]
+fn an_import_keeps_lifetimes_whatever_the_source_and_its_own_machine_take_the_time_to_be() {
+    use tenure_conformance::{Server, Valkey};
+
+    let mut trial = start(1, 2);
+    let before_redis_7 = ["--rename-command", "PEXPIRETIME", ""];
+    for (flags, skew) in [(&[][..], SKEW_SECONDS), (&[], -SKEW_SECONDS), (&before_redis_7, SKEW_SECONDS)] {
+        trial.fleet.ids().for_each(|node| jump(&trial, node, skew));
+        until("the cluster's time follows", || tells_time_with_skew(&trial, Compute(0), skew));
+        skew_new_processes(&trial, -skew);
+        let (valkey, key) = (Valkey::start(flags), format!("key{skew}{}", flags.len()));
+        valkey.connect().say(&format!("SET {key} value EX {LIFETIME_SECONDS}"));
+        let (from, to) = (valkey.address().to_string(), trial.address(Compute(0)).to_string());
+        let mut import = Command::new(trial.path().join("skewed-tenure"));
+        let output =
+            import.args(["import", "--overwrite", "--from", &from, "--cluster", &to]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert_lifetimes_are_kept(&mut trial, &[key]);
+    }
 }

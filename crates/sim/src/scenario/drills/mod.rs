@@ -2,6 +2,7 @@
 //! and the seed still chooses the timing.
 
 mod actor;
+mod clocks;
 mod losses;
 mod owners;
 mod rot;
@@ -51,6 +52,12 @@ pub enum Drill {
     RottenRecords,
     /// A drill: frees are cut short a thousand times
     CutFrees,
+    /// A drill: one machine's wall clock after another is hours wrong
+    WrongClock,
+    /// A drill: a wrong clock meets only one other
+    FewClocks,
+    /// A drill: a compute node's clocks stand still through a pause
+    StoppedClock,
 }
 
 impl Drill {
@@ -58,6 +65,8 @@ impl Drill {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
         setup.members = match self {
             Drill::TwoLosses => 3,
+            Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
+            Drill::FewClocks => 2,
             Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness | Drill::LateFree => 2,
             _ => 1,
         };
@@ -65,6 +74,9 @@ impl Drill {
         setup.member_bytes = FIXED_BYTES + u64::from(segments * SEGMENT_BYTES);
         setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
         (setup.pool.segment_bytes, setup.pool.lease) = (Some(SEGMENT_BYTES), LEASE);
+        if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock) {
+            setup.wall_skew_ms = 0;
+        }
         if self == Drill::CutWitness {
             // The takeover must be over before the heir would read the notes anyway.
             setup.pool.lease = LEASE / 4;
@@ -90,6 +102,9 @@ impl Drill {
             }
             Drill::LateFree => duet(cluster, losses::free_late, losses::accept_meanwhile).await,
             Drill::ContestedMending => duet(cluster, losses::mend_slowly, losses::contest_the_mending).await,
+            Drill::WrongClock => clocks::outvote_a_wrong_clock(cluster).await,
+            Drill::FewClocks => clocks::keep_keys_in_doubt(cluster).await,
+            Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,

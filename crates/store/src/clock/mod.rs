@@ -1,0 +1,290 @@
+//! The time by which deadlines are set and judged. No single machine decides it (S11).
+//!
+//! Once a second a worker reads the clocks of a few memory nodes (`panel`), and they `vote` with its own.
+//! Between readings its monotonic clock carries theirs forward (`span`), so a jump of its wall clock moves nothing.
+//!
+//! A paused virtual machine has no clock that counts the pause, and wakes with a time that is too early. That
+//! cannot expire a key, but it could give one too short a life. So a write that took its deadline from the time
+//! is sent only after another machine has confirmed that time.
+
+mod panel;
+mod span;
+mod vote;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tenure_host::{Instant, Signal, hooks, machine, now, sleep, spawn, timeout, wall_ms};
+use tenure_partition::Error;
+use tenure_pool::{MemberId, Pool};
+
+use self::panel::{Panel, Reading};
+use self::vote::Verdict;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_PATIENCE: Duration = Duration::from_secs(1);
+/// How long writes wait for a clock that they can do without.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_millis(10);
+/// A write is executed again if its deadline would be early by more than this.
+const EARLINESS_MS: u64 = 100;
+/// A clock that is further than this from the cluster's is reported.
+const FAR_MS: u64 = 1000;
+
+/// Unix time. The two are as good as equal unless there are too few clocks to outvote a wrong one. Then each is
+/// the choice that keeps data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Time {
+    /// Deadlines up to this have passed.
+    pub earliest_ms: u64,
+    /// New deadlines count from this.
+    pub latest_ms: u64,
+}
+
+impl Time {
+    fn exactly(unix_ms: u64) -> Time {
+        Time { earliest_ms: unix_ms, latest_ms: unix_ms }
+    }
+
+    fn is_in_doubt(self) -> bool {
+        self.latest_ms.abs_diff(self.earliest_ms) > FAR_MS
+    }
+
+    fn distance_to(self, unix_ms: u64) -> u64 {
+        unix_ms.abs_diff(self.earliest_ms).max(unix_ms.abs_diff(self.latest_ms))
+    }
+}
+
+/// When a batch's first deadline was set, and the time that it counts from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub at: Instant,
+    pub unix_ms: u64,
+}
+
+pub struct Clock {
+    pool: Pool,
+    panel: RefCell<Panel>,
+    /// Of the newest poll that had an answer, in the order of their arrival.
+    readings: RefCell<Vec<Reading>>,
+    polled_at: Cell<Option<Instant>>,
+    /// `None` until a poll has heard a second clock.
+    verdict: Cell<Option<Verdict>>,
+    /// The last reading of the wall clock, and the time that it stands for.
+    recent: Cell<Option<(u64, Time)>>,
+    /// Confirmations are numbered. One reading serves all that were wanted before it was asked for.
+    wanted: Cell<u64>,
+    confirmed: Cell<u64>,
+    want_rose: Signal,
+    confirmation_came: Signal,
+    /// The clocks that have been reported. `None` is this node's.
+    far: RefCell<BTreeSet<Option<MemberId>>>,
+}
+
+impl Clock {
+    pub(crate) fn start(pool: Pool) -> Rc<Clock> {
+        let clock = Rc::new(Clock {
+            pool,
+            panel: RefCell::default(),
+            readings: RefCell::default(),
+            polled_at: Cell::default(),
+            verdict: Cell::default(),
+            recent: Cell::default(),
+            wanted: Cell::default(),
+            confirmed: Cell::default(),
+            want_rose: Signal::default(),
+            confirmation_came: Signal::default(),
+            far: RefCell::default(),
+        });
+        spawn(clock.clone().keep_polling());
+        spawn(clock.clone().keep_confirming());
+        clock
+    }
+
+    /// Costs one reading of the wall clock, but for once in each millisecond.
+    #[inline]
+    pub fn time(&self) -> Time {
+        let own_ms = wall_ms();
+        match self.recent.get() {
+            Some((recent_ms, time)) if recent_ms == own_ms => time,
+            _ => self.work_out_time(own_ms),
+        }
+    }
+
+    fn work_out_time(&self, own_ms: u64) -> Time {
+        if hooks::sabotaged("S11.own_clock") {
+            return Time::exactly(own_ms);
+        }
+        let at = now();
+        let time = self.verdict.get().unwrap_or(Verdict::undecided(at)).time(own_ms, at);
+        self.recent.set(Some((own_ms, time)));
+        time
+    }
+
+    /// False while the pool has clocks on other machines, and this worker has never heard one.
+    pub fn is_known(&self) -> bool {
+        self.verdict.get().is_some()
+    }
+
+    /// How far this node's wall clock is from the cluster's time.
+    pub fn own_error_ms(&self) -> u64 {
+        if self.is_known() { self.time().distance_to(wall_ms()) } else { 0 }
+    }
+
+    /// How many of the clocks that this worker last compared, its own included, were far from the cluster's time.
+    pub fn far_clocks(&self) -> usize {
+        self.far.borrow().len()
+    }
+
+    /// How many machines' clocks this worker last compared, its own included.
+    pub fn machines(&self) -> usize {
+        let readings = self.readings.borrow();
+        readings.iter().map(|reading| reading.machine).chain([machine()]).collect::<BTreeSet<_>>().len()
+    }
+
+    /// For a worker that is about to serve, and would otherwise take expired keys for live ones.
+    pub(crate) async fn learn(&self) {
+        if !self.is_known() {
+            self.poll(STRAGGLER_PATIENCE).await;
+        }
+    }
+
+    /// Succeeds if deadlines that were set from `origin` until now are not too early.
+    pub(crate) async fn confirm(&self, origin: Origin, patience: Duration) -> Result<(), Error> {
+        if hooks::sabotaged("S11.paused") {
+            return Ok(());
+        }
+        let (number, failure) = (self.wanted.get() + 1, Error::TimedOut("the cluster's time"));
+        self.wanted.set(number);
+        self.want_rose.notify();
+        let confirmation = self.confirmation_came.until(|| self.confirmed.get() >= number);
+        timeout(patience, confirmation).await.ok_or(failure.clone())?;
+        let then_ms = self.time().latest_ms.saturating_sub(origin.at.elapsed().as_millis() as u64);
+        if then_ms > origin.unix_ms.saturating_add(EARLINESS_MS) {
+            hooks::probe("store: deadlines had been set by a time that was too early");
+            return Err(failure);
+        }
+        Ok(())
+    }
+
+    async fn keep_polling(self: Rc<Self>) {
+        loop {
+            self.poll(POLL_PATIENCE).await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn keep_confirming(self: Rc<Self>) {
+        loop {
+            self.want_rose.until(|| self.wanted.get() > self.confirmed.get()).await;
+            let number = self.wanted.get();
+            if self.has_kept_pace().await || self.poll(STRAGGLER_PATIENCE).await {
+                self.confirmed.set(number);
+                self.confirmation_came.notify();
+            } else {
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    /// Whether one clock, on another machine if any answers, has advanced as this worker's has since the last poll.
+    async fn has_kept_pace(&self) -> bool {
+        let witness = {
+            let readings = self.readings.borrow();
+            let elsewhere = readings.iter().find(|reading| reading.machine != machine());
+            elsewhere.or(readings.first()).map(|reading| (reading.member, reading.span))
+        };
+        let Some((member, polled)) = witness else { return false };
+        let round_trip = Duration::from_millis(polled.most_ms - polled.least_ms);
+        let reading = timeout(STRAGGLER_PATIENCE + round_trip * 2, panel::read(&self.pool, member)).await;
+        reading.flatten().is_some_and(|reading| polled.followed_by(reading.span).is_some())
+    }
+
+    /// Once the clocks that it has heard agree, it waits only `straggling` for the rest. False if nobody answered.
+    async fn poll(&self, straggling: Duration) -> bool {
+        let (began, members) = (now(), self.panel.borrow_mut().choose(&self.pool));
+        let mut answers: FuturesUnordered<_> =
+            members.into_iter().map(|member| panel::read(&self.pool, member)).collect();
+        let (mut readings, mut end, mut is_enough) = (Vec::new(), began + POLL_PATIENCE, false);
+        while let Some(Some(answer)) = timeout(end - now(), answers.next()).await {
+            let Some(reading) = answer else { continue };
+            let mut panel = self.panel.borrow_mut();
+            panel.note(&reading);
+            is_enough |= reading.machine != machine() || panel.is_all_here(&self.pool);
+            readings.push(reading);
+            if is_enough && !verdict_of(&readings).time(wall_ms(), now()).is_in_doubt() {
+                end = end.min(now() + straggling);
+            }
+        }
+        let is_answered = !readings.is_empty();
+        // An older poll may have been answered before a pause.
+        if is_answered && self.polled_at.get() <= Some(began) {
+            self.polled_at.set(Some(began));
+            self.adopt(readings, is_enough);
+        }
+        is_answered
+    }
+
+    /// With too few readings the last verdict stays, and goes on limiting this machine's wall clock.
+    fn adopt(&self, mut readings: Vec<Reading>, is_enough: bool) {
+        for reading in &mut readings {
+            let previous = self.readings.borrow();
+            let previous = previous.iter().find(|previous| previous.member == reading.member);
+            // A slow answer says little, and must not replace what a quick one said.
+            let narrowed = previous.and_then(|previous| previous.span.followed_by(reading.span));
+            reading.span = narrowed.unwrap_or(reading.span);
+        }
+        if is_enough {
+            self.verdict.set(Some(verdict_of(&readings)));
+            self.recent.set(None);
+            self.report_far_clocks(&readings);
+        }
+        self.readings.replace(readings);
+    }
+
+    fn report_far_clocks(&self, readings: &[Reading]) {
+        let (time, at) = (self.time(), now());
+        let others = readings
+            .iter()
+            .map(|reading| (Some(reading.member), reading.span.aged(at).nearest_to(time.latest_ms)));
+        let reported = self.far.take();
+        for (member, unix_ms) in others.chain([(None, wall_ms())]) {
+            let error_ms = time.distance_to(unix_ms);
+            let clock = || match member.and_then(|member| self.pool.address(member)) {
+                Some(address) => format!("memory node {address}"),
+                None => "this node".to_owned(),
+            };
+            // The margin keeps a clock that is at the limit from filling the log.
+            let was_far = reported.contains(&member);
+            let is_far = error_ms > if was_far { FAR_MS / 2 } else { FAR_MS };
+            self.far.borrow_mut().extend(is_far.then_some(member));
+            match (was_far, is_far) {
+                (false, true) if time.is_in_doubt() => tracing::warn!(
+                    of = clock(),
+                    error_ms,
+                    "clocks differ, and are too few to outvote one: keys expire late until they are set right"
+                ),
+                (false, true) => {
+                    tracing::warn!(
+                        of = clock(),
+                        error_ms,
+                        "a wall clock is far from the cluster's time, and is outvoted"
+                    )
+                }
+                (true, false) => {
+                    tracing::info!(of = clock(), "a wall clock agrees with the cluster's time again")
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn verdict_of(readings: &[Reading]) -> Verdict {
+    let votes: Vec<_> = readings.iter().map(|reading| (reading.machine, reading.span)).collect();
+    Verdict::of(machine(), &votes, now())
+}

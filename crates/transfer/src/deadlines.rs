@@ -1,0 +1,38 @@
+//! Carrying an import's deadlines from the source's clock to the cluster's time. This machine's clock has no say.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use tenure_resp::Value;
+
+use crate::cluster::Cluster;
+use crate::record::Record;
+
+/// A source whose clock is this close to the cluster's has its deadlines copied exactly.
+const AGREEMENT_MS: i64 = 1000;
+
+/// What the clock that a batch's deadlines go by showed, at some instant after `asked`.
+pub(crate) struct SourceTime {
+    pub unix_ms: i64,
+    pub asked: Instant,
+}
+
+impl SourceTime {
+    /// Leaves each key the time that it had left at the source.
+    pub fn translate(&self, records: &mut [Record], cluster: &mut Cluster) -> Result<()> {
+        let reply = cluster.pipeline(&[0], |_, connection| connection.queue(&["TIME"]))?;
+        let lag_ms = unix_ms(&reply[0]).context("the reply to TIME is malformed")? - self.unix_ms;
+        if !(-AGREEMENT_MS..=AGREEMENT_MS + self.asked.elapsed().as_millis() as i64).contains(&lag_ms) {
+            for record in records.iter_mut().filter(|record| record.deadline_ms != 0) {
+                record.deadline_ms = (record.deadline_ms as i64).saturating_add(lag_ms).max(1) as u64;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn unix_ms(time: &Value) -> Option<i64> {
+    let [seconds, micros] = time.as_array()? else { return None };
+    let number = |value: &Value| value.as_text()?.parse::<i64>().ok();
+    Some(number(seconds)? * 1000 + number(micros)? / 1000)
+}
