@@ -52,6 +52,7 @@ Read these first, in order.
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
 | [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
+| [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
 
 ## Clients and tools

@@ -102,8 +102,11 @@ async fn open_pool(node: &Shared, listener: &Listener, leave: &Mailbox<()>) -> R
     let (turn_clients_away, asked_to_leave) = (pin!(turn_clients_away), pin!(asked_to_leave));
     let opening = pin!(async {
         let pool = Pool::open(&node.config.pool, &node.config.secrets).await?;
+        if *node.pool_id.get_or_init(|| pool.layout().pool_id) != pool.layout().pool_id {
+            return Err(PoolError::Misconfigured("the nodes at --pool belong to different pools".into()));
+        }
         namesakes::wait_for_address(node, &pool).await;
-        Ok::<_, PoolError>(pool)
+        Ok(pool)
     });
     match select(opening, select(asked_to_leave, turn_clients_away)).await {
         Either::Left((pool, _)) => Ok(Some(pool?)),

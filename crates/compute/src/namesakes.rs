@@ -1,15 +1,16 @@
 //! Two running nodes with one advertised address, as when a name or a proxy is pointed at a replacement.
 //!
 //! Neither can send clients to the other, so each would refuse the other's keys. Therefore:
-//! - a node does not join while its address leads to another node; and so
-//! - a node that sees a later one join under its address has lost it, and leaves.
-//!
-//! The older node cannot simply try the address, because a machine often resolves its own name to itself.
+//! - a node does not join while its address leads to another node;
+//! - a node that has a namesake leaves if it finds that its address leads to another; and
+//! - failing that, the one that saw the other join leaves, since a machine often resolves its own name to itself.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::select;
 use tenure_control::{NodeId, State};
 use tenure_host::{sleep, timeout};
 use tenure_pool::Pool;
@@ -26,9 +27,7 @@ const PATIENCE_AFTER_ABSENCE: Duration = Duration::from_millis(200);
 
 pub async fn wait_for_address(node: &Shared, pool: &Pool) {
     let (address, mut has_said) = (&node.config.advertise, false);
-    while node.config.advertise_is_indirect
-        && timeout(PROBE_PATIENCE, forward::leads_to_another_node(node, pool)).await == Some(true)
-    {
+    while node.config.advertise_is_indirect && leads_elsewhere(node, pool).await {
         if !std::mem::replace(&mut has_said, true) {
             tracing::warn!(address, "waiting to join: the advertised address leads to another node");
         }
@@ -37,26 +36,42 @@ pub async fn wait_for_address(node: &Shared, pool: &Pool) {
 }
 
 pub async fn leave_when_replaced(worker: Rc<Worker>) {
+    select(pin!(until_address_is_lost(&worker)), pin!(until_succeeded(&worker))).await;
+    tracing::warn!(address = worker.node.config.advertise, "leaving: another node has this one's address");
+    worker.node.leave_to_successor();
+}
+
+async fn leads_elsewhere(node: &Shared, pool: &Pool) -> bool {
+    timeout(PROBE_PATIENCE, forward::leads_to_another_node(node, pool)).await == Some(true)
+}
+
+async fn until_address_is_lost(worker: &Worker) {
+    loop {
+        worker.control.changed().until(|| namesakes(worker).iter().any(|&(_, is_active)| is_active)).await;
+        if leads_elsewhere(&worker.node, &worker.pool).await {
+            return;
+        }
+        sleep(PROBE_PATIENCE).await;
+    }
+}
+
+async fn until_succeeded(worker: &Worker) {
     let (control, node) = (&worker.control, &worker.node);
     let is_listed = || control.view().node(node.id()).is_some_and(|me| me.alive);
     let mut earlier = BTreeSet::new();
     let has_joined = || {
-        earlier.extend(namesakes(&worker).into_iter().map(|(id, _)| id));
+        earlier.extend(namesakes(worker).into_iter().map(|(id, _)| id));
         is_listed()
     };
     control.changed().until(has_joined).await;
     let has_successor =
-        || namesakes(&worker).iter().any(|(id, is_active)| *is_active && !earlier.contains(id));
+        || namesakes(worker).iter().any(|(id, is_active)| *is_active && !earlier.contains(id));
     loop {
         control.changed().until(has_successor).await;
         let patience =
             if is_listed() && !control.has_fallen_silent() { PATIENCE } else { PATIENCE_AFTER_ABSENCE };
         if timeout(patience, control.changed().until(|| !has_successor())).await.is_none() {
-            tracing::warn!(
-                address = node.config.advertise,
-                "leaving: a later node has joined under this one's address"
-            );
-            return node.leave_to_successor();
+            return;
         }
     }
 }

@@ -16,6 +16,8 @@ pub(crate) struct Shared {
     pub config: Config,
     /// Drawn by the first thread to start, because randomness comes from a runtime.
     id: OnceLock<NodeId>,
+    /// Of the pool that the first thread found. Addresses can change hands before the next one looks.
+    pub pool_id: OnceLock<u128>,
     pub postboxes: Vec<Postbox<Letter>>,
     pub servers: Servers,
     /// For each thread, the memory nodes that have long been silent to it.
@@ -74,6 +76,7 @@ impl Node {
             handle: Handle(leaves.iter().map(Mailbox::postbox).collect()),
             has_successor: AtomicBool::new(false),
             id: OnceLock::new(),
+            pool_id: OnceLock::new(),
             postboxes: mailboxes.iter().map(Mailbox::postbox).collect(),
             servers: Servers::default(),
             silences: Mutex::new(vec![BTreeSet::new(); config.threads]),

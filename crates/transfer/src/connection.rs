@@ -49,6 +49,9 @@ impl Connection {
         let mut connection =
             Connection { address, stream, output, input, chunk: vec![0; READ_BYTES].into(), parser };
         if let Some(password) = &endpoint.password {
+            // Any answer will do. If it is that TLS is required, the password has not been sent in the clear.
+            connection.queue(&["PING"]);
+            connection.receive()?;
             let login = ["AUTH"].into_iter().chain(endpoint.user.as_deref()).chain([password.as_str()]);
             connection.queue(&login.collect::<Vec<_>>());
             // The reply is not shown: a server that does not know AUTH would quote the password.

@@ -1,30 +1,36 @@
 //! An address that passes to another node, of this cluster or of another.
 
+use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::{fs, io, thread};
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tenure_fleet::NodeId::Compute;
+use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Reply};
 
-use crate::support::{BINARY, KEYS, Tenure, call, check_keys, eventually, port, succeeds, write_keys};
+use crate::support::{
+    BINARY, KEYS, Tenure, call, check_keys, eventually, fails, file, port, succeeds, write_keys,
+};
 
 /// An advertised address. New connections go where it points, and open ones stay where they are.
 struct Name {
     address: SocketAddr,
-    target: Arc<Mutex<Option<SocketAddr>>>,
+    /// For the next connections, from last to first. The first stays.
+    targets: Arc<Mutex<Vec<SocketAddr>>>,
 }
 
 impl Name {
     fn new() -> Name {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let name = Name { address: listener.local_addr().unwrap(), target: Arc::default() };
-        let target = name.target.clone();
+        let name = Name { address: listener.local_addr().unwrap(), targets: Arc::default() };
+        let targets = name.targets.clone();
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
-                let Some(Ok(far)) = target.lock().unwrap().map(TcpStream::connect) else { continue };
+                let mut targets = targets.lock().unwrap();
+                let target = if targets.len() > 1 { targets.pop() } else { targets.first().copied() };
+                let Some(Ok(far)) = target.map(TcpStream::connect) else { continue };
                 let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
                 for (mut from, mut to) in [(near, far), back] {
                     to.set_nodelay(true).unwrap();
@@ -36,7 +42,7 @@ impl Name {
     }
 
     fn point_at(&self, fleet: &Fleet, node: NodeId) {
-        *self.target.lock().unwrap() = Some(fleet.address(node).unwrap());
+        *self.targets.lock().unwrap() = vec![fleet.address(node).unwrap()];
     }
 
     fn add_node(&self, fleet: &mut Fleet) -> NodeId {
@@ -136,6 +142,46 @@ fn tools_neither_read_nor_write_another_cluster() {
 }
 
 #[test]
+fn a_node_whose_threads_find_different_pools_stops() {
+    let (directories, name, port) = ([(); 2].map(|()| TempDir::new().unwrap()), Name::new(), port());
+    let fleets = directories.each_ref().map(one_node);
+    *name.targets.lock().unwrap() = fleets.iter().map(|fleet| fleet.address(Memory(0)).unwrap()).collect();
+    fails(
+        &format!("compute --threads 2 --listen {} --pool {}", port.address, name.address),
+        "different pools",
+    );
+}
+
+#[test]
+fn a_tool_sends_no_password_to_a_port_that_requires_tls() {
+    let (directory, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (password, address) = (file(&directory, "password", "swordfish"), listener.local_addr().unwrap());
+    let server = thread::spawn(move || {
+        let (mut stream, mut heard) = (listener.accept().unwrap().0, String::new());
+        stream.write_all(tenure_host::TLS_REQUIRED.as_bytes()).unwrap();
+        stream.read_to_string(&mut heard).unwrap();
+        heard
+    });
+    fails(
+        &format!("backup {password}.backup --cluster {address} --password-file {password}"),
+        "requires TLS",
+    );
+    assert!(!server.join().unwrap().contains("swordfish"));
+}
+
+#[test]
+fn of_two_nodes_that_cannot_try_their_address_the_earlier_leaves() {
+    let (directory, name) = (TempDir::new().unwrap(), Name::new());
+    let mut fleet = one_node(&directory);
+    let old = name.give_to_new_node(&mut fleet);
+    name.targets.lock().unwrap().clear();
+    let new = name.add_node(&mut fleet);
+    assert!(fleet.wait_for_exit(old).unwrap().success());
+    name.point_at(&fleet, new);
+    write_keys(name.address, "served");
+}
+
+#[test]
 fn a_replacement_waits_for_the_name_and_then_the_old_node_serves_its_clients_until_it_leaves() {
     let (directory, name) = (TempDir::new().unwrap(), Name::new());
     let mut fleet = one_node(&directory);
@@ -172,10 +218,12 @@ fn a_replaced_node_that_wakes_from_a_pause_leaves_and_its_replacement_stays() {
         (info["cluster_known_nodes"] == "1").then_some(())
     });
     let new = name.give_to_new_node(&mut fleet);
+    name.targets.lock().unwrap().clear();
     fleet.thaw(old).unwrap();
     assert!(fleet.wait_for_exit(old).unwrap().success());
     // Longer than the replacement would take to decide that it must leave.
     thread::sleep(std::time::Duration::from_millis(1500));
+    name.point_at(&fleet, new);
     check_keys(name.address, "kept");
     assert!(fleet.running().contains(&new));
 }

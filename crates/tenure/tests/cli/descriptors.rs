@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tenure_fleet::NodeId::{self, Compute, Memory};
 use tenure_fleet::{Client, Config, Fleet, Reply};
 
-use crate::support::{BINARY, KEYS, check_keys, eventually, port, write_keys};
+use crate::support::{BINARY, KEYS, check_keys, eventually, port, succeeds, write_keys};
 
 const LIMIT: u64 = 256;
 
@@ -66,13 +66,11 @@ fn silent_callers_give_way_to_compute_nodes_at_a_memory_node() {
     let seed = fleet.address(Compute(0)).unwrap();
     write_keys(seed, "kept");
     limit_open_files(&fleet, Memory(0));
-    let callers = crowd(fleet.address(Memory(0)).unwrap());
+    let _callers = crowd(fleet.address(Memory(0)).unwrap());
+    // It gives up sooner than the callers would be timed out.
+    succeeds(&format!("status --pool {}", fleet.address(Memory(0)).unwrap()));
     fleet.restart(Compute(0)).unwrap();
     check_keys(seed, "kept");
-    // It did not get in by outwaiting them: the later ones are still connected.
-    let last = callers.last().unwrap();
-    last.set_nonblocking(true).unwrap();
-    assert_eq!(last.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]
