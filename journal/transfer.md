@@ -7,7 +7,42 @@ lease, racing each owner's cleaner. Through the owners it inherits every guarant
 client's password. So it is a client; the direct way was not built.
 
 `SCAN` node by node would miss keys that move to a node whose scan has passed them, and partitions move all evening.
-The backup walks partitions by hash instead (`TENURE.SCAN`), an order that no move changes.
+The backup walks partitions by hash instead, an order that no move changes.
+
+## One instant for each slot
+
+Up to 0.2.2 a backup listed keys and then read each one. Under transfers between 3,000 accounts of one hash tag, the restored
+sum was wrong.
+
+| Option | Why not |
+|---|---|
+| Read a slot in one transaction | Holds a worker, and its memory, in proportion to the slot. |
+| Hold a slot's writes while it is read | Breaks the 5 s for a large slot or a low `--rate`. |
+| Copy old values aside as they are overwritten | Memory grows with the write rate, and a plain `SET` would have to read first. |
+| Read loosely, then catch up on the changed keys | Never ends while writers are faster than the backup. |
+| **Pin the index** | Chosen. |
+
+Only the last was built. The log never changes a record, so an instant is its pointers: the checkpoint, which is shared, and
+12 bytes for each key of the tail. The segments that they name are freed later than usual. Nothing is added to a write.
+
+A pin is not stored, so it dies with its owner's tenure and the partition is read again. Storing it would have put a second
+checkpoint in every root, for a loss of one partition's reading. Each partition is spooled, so a lost attempt leaves nothing in the
+file, and the format is unchanged. A pin gives way to a memory node that is out of space: otherwise a cycle could take the
+reserve and not repay it.
+
+## What a review of the three tools found
+
+| Fault | Now |
+|---|---|
+| Import from a replica that had never synced, or had lost its link, exited 0 | Checked at the start, during the listing and at the end |
+| A source that reloaded or resynced mid-way voided the `SCAN` cursor silently | Its run id, replication id and last load's size must not change |
+| A slot map was taken as whole if it had slot 0, so a source's unassigned slots were skipped | Every slot must be covered |
+| Malformed items in a source's `SCAN` or `HGETALL` reply were dropped, and any non-error reply to a write counted as done | Errors |
+| The check for an empty destination summed `DBSIZE`, which can miss a moving partition | It looks into every partition |
+| After a node died, a tool could reach another cluster's node at its address | Every connection checks the pool's id |
+
+Not caught: a primary that restarted empty before the import, a replica that lags with its link up, and a resync to the same
+number of keys that begins and ends between two checks.
 
 ## Speed
 

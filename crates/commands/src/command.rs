@@ -17,13 +17,14 @@ pub enum Access {
 }
 
 /// The commands that concern the connection, the node or the cluster. Those with subcommands check them
-/// themselves. Only `Watch` has keys.
+/// themselves. Only `Watch` has keys, though clients route `ClusterScan` by its cursor as if that were one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ServerCommand {
     Asking,
     Auth,
     Client,
     Cluster,
+    ClusterScan,
     /// Answered by [`describe_commands`](crate::describe_commands).
     Command,
     Config,
@@ -49,6 +50,8 @@ pub enum ServerCommand {
     /// `TENURE.SCAN slot cursor count`.
     ScanPartition,
     Select,
+    /// `TENURE.SNAPSHOT slot id cursor count`.
+    Snapshot,
     Time,
     Unwatch,
     Watch,

@@ -25,7 +25,11 @@ const fn server(
     which: Server,
     summary: &'static str,
 ) -> Command {
-    let keys = if matches!(which, Server::Watch) { All } else { Keys::None };
+    let keys = match which {
+        Server::Watch => All,
+        Server::ClusterScan => First,
+        _ => Keys::None,
+    };
     Command { name, arity, group, summary, keys, action: Action::Server(which) }
 }
 
@@ -93,7 +97,7 @@ const ROWS: &[Command] = &[
     keyed("hash", "hstrlen", 3, First, Read, hash_read::hstrlen, "Measure a field's value"),
     keyed("hash", "hscan", -3, First, Read, hash_read::hscan, "List the fields that match a pattern"),
 
-    server("generic", "scan", -2, Server::Scan, "List this node's keys, a page at a time"),
+    server("generic", "scan", -2, Server::Scan, "List this node's share of the keys, a page at a time"),
     server("transactions", "multi", 1, Server::Multi, "Start a transaction within one slot"),
     server("transactions", "exec", 1, Server::Exec, "Run the queued commands atomically"),
     server("transactions", "discard", 1, Server::Discard, "Drop the queued commands"),
@@ -109,18 +113,20 @@ const ROWS: &[Command] = &[
     server("connection", "select", 2, Server::Select, "Choose database 0, the only one"),
     server("cluster", "asking", 1, Server::Asking, "Accepted; no effect"),
     server("cluster", "cluster", -2, Server::Cluster, "Describe the nodes and their slots"),
+    server("cluster", "clusterscan", -2, Server::ClusterScan, "List the whole cluster's keys, a page at a time"),
     server("cluster", "readonly", 1, Server::ReadMode, "Accepted; no effect"),
     server("cluster", "readwrite", 1, Server::ReadMode, "Accepted; no effect"),
     server("server", "command", -1, Server::Command, "Describe the commands"),
     server("server", "config", -2, Server::Config, "Read the settings that tools ask for"),
     server("server", "dbsize", 1, Server::DbSize, "Count this node's keys"),
-    server("server", "flushall", -1, Server::FlushAll, "Delete this node's keys"),
-    server("server", "flushdb", -1, Server::FlushAll, "Delete this node's keys"),
+    server("server", "flushall", -1, Server::FlushAll, "Delete this node's share of the keys"),
+    server("server", "flushdb", -1, Server::FlushAll, "Delete this node's share of the keys"),
     server("server", "info", -1, Server::Info, "Report this node's state and counters"),
     server("server", "time", 1, Server::Time, "Read this node's clock"),
     server("server", "tenure.hot", 1, Server::Hot, "List this node's hottest keys and slots, and their relays"),
     server("server", "tenure.peer", 3, Server::Peer, "Used between nodes, to forward requests"),
     server("server", "tenure.scan", 4, Server::ScanPartition, "List the keys of a slot's partition"),
+    server("server", "tenure.snapshot", 5, Server::Snapshot, "Read a slot's partition as it was at one instant"),
 ];
 
 static TABLE: &[Command] = ROWS;

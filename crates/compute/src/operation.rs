@@ -131,7 +131,11 @@ impl Operation {
         let Work::Chore(chore) = self.work else { return worker.store.submit(self.partition, self) };
         let worker = worker.clone();
         spawn(async move {
-            let answer = run_chore(&worker, self.partition, chore).await;
+            let answer = match run_chore(&worker, self.partition, chore).await {
+                Ok(reply) => Answer::Reply(reply),
+                Err(ScanError::NotOwner) => Answer::Returned,
+                Err(ScanError::Refused(refusal)) => answer_to(&worker, &refusal),
+            };
             routing::settle(&worker, self, answer);
         });
     }
@@ -201,28 +205,41 @@ fn answer_to(worker: &Worker, refusal: &Refusal) -> Answer {
     if matches!(refusal, Refusal::Busy(_)) { Answer::Refused(reply) } else { Answer::Reply(reply) }
 }
 
-async fn run_chore(worker: &Worker, partition: PartitionId, chore: Chore) -> Answer {
-    match chore {
-        Chore::Count => match worker.store.key_count().await {
-            Ok(count) => Answer::Reply(worker.encode(Protocol::Resp2, |reply| reply.integer(count as i64))),
-            Err(refusal) => answer_to(worker, &refusal),
-        },
+async fn run_chore(worker: &Worker, partition: PartitionId, chore: Chore) -> Result<Bytes, ScanError> {
+    let cursor = |next_hash: Option<u32>| next_hash.map_or(-1, i64::from);
+    Ok(match chore {
+        Chore::Count => {
+            let count = worker.store.key_count(partition).await?;
+            worker.encode(Protocol::Resp2, |reply| reply.integer(count as i64))
+        }
         Chore::Scan { from_hash, count, kind } => {
-            let (mut keys, next_hash) = match worker.store.scan(partition, from_hash, count as usize).await {
-                Ok(page) => page,
-                Err(ScanError::NotOwner) => return Answer::Returned,
-                Err(ScanError::Refused(refusal)) => return answer_to(worker, &refusal),
-            };
+            let (mut keys, next_hash) = worker.store.scan(partition, from_hash, count as usize).await?;
             keys.retain(|(_, found)| kind.is_none_or(|kind| kind == *found));
-            Answer::Reply(worker.encode(Protocol::Resp2, |reply| {
+            worker.encode(Protocol::Resp2, |reply| {
                 reply.array(3);
                 reply.integer(i64::from(worker.pool.layout().slots_of(partition).end - 1));
-                reply.integer(next_hash.map_or(-1, i64::from));
+                reply.integer(cursor(next_hash));
                 reply.array(keys.len());
                 keys.iter().for_each(|(key, _)| reply.bulk(key));
-            }))
+            })
         }
-    }
+        Chore::Snapshot { id, from_hash, count } => {
+            let page = worker.store.read_pinned(partition, id, from_hash, count as usize).await?;
+            worker.encode(Protocol::Resp2, |reply| {
+                let Some((entries, next_hash)) = page else { return reply.null() };
+                reply.array(2);
+                reply.integer(cursor(next_hash));
+                reply.array(entries.len());
+                for (key, value) in entries {
+                    reply.array(4);
+                    reply.bulk(key);
+                    reply.integer(value.kind.into());
+                    reply.integer(value.deadline_ms.unwrap_or(0) as i64);
+                    reply.bulk(value.bytes);
+                }
+            })
+        }
+    })
 }
 
 /// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.

@@ -46,7 +46,9 @@ impl Question {
 pub enum Chore {
     /// Replies as `TENURE.SCAN` does.
     Scan { from_hash: u32, count: u32, kind: Option<u8> },
-    /// Replies with the number of keys in all the partitions of the worker that serves this one.
+    /// Replies as `TENURE.SNAPSHOT` does.
+    Snapshot { id: u64, from_hash: u32, count: u32 },
+    /// Replies with the number of keys in the partition.
     Count,
 }
 

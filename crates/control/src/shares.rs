@@ -63,7 +63,8 @@ impl Shares {
 pub struct Share {
     view: Rc<View>,
     shares: Rc<Shares>,
-    node: NodeId,
+    /// Clients know a node by this. One that has replaced another answers for it before the plan has noticed.
+    address: String,
 }
 
 impl Share {
@@ -74,7 +75,7 @@ impl Share {
     pub fn covers(&self, partition: PartitionId) -> bool {
         let run = self.shares.runs.partition_point(|&(first, _)| first <= partition).checked_sub(1);
         let worker = run.and_then(|run| self.view.worker(self.shares.runs[run].1?));
-        worker.is_none_or(|worker| worker.identity.node == self.node)
+        worker.is_none_or(|worker| worker.identity.address == self.address)
     }
 }
 
@@ -85,7 +86,7 @@ pub(crate) async fn own_share(shared: &Rc<Shared>) -> Result<Share, NoShares> {
             Some(shares) if shares.phase == Phase::Broken => Err(NoShares::Broken),
             // A worker that is not heard may be holding shares that the others have dropped.
             Some(shares) if shares.phase == Phase::Open && !shared.heartbeat.has_stopped_landing() => {
-                Ok(Share { view, shares, node: shared.node })
+                Ok(Share { view, shares, address: shared.heartbeat.report.borrow().identity.address.clone() })
             }
             _ => Err(NoShares::Pending),
         }
@@ -235,9 +236,9 @@ mod tests {
             Some(new.shares?.phase)
         }
 
-        fn share(&self, node: u128) -> Vec<PartitionId> {
+        fn share(&self, cell: CellId) -> Vec<PartitionId> {
             let (view, shares) = (Rc::new(View::new(self.plan.clone())), self.plan.shares.clone().unwrap());
-            let share = Share { view, shares, node: NodeId(node) };
+            let share = Share { view, shares, address: worker(cell, State::Active).identity.address };
             (0..self.plan.placements.len() as u16).filter(|&partition| share.covers(partition)).collect()
         }
     }

@@ -1,31 +1,34 @@
-//! Counting and listing keys.
+//! Counting, listing and saving a partition's keys.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
 use tenure_host::{now, timeout, wall_ms};
-use tenure_partition::{Error, Partition};
+use tenure_partition::{Error, Partition, PinnedPage};
 use tenure_pool::PartitionId;
 
-use crate::{Operation, Outcome, Refusal, ScanError, Standing, Store};
+use crate::{Operation, Outcome, ScanError, Standing, Store};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl<O: Operation> Store<O> {
-    /// Of the partitions that are served here. Expired keys count until they have been deleted.
-    pub async fn key_count(&self) -> Result<u64, Refusal> {
-        let mut total = 0;
-        for tenancy in self.tenancies().iter().filter(|tenancy| tenancy.standing.get() != Standing::Arriving)
-        {
-            match self.as_owner(tenancy.id, Partition::key_count).await {
-                Ok(count) => total += count,
-                Err(Error::Deposed) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(total)
+    /// Expired keys count until they have been deleted.
+    pub async fn key_count(&self, id: PartitionId) -> Result<u64, ScanError> {
+        Ok(self.as_owner(id, async |partition| partition.key_count().await).await?)
+    }
+
+    /// See [`Partition::read_pinned`]. A pin does not outlast its partition's stay here.
+    pub async fn read_pinned(
+        &self,
+        id: PartitionId,
+        pin: u64,
+        from_hash: u32,
+        count: usize,
+    ) -> Result<Option<PinnedPage>, ScanError> {
+        Ok(self.as_owner(id, async |partition| partition.read_pinned(pin, from_hash, count).await).await?)
     }
 
     /// About `count` keys with their kinds, and the hash to go on from. A key that is present throughout a
@@ -58,7 +61,7 @@ impl<O: Operation> Store<O> {
     async fn as_owner<T>(
         &self,
         id: PartitionId,
-        look: impl AsyncFnOnce(&Partition) -> Result<T, Error>,
+        look: impl AsyncFnOnce(&Rc<Partition>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let tenancy = self.tenancy(id).ok_or(Error::Deposed)?;
         let is_settled = || matches!(tenancy.standing.get(), Standing::Serving | Standing::Absent);

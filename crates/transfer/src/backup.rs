@@ -1,26 +1,31 @@
 //! `tenure backup`.
 //!
-//! The walk is by partition and hash, not by node. Neither changes when a partition moves, so a key that
-//! exists throughout is saved whatever the fleet does meanwhile.
+//! The walk is by partition, not by node, so it misses nothing whatever the fleet does meanwhile. Each partition is
+//! saved as it was at one instant, and read again if its owner loses that state.
 
 use std::fs::File;
-use std::path::{self, PathBuf};
+use std::io::Seek;
+use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use tempfile::NamedTempFile;
-use tenure_resp::{SLOT_COUNT, Value, key_slot};
+use tempfile::{NamedTempFile, SpooledTempFile, spooled_tempfile_in};
 
-use crate::archive::Writer;
+use crate::archive::{Reader, Writer};
 use crate::cluster::Cluster;
-use crate::connection::printable;
 use crate::options::Options;
-use crate::pace::{Batcher, Pace};
-use crate::record::Record;
+use crate::pace::{Pace, Tally};
+use crate::snapshot::Snapshot;
 use crate::workers::run_jobs;
 
 const PAGE_KEYS: usize = 128;
+const ATTEMPTS: usize = 20;
+/// Of one job. The rest of a larger partition waits on disk.
+const SPOOL_MEMORY_BYTES: usize = 4 << 20;
+/// Well within the time that an owner keeps a snapshot which nobody reads.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,25 +46,12 @@ pub fn run(args: Args) -> Result<()> {
     let partial = NamedTempFile::with_prefix_in(".tenure-backup-", directory).with_context(unwritable)?;
     let writer = Mutex::new(Writer::new(partial).with_context(unwritable)?);
 
-    // Partitions are equal runs of slots. Bit-reversed order spreads the jobs in flight over the nodes.
-    let width = scan(&mut cluster, 0, 0, 1)?.last_slot + 1;
-    let first_slots = (0..SLOT_COUNT).map(|slot| slot.reverse_bits() >> 2).filter(|slot| slot % width == 0);
-    let state = (cluster, Batcher::default());
-    run_jobs(args.options.jobs, &state, first_slots.map(Ok), |(cluster, batcher), slot| {
-        let mut cursor = Some(0);
-        while let Some(from_hash) = cursor {
-            let page = scan(cluster, slot, from_hash, PAGE_KEYS)?;
-            ensure!(page.last_slot == slot + width - 1, "the cluster's partitions are not of one size");
-            let mut keys = &page.keys[..];
-            while let Some(batch) = batcher.take(&mut keys) {
-                let records = dump(cluster, batch)?;
-                writer.lock().expect("no worker panics").write(&records).with_context(unwritable)?;
-                batcher.observe(&records);
-                pace.record(&records);
-            }
-            cursor = page.next_hash;
-        }
-        Ok(())
+    let first_slots = cluster.partitions()?.into_iter().map(Ok);
+    run_jobs(args.options.jobs, &cluster, first_slots, |cluster, slot| {
+        let mut spool = save_partition(cluster, slot, &pace, directory)?;
+        spool.rewind()?;
+        let mut writer = writer.lock().expect("no worker panics");
+        Reader::new(spool)?.try_for_each(|records| writer.write(&records?).with_context(unwritable))
     })?;
 
     let whole = writer.into_inner().expect("no worker panics").finish().with_context(unwritable)?;
@@ -70,53 +62,33 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-struct Page {
-    last_slot: u16,
-    next_hash: Option<u32>,
-    keys: Vec<Bytes>,
-}
-
-fn scan(cluster: &mut Cluster, slot: u16, from_hash: u32, count: usize) -> Result<Page> {
-    let command = ["TENURE.SCAN".to_owned(), slot.to_string(), from_hash.to_string(), count.to_string()];
-    let reply = cluster.pipeline(&[slot], |_, connection| connection.queue(&command))?.remove(0);
-    if let Value::Error(text) = &reply {
-        bail!("cannot list the keys of slot {slot}: {}", printable(text));
-    }
-    let Some([Value::Integer(last_slot @ 0..16_384), Value::Integer(next_hash), Value::Array(keys)]) =
-        reply.as_array()
-    else {
-        bail!("the reply to TENURE.SCAN is malformed");
-    };
-    let keys = keys
-        .iter()
-        .map(|key| key.as_bytes().cloned())
-        .collect::<Option<_>>()
-        .context("a key is not a string")?;
-    Ok(Page { last_slot: *last_slot as u16, next_hash: u32::try_from(*next_hash).ok(), keys })
-}
-
-/// Leaves out keys that have gone since they were listed.
-fn dump(cluster: &mut Cluster, keys: &[Bytes]) -> Result<Vec<Record>> {
-    let slots: Vec<_> = keys.iter().map(|key| key_slot(key)).collect();
-    let replies = cluster
-        .pipeline(&slots, |index, connection| connection.queue(&[b"TENURE.DUMP", &keys[index][..]]))?;
-    let mut records = Vec::with_capacity(keys.len());
-    for (key, reply) in keys.iter().cloned().zip(replies) {
-        match reply {
-            Value::Null => {}
-            Value::Array(ref items)
-                if let [Value::Integer(kind), Value::Integer(deadline), Value::Bulk(value)] = &items[..] =>
-            {
-                records.push(Record {
-                    key,
-                    kind: *kind as u8,
-                    deadline_ms: *deadline as u64,
-                    value: value.clone(),
-                });
+/// Returns a backup of just this partition, so that an attempt which fails leaves nothing in the real one.
+fn save_partition(
+    cluster: &mut Cluster,
+    slot: u16,
+    pace: &Pace,
+    directory: &Path,
+) -> Result<SpooledTempFile> {
+    let unwritable = || format!("cannot write in {}", directory.display());
+    for _ in 0..ATTEMPTS {
+        let mut spool = Writer::new(spooled_tempfile_in(SPOOL_MEMORY_BYTES, directory))?;
+        let (mut snapshot, mut tally) = (Snapshot::new(slot), Tally::default());
+        while let Some(records) = snapshot.next_page(cluster, PAGE_KEYS)? {
+            spool.write(&records).with_context(unwritable)?;
+            let due = pace.charge(&records, &mut tally);
+            while !snapshot.is_finished() && due > Instant::now() + KEEP_ALIVE {
+                sleep(KEEP_ALIVE);
+                snapshot.next_page(cluster, 0)?;
             }
-            Value::Error(text) => bail!("cannot read \"{}\": {}", key.escape_ascii(), printable(&text)),
-            _ => bail!("the reply to TENURE.DUMP is malformed"),
+            sleep(due.saturating_duration_since(Instant::now()));
+            if snapshot.is_finished() {
+                return spool.finish().with_context(unwritable);
+            }
         }
+        pace.retract(tally);
     }
-    Ok(records)
+    bail!(
+        "the partition of slot {slot} could not be read whole in {ATTEMPTS} attempts: it kept changing owner, or the \
+         pool is too full to keep its earlier values; raise --rate, or add a memory node"
+    )
 }

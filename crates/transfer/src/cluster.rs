@@ -5,8 +5,8 @@ use std::collections::btree_map::Entry;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use tenure_resp::Value;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tenure_resp::{SLOT_COUNT, Value};
 
 use crate::connection::{Connection, Endpoint, printable};
 use crate::slot_map::SlotMap;
@@ -15,6 +15,13 @@ use crate::slot_map::SlotMap;
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRIED_ERRORS: [&[u8]; 4] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING"];
+const PEEKS_AT_ONCE: usize = 64;
+
+struct Peek {
+    last_slot: u16,
+    next_hash: Option<u32>,
+    found_keys: bool,
+}
 
 pub(crate) struct Cluster {
     seed: Endpoint,
@@ -58,6 +65,49 @@ impl Cluster {
             });
             counts.sum()
         })
+    }
+
+    /// The first slot of each partition, in an order that spreads neighbours in the list over the nodes.
+    pub fn partitions(&mut self) -> Result<Vec<u16>> {
+        // Partitions are equal runs of slots.
+        let width = self.peek(&[(0, 0)])?[0].last_slot + 1;
+        Ok((0..SLOT_COUNT).map(|slot| slot.reverse_bits() >> 2).filter(|slot| slot % width == 0).collect())
+    }
+
+    /// Exact through moves, as [`Self::key_count`] is not.
+    pub fn has_keys(&mut self) -> Result<bool> {
+        let mut unseen = Vec::from_iter(self.partitions()?.into_iter().map(|slot| (slot, 0)));
+        while !unseen.is_empty() {
+            let asked = unseen.split_off(unseen.len().saturating_sub(PEEKS_AT_ONCE));
+            for (&(slot, _), peek) in asked.iter().zip(self.peek(&asked)?) {
+                if peek.found_keys {
+                    return Ok(true);
+                }
+                unseen.extend(peek.next_hash.map(|hash| (slot, hash)));
+            }
+        }
+        Ok(false)
+    }
+
+    /// One short page from each slot's partition and hash.
+    fn peek(&mut self, places: &[(u16, u32)]) -> Result<Vec<Peek>> {
+        let slots = Vec::from_iter(places.iter().map(|&(slot, _)| slot));
+        let replies = self.pipeline(&slots, |index, connection| {
+            let (slot, hash) = places[index];
+            connection.queue(&["TENURE.SCAN", &slot.to_string(), &hash.to_string(), "16"]);
+        })?;
+        let peek = |reply: &Value| match (reply, reply.as_array()) {
+            (_, Some([Value::Integer(last_slot @ 0..16_384), Value::Integer(next), Value::Array(keys)])) => {
+                Ok(Peek {
+                    last_slot: *last_slot as u16,
+                    next_hash: (*next).try_into().ok(),
+                    found_keys: !keys.is_empty(),
+                })
+            }
+            (Value::Error(text), _) => bail!("cannot list the cluster's keys: {}", printable(text)),
+            _ => bail!("the reply to TENURE.SCAN is malformed"),
+        };
+        replies.iter().map(peek).collect()
     }
 
     /// Runs one command for each slot, written by `queue(index, connection)`, and returns the replies in order.
@@ -141,11 +191,7 @@ impl Cluster {
     }
 }
 
-/// `None` for a release before 0.3.0, which can still be backed up.
+/// `None` for a release before 0.3.0.
 fn pool_of(connection: &mut Connection) -> Result<Option<String>> {
-    let info = connection.call(&["INFO", "server"])?;
-    Ok(info
-        .as_text()
-        .and_then(|info| info.lines().find_map(|line| line.strip_prefix("pool_id:")))
-        .map(str::to_owned))
+    Ok(connection.report(&["INFO", "server"])?.field("pool_id").map(str::to_owned))
 }

@@ -108,6 +108,30 @@ impl Connection {
             value => Ok(value),
         }
     }
+
+    /// Runs a command that answers as `INFO` does.
+    pub fn report(&mut self, command: &[&str]) -> Result<Report> {
+        let reply = self.call(command)?;
+        let text = reply.as_bytes().with_context(|| format!("the reply to {} is malformed", command[0]))?;
+        Ok(Report(String::from_utf8_lossy(text).into_owned()))
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+}
+
+/// Lines of `name:value`.
+pub(crate) struct Report(String);
+
+impl Report {
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.lines().filter_map(|line| line.split_once(':'))
+    }
+
+    pub fn field(&self, name: &str) -> Option<&str> {
+        self.fields().find(|field| field.0 == name).map(|(_, value)| value)
+    }
 }
 
 /// A server's words, safe to print.

@@ -15,10 +15,9 @@ use crate::record::{Omission, Record};
 /// Connects to the cluster, which must be empty unless `overwrite` is set.
 pub(crate) fn open_destination(options: &Options, overwrite: bool) -> Result<Cluster> {
     let mut cluster = Cluster::open(options.endpoint()?)?;
-    let keys = if overwrite { 0 } else { cluster.key_count()? };
     ensure!(
-        keys == 0,
-        "the cluster already holds {keys} keys; pass --overwrite to replace those of the same name"
+        overwrite || !cluster.has_keys()?,
+        "the cluster already holds keys; pass --overwrite to replace those of the same name"
     );
     Ok(cluster)
 }
@@ -43,7 +42,12 @@ impl Loader {
         })?;
         let mut loaded = Vec::with_capacity(records.len());
         for (record, reply) in records.into_iter().zip(replies) {
-            match if let Value::Error(text) = reply { Some(printable(&text)) } else { None } {
+            let refusal = match reply {
+                Value::Status(_) => None,
+                Value::Error(text) => Some(printable(&text)),
+                _ => bail!("the reply to TENURE.LOAD is malformed"),
+            };
+            match refusal {
                 None => loaded.push(record),
                 Some(reason) if reason.starts_with("ERR ") && reason.contains("limit") => {
                     self.omit(Omission { key: record.key, reason })?;

@@ -57,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = open_destination(&args.options, args.overwrite)?;
 
     let mut sources = nodes.iter().map(Source::open).collect::<Result<Vec<_>>>()?;
+    let data_sets: Vec<_> = sources.iter().map(|source| source.data_set.clone()).collect();
     let mut databases = BTreeMap::<String, u64>::new();
     for source in &mut sources {
         source.databases()?.into_iter().for_each(|(name, keys)| *databases.entry(name).or_default() += keys);
@@ -69,6 +70,9 @@ pub fn run(args: Args) -> Result<()> {
     let worker = Worker { cluster, sources: BTreeMap::new(), batcher: Batcher::default() };
     let copy = |worker: &mut Worker, Job { node, keys }| worker.copy(&nodes[node], &keys, &loader);
     thread::scope(|scope| run_jobs(args.options.jobs, &worker, list_ahead(scope, sources), copy))?;
+    for (node, data_set) in nodes.iter().zip(data_sets) {
+        data_set.confirm(&mut Connection::open(node)?)?;
+    }
     // SCAN misses keys that move to a node whose scan has passed them.
     ensure!(slot_map(&seed)? == slots, "the source's slots moved meanwhile; import again, with --overwrite");
     loader.finish("Imported")
@@ -77,8 +81,7 @@ pub fn run(args: Args) -> Result<()> {
 /// `None` if the source is not a cluster.
 fn slot_map(seed: &Endpoint) -> Result<Option<SlotMap>> {
     let mut connection = Connection::open(seed)?;
-    let info = connection.call(&["INFO", "cluster"])?;
-    let clustered = info.as_text().is_some_and(|text| text.contains("cluster_enabled:1"));
+    let clustered = connection.report(&["INFO", "cluster"])?.field("cluster_enabled") == Some("1");
     clustered.then(|| SlotMap::fetch(&mut connection, &seed.address)).transpose()
 }
 

@@ -16,5 +16,7 @@ mod pace;
 mod record;
 pub mod restore;
 mod slot_map;
+mod snapshot;
 mod source;
+mod wholeness;
 mod workers;

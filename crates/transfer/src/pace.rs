@@ -45,6 +45,12 @@ impl Batcher {
     }
 }
 
+#[derive(Default)]
+pub(crate) struct Tally {
+    keys: u64,
+    bytes: u64,
+}
+
 /// The rate limit and the progress bar that all workers share.
 pub(crate) struct Pace {
     bytes_per_second: u64,
@@ -61,16 +67,25 @@ impl Pace {
 
     /// Counts a finished batch, and waits until the rate has paid for it.
     pub fn record(&self, records: &[Record]) {
-        self.bar.inc(records.len() as u64);
-        self.bytes.fetch_add(records.iter().map(Record::size).sum::<usize>() as u64, Relaxed);
+        sleep(self.charge(records, &mut Tally::default()).saturating_duration_since(Instant::now()));
+    }
+
+    /// Counts a batch, here and in `tally`, and returns when the rate will have paid for it.
+    pub fn charge(&self, records: &[Record], tally: &mut Tally) -> Instant {
+        let (keys, bytes) = (records.len() as u64, records.iter().map(Record::size).sum::<usize>() as u64);
+        *tally = Tally { keys: tally.keys + keys, bytes: tally.bytes + bytes };
+        self.bar.inc(keys);
+        self.bytes.fetch_add(bytes, Relaxed);
         let price = Duration::from_secs_f64(cost(records) as f64 / self.bytes_per_second as f64);
-        let now = Instant::now();
-        let due = {
-            let mut next_batch_at = self.next_batch_at.lock().expect("no worker panics");
-            *next_batch_at = (*next_batch_at).max(now - MOST_CATCH_UP) + price;
-            *next_batch_at
-        };
-        sleep(due.saturating_duration_since(now));
+        let mut next_batch_at = self.next_batch_at.lock().expect("no worker panics");
+        *next_batch_at = (*next_batch_at).max(Instant::now() - MOST_CATCH_UP) + price;
+        *next_batch_at
+    }
+
+    /// For batches that were counted and then thrown away.
+    pub fn retract(&self, tally: Tally) {
+        self.bar.dec(tally.keys);
+        self.bytes.fetch_sub(tally.bytes, Relaxed);
     }
 
     pub fn without_bar<T>(&self, print: impl FnOnce() -> T) -> T {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use tenure_host::host_and_port;
-use tenure_resp::Value;
+use tenure_resp::{SLOT_COUNT, Value};
 
 use crate::connection::{Connection, printable};
 
@@ -18,9 +18,16 @@ impl SlotMap {
         let ranges = reply
             .as_array()
             .and_then(|ranges| ranges.iter().map(|range| parse_range(range, asked)).collect());
-        let map = SlotMap(ranges.with_context(|| format!("{asked} sent a malformed slot map"))?);
-        ensure!(map.0.contains_key(&0), "the cluster at {asked} is not ready: it does not serve every slot");
-        Ok(map)
+        let mut ranges: Vec<_> = ranges.with_context(|| format!("{asked} sent a malformed slot map"))?;
+        ranges.sort();
+        let covered = ranges
+            .iter()
+            .try_fold(0, |next, (first, last, _)| (*first == next).then(|| last.saturating_add(1)));
+        ensure!(
+            covered == Some(SLOT_COUNT),
+            "the cluster at {asked} is not ready: it does not serve every slot"
+        );
+        Ok(SlotMap(ranges.into_iter().map(|(first, _, owner)| (first, owner)).collect()))
     }
 
     pub fn nodes(&self) -> BTreeSet<&str> {
@@ -32,13 +39,15 @@ impl SlotMap {
     }
 }
 
-fn parse_range(range: &Value, asked: &str) -> Option<(u16, String)> {
-    let [Value::Integer(first), _, Value::Array(node), ..] = range.as_array()? else { return None };
+fn parse_range(range: &Value, asked: &str) -> Option<(u16, u16, String)> {
+    let [Value::Integer(first), Value::Integer(last), Value::Array(node), ..] = range.as_array()? else {
+        return None;
+    };
     let [host, Value::Integer(port), ..] = &node[..] else { return None };
     let host = match host.as_text().unwrap_or_default() {
         "" => host_and_port(asked)?.0,
         host => host,
     };
     let address = if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
-    Some((u16::try_from(*first).ok()?, printable(address.as_bytes())))
+    Some((u16::try_from(*first).ok()?, u16::try_from(*last).ok()?, printable(address.as_bytes())))
 }

@@ -1,6 +1,6 @@
 //! Reading one Redis or Valkey server. Nothing here writes to it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -10,18 +10,23 @@ use tenure_resp::{Limits, Value, key_slot};
 use crate::connection::{Connection, Endpoint, printable};
 use crate::deadlines::SourceTime;
 use crate::record::{Omission, Record};
+use crate::wholeness::DataSet;
 
 const SCAN_KEYS: &str = "1000";
 /// More fields than this cannot fit in a request, so the source is not asked to send them.
 const MAX_FIELDS: i64 = Limits::DEFAULT.request_bytes as i64 / 8;
 /// Stands for the present where a source gives only the time left. Zero would mean no deadline.
 const RELATIVE_ORIGIN_MS: u64 = 1;
+/// How often a listing asks whether the source is still whole, so that an import which cannot succeed stops early.
+const CONFIRMATION_PAUSE: Duration = Duration::from_millis(100);
 const HASH_ATTEMPTS: usize = 4;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
 const LASTING: Value = Value::Integer(-1);
 
 pub(crate) struct Source {
     connection: Connection,
+    pub data_set: DataSet,
+    confirmed_at: Instant,
     /// Before Redis 7 there is only `PTTL`, which is added to [`RELATIVE_ORIGIN_MS`].
     has_absolute_deadlines: bool,
     has_field_deadlines: bool,
@@ -36,21 +41,27 @@ pub(crate) struct Batch {
 impl Source {
     pub fn open(endpoint: &Endpoint) -> Result<Source> {
         let mut connection = Connection::open(endpoint)?;
+        let data_set = DataSet::of(&mut connection)?;
         let known = connection.call(&["COMMAND", "INFO", "PEXPIRETIME", "HPEXPIRETIME"])?;
         let Some([absolute, fields]) = known.as_array() else {
             bail!("the reply to COMMAND INFO is malformed")
         };
         let (has_absolute_deadlines, has_field_deadlines) =
             (*absolute != Value::Null, *fields != Value::Null);
-        Ok(Source { connection, has_absolute_deadlines, has_field_deadlines })
+        Ok(Source {
+            connection,
+            data_set,
+            confirmed_at: Instant::now(),
+            has_absolute_deadlines,
+            has_field_deadlines,
+        })
     }
 
     /// Each database that holds keys, such as `db0`, and how many.
     pub fn databases(&mut self) -> Result<Vec<(String, u64)>> {
-        let info = self.connection.call(&["INFO", "keyspace"])?;
-        let databases = info.as_text().unwrap_or_default().lines().filter_map(|line| {
-            let (name, counts) = line.split_once(":keys=")?;
-            Some((printable(name.as_bytes()), counts.split(',').next()?.parse().ok()?))
+        let info = self.connection.report(&["INFO", "keyspace"])?;
+        let databases = info.fields().filter_map(|(name, counts)| {
+            Some((printable(name.as_bytes()), counts.strip_prefix("keys=")?.split(',').next()?.parse().ok()?))
         });
         Ok(databases.collect())
     }
@@ -62,10 +73,12 @@ impl Source {
             bail!("the reply to SCAN is malformed")
         };
         let next = next.as_text().context("the SCAN cursor is malformed")?;
-        Ok((
-            keys.iter().filter_map(Value::as_bytes).cloned().collect(),
-            (next != "0").then(|| next.to_owned()),
-        ))
+        let keys = keys.iter().map(|key| key.as_bytes().cloned()).collect::<Option<_>>();
+        if self.confirmed_at.elapsed() >= CONFIRMATION_PAUSE {
+            self.data_set.confirm(&mut self.connection)?;
+            self.confirmed_at = Instant::now();
+        }
+        Ok((keys.context("a key from SCAN is not a string")?, (next != "0").then(|| next.to_owned())))
     }
 
     /// Reads every key as a string first, so that only other types cost more round trips.
@@ -146,7 +159,9 @@ impl Source {
             if items.is_empty() {
                 continue;
             }
-            let items: Vec<&[u8]> = items.iter().filter_map(Value::as_bytes).map(|item| &item[..]).collect();
+            let items: Option<Vec<&[u8]>> = items.iter().map(|item| Some(&item.as_bytes()?[..])).collect();
+            let items =
+                items.filter(|items| items.len() % 2 == 0).context("the reply to HGETALL is malformed")?;
             let pairs = items.as_chunks().0.iter().map(|&[name, value]| (name, value));
             if self.has_field_deadlines {
                 let count = pairs.len().to_string();

@@ -1,77 +1,116 @@
-//! Commands over many partitions: this node's on the cluster port, and all of them on the any-key port.
+//! Commands over many partitions: this node's share on the cluster port, and all of them on the any-key port.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tenure_commands::{Call, HASH, Pattern, STRING, kind_name};
+use tenure_commands::Call;
+use tenure_control::{NoShares, Share, Shares};
 use tenure_pool::PartitionId;
-use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
+use tenure_resp::Request;
 
-use super::{NOT_AN_INTEGER, OK, Replied, SYNTAX_ERROR, encode, is, keyed};
-use crate::client::{self, Connection, Port};
+use super::pages::{self, Position, Query, first_slot, read_page};
+use super::{OK, Replied, SYNTAX_ERROR, encode, is};
+use crate::client::{Connection, Port};
 use crate::operation::{MALFORMED_REPLY, ask};
 use crate::work::{Chore, Work};
 use crate::worker::Worker;
 
-const MAX_PAGE_KEYS: i64 = 10_000;
-/// One `SCAN` looks no further for keys, so that it is quick in a nearly empty store too.
-const MAX_PAGE_PARTITIONS: usize = 64;
 const KEYS_PER_DELETE: u32 = 128;
 const PARTITIONS_AT_ONCE: usize = 32;
-/// No key has it, so an unknown `TYPE` matches nothing.
-const NO_KIND: u8 = u8::MAX;
 
-struct Page {
-    keys: Vec<Bytes>,
-    next_hash: Option<u32>,
+const NO_SHARES_YET: Bytes =
+    Bytes::from_static(b"-TRYAGAIN the nodes have not yet agreed which keys each of them covers\r\n");
+const SHARES_BROKE: Bytes = Bytes::from_static(
+    b"-ERR too many nodes have left during a SCAN or FLUSHALL; use CLUSTERSCAN, or start again on every node in 35 s\r\n",
+);
+const SHARES_LAPSED: Bytes = Bytes::from_static(
+    b"-ERR a SCAN or FLUSHALL paused for over 30 s; use CLUSTERSCAN, or start again on every node\r\n",
+);
+
+/// The partitions that `SCAN` and `FLUSHALL` cover: a share, or all.
+struct Scope(Option<Share>);
+
+/// Which shares a command began under.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Edition {
+    /// From 1 to 15, or 0 for none.
+    number: u8,
+    revision: u8,
 }
 
-fn partitions_from(worker: &Worker, port: Port, first: u32) -> impl Iterator<Item = PartitionId> {
-    let all = (first..worker.pool.layout().partitions).map(|partition| partition as PartitionId);
-    all.filter(move |&partition| {
-        // One that the plan gives this node counts before it has arrived, or a new cluster would seem empty.
-        let is_planned_here = || {
-            worker
-                .placement
-                .view()
-                .route(partition)
-                .is_some_and(|route| route.owner.identity.node == worker.node.id())
-        };
-        port == Port::AnyKey || worker.node.servers.thread_of(partition).is_some() || is_planned_here()
-    })
-}
-
-fn first_slot(worker: &Worker, partition: PartitionId) -> u16 {
-    worker.pool.layout().slots_of(partition).start
-}
-
-async fn read_page(worker: &Rc<Worker>, partition: PartitionId, scan: Chore) -> Result<Page, Bytes> {
-    let reply = ask(worker, first_slot(worker, partition), Work::Chore(scan)).await?;
-    let Some([_, Value::Integer(next_hash), keys]) = reply.as_array() else { return Err(MALFORMED_REPLY) };
-    let keys = keys.as_array().ok_or(MALFORMED_REPLY)?.iter().filter_map(Value::as_bytes).cloned().collect();
-    Ok(Page { keys, next_hash: u32::try_from(*next_hash).ok() })
-}
-
-/// `DBSIZE`. While partitions move, some may be counted twice or not at all.
-pub async fn count(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Replied {
-    let mut one_of_each_worker = BTreeMap::new();
-    for partition in partitions_from(worker, connection.port, 0) {
-        let here = worker.node.servers.thread_of(partition).map(|thread| (worker.node.id(), thread));
-        let view = worker.placement.view();
-        let planned =
-            view.route(partition).map(|route| (route.owner.identity.node, route.owner.identity.thread));
-        one_of_each_worker.entry(here.or(planned)).or_insert(partition);
+impl Scope {
+    /// Each call also keeps the shares standing.
+    async fn of(worker: &Worker, connection: &Connection) -> Result<Scope, Bytes> {
+        if connection.port == Port::AnyKey {
+            return Ok(Scope(None));
+        }
+        match worker.control.share().await {
+            Ok(share) => Ok(Scope(Some(share))),
+            Err(NoShares::Pending) => Err(NO_SHARES_YET),
+            Err(NoShares::Broken) => Err(SHARES_BROKE),
+        }
     }
-    let counts = stream::iter(one_of_each_worker.into_values())
+
+    fn partitions(&self, worker: &Worker, first: PartitionId) -> impl Iterator<Item = PartitionId> {
+        let covers = |partition| self.0.as_ref().is_none_or(|share| share.covers(partition));
+        pages::partitions_from(worker, first).filter(move |&partition| covers(partition))
+    }
+
+    fn edition(&self) -> Edition {
+        let edition =
+            |shares: &Shares| Edition { number: (shares.number % 15) as u8 + 1, revision: shares.revision };
+        self.0.as_ref().map_or_else(Edition::default, |share| edition(share.shares()))
+    }
+
+    /// Whether it may now include partitions that were passed over under `earlier`.
+    fn has_grown_since(&self, earlier: Edition) -> Result<bool, Bytes> {
+        let edition = self.edition();
+        match earlier.number {
+            0 => Ok(false),
+            number if number == edition.number => Ok(earlier.revision != edition.revision),
+            _ => Err(SHARES_LAPSED),
+        }
+    }
+}
+
+/// `number: 4 | revision: 3 | partition: 14 | hash: 32`. That is 53 bits, which a JavaScript number holds.
+struct Cursor {
+    edition: Edition,
+    position: Position,
+}
+
+impl Cursor {
+    fn parse(text: &[u8]) -> Option<Cursor> {
+        let bits = str::from_utf8(text).ok()?.parse::<u64>().ok().filter(|bits| bits >> 53 == 0)?;
+        Some(Cursor {
+            edition: Edition { number: (bits >> 49) as u8, revision: (bits >> 46) as u8 & 7 },
+            position: Position { partition: (bits >> 32) as u16 & 0x3fff, hash: bits as u32 },
+        })
+    }
+
+    fn text(&self) -> String {
+        const { assert!(Shares::LAST_REVISION <= 7) };
+        let Cursor { edition: Edition { number, revision }, position: Position { partition, hash } } = *self;
+        let place = u64::from(partition) << 32 | u64::from(hash);
+        (u64::from(number) << 49 | u64::from(revision) << 46 | place).to_string()
+    }
+}
+
+/// `DBSIZE`. It asks for no share, since monitoring calls it all day. So while a partition moves, two nodes' counts
+/// may both include it, or neither.
+pub async fn count(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Replied {
+    let is_counted = |&partition: &PartitionId| {
+        // By the slot map, and not by what has arrived, or a new node would seem empty.
+        let view = worker.placement.view();
+        let owner = view.route(partition).map(|route| &route.owner.identity.address);
+        connection.port == Port::AnyKey || owner == Some(&worker.node.config.advertise)
+    };
+    let counts = stream::iter(Vec::from_iter(pages::partitions_from(worker, 0).filter(is_counted)))
         .map(|partition| ask(worker, first_slot(worker, partition), Work::Chore(Chore::Count)))
         .buffer_unordered(PARTITIONS_AT_ONCE);
-    let counts: Vec<_> = counts.collect().await;
-    let mut total = 0;
-    for count in counts {
-        total += count?.as_integer().ok_or(MALFORMED_REPLY)?;
-    }
+    let add = async |total, count: tenure_resp::Value| Ok(total + count.as_integer().ok_or(MALFORMED_REPLY)?);
+    let total = counts.try_fold(0, add).await?;
     Ok(encode(worker, connection, |reply| reply.integer(total)))
 }
 
@@ -81,89 +120,53 @@ pub async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) ->
     if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
         return Err(SYNTAX_ERROR);
     }
-    let partitions: Vec<_> = partitions_from(worker, connection.port, 0).collect();
+    let scope = Scope::of(worker, connection).await?;
+    // S3: `TRYAGAIN` would say that nothing was changed.
+    flush_scope(worker, connection, scope).await.map_err(|error| {
+        let cause = String::from_utf8_lossy(&error);
+        let cause = cause.split_once(' ').map_or("", |(_, cause)| cause.trim_end());
+        worker.encode_error(format_args!("ERR the flush stopped part-way; for one partition, {cause}"))
+    })
+}
+
+async fn flush_scope(worker: &Rc<Worker>, connection: &Connection, mut scope: Scope) -> Replied {
     let flush_one = async |partition| {
         let mut next_hash = Some(0);
-        while let Some(from_hash) = next_hash {
-            let scan = Chore::Scan { from_hash, count: KEYS_PER_DELETE, kind: None };
-            let mut page = read_page(worker, partition, scan).await?;
+        while let Some(hash) = next_hash {
+            let mut page = read_page(worker, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
             if !page.keys.is_empty() {
                 page.keys.insert(0, Bytes::from_static(b"DEL"));
                 let delete = Call::new(Request::from_arguments(&page.keys)).expect("DEL takes any keys");
                 ask(worker, first_slot(worker, partition), Work::Call(delete)).await?;
             }
             next_hash = page.next_hash;
+            Scope::of(worker, connection).await?;
         }
         Ok::<(), Bytes>(())
     };
-    stream::iter(partitions).map(Ok).try_for_each_concurrent(PARTITIONS_AT_ONCE, flush_one).await?;
-    Ok(OK)
+    loop {
+        let partitions = stream::iter(scope.partitions(worker, 0)).map(Ok);
+        partitions.try_for_each_concurrent(PARTITIONS_AT_ONCE, flush_one).await?;
+        let flushed = std::mem::replace(&mut scope, Scope::of(worker, connection).await?);
+        if !scope.has_grown_since(flushed.edition())? {
+            return Ok(OK);
+        }
+    }
 }
 
-/// `SCAN`. The cursor is a partition and a hash within it, so it stays good through writes and moves.
+/// `SCAN`. The cursor stays good through writes and moves. If the node's share grows, it starts again.
 pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
     let request = call.request();
-    let cursor = str::from_utf8(request.argument(1)).ok().and_then(|text| text.parse::<u64>().ok());
-    let cursor = cursor.ok_or_else(|| worker.encode_error("ERR invalid cursor"))?;
-    let (mut count, mut pattern, mut kind) = (10, None, None);
-    let mut words = request.arguments_from(2);
-    while let Some(option) = words.next() {
-        match (&option.to_ascii_lowercase()[..], words.next()) {
-            (b"match", Some(text)) => {
-                pattern = Some(Pattern::new(text).map_err(|error| worker.encode_error(error))?)
-            }
-            (b"count", Some(text)) => count = page_size(text)?,
-            (b"type", Some(name)) => {
-                let named = |&kind: &u8| name.eq_ignore_ascii_case(kind_name(kind).as_bytes());
-                kind = Some([STRING, HASH].into_iter().find(named).unwrap_or(NO_KIND));
-            }
-            _ => return Err(SYNTAX_ERROR),
-        }
-    }
+    let cursor =
+        Cursor::parse(request.argument(1)).ok_or_else(|| worker.encode_error("ERR invalid cursor"))?;
+    let query = Query::parse(worker, request, |_, _| Err(SYNTAX_ERROR))?;
 
-    let (mut keys, mut next_cursor) = (Vec::new(), 0);
-    let first = (cursor >> 32) as u32;
-    for (visited, partition) in partitions_from(worker, connection.port, first).enumerate() {
-        let start = u64::from(partition) << 32;
-        if visited == MAX_PAGE_PARTITIONS || keys.len() >= count as usize {
-            next_cursor = start;
-            break;
-        }
-        let from_hash = if u32::from(partition) == first { cursor as u32 } else { 0 };
-        let scan = Chore::Scan { from_hash, count: count - keys.len() as u32, kind };
-        let page = read_page(worker, partition, scan).await?;
-        keys.extend(page.keys);
-        if let Some(hash) = page.next_hash {
-            next_cursor = start | u64::from(hash);
-            break;
-        }
-    }
-    keys.retain(|key| pattern.as_ref().is_none_or(|pattern| pattern.matches(key)));
-    Ok(encode(worker, connection, |reply| {
-        reply.array(2);
-        reply.bulk(next_cursor.to_string());
-        reply.array(keys.len());
-        keys.iter().for_each(|key| reply.bulk(key));
-    }))
-}
-
-/// `TENURE.SCAN slot from-hash count`: one page of the slot's partition, routed as a key of the slot would be.
-/// Replies with the partition's last slot, the next hash or -1, and the keys.
-pub fn scan_partition(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request) {
-    let parse = || {
-        let number =
-            |index| parse_integer(request.argument(index)).and_then(|number| u32::try_from(number).ok());
-        let slot = number(1).filter(|&slot| slot < SLOT_COUNT.into()).ok_or(NOT_AN_INTEGER)?;
-        let from_hash = number(2).ok_or(NOT_AN_INTEGER)?;
-        Ok((slot as u16, Chore::Scan { from_hash, count: page_size(request.argument(3))?, kind: None }))
-    };
-    match parse() {
-        Ok((slot, scan)) => keyed::admit(worker, connection, slot, request.frame().len(), Work::Chore(scan)),
-        Err(error) => client::answer_now(worker, connection, error),
-    }
-}
-
-fn page_size(text: &[u8]) -> Result<u32, Bytes> {
-    let count = parse_integer(text).ok_or(NOT_AN_INTEGER)?;
-    if count < 1 { Err(SYNTAX_ERROR) } else { Ok(count.min(MAX_PAGE_KEYS) as u32) }
+    let scope = Scope::of(worker, connection).await?;
+    let from = if scope.has_grown_since(cursor.edition)? { Position::default() } else { cursor.position };
+    let (keys, next) = query.walk(worker, scope.partitions(worker, from.partition), from).await?;
+    // The client's pause counts from the reply.
+    let has_grown = Scope::of(worker, connection).await?.has_grown_since(scope.edition())?;
+    let next =
+        next.or(has_grown.then_some(from)).map(|position| Cursor { edition: scope.edition(), position });
+    Ok(pages::reply(worker, connection, next.map(|cursor| cursor.text()), &keys))
 }

@@ -1,8 +1,10 @@
 //! What is done with each request: keyed commands are admitted or redirected, and the rest are answered here.
 
 mod cluster;
+mod cluster_scan;
 mod keyed;
 mod keyspace;
+mod pages;
 mod server;
 mod session;
 mod transaction;
@@ -93,7 +95,9 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         DbSize => return defer(worker, connection, call, keyspace::count),
         FlushAll => return defer(worker, connection, call, keyspace::flush),
         Scan => return defer(worker, connection, call, keyspace::scan),
-        ScanPartition => return keyspace::scan_partition(worker, connection, request),
+        ClusterScan => return defer(worker, connection, call, cluster_scan::scan),
+        ScanPartition => return pages::scan_partition(worker, connection, request),
+        Snapshot => return pages::snapshot(worker, connection, request),
         Multi | Discard | Unwatch => transaction::begin_or_drop(worker, connection, command),
         Watch => return defer(worker, connection, call, transaction::watch),
         Exec => return transaction::exec(worker, connection),

@@ -33,6 +33,7 @@ const VERSIONS: u8 = 2;
 const TRANSACTION: u8 = 3;
 const SCAN: u8 = 4;
 const COUNT: u8 = 5;
+const SNAPSHOT: u8 = 6;
 const REPLACED: u8 = 64;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
@@ -123,6 +124,12 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             output.put_slice(&[u8::from(kind.is_some()), kind.unwrap_or_default()]);
             SCAN
         }
+        Work::Chore(Chore::Snapshot { id, from_hash, count }) => {
+            output.put_u64_le(*id);
+            output.put_u32_le(*from_hash);
+            output.put_u32_le(*count);
+            SNAPSHOT
+        }
         Work::Chore(Chore::Count) => COUNT,
     }
 }
@@ -189,6 +196,11 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
             let kind = (body.try_get_u8()? != 0).then_some(body.try_get_u8()?);
             return Ok(Work::Chore(Chore::Scan { from_hash, count, kind }));
         }
+        SNAPSHOT => {
+            let (id, from_hash, count) =
+                (body.try_get_u64_le()?, body.try_get_u32_le()?, body.try_get_u32_le()?);
+            return Ok(Work::Chore(Chore::Snapshot { id, from_hash, count }));
+        }
         COUNT => return Ok(Work::Chore(Chore::Count)),
         _ => return Err(Malformed),
     };
@@ -221,6 +233,7 @@ mod tests {
             Work::Versions(Box::new(call(&["WATCH", "k"]))),
             Work::Transaction(Arc::new(Transaction::new(vec![(Bytes::from("k"), 9)], steps))),
             Work::Chore(Chore::Scan { from_hash: 1, count: 2, kind: Some(0) }),
+            Work::Chore(Chore::Snapshot { id: 1, from_hash: 2, count: 3 }),
             Work::Chore(Chore::Count),
         ];
         let order =

@@ -2,6 +2,7 @@
 
 mod damage;
 mod floods;
+mod pins;
 mod rig;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,11 +74,15 @@ async fn churn(worker: &Worker, model: &mut Model, random: &mut ChaCha8Rng, keys
     }
 }
 
+async fn key_count(worker: &Worker) -> Result<u64, tenure_store::ScanError> {
+    join_all(worker.store.held().into_iter().map(|id| worker.store.key_count(id))).await.into_iter().sum()
+}
+
 async fn assert_holds(worker: &Worker, model: &Model, keys: u32) {
     for (key, reply) in join_all((0..keys).map(|key| worker.get(key))).await.into_iter().enumerate() {
         assert!(reply.unwrap() == [model.get(&(key as u32)).cloned()], "key {key}");
     }
-    assert_eq!(worker.store.key_count().await, Ok(model.len() as u64));
+    assert_eq!(key_count(worker).await, Ok(model.len() as u64));
     let mut listed = Vec::new();
     for partition in worker.store.held() {
         let mut from = Some(0);
@@ -231,7 +236,7 @@ fn keys_expire_whether_or_not_they_are_read() {
             assert!(join_all((first..first + 50).map(write)).await.iter().all(Result::is_ok));
         }
         let heir = rig.owner(1, 30_000).await;
-        eventually("expiry", async || heir.store.key_count().await == Ok(100)).await;
+        eventually("expiry", async || key_count(&heir).await == Ok(100)).await;
         assert_holds(&heir, &(2000..2100).map(|key| (key, vec![7; 300])).collect(), 2100).await;
     });
 }

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use tenure_conformance::Server;
-use tenure_fleet::NodeId;
+use tenure_fleet::{Client, NodeId, Reply};
 use tenure_resp::Value;
 
 use crate::{Cluster, assert_ends};
@@ -87,4 +87,49 @@ fn nothing_is_overwritten_unasked_or_from_a_bad_file() {
 
     assert_ends(&cluster.run(&["restore", "saved", "--overwrite"]), 0, "Restored 1 keys");
     assert_eq!(connection.say("GET trip"), Value::Bulk("old".into()));
+}
+
+/// The slot is far larger than a page, is rewritten and cleaned during the backup, and loses its owner part-way.
+#[test]
+fn a_slot_is_saved_as_it_was_at_one_instant() {
+    const KEYS: usize = 2000;
+    let mut source = Cluster::start(1);
+    let value = |round: usize| format!("{round:01000}");
+    let write = |connection: &mut Client, round: usize| {
+        // Each round renames every key too, so that creations and deletions must be saved together.
+        let name = |round: usize, key: usize| format!("{{bank}}{}:{key}", round % 2);
+        let pairs = (0..KEYS).flat_map(|key| [name(round, key), value(round)]);
+        let set = Vec::from_iter(["MSET".to_owned()].into_iter().chain(pairs));
+        let delete =
+            Vec::from_iter(["DEL".to_owned()].into_iter().chain((0..KEYS).map(|key| name(round + 1, key))));
+        let replies = [vec!["MULTI".to_owned()], set, delete, vec!["EXEC".to_owned()]]
+            .map(|command| connection.call(&Vec::from_iter(command.iter().map(String::as_str))));
+        matches!(replies[3], Ok(Reply::Array(_)))
+    };
+    let gateway = source.any_key.address;
+    while !write(&mut Client::connect(gateway).unwrap(), 0) {}
+    let owner = Client::connect(source.fleet.compute_addresses()[0]).unwrap().slots().unwrap()[0].owner;
+    let owner = source.fleet.running().into_iter().find(|&node| source.fleet.address(node).unwrap() == owner);
+
+    let mut backup =
+        source.command(&["backup", "saved", "--rate", "1MiB"]).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut committed, mut round) = (0, 0);
+    while backup.try_wait().unwrap().is_none() {
+        round += 1;
+        if round == 8 {
+            source.fleet.terminate(owner.unwrap()).unwrap();
+        }
+        committed += usize::from(write(&mut Client::connect(gateway).unwrap(), round));
+        sleep(Duration::from_millis(100));
+    }
+    assert_ends(&backup.wait_with_output().unwrap(), 0, "Saved 2,000 keys");
+    assert!(committed >= 2, "only {committed} transactions ran during the backup");
+
+    let target = Cluster::start(4);
+    let file = source.directory.path().join("saved");
+    assert_ends(&target.run(&["restore", file.to_str().unwrap()]), 0, "Restored 2,000 keys");
+    let names = (0..2).flat_map(|half| (0..KEYS).map(move |key| format!("{{bank}}{half}:{key}")));
+    let restored = target.connect().ask(&Vec::from_iter(["MGET".to_owned()].into_iter().chain(names))).value;
+    let present = Vec::from_iter(restored.as_array().unwrap().iter().filter(|&value| *value != Value::Null));
+    assert!(present.len() == KEYS && present.iter().all(|&value| value == present[0]));
 }

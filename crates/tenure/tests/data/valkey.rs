@@ -1,12 +1,14 @@
 //! The tests that need `valkey-server` on PATH.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Stdio;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 use std::{fs, thread};
 
 use tenure_conformance::{Connection, Script, Server, Valkey, compare};
-use tenure_fleet::Client;
+use tenure_fleet::{Client, Port};
 use tenure_resp::Value;
 
 use crate::{Cluster, assert_ends};
@@ -152,4 +154,87 @@ fn an_import_reads_every_node_of_a_cluster() {
     for number in 0..3000 {
         assert_eq!(imported.say(&format!("GET key{number}")), Value::Bulk(number.to_string().into()));
     }
+}
+
+fn wait_for_info(server: &Valkey, line: &str) {
+    while !server.connect().say("INFO").as_text().is_some_and(|info| info.contains(line)) {
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn an_import_takes_a_replica_only_while_it_is_in_sync() {
+    let (cluster, primary) = (Cluster::start(8), Valkey::start(&["--repl-diskless-sync-delay", "0"]));
+    let (replica, nobody) = (Valkey::start(&[]), Port::reserve(0).unwrap());
+    let mut source = primary.connect();
+    (0..2000).for_each(|number| drop(source.say(&format!("SET key{number} v"))));
+    let follow =
+        |address: SocketAddr| replica.connect().say(&format!("REPLICAOF 127.0.0.1 {}", address.port()));
+    let import = ["import", "--overwrite", "--from", &replica.address().to_string()];
+
+    follow(nobody.address);
+    assert_ends(&cluster.run(&import), 1, "not in sync");
+    follow(primary.address());
+    wait_for_info(&replica, "master_link_status:up");
+
+    let slow = cluster.command(&import).args(["--rate", "1MiB"]).stderr(Stdio::piped()).spawn().unwrap();
+    while cluster.connect().say("DBSIZE") == Value::Integer(0) {}
+    follow(nobody.address);
+    assert_ends(&slow.wait_with_output().unwrap(), 1, "not in sync");
+
+    follow(primary.address());
+    wait_for_info(&replica, "master_link_status:up");
+    assert_ends(&cluster.run(&import), 0, "Imported 2,000 keys");
+}
+
+#[test]
+fn an_import_fails_if_the_source_is_loading_or_has_reloaded() {
+    let flags = ["--enable-debug-command", "yes", "--loading-process-events-interval-bytes", "1024"];
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&flags));
+    let mut source = valkey.connect();
+    source.say("DEBUG POPULATE 2000");
+    let import = ["import", "--overwrite", "--from", &valkey.address().to_string()];
+    let slow = cluster.command(&import).args(["--rate", "1MiB"]).stderr(Stdio::piped()).spawn().unwrap();
+    while cluster.connect().say("DBSIZE") == Value::Integer(0) {}
+    source.say("DEBUG RELOAD");
+    assert_ends(&slow.wait_with_output().unwrap(), 1, "load");
+
+    let mut reload = TcpStream::connect(valkey.address()).unwrap();
+    reload.write_all(b"CONFIG SET key-load-delay 5000\r\nDEBUG RELOAD\r\n").unwrap();
+    wait_for_info(&valkey, "\nloading:1");
+    assert_ends(&cluster.run(&import), 1, "still loading");
+}
+
+#[test]
+fn an_import_refuses_a_cluster_that_lacks_a_slot() {
+    let (cluster, nodes) = (Cluster::start(8), Valkey::start_cluster());
+    for command in ["CONFIG SET cluster-require-full-coverage no", "CLUSTER DELSLOTS 100"] {
+        assert!(!matches!(nodes[0].connect().say(command), Value::Error(_)), "{command}");
+    }
+    assert_ends(&cluster.run(&["import", "--from", &nodes[0].address().to_string()]), 1, "every slot");
+}
+
+#[test]
+fn clusterscan_refuses_what_valkey_refuses() {
+    let (cluster, nodes) = (Cluster::start(8), Valkey::start_cluster());
+    for arguments in [
+        "5",
+        "x-y-z",
+        "0 SLOT 16384",
+        "0 SLOT x",
+        "0 SLOT 1 SLOT 2",
+        "0-{b}-0 SLOT 3",
+        "0 COUNT 0",
+        "0 COUNT x",
+        "0 TYPE strnig",
+        "0 MATCH",
+        "0 LIMIT 1",
+    ] {
+        let command = format!("CLUSTERSCAN {arguments}");
+        // One of them redirects the cursor.
+        let theirs = nodes.each_ref().map(|node| node.connect().say(&command));
+        let ours = cluster.connect().say(&command);
+        assert!(matches!(ours, Value::Error(_)) && theirs.contains(&ours), "{command}: {ours:?}, {theirs:?}");
+    }
+    assert_eq!(cluster.connect().say("SCAN 0 TYPE strnig"), nodes[0].connect().say("SCAN 0 TYPE strnig"));
 }

@@ -6,5 +6,6 @@ mod hot_keys;
 mod monitoring;
 mod overload;
 mod protocol;
+mod scanning;
 mod support;
 mod transactions;

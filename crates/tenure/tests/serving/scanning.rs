@@ -1,0 +1,150 @@
+//! Commands over all keys, while partitions move.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use tenure_fleet::NodeId;
+use tenure_resp::{Value, key_slot};
+
+use crate::support::{Cluster, Wire, error_code, eventually, ok};
+
+const KEYS: usize = 2000;
+
+/// Three nodes, whose keys are written through the any-key port of the last, which is too new to have a share.
+fn filled() -> (Cluster, Wire) {
+    let mut cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.init_flags) = (2, vec!["--partitions=64".to_owned()])
+    });
+    let mut any_key = Wire::connect(cluster.add_with_port("--any-key-listen").1);
+    for key in names() {
+        eventually("a key is written", || any_key.call(&format!("SET {key} v")) == ok());
+    }
+    (cluster, any_key)
+}
+
+fn names() -> Vec<String> {
+    Vec::from_iter(BTreeSet::from_iter((0..KEYS).map(|key| format!("{{{}}}{key}", key % 500))))
+}
+
+/// Repeats a call that was refused.
+fn insist(wire: &mut Wire, command: &str) -> Value {
+    let mut reply = Value::Null;
+    eventually("a call is answered", || {
+        reply = wire.call(command);
+        error_code(&reply) != Some("TRYAGAIN")
+    });
+    reply
+}
+
+/// Returns the next cursor.
+fn page(wire: &mut Wire, command: &str, keys: &mut Vec<String>) -> String {
+    let page = insist(wire, command);
+    let Some([next, Value::Array(found)]) = page.as_array() else { panic!("{page:?}") };
+    keys.extend(found.iter().map(|key| key.as_text().unwrap().to_owned()));
+    next.as_text().unwrap().to_owned()
+}
+
+fn finish(wire: &mut Wire, name: &str, cursor: &str, options: &str) -> Vec<String> {
+    let (mut cursor, mut keys) = (cursor.to_owned(), Vec::new());
+    loop {
+        cursor = page(wire, &format!("{name} {cursor} {options}"), &mut keys);
+        if cursor == "0" {
+            keys.sort();
+            return keys;
+        }
+    }
+}
+
+fn scan(cluster: &Cluster, nodes: Range<usize>) -> Vec<String> {
+    nodes.flat_map(|node| finish(&mut cluster.connect(node), "SCAN", "0", "COUNT 100")).collect()
+}
+
+fn join(cluster: &mut Cluster) {
+    cluster.fleet.add_compute().unwrap();
+    cluster.wait_until_all_have_slots();
+}
+
+fn replace(cluster: &mut Cluster, node: usize) {
+    cluster.fleet.kill(NodeId::Compute(node)).unwrap();
+    cluster.fleet.restart(NodeId::Compute(node)).unwrap();
+    cluster.wait_until_all_have_slots();
+}
+
+#[test]
+fn scanning_each_node_lists_every_key_once_though_a_joiner_takes_some() {
+    let (mut cluster, _) = filled();
+    let mut keys = scan(&cluster, 1..3);
+    join(&mut cluster);
+    keys.extend(scan(&cluster, 0..1));
+    keys.extend(scan(&cluster, 3..4));
+    keys.sort();
+    assert_eq!(keys, names());
+}
+
+#[test]
+fn scanning_each_node_misses_nothing_when_one_is_replaced_at_its_address() {
+    let (mut cluster, _) = filled();
+    let (mut second, mut keys) = (cluster.connect(1), scan(&cluster, 2..3));
+    let cursor = page(&mut second, "SCAN 0 COUNT 1", &mut keys);
+    replace(&mut cluster, 0);
+    if cursor != "0" {
+        keys.extend(finish(&mut second, "SCAN", &cursor, "COUNT 100"));
+    }
+    keys.extend(scan(&cluster, 0..1));
+    assert_eq!(Vec::from_iter(BTreeSet::from_iter(keys)), names());
+}
+
+#[test]
+fn flushing_each_node_leaves_nothing_though_one_takes_keys_after_its_turn() {
+    let (mut cluster, mut any_key) = filled();
+    (1..3).for_each(|node| assert_eq!(insist(&mut cluster.connect(node), "FLUSHALL"), ok()));
+    replace(&mut cluster, 0);
+    assert_eq!(insist(&mut cluster.connect(0), "FLUSHDB"), ok());
+    assert_eq!(insist(&mut any_key, "DBSIZE"), Value::Integer(0));
+}
+
+#[test]
+fn a_cursor_from_other_shares_is_refused() {
+    let (cluster, _) = filled();
+    let mut wire = cluster.connect(0);
+    let cursor: u64 = page(&mut wire, "SCAN 0 COUNT 1", &mut Vec::new()).parse().unwrap();
+    let other = ((cursor >> 49) % 15 + 1) << 49;
+    assert_eq!(error_code(&wire.call(&format!("SCAN {other}"))), Some("ERR"));
+}
+
+#[test]
+fn the_any_key_port_counts_exactly_while_a_node_joins() {
+    let (mut cluster, mut any_key) = filled();
+    let joiner = cluster.fleet.add_compute().unwrap();
+    let (address, mut wire) = (cluster.fleet.address(joiner).unwrap(), cluster.connect(0));
+    let sample = &names()[..200];
+    eventually("the joiner has its part", || {
+        (0..20).for_each(|_| assert_eq!(insist(&mut any_key, "DBSIZE"), Value::Integer(KEYS as i64)));
+        sample.iter().filter(|key| wire.named_for(key) == Some(address)).count() > 10
+    });
+}
+
+#[test]
+fn clusterscan_lists_every_key_once_through_a_join_and_a_kill_whichever_node_is_asked() {
+    let (mut cluster, _) = filled();
+    let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
+    for call in 0..12 {
+        match call {
+            4 => join(&mut cluster),
+            8 => replace(&mut cluster, 0),
+            _ => {}
+        }
+        cursor = page(&mut cluster.connect(call % 2), &format!("CLUSTERSCAN {cursor} COUNT 70"), &mut keys);
+    }
+    keys.extend(finish(&mut cluster.connect(3), "CLUSTERSCAN", &cursor, "COUNT 70"));
+    keys.sort();
+    assert_eq!(keys, names());
+
+    let mut wire = cluster.connect(0);
+    let mut listed = |options: &str| finish(&mut wire, "CLUSTERSCAN", "0", options);
+    let tagged = ["{7}1007", "{7}1507", "{7}507", "{7}7"];
+    assert_eq!(listed(&format!("SLOT {} COUNT 3", key_slot(b"7"))), tagged);
+    assert_eq!(listed("MATCH {7}*"), tagged);
+    assert_eq!(listed("MATCH ?7}* COUNT 500"), tagged);
+    assert!(listed("TYPE hash COUNT 500").is_empty());
+}
