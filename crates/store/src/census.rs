@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
-use tenure_host::{now, timeout, wall_ms};
+use tenure_host::{now, timeout};
 use tenure_partition::{Error, Partition, PinnedPage};
 use tenure_pool::PartitionId;
 
@@ -41,7 +41,7 @@ impl<O: Operation> Store<O> {
     ) -> Result<(Vec<(Bytes, u8)>, Option<u32>), ScanError> {
         let (listed, next_hash) =
             self.as_owner(id, async |partition| partition.list(from_hash, count).await).await?;
-        let now_ms = wall_ms();
+        let now_ms = self.clock().time().earliest_ms;
         let (overdue, mut present): (Vec<_>, Vec<_>) = listed
             .into_iter()
             .partition(|listed| listed.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms));

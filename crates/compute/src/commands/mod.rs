@@ -76,7 +76,7 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
     let request = call.request();
     let reply = match command {
         Asking | Echo | Ping | ReadMode | Select | Time => {
-            encode(worker, connection, |reply| server::answer_stateless(command, request, reply))
+            encode(worker, connection, |reply| server::answer_stateless(worker, command, request, reply))
         }
         Auth => session::auth(worker, connection, request),
         Hello => session::hello(worker, connection, request),

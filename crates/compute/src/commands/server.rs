@@ -4,7 +4,6 @@ use std::fmt::Write;
 use std::rc::Rc;
 
 use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
-use tenure_host::wall_ms;
 use tenure_resp::{Limits, Reply, Request, parse_integer};
 
 use super::cluster::host_and_port;
@@ -19,7 +18,7 @@ pub const COMPATIBLE_VERSION: &str = "7.2.4";
 const HOTTEST_SHOWN: usize = 10;
 
 /// The commands whose replies depend on nothing that a transaction could change.
-pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
+pub fn answer_stateless(worker: &Worker, command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
     match (command, request.argument_count()) {
         (ServerCommand::Ping, 1) => reply.raw(b"+PONG\r\n"),
         (ServerCommand::Ping | ServerCommand::Echo, 2) => reply.bulk(request.argument(1)),
@@ -30,7 +29,7 @@ pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut R
             None => reply.raw(&super::NOT_AN_INTEGER),
         },
         (ServerCommand::Time, _) => {
-            let now_ms = wall_ms();
+            let now_ms = worker.store.clock().time().latest_ms;
             reply.array(2);
             reply.bulk((now_ms / 1000).to_string());
             reply.bulk((now_ms % 1000 * 1000).to_string());

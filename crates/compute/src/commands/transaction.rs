@@ -87,7 +87,7 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         Some(command @ (Asking | Echo | Ping | ReadMode | Select | Time | Unwatch)) => {
             let mut reply = BytesMut::new();
             let protocol = connection.session.borrow().protocol;
-            server::answer_stateless(command, request, &mut Reply::new(&mut reply, protocol));
+            server::answer_stateless(worker, command, request, &mut Reply::new(&mut reply, protocol));
             (Step::Answered(reply.freeze()), None)
         }
         Some(_) => {

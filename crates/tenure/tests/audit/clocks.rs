@@ -57,7 +57,6 @@ fn tells_time_with_skew(trial: &Trial, node: NodeId, skew: i64) -> bool {
     let Reply::Bulk(seconds) = &time[0] else { panic!("{time:?}") };
     let seconds: i64 = str::from_utf8(seconds).unwrap().parse().unwrap();
     (seconds - unix_seconds() - skew).abs() < LIFETIME_SECONDS / 2
-        && trial.reading(node, "clock_error_ms") < 1000
 }
 
 /// Enough keys for every node to own some.
@@ -94,6 +93,7 @@ fn a_node_whose_clock_jumps_is_outvoted_and_reported() {
         assert_lifetimes_are_kept(&mut trial, &lasting);
         until("the clock is reported", || trial.reading(Compute(0), "clocks_wrong") == 1);
         assert_eq!(trial.reading(Compute(0), "clock_error_ms") > 3_000_000, node.is_compute());
+        assert!(tells_time_with_skew(&trial, Compute(0), 0));
 
         lasting.extend(set_keys(&mut trial, &format!("{node}{skew}"), "EX", LIFETIME_SECONDS));
         set_keys(&mut trial, "brief", "PX", 50);
