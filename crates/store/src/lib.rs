@@ -15,6 +15,7 @@
 mod batch;
 mod budget;
 mod census;
+mod clock;
 mod commit;
 mod confirmation;
 mod execute;
@@ -33,6 +34,7 @@ mod upkeep;
 mod versions;
 mod view;
 
+pub use clock::{Clock, Time};
 pub use keys::{Entry, Keys};
 pub use moves::MoveError;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join;
 use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
 use tenure_partition::{Error, Offer, Partition};
 use tenure_pool::PartitionId;
@@ -28,7 +29,8 @@ impl<O: Operation> Store<O> {
     /// Takes the partition from a dead or silent owner, or from none, unless its epoch is past `seen_epoch`.
     pub async fn take_over(&self, id: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {
         let tenancy = self.expect(id)?;
-        self.welcome(&tenancy, self.0.shared.site.take_over(id, seen_epoch).await)
+        let (arrived, ()) = join(self.0.shared.site.take_over(id, seen_epoch), self.clock().learn()).await;
+        self.welcome(&tenancy, arrived)
     }
 
     /// Whether this worker reaches a copy of every segment of the partition, and enough memory nodes to write.
@@ -45,6 +47,7 @@ impl<O: Operation> Store<O> {
         is_wanted: impl Fn() -> bool,
     ) -> Result<u64, MoveError> {
         let shared = &self.0.shared;
+        shared.clock.learn().await;
         let offering =
             shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
         let (tenancy, bytes_read) = (self.expect(id)?, offering.bytes_read());

@@ -49,6 +49,9 @@ impl Connection {
         let mut connection =
             Connection { address, stream, output, input, chunk: vec![0; READ_BYTES].into(), parser };
         if let Some(password) = &endpoint.password {
+            // Any answer will do. If it is that TLS is required, the password has not been sent in the clear.
+            connection.queue(&["PING"]);
+            connection.receive()?;
             let login = ["AUTH"].into_iter().chain(endpoint.user.as_deref()).chain([password.as_str()]);
             connection.queue(&login.collect::<Vec<_>>());
             // The reply is not shown: a server that does not know AUTH would quote the password.
@@ -104,6 +107,30 @@ impl Connection {
             }
             value => Ok(value),
         }
+    }
+
+    /// Runs a command that answers as `INFO` does.
+    pub fn report(&mut self, command: &[&str]) -> Result<Report> {
+        let reply = self.call(command)?;
+        let text = reply.as_bytes().with_context(|| format!("the reply to {} is malformed", command[0]))?;
+        Ok(Report(String::from_utf8_lossy(text).into_owned()))
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+}
+
+/// Lines of `name:value`.
+pub(crate) struct Report(String);
+
+impl Report {
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.lines().filter_map(|line| line.split_once(':'))
+    }
+
+    pub fn field(&self, name: &str) -> Option<&str> {
+        self.fields().find(|field| field.0 == name).map(|(_, value)| value)
     }
 }
 
