@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tenure_sim::{Recipe, Run, hook_names, run_seeds, with_cover};
+use tenure_sim::{Recipe, Report, Run, hook_names, run_seeds, with_cover};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +25,8 @@ enum Command {
         /// [default: each seed chooses]
         #[arg(long, value_parser = Recipe::parser())]
         recipe: Option<Recipe>,
+        #[command(flatten)]
+        pool: Pool,
     },
     /// Prints one seed's story: faults, logs and requests, each with its time and thread
     Replay {
@@ -32,6 +34,8 @@ enum Command {
         /// [default: the one for the sabotage, or else the seed chooses]
         #[arg(long, value_parser = Recipe::parser())]
         recipe: Option<Recipe>,
+        #[command(flatten)]
+        pool: Pool,
         /// Breaks this safety rule, or several joined by `+`
         #[arg(long)]
         sabotage: Option<String>,
@@ -44,6 +48,13 @@ enum Command {
         /// Only these rules
         rules: Vec<String>,
     },
+}
+
+#[derive(clap::Args)]
+struct Pool {
+    /// Unless the recipe allows only one number [default: two for three seeds in four]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=2))]
+    copies: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -79,11 +90,11 @@ fn main() -> io::Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     let passed = match Command::parse() {
-        Command::Run { seeds, recipe } => campaign(&seeds, recipe)?,
+        Command::Run { seeds, recipe, pool } => campaign(&seeds, recipe, pool.copies)?,
         Command::Sabotage { seeds, rules } => sabotage(&seeds, rules)?,
-        Command::Replay { seed, recipe, sabotage } => {
+        Command::Replay { seed, recipe, pool: Pool { copies }, sabotage } => {
             let recipe = recipe.or(sabotage.as_deref().map(Recipe::exposing));
-            let report = Run { seed, recipe, sabotage: sabotage.as_deref(), trace: true }.simulate();
+            let report = Run { seed, recipe, copies, sabotage: sabotage.as_deref(), trace: true }.simulate();
             println!("{}", report.verdict.as_ref().err().map_or("passed", String::as_str));
             report.verdict.is_ok()
         }
@@ -95,12 +106,12 @@ fn first_line(text: &str) -> &str {
     text.lines().next().unwrap_or_default()
 }
 
-fn campaign(seeds: &Seeds, recipe: Option<Recipe>) -> io::Result<bool> {
+fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::Result<bool> {
     let mut reached: BTreeMap<String, u64> =
         hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
     let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
     let mut recoveries = BinaryHeap::new();
-    let run = |seed| Run { recipe, ..Run::new(seed) }.simulate();
+    let run = |seed| Run { recipe, copies, ..Run::new(seed) }.simulate();
     seeds.run(run, |report| {
         recoveries.push((report.slowest_recovery, report.seed));
         (runs, operations, simulated) =
@@ -108,7 +119,8 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>) -> io::Result<bool> {
         report.probes.keys().for_each(|name| *reached.entry((*name).to_owned()).or_default() += 1);
         if let Err(failure) = report.verdict {
             failures += 1;
-            println!("seed {} failed: {}", report.seed, first_line(&failure));
+            let Report { seed, recipe, copies, .. } = report;
+            println!("seed {seed} ({recipe:?}, {copies} copies) failed: {}", first_line(&failure));
         }
         ControlFlow::Continue(())
     });

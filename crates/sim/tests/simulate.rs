@@ -55,15 +55,15 @@ fn cores() -> usize {
 fn every_recipe_keeps_the_promises() {
     let recipes: Vec<_> = Recipe::all().collect();
     let recipe = |seed: u64| recipes[seed as usize % recipes.len()];
+    let copies = |seed: u64| (seed as usize / recipes.len()) as u32 % 2 + 1;
     let mut failures = Vec::new();
     run_seeds(
         0..SEEDS_PER_RECIPE * recipes.len() as u64,
         cores(),
-        |seed| Run { recipe: Some(recipe(seed)), ..Run::new(seed) }.simulate(),
+        |seed| Run { recipe: Some(recipe(seed)), copies: Some(copies(seed)), ..Run::new(seed) }.simulate(),
         |report| {
-            let (seed, recipe) = (report.seed, recipe(report.seed));
-            failures
-                .extend(report.verdict.err().map(|failure| format!("seed {seed}, {recipe:?}: {failure}")));
+            let run = format!("seed {}, {:?}, {} copies", report.seed, report.recipe, report.copies);
+            failures.extend(report.verdict.err().map(|failure| format!("{run}: {failure}")));
             ControlFlow::Continue(())
         },
     );

@@ -150,9 +150,11 @@ impl Partition {
         let (free, starved) =
             (space.least_free_share(&in_reach), in_reach.iter().any(|&member| space.is_starved(member)));
         // C11: a failure alone copies nothing.
-        if in_reach.len() < pair.len() && free >= LOW_FREE_SHARE && !starved && !hooks::sabotaged("C11.waits")
-        {
-            return None;
+        if in_reach.len() < pair.len() && !hooks::sabotaged("C11.waits") {
+            if free >= LOW_FREE_SHARE && !starved {
+                return None;
+            }
+            hooks::probe("cycle: space was too low to wait for a copy");
         }
         let live = ((RELAXED_FREE_SHARE - free) / (RELAXED_FREE_SHARE - DESPERATE_FREE_SHARE))
             .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);

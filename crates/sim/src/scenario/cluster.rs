@@ -1,7 +1,6 @@
 //! The nodes of a run, and the supervisor that restarts those that die.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,7 +9,8 @@ use tenure_memory::{Error, image_area_bytes};
 use tenure_pool::Pool;
 use tenure_verbs::Secrets;
 
-use super::setup::{STILL_PREFIX, Setup};
+use super::bad_node::Ailment;
+use super::setup::Setup;
 use crate::workload::{Client, Workload};
 use crate::world::{Clock, Death, Drive, MachineId, Mounted, Platters, Process, World};
 
@@ -25,6 +25,10 @@ pub struct MemoryNode {
     restart_at: Cell<Duration>,
     /// It found its disk damaged, said so, and stays down.
     pub has_given_up: Cell<bool>,
+    pub ailment: Cell<Option<Ailment>>,
+    /// Its disk has lost something, which has not been repaired.
+    pub is_spoilt: Cell<bool>,
+    pub old_copies: RefCell<Vec<Platters>>,
 }
 
 pub struct ComputeNode {
@@ -46,8 +50,6 @@ pub struct Cluster {
     /// The longest that service has taken to return after a last fault.
     pub slowest_recovery: Cell<Duration>,
     machines: Cell<u16>,
-    /// For each still key, the memory node that it must stay on.
-    still_homes: Rc<RefCell<BTreeMap<Vec<u8>, MachineId>>>,
 }
 
 impl MemoryNode {
@@ -79,7 +81,6 @@ impl Cluster {
             unlisted: Cell::new(None),
             slowest_recovery: Cell::default(),
             machines: Cell::new(0),
-            still_homes: Rc::default(),
         })
     }
 
@@ -131,23 +132,18 @@ impl Cluster {
     }
 
     pub fn add_memory_node(&self) -> Rc<MemoryNode> {
-        let (machine, world, homes) = (self.new_machine(), self.world.clone(), self.still_homes.clone());
-        let watch_for_moves = move |journal: &[u8]| {
-            let sightings = memchr::memmem::find_iter(journal, STILL_PREFIX);
-            for key in sightings.filter_map(|at| journal.get(at..at + STILL_PREFIX.len() + 2)) {
-                if *homes.borrow_mut().entry(key.to_vec()).or_insert(machine) != machine {
-                    world.fail(format_args!("a value moved between memory nodes: {}", key.escape_ascii()));
-                }
-            }
-        };
-        let drive =
-            Drive::new(self.world.clone(), self.blank_platters(), self.setup.disk_latency, watch_for_moves);
+        let (machine, workload) = (self.new_machine(), self.workload.clone());
+        let watch = move |journal: &[u8]| workload.journals.watch(&workload.world, machine, journal);
+        let drive = Drive::new(self.world.clone(), self.blank_platters(), self.setup.disk_latency, watch);
         let node = Rc::new(MemoryNode {
             machine,
             drive: Rc::new(drive),
             process: RefCell::default(),
             restart_at: Cell::default(),
             has_given_up: Cell::new(false),
+            ailment: Cell::new(None),
+            is_spoilt: Cell::new(false),
+            old_copies: RefCell::default(),
         });
         self.memory.borrow_mut().push(node.clone());
         node
@@ -163,12 +159,13 @@ impl Cluster {
             let Err(error) = tenure_memory::serve(listener, disk, options).await;
             workload.world.note(format_args!("exits: {error}"));
             supervised.has_given_up.set(!matches!(error, Error::Disk(_)));
-            if supervised.has_given_up.get() && !workload.damaged.get() {
+            if supervised.has_given_up.get() && !supervised.is_spoilt.get() {
                 workload.world.fail(format_args!("a memory node stopped with no cause: {error}"));
             }
             own.kill(&workload.world, Death::Kill);
         });
         node.process.replace(Some(process));
+        self.keep_ailing(node);
     }
 
     pub fn start_compute_node(&self, machine: Option<MachineId>) {
@@ -227,7 +224,8 @@ impl Cluster {
             } else if node.process.borrow().is_some() {
                 continue;
             }
-            if is_due(node.restart_at.get()) && !node.has_given_up.get() {
+            let stays_down = node.has_given_up.get() || matches!(node.ailment.get(), Some(Ailment::Dead(_)));
+            if is_due(node.restart_at.get()) && !stays_down {
                 self.start_memory_node(&node);
             }
         }

@@ -1,4 +1,4 @@
-//! Faults that destroy stored data. Afterwards an error is a right answer, but an old value never is.
+//! Faults that destroy stored data. With one copy an error is then a right answer, but an old value never is.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -12,6 +12,7 @@ use tenure_partition::{accept_loss, format_member, lacks_data};
 use tenure_pool::{AdminError, MemberId};
 
 use super::OPERATOR_MACHINE;
+use super::bad_node::Ailment;
 use super::cluster::{Cluster, MemoryNode};
 use super::setup::Theme;
 use crate::world::{Death, Effect, MachineId, Platters, Step, Trap};
@@ -26,7 +27,7 @@ impl Cluster {
     /// Call in a calm. Returns the members that it struck.
     pub async fn damage_a_disk(self: &Rc<Self>) -> Vec<MemberId> {
         let (world, dice) = (&self.world, &self.world.dice);
-        let node = self.memory_nodes().swap_remove(self.setup.damaged_member.into());
+        let node = self.bad_node();
         let old_copy = node.drive.platters.borrow().clone();
         let is_recent = self.setup.theme == Theme::OldDisk && (self.setup.spills || dice.one_in(2));
         sleep(if is_recent { dice.millis(2..=500) } else { WITNESS_DELAY }).await;
@@ -34,7 +35,7 @@ impl Cluster {
         let in_journal = self.setup.theme == Theme::FlippedBits && dice.one_in(5);
         match self.setup.theme {
             Theme::OldDisk => self.replace_disk(&node, old_copy),
-            Theme::EmptyDisk => self.replace_disk(&node, self.blank_platters()),
+            Theme::EmptyDisk => self.afflict(&node, Ailment::Emptied),
             _ => {
                 self.stop_for_damage(&node);
                 self.flip_bits(&mut node.drive.platters.borrow_mut()[usize::from(!in_journal)]);
@@ -42,7 +43,8 @@ impl Cluster {
         }
         let mut lost = vec![MemberId(self.setup.damaged_member)];
         // One keeper must be left, to bear witness and to hold the board.
-        if self.setup.theme != Theme::FlippedBits && self.setup.members > 2 && dice.one_in(4) {
+        let may_lose_two = !self.setup.has_two_copies() && self.setup.members > 2;
+        if self.setup.theme != Theme::FlippedBits && may_lose_two && dice.one_in(4) {
             let second = (usize::from(lost[0].0) + 1) % self.setup.members;
             world.note(format_args!("FAULT: member {second} loses its disk too"));
             self.replace_disk(&self.memory_nodes()[second], self.blank_platters());
@@ -72,7 +74,8 @@ impl Cluster {
     fn stop_for_damage(&self, node: &MemoryNode) {
         node.kill(&self.world, Death::Kill);
         node.drive.lose_power();
-        self.workload.damaged.set(true);
+        node.is_spoilt.set(true);
+        self.workload.damaged.set(!self.setup.has_two_copies());
     }
 
     /// A node that saw nothing joins and is given partitions, while those that saw the lost writes are slow to

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_host::sleep;
 
 use super::cluster::Cluster;
+use super::setup::Theme;
 use crate::world::{Death, Effect, MachineId, Step, Trap};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,8 @@ pub enum Fault {
     FailSync,
     PowerCut,
     AddMember,
+    /// Only with two copies, and always the same node.
+    RollBack,
 }
 
 /// With repeats for weight.
@@ -100,6 +103,8 @@ impl Cluster {
             return;
         }
         let (compute, memory) = (dice.pick(&fleet), dice.pick(&self.memory_nodes()));
+        let has_one_bad_node = self.setup.theme == Theme::BadNode;
+        let memory = if has_one_bad_node { self.bad_node() } else { memory };
         let (process, machine) = (&compute.process, compute.process.machine);
         let span = if dice.one_in(3) { dice.millis(1..=500) } else { dice.millis(500..=4000) };
         let death = dice.pick(&[Death::Kill, Death::Kill, Death::PowerLoss]);
@@ -162,11 +167,15 @@ impl Cluster {
             }
             Fault::StallDisk => memory.drive.stalled_until.set(world.now() + span),
             Fault::FailSync => memory.drive.fails_next_write.set(true),
+            Fault::PowerCut if has_one_bad_node => memory.kill(world, Death::PowerLoss),
             Fault::PowerCut => self.memory_nodes().iter().for_each(|node| node.kill(world, Death::PowerLoss)),
             Fault::AddMember if self.memory_nodes().len() == self.setup.members => {
-                tenure_host::spawn(self.clone().add_member(self.add_memory_node().address()));
+                for _ in 0..self.setup.pool.copies {
+                    tenure_host::spawn(self.clone().add_member(self.add_memory_node().address()));
+                }
             }
             Fault::AddMember => {}
+            Fault::RollBack => self.roll_back_soon(),
         }
     }
 
@@ -217,7 +226,7 @@ impl Cluster {
         self.supervise();
     }
 
-    /// Ends every fault, and restarts what is down.
+    /// Ends every fault but the ailments of memory nodes, and restarts what is down.
     pub fn calm(&self) {
         self.world.note(format_args!("CALM"));
         self.world.set_calm(true);
@@ -225,6 +234,7 @@ impl Cluster {
         for node in self.memory_nodes() {
             node.drive.stalled_until.take();
             node.drive.fails_next_write.take();
+            self.keep_ailing(&node);
         }
         self.supervise();
         if self.staying_nodes().is_empty() {

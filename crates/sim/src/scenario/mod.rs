@@ -1,6 +1,7 @@
 //! One run, from `init` to the last check.
 
 mod bad_links;
+mod bad_node;
 mod cluster;
 mod damage;
 mod drills;
@@ -29,6 +30,8 @@ use setup::{Setup, Theme};
 const OPERATOR_MACHINE: MachineId = MachineId(u16::MAX);
 /// Segments that an owner may hold ready for its log.
 const SPARES_PER_PARTITION: u32 = 2;
+/// By then a log has recorded that its last batch is saved, and no heir appends that again (C6).
+const QUIET_LOG: Duration = Duration::from_millis(300);
 /// No run that is making progress lasts this long.
 const LONGEST_RUN: Duration = Duration::from_secs(180);
 
@@ -37,6 +40,8 @@ pub struct Run<'a> {
     pub seed: u64,
     /// `None` leaves it to the seed.
     pub recipe: Option<Recipe>,
+    /// `None` leaves it to the seed. Some recipes allow only one number.
+    pub copies: Option<u32>,
     /// The safety rules to break, joined by `+`.
     pub sabotage: Option<&'a str>,
     /// Whether to print the run's story.
@@ -46,6 +51,8 @@ pub struct Run<'a> {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
     pub seed: u64,
+    pub recipe: Recipe,
+    pub copies: u32,
     pub verdict: Result<(), String>,
     pub probes: BTreeMap<&'static str, u64>,
     pub operations: usize,
@@ -58,7 +65,7 @@ pub struct Report {
 
 impl Run<'_> {
     pub fn new(seed: u64) -> Self {
-        Run { seed, recipe: None, sabotage: None, trace: false }
+        Run { seed, recipe: None, copies: None, sabotage: None, trace: false }
     }
 
     /// The failure that the sabotage causes, if any. A seed that fails anyway shows nothing about the rule.
@@ -74,14 +81,17 @@ impl Run<'_> {
 
     pub fn simulate(self) -> Report {
         let dice = Dice::new(self.seed);
-        let mut setup = Setup::draw(&dice);
-        let drawn = if dice.one_in(4) { Recipe::Mixed } else { dice.pick(Recipe::of_whole_clusters()) };
+        let drawn = if dice.one_in(4) { 1 } else { 2 };
+        let copies = self.recipe.and_then(Recipe::only_copies).or(self.copies).unwrap_or(drawn);
+        let mut setup = Setup::draw(&dice, copies);
+        let drawn =
+            if dice.one_in(4) { Recipe::Mixed } else { dice.pick(&Recipe::of_whole_clusters(copies)) };
         let recipe = self.recipe.unwrap_or(drawn);
         recipe.apply(&mut setup);
         let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);
         let world = World::new(dice, Hooks::new(self.sabotage, &setup.provoked), setup.weather, self.trace);
         world.note(format_args!("{recipe:?} {setup:?}"));
-        let workload = Rc::new(Workload::new(world.clone(), groups));
+        let workload = Rc::new(Workload::new(world.clone(), groups, copies));
         let cluster = Cluster::new(workload.clone(), setup);
         let directed = cluster.clone();
         Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
@@ -96,6 +106,8 @@ impl Run<'_> {
         let verdict = verdict.and_then(|()| workload.check(skew_ms, self.sabotage.is_none()));
         Report {
             seed: self.seed,
+            recipe,
+            copies,
             verdict,
             probes: world.hooks.probes(),
             operations: workload.operations(),
@@ -128,6 +140,10 @@ impl Cluster {
             return drill.play(self).await;
         }
         self.load().await?;
+        if self.setup.has_two_copies() {
+            sleep(QUIET_LOG).await;
+            self.workload.journals.values_may_move.set(false);
+        }
         let shift = Rc::new(Cell::new(true));
         (0..self.setup.clients).for_each(|_| self.start_client(shift.clone()));
         if self.setup.theme == Theme::FullPool {
@@ -138,6 +154,8 @@ impl Cluster {
             Theme::Lossy => self.serves_while_packets_are_lost().await?,
             Theme::Split | Theme::SharedHome => self.serves_while_split().await?,
             Theme::LoneHome => self.serves_while_a_side_has_no_keeper().await?,
+            Theme::BadNode => self.serves_without_the_bad_node().await?,
+            Theme::NodesInTurn => self.serves_while_nodes_fail_in_turn().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }
         self.calm();
@@ -161,6 +179,14 @@ impl Cluster {
             return if is_beyond_repair { Ok(()) } else { self.accept_the_loss(&lost).await };
         }
         self.takes_writes_again().await?;
+        if self.setup.has_two_copies() {
+            self.survives_losing_a_node().await?;
+            if self.setup.theme == Theme::FlippedBits
+                || self.memory_nodes().iter().any(|node| node.ailment.get().is_some())
+            {
+                return Ok(());
+            }
+        }
         let most_spares = SPARES_PER_PARTITION * self.setup.pool.partitions.unwrap_or(1);
         self.accounts_for_its_space(|space| space.pending.saturating_sub(most_spares)).await?;
         self.survives_a_blackout().await?;
@@ -181,9 +207,10 @@ impl Cluster {
         )
         .await
         .map_err(|error| format!("init failed: {error}"))?;
-        spawn(self.clone().race_on_a_spare_word(self.founders().remove(0)));
+        spawn(self.clone().race_on_a_spare_word());
         let pool = self.open_pool().await?;
-        self.world.network.landmarks.set((pool.root_address(0), pool.segment_address(MemberId(0), 0)));
+        let segment = |index| pool.segment_address(MemberId(0), index);
+        self.world.network.landmarks.set((segment(0), segment(pool.layout().seat_pages())));
         Ok(())
     }
 

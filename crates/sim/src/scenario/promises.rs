@@ -80,6 +80,10 @@ impl Cluster {
         self.memory_nodes().iter().for_each(|node| node.kill(&self.world, Death::PowerLoss));
         self.calm();
         self.serves_again().await?;
+        self.reads_everything().await
+    }
+
+    pub async fn reads_everything(&self) -> Result<(), String> {
         let groups: Vec<usize> = (0..self.workload.groups.len()).collect();
         let read = self.on_each(&groups, GENEROUS_DEADLINE, |group| self.workload.read_all(group)).await;
         read.map_err(|failure| format!("a key could not be read back: {failure}"))

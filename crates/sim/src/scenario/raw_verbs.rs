@@ -15,9 +15,9 @@ use super::cluster::Cluster;
 const WORD_BYTES: u32 = 8;
 
 impl Cluster {
-    pub async fn race_on_a_spare_word(self: Rc<Self>, address: String) {
-        let (revealed, secrets) = (Cell::new(0), Secrets::none());
-        while !self.workload.damaged.get() {
+    pub async fn race_on_a_spare_word(self: Rc<Self>) {
+        let (revealed, secrets, address) = (Cell::new(0), Secrets::none(), self.founders().remove(0));
+        while !self.may_forget() {
             let connect = || Link::connect(&address, &secrets, Rc::default());
             if let (Ok(first), Ok(second)) = join(connect(), connect()).await {
                 let Err(_) = self.race(&first, &second, &revealed).await;
@@ -26,11 +26,15 @@ impl Cluster {
         }
     }
 
+    fn may_forget(&self) -> bool {
+        self.memory_nodes()[0].is_spoilt.get()
+    }
+
     async fn race(&self, first: &Link, second: &Link, revealed: &Cell<u64>) -> Result<Infallible, LinkLost> {
         let word = self.setup.member_bytes - u64::from(WORD_BYTES);
         loop {
             let count = first.read(word, WORD_BYTES).await?.get_u64_le();
-            if count < revealed.get() && !self.workload.damaged.get() {
+            if count < revealed.get() && !self.may_forget() {
                 self.world
                     .fail(format_args!("a memory node revealed {} and went back to {count}", revealed.get()));
             }

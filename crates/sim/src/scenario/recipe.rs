@@ -61,6 +61,12 @@ pub enum Recipe {
     SharedOutpost,
     /// The network splits up to four ways for 25 s, and one side has compute nodes but no keeper
     LoneHome,
+    /// Two copies: one memory node goes back to old disks again and again, while others restart and owners die
+    Rollbacks,
+    /// Two copies: one memory node fails in every way, and at last for good, while compute nodes fail too
+    BadNode,
+    /// Two copies: each memory node fails in turn, and no request may wait over 250 ms
+    NodesInTurn,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -70,13 +76,26 @@ pub enum Recipe {
 }
 
 impl Recipe {
-    pub(super) fn of_whole_clusters() -> &'static [Recipe] {
-        Recipe::value_variants()
+    pub(super) fn of_whole_clusters(copies: u32) -> Vec<Recipe> {
+        Recipe::value_variants().iter().copied().filter(|recipe| recipe.allows(copies)).collect()
+    }
+
+    pub fn allows(self, copies: u32) -> bool {
+        self.only_copies().is_none_or(|only| only == copies)
+    }
+
+    pub(super) fn only_copies(self) -> Option<u32> {
+        match self {
+            Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn => Some(2),
+            Recipe::Split | Recipe::SharedHome | Recipe::SharedOutpost | Recipe::LoneHome => Some(1),
+            Recipe::Drill(drill) => drill.only_copies(),
+            _ => None,
+        }
     }
 
     pub fn all() -> impl Iterator<Item = Recipe> {
         let drills = Drill::value_variants().iter().copied().map(Recipe::Drill);
-        Recipe::of_whole_clusters().iter().copied().chain(drills)
+        Recipe::value_variants().iter().copied().chain(drills)
     }
 
     /// Takes the name of any recipe, drills included.
@@ -161,12 +180,13 @@ impl Recipe {
             Recipe::Spilled => {
                 press(&[AddMember], 100, &[]);
                 (setup.fill_percent, setup.busy_groups) = (88, 400);
-                (setup.members, setup.damaged_member, setup.spills) = (1, 0, true);
+                let members = if setup.has_two_copies() { 3 } else { 1 };
+                (setup.members, setup.damaged_member, setup.spills) = (members, 0, true);
                 setup.lasting_fault_odds = 1;
             }
             Recipe::SpilledOldDisk => {
                 Recipe::Spilled.apply(setup);
-                (setup.theme, setup.damaged_member) = (Theme::OldDisk, 1);
+                (setup.theme, setup.damaged_member) = (Theme::OldDisk, setup.members as u16);
             }
             Recipe::Flapping => {
                 setup.theme = Theme::Flapping;
@@ -197,6 +217,15 @@ impl Recipe {
             Recipe::LoneHome => {
                 Recipe::Split.apply(setup);
                 (setup.theme, setup.members) = (Theme::LoneHome, 4 + setup.members % 2);
+            }
+            Recipe::Rollbacks => {
+                let others = [KillMemory, KillCompute, PauseAtStep, DelayRootSwap, DelayVerb, CutOneWay];
+                press([[RollBack; 6], others].as_flattened(), 250, &[RIVALS]);
+                (setup.outage_ms, setup.stubborn_odds) = (1..=300, 2);
+            }
+            Recipe::BadNode => setup.theme = Theme::BadNode,
+            Recipe::NodesInTurn => {
+                (setup.theme, setup.clients, setup.pause_ms) = (Theme::NodesInTurn, 2, 20..=200);
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {

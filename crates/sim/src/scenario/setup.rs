@@ -8,11 +8,9 @@ use tenure_store::Policy::{self, Adaptive, ShortcutsOnly, ValuesOnly};
 use super::drills::Drill;
 use super::faults::{FAULTS, Fault};
 use crate::dice::Dice;
-use crate::workload::{Family, Group};
+use crate::workload::{Family, Group, STILL_PREFIX};
 use crate::world::Weather;
 
-/// Begins the tag of keys that are written once, so that any later sight of them is a copy.
-pub const STILL_PREFIX: &str = "still:";
 pub const MIXED_CACHE: Policy = Policy::Fixed { pages: 0.01, shortcuts: 0.9 };
 const STILL_GROUPS: usize = 16;
 /// Room for everything on a member but its segments.
@@ -38,6 +36,10 @@ pub enum Theme {
     SharedHome,
     /// A split that leaves one side without a keeper.
     LoneHome,
+    /// Only one memory node has faults, and its last is for good.
+    BadNode,
+    /// Each memory node fails in turn, in place of the other faults.
+    NodesInTurn,
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +62,7 @@ pub struct Setup {
     pub weather: Weather,
     pub pool: tenure_pool::Options,
     pub members: usize,
+    /// The only one whose disk loses anything.
     pub damaged_member: u16,
     pub member_bytes: u64,
     pub journal_bytes: usize,
@@ -83,17 +86,18 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn draw(dice: &Dice) -> Setup {
-        let members = dice.between(1..=4);
+    pub fn draw(dice: &Dice, copies: u32) -> Setup {
+        let members = dice.between(if copies == 1 { 1..=4 } else { 3..=5 });
         let fault_odds = dice.pick(&[1, 2, 4]);
         let (partitions, segment_bytes) =
             (dice.pick(&[1, 2, 4, 4, 8]), dice.pick(&[4 << 10, 4 << 10, 8 << 10, 16 << 10]));
-        let segments = 64 + u64::from(partitions) * dice.between(16..=48) / members;
+        let segments = 64 + u64::from(partitions * copies) * dice.between(16..=48) / members;
         Setup {
             theme: Theme::Plain,
             drill: None,
             faults: FAULTS
                 .into_iter()
+                .chain([Fault::RollBack; 2].into_iter().filter(|_| copies > 1))
                 .filter(|_| dice.one_in(fault_odds))
                 .chain([dice.pick(&FAULTS)])
                 .collect(),
@@ -115,7 +119,7 @@ impl Setup {
                 segment_bytes: Some(segment_bytes),
                 cells: Some(64),
                 plan_bytes: Some(dice.pick(&[8 << 10, 16 << 10])),
-                copies: 1,
+                copies,
                 zones: Vec::new(),
                 hash_bits: dice.pick(&[Some(6), Some(10), None]),
                 member_limit: 8,
@@ -141,6 +145,10 @@ impl Setup {
         }
     }
 
+    pub fn has_two_copies(&self) -> bool {
+        self.pool.copies == 2
+    }
+
     pub fn still_groups(&self) -> Range<usize> {
         self.busy_groups..self.busy_groups + STILL_GROUPS
     }
@@ -148,7 +156,8 @@ impl Setup {
     pub fn draw_groups(&self, dice: &Dice) -> Vec<Group> {
         use Family::*;
         let segment_bytes = self.pool.segment_bytes.expect("every setup chooses it") as usize;
-        let pool_bytes = (self.member_bytes - FIXED_BYTES) as usize * self.members;
+        let pool_bytes =
+            (self.member_bytes - FIXED_BYTES) as usize * self.members / self.pool.copies as usize;
         let share = (pool_bytes * self.fill_percent as usize / 100 / self.busy_groups / 2)
             .clamp(16, segment_bytes / 2);
         let large = (0..dice.below(3)).map(|_| dice.below(self.busy_groups.min(12))).collect::<Vec<_>>();

@@ -3,6 +3,7 @@
 mod action;
 mod client;
 mod history;
+mod journals;
 mod linearizability;
 mod value;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 pub use action::{Action, Family, Group};
 pub use client::{Client, Habits};
+pub use journals::{Journals, STILL_PREFIX};
 
 use crate::world::World;
 use history::{Operation, Token};
@@ -27,18 +29,20 @@ pub struct Workload {
     pub addresses: RefCell<Vec<String>>,
     /// Whether stored data has been destroyed, so that errors which say so are right.
     pub damaged: Cell<bool>,
+    pub journals: Journals,
     histories: RefCell<Vec<Vec<Operation>>>,
     serial: Cell<u64>,
 }
 
 impl Workload {
-    pub fn new(world: Rc<World>, groups: Vec<Group>) -> Workload {
+    pub fn new(world: Rc<World>, groups: Vec<Group>, copies: u32) -> Workload {
         Workload {
             world,
             histories: RefCell::new(vec![Vec::new(); groups.len()]),
             groups,
             addresses: RefCell::default(),
             damaged: Cell::new(false),
+            journals: Journals::new(copies),
             serial: Cell::new(0),
         }
     }
@@ -50,6 +54,10 @@ impl Workload {
 
     /// Enters the operation where its call belongs: clients report batches in the order that they end.
     fn record(&self, group: usize, operation: Operation) {
+        let mut written = operation.steps.iter().filter_map(|(_, step)| step.token());
+        if operation.returned.is_some() && written.any(|token| self.journals.has_one_copy(token)) {
+            self.world.fail(format_args!("a write was acknowledged with one copy: {operation}"));
+        }
         let history = &mut self.histories.borrow_mut()[group];
         history.insert(history.partition_point(|earlier| earlier.called <= operation.called), operation);
     }

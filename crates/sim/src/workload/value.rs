@@ -13,6 +13,12 @@ pub fn encode(token: Token, length: usize) -> Vec<u8> {
     value
 }
 
+/// Of the values that begin in these bytes.
+pub fn tokens_in(bytes: &[u8]) -> impl Iterator<Item = Token> {
+    let ends = memchr::memchr_iter(b';', bytes).filter_map(|end| end.checked_sub(TOKEN_BYTES - 1));
+    ends.filter_map(|start| decode(&bytes[start..start + TOKEN_BYTES]))
+}
+
 pub fn decode(value: &[u8]) -> Option<Token> {
     let token = Token::from_str_radix(str::from_utf8(value.get(..TOKEN_BYTES - 1)?).ok()?, 16).ok()?;
     (encode(token, value.len()) == value).then_some(token)

@@ -35,6 +35,8 @@ pub struct Drive {
     unsynced: RefCell<Vec<Unsynced>>,
     writes: Cell<u64>,
     pub stalled_until: Cell<Duration>,
+    /// Added to each operation, for as long as it is set.
+    pub lag: Cell<Duration>,
     pub fails_next_write: Cell<bool>,
     /// Shown everything that goes into the journal.
     watcher: Box<Watcher>,
@@ -54,6 +56,7 @@ impl Drive {
             unsynced: RefCell::default(),
             writes: Cell::new(0),
             stalled_until: Cell::default(),
+            lag: Cell::default(),
             fails_next_write: Cell::new(false),
             watcher: Box::new(watcher),
         }
@@ -80,7 +83,8 @@ impl Drive {
 
     async fn take_time(&self) {
         sleep(self.latency.mul_f64(self.world.dice.between(10..=100) as f64 / 100.0)).await;
-        while self.world.now() < self.stalled_until.get() {
+        let began = self.world.now();
+        while self.world.now() < self.stalled_until.get().max(began + self.lag.get()) {
             sleep(Duration::from_millis(5)).await;
         }
     }
@@ -114,9 +118,9 @@ impl Disk for Mounted {
             let stored = &mut drive.platters.borrow_mut()[area as usize][range.clone()];
             drive.unsynced.borrow_mut().push(Unsynced { write, area, range, before: stored.to_vec() });
             stored.copy_from_slice(bytes);
-            if area == Area::Journal {
-                (drive.watcher)(bytes);
-            }
+        }
+        if area == Area::Journal {
+            (drive.watcher)(&buffer[..pieces(extents).map(|(_, place)| place.len()).sum()]);
         }
         drive.world.step(Step::DiskWrite);
         drive.take_time().await;

@@ -24,6 +24,10 @@ impl Hooks {
         Hooks { sabotage: sabotage.map(str::to_owned), provocations, ..Hooks::default() }
     }
 
+    pub fn has_reached(&self, probe: &str) -> bool {
+        self.probes.borrow().contains_key(probe)
+    }
+
     pub fn probes(&self) -> BTreeMap<&'static str, u64> {
         self.probes.borrow().clone()
     }

@@ -104,7 +104,7 @@ struct State {
 
 pub struct Network {
     pub weather: Weather,
-    /// Where the roots and the segments begin on a memory node, so that traps can tell verbs apart.
+    /// Where the seats and the other segments begin on a memory node, so that traps can tell verbs apart.
     pub landmarks: Cell<(u64, u64)>,
     state: RefCell<State>,
 }
@@ -285,7 +285,9 @@ impl Network {
             if state.unpowered.contains(&pipe.to) {
                 return;
             }
-            let time = time.max(pipe.held_until).max(*state.cuts.get(&(pipe.from, pipe.to)).unwrap_or(&0));
+            let ways = [(pipe.from, pipe.to), (MachineId::ANY, pipe.to), (pipe.from, MachineId::ANY)];
+            let cuts = ways.iter().filter_map(|way| state.cuts.get(way).copied());
+            let time = cuts.fold(time.max(pipe.held_until), u64::max);
             if time > world.now.get() {
                 return world.schedule(time, Due::Delivery(id));
             }
@@ -296,7 +298,7 @@ impl Network {
 
     /// The kinds of step that sending these bytes amounts to. Bytes that are not verbs are just a send.
     pub(super) fn steps_in(&self, mut bytes: &[u8]) -> Vec<Step> {
-        let (roots, segments) = self.landmarks.get();
+        let (seats, segments) = self.landmarks.get();
         let mut steps = vec![Step::Send];
         while let Ok((request, _)) = Request::ref_from_prefix(bytes)
             && let Some(verb) = request.verb()
@@ -305,7 +307,7 @@ impl Network {
                 (Verb::Write, _) => Some(Step::SendWipe),
                 (Verb::Cas, address) if address >= segments => Some(Step::SendSegmentSwap),
                 (Verb::Read, address) if address >= segments => Some(Step::SendSegmentRead),
-                (Verb::Cas, address) if address >= roots => Some(Step::SendRootSwap),
+                (Verb::Cas, address) if address >= seats => Some(Step::SendRootSwap),
                 (Verb::Cas, _) if request.length.get() == STAMP_BYTES => Some(Step::SendLeaseSwap),
                 _ => None,
             });

@@ -23,6 +23,9 @@ const MILLION: i128 = 1_000_000;
 pub struct MachineId(pub u16);
 
 impl MachineId {
+    /// Stands for every machine, at one end of a cut.
+    pub const ANY: MachineId = MachineId(0);
+
     pub fn ip(self) -> Ipv4Addr {
         Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() | u32::from(self.0))
     }

@@ -61,6 +61,10 @@ pub enum Drill {
 }
 
 impl Drill {
+    pub(super) fn only_copies(self) -> Option<u32> {
+        Some(1)
+    }
+
     pub(super) fn apply(self, setup: &mut Setup) {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
         setup.members = match self {
