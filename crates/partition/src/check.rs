@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool};
 
 use crate::Error;
 use crate::authority::{Recovery, read_root};
@@ -53,7 +53,11 @@ pub struct Report {
     pub checkpointed_keys: u64,
     /// In the logs after the checkpoints.
     pub logged_records: u64,
-    /// Empty if the pool is sound.
+    /// Of the segments that have only one copy which can be read whole.
+    pub single_copy_bytes: u64,
+    /// Why some memory nodes were left out. Their copies count as missing.
+    pub absences: Vec<String>,
+    /// Empty if every key can be read.
     pub problems: Vec<String>,
     /// The memory nodes with damage, or that lack something which a partition points at.
     pub damaged_members: BTreeSet<u16>,
@@ -64,6 +68,7 @@ struct Verified {
     recovery: Recovery,
     replay: Replay,
     logged_records: usize,
+    single_copy_segments: usize,
 }
 
 /// What the sound partitions hold.
@@ -105,18 +110,25 @@ impl Report {
     }
 }
 
-/// Reads and validates every root, manifest, page, log, live record and segment header.
+/// Reads and validates every root, manifest, page, log, live record and segment header, in each copy.
 pub async fn check(pool: &Pool) -> Result<Report, Error> {
     let segments = Segments::new(pool.clone());
+    let links = join_all(pool.members().into_iter().map(|member| pool.link(member, Lane::Bulk))).await;
     let mut report = Report { segment_bytes: pool.layout().segment_bytes, ..Report::default() };
     let mut holders = Holders::default();
     let partitions = (0..pool.layout().partitions).map(|id| id as PartitionId);
     let mut checks = stream::iter(partitions)
-        .map(async |id| (id, verify_live(&segments, id).await))
+        .map(async |id| (id, verify_live(pool, id).await))
         .buffered(PARTITIONS_AT_ONCE);
     while let Some((id, outcome)) = checks.next().await {
         match outcome {
-            Ok(Verified { epoch, recovery: Recovery { checkpoint, .. }, replay, logged_records }) => {
+            Ok(Verified {
+                epoch,
+                recovery: Recovery { checkpoint, .. },
+                replay,
+                logged_records,
+                single_copy_segments,
+            }) => {
                 holders.epochs.insert(id, epoch);
                 for segment in checkpoint.segments().chain(replay.chain.segments()) {
                     holders
@@ -128,6 +140,7 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                         report.space.entry(member.0).or_default().live_bytes += u64::from(holding.live_bytes);
                     }
                 }
+                report.single_copy_bytes += single_copy_segments as u64 * u64::from(report.segment_bytes);
                 report.checkpointed_keys += checkpoint.manifest.keys;
                 report.logged_records += logged_records as u64;
             }
@@ -138,8 +151,11 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
             Err(error) => return Err(error),
         }
     }
-    for member in pool.members() {
-        report.count_segments(member, all_headers(&segments, member).await?, &holders);
+    for (member, link) in pool.members().into_iter().zip(links) {
+        match link {
+            Err(absence) if pool.layout().copies > 1 => report.absences.push(absence.to_string()),
+            _ => report.count_segments(member, all_headers(&segments, member).await?, &holders),
+        }
     }
     Ok(report)
 }
@@ -149,18 +165,22 @@ pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
     Ok(check(pool).await?.damaged_members.contains(&member.0))
 }
 
-async fn verify_live(segments: &Segments, id: PartitionId) -> Result<Verified, Error> {
+async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
     let mut suspects = Vec::new();
-    for _ in 0..ATTEMPTS {
-        let (root, mut invalid) = (read_root(&segments.pool, id).await?.0, None);
+    for attempt in 0..ATTEMPTS {
+        let segments = &Segments::new(pool.clone());
+        let (root, mut invalid) = (read_root(pool, id).await?.0, None);
         match verify(segments, id, root, &mut invalid).await {
             // A later checkpoint still points at the record, so it had not been freed when it was first read.
             damage if invalid.is_some_and(|location| suspects.contains(&location)) => return damage,
-            Err(Error::Damaged { .. })
-                if !read_root(&segments.pool, id).await?.0.has_checkpoint_of(&root) =>
-            {
+            Err(Error::Damaged { .. }) if !read_root(pool, id).await?.0.has_checkpoint_of(&root) => {
                 suspects.extend(invalid)
             }
+            // The cleaner frees one copy before the other.
+            Ok(_)
+                if segments.has_bad_copies(id)
+                    && !read_root(pool, id).await?.0.has_checkpoint_of(&root)
+                    && attempt + 1 < ATTEMPTS => {}
             outcome => return outcome,
         }
     }
@@ -174,13 +194,34 @@ async fn verify(
     root: Root,
     invalid: &mut Option<Location>,
 ) -> Result<Verified, Error> {
+    if segments.pool.layout().copies > 1 {
+        verify_once(segments, id, root, invalid).await?;
+        segments.prefers_second_copies.set(true);
+    }
+    verify_once(segments, id, root, invalid).await
+}
+
+async fn verify_once(
+    segments: &Segments,
+    id: PartitionId,
+    root: Root,
+    invalid: &mut Option<Location>,
+) -> Result<Verified, Error> {
     let recovery = Recovery::read_ahead(segments, id, root).await?;
     let replay = recovery.log();
     verify_headers(segments, &recovery, &replay).await?;
     let entries = verify_pages(segments, &recovery).await?;
     let logged = Inherited::new(replay.committed());
     verify_records(segments, &recovery, &entries, (&replay, &logged), invalid).await?;
-    Ok(Verified { epoch: root.rank.epoch, logged_records: logged.all().len(), recovery, replay })
+    let is_single = |&segment: &Segment| {
+        let sound =
+            segment.members().into_iter().filter(|&member| segments.pool.health(member) != Health::Down);
+        sound.filter(|&member| segments.bad_copy(id, segment) != Some(member)).count() == 1
+    };
+    let single: BTreeSet<_> =
+        recovery.checkpoint.segments().chain(replay.chain.segments()).filter(is_single).collect();
+    let (logged_records, single_copy_segments) = (logged.all().len(), single.len());
+    Ok(Verified { epoch: root.rank.epoch, logged_records, single_copy_segments, recovery, replay })
 }
 
 /// Every segment that the partition needs has a copy that is still in the use that it names.
@@ -203,7 +244,7 @@ async fn verify_headers(segments: &Segments, recovery: &Recovery, replay: &Repla
         }
     };
     let needed = recovery.checkpoint.segments().chain(replay.chain.segments());
-    try_join_all(needed.filter(|&segment| segment != Segment::NONE).map(verify)).await.map(drop)
+    try_join_all(needed.filter(|segment| !segment.copies().is_empty()).map(verify)).await.map(drop)
 }
 
 /// The pages are valid, and agree with the segment table. Returns their entries.

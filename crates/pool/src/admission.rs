@@ -84,7 +84,6 @@ impl Pool {
         let (identity, entry_and_pages) = join(self.check_superblock(member, link), entry_and_pages).await;
         identity?;
         let (own_entry, pages) = entry_and_pages.map_err(|lost| member.unreachable(lost))?;
-        member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);
         if !member.excused.get() {
             let own_entry = self
                 .identify(member, link, Entry::decode(&own_entry))
@@ -96,6 +95,7 @@ impl Pool {
                 return Err(member.refused(Refusal::OldCopy));
             }
         }
+        member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);
         member.boot.set(Some(link.greeting().boot));
         Ok(())
     }
@@ -125,6 +125,7 @@ fn report_change(member: &Member, outcome: &Result<Link, PoolError>) {
         (Some(_), Ok(_)) => {
             tracing::info!(member = %member.id, address = %member.address(), "a memory node is back")
         }
+        (_, Err(error)) if error.is_final() => {}
         (before, Err(error)) if error.is_permanent() && before.as_ref() != Some(error) => {
             tracing::error!("{error}")
         }

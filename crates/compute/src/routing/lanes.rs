@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_host::{Instant, Signal, hooks, now, timeout};
-use tenure_pool::{PartitionId, PoolError};
+use tenure_pool::PartitionId;
 
 use super::placement::Outlook;
 use crate::forward::Channel;

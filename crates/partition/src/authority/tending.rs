@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{select, try_join_all};
-use tenure_host::{hooks, spawn, timeout};
+use tenure_host::{hooks, sleep, spawn, timeout};
 use tenure_pool::{Lease, PoolError};
 
 use super::Authority;
@@ -34,15 +34,14 @@ impl Authority {
 
     async fn tend(&self, name: SeatName) {
         loop {
+            if name.is_lost(self.pool()) {
+                self.record(name, None);
+                return pending().await;
+            }
             let lease = self.leases.await_lease(name.member).await;
             if SeatName::present(self.pool(), name.member) != name {
-                self.record(name, None);
-                // This worker may have yet to hear of the disk that the root names.
-                if name.is_lost(self.pool()) {
-                    pending().await
-                } else {
-                    tenure_host::sleep(RETRY).await
-                }
+                // The disk has just been replaced, or this worker has yet to hear of the one that the root names.
+                sleep(RETRY).await;
                 continue;
             }
             let changed = self.changed.notified();

@@ -35,14 +35,16 @@ pub(crate) struct Segments {
     pub pool: Pool,
     pub geometry: Geometry,
     pub counters: Counters,
+    /// For a check that reads everything twice.
+    pub prefers_second_copies: Cell<bool>,
     /// Where a copy has proved missing, short or corrupt, for each partition's segments (C13).
     pub bad_copies: RefCell<FxHashMap<PartitionId, FxHashMap<Segment, MemberId>>>,
 }
 
 impl Segments {
     pub fn new(pool: Pool) -> Segments {
-        let (counters, bad_copies) = Default::default();
-        Segments { geometry: Geometry::new(pool.layout()), pool, counters, bad_copies }
+        let (counters, prefers_second_copies, bad_copies) = Default::default();
+        Segments { geometry: Geometry::new(pool.layout()), pool, counters, prefers_second_copies, bad_copies }
     }
 
     pub fn address(&self, copy: SegmentCopy, offset: usize) -> u64 {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select, try_join_all};
 use tenure_host::{Instant, hooks, timeout};
-use tenure_pool::{Lane, PartitionId, SECOND_CHOICE_AFTER};
+use tenure_pool::{Health, Lane, PartitionId, SECOND_CHOICE_AFTER};
 use tenure_verbs::{Link, Read};
 
 use super::Segments;
@@ -54,7 +54,7 @@ impl Extent {
 }
 
 impl Segments {
-    /// The copy to try first, and the other if there is one that has not been declared lost.
+    /// The copy to try first, and the other if there is one.
     #[inline]
     pub fn by_preference(
         &self,
@@ -62,10 +62,12 @@ impl Segments {
         segment: Segment,
     ) -> (SegmentCopy, Option<SegmentCopy>) {
         let &[first, second] = segment.copies() else { return (segment.copies()[0], None) };
+        let (first, second) =
+            if self.prefers_second_copies.get() { (second, first) } else { (first, second) };
         let bad = self.bad_copy(partition, segment);
         let drawbacks = |copy: SegmentCopy| (bad == Some(copy.member), self.pool.health(copy.member));
         let is_first_best =
-            drawbacks(first) == (false, tenure_pool::Health::Sound) || drawbacks(first) <= drawbacks(second);
+            drawbacks(first) == (false, Health::Sound) || drawbacks(first) <= drawbacks(second);
         if is_first_best { (first, Some(second)) } else { (second, Some(first)) }
     }
 

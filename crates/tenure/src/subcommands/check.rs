@@ -42,11 +42,13 @@ fn describe(report: &Report) -> String {
     let verdict: Vec<_> =
         report.problems.iter().cloned().chain(report.damaged_members.iter().map(way_forward)).collect();
     format!(
-        "{} keys in checkpoints, and {} records logged since. Segments are {}.\n{}\n{}",
+        "{} keys in checkpoints, and {} records logged since. Segments are {}, and {} of them has one copy.\n{}\n{}{}",
         report.checkpointed_keys,
         report.logged_records,
         ByteSize(report.segment_bytes.into()),
+        ByteSize(report.single_copy_bytes),
         table(heading, report.space.iter().map(row)),
+        report.absences.iter().map(|absence| format!("! {absence}\n")).collect::<String>(),
         if verdict.is_empty() { "The pool is sound.".into() } else { verdict.join("\n") },
     )
 }
