@@ -36,7 +36,7 @@ Read these first, in order.
 | [overwriting-cold-keys](overwriting-cold-keys.md) | Whether a write reads the old record first |
 | [reads-and-pending-writes](reads-and-pending-writes.md) | Whether a read waits for other clients' writes |
 | [cluster-time](cluster-time.md) | Whose clock sets and judges a deadline |
-| [request-order](request-order.md) | Keeping a pipeline in order while its partitions move |
+| [request-order](request-order.md) | Keeping a pipeline in order through moves and refusals, and a watch on its connection |
 | [threads](threads.md) | Messages or locks between a node's threads |
 | [allocator](allocator.md) | Keeping resident memory near the cache's budget |
 | [read-window](read-window.md) | Where a flood of uncached reads waits |

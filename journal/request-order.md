@@ -44,3 +44,67 @@ build threads that share partitions under locks. Under `strace -c`, 20,000 unpip
   a pause, connections that have hung up are closed unread.
 - **Boxing operations to make the store's queues smaller** made no difference that we could measure: 302,000 to 391,000
   requests a second on one thread without, and 337,000 to 421,000 with, three runs each. We left them unboxed.
+
+## A refusal must outlast its pipeline
+
+A refusal covered only the requests that the node had already read: one read of 64 KiB at most. In a longer pipeline,
+`SET k 1` was refused during a takeover, and `SET k 2` came in a later read. Being last, it had nothing behind it, so it was held
+until the heir served, and ran. The retry then put 1 after 2. The window was the whole takeover.
+
+The node cannot know when a client has seen a reply. A slow sender of one long pipeline looks the same as a client that
+has dropped the refused request and gone on.
+
+| option | cost |
+|---|---|
+| Hold pipelined requests through a takeover | Every other key on the connection waits 0.25 to 1 s. Refusals remain after 3 s. |
+| Refuse until the request is resent | Some clients never resend, or resend on another connection. |
+| Refuse for a fixed time | Too short for some pipeline, and added to every recovery. |
+| Refuse until the socket first runs dry between two requests | Built first. Pipelines of 2,000 requests kept their order, and those of 50,000 did not. |
+| Refuse until a resend or a real pause | Built (`client/{refusals,gaps,backlog}.rs`). A client that does not resend gets the slot back about 50 ms later, or 0.6 s if it never pauses. |
+
+The first three were weighed on paper. Our wrong guess was that a dry socket means that the client has stopped. Flow control
+empties it every window, and with requests of 22 bytes one such cut in 22 falls between two of them.
+
+## Valkey GLIDE
+
+With GLIDE 2.7.0, 24 tasks each appended numbers to a key of their own while one node of four was killed. Keys left out of order,
+in three runs:
+
+| | before | after |
+|---|---|---|
+| each command awaited | 0, 0, 0 | 0, 0, 0 |
+| atomic batches of 8 | 0, 0, 0 | 0, 0, 0 |
+| non-atomic batches of 8 | 5, 7, 7 | 7, 6, 6 |
+
+We expected the short reach of refusals to be the cause. `strace` on the client showed otherwise: it sent one batch's
+appends 809, 814 and 815 to one survivor, 808 and 811 to another, and 810, 812 and 813 to the third. No server can order those.
+Commands started together with `asyncio.gather` were out of order on all 24 keys, and before the kill too.
+
+## Watches
+
+ioredis lost 12 of 48 watched updates in one join (`tests/clients/ioredis/watch.js`), and now loses none. A null in place of
+`EXEC`'s `MOVED` would not have been enough: a redirected `GET` between `WATCH` and `MULTI` takes the transaction to the new
+owner. So a watching connection is never redirected. A failed first `WATCH` nulls only an `EXEC` of the same pipeline,
+because a later transaction without a watch does not expect null, and would be lost silently.
+
+## A pipeline sent before reading
+
+The node stopped reading at 32 MiB, and both ends waited. Closing there would also close clients that merely read slowly, and
+reading 128 MiB from every client would let three slow readers use up a thread's buffers. So only a client that takes no
+reply for 250 ms gets the larger allowance. Past it, input is dropped, so that the client can finish sending and read the error.
+
+## Other faults of these kinds
+
+We read every command's route: this thread, a sibling, a peer, a relay and the any-key port.
+
+| found | now |
+|---|---|
+| `WATCH` and `FLUSHALL` ran behind a refused write, and writes ran behind a refused one of them | They take and pass on refusals. |
+| `EXEC` ran unwatched behind a `WATCH` that had failed | It returns null. |
+| A watched `EXEC`, or a read under a watch, got `TRYAGAIN` from a lane or the store | Null, or an error that no library retries. |
+| A request behind a `TRYAGAIN` could get `MOVED`, which clients follow sooner | It gets the same `TRYAGAIN`. |
+| After an unknown outcome closed a connection, its held writes still ran if this node was the heir | They are dropped. |
+| A leaving node closed a connection that was watching but quiet | It waits, within its 6 s. |
+
+Left as they are: `SCAN` and `DBSIZE` run behind a refused write, and do not see it. A watched `EXEC` of unknown outcome
+closes its connection (S3), and ioredis then resends it unwatched.

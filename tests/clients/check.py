@@ -32,9 +32,13 @@ PLANNED = ["quiet", "join", "leave"]
 
 
 def join(cluster: Cluster) -> None:
+    watchers = through_driver("node", "tests/clients/ioredis/watch.js", cluster.seed)
+    assert watchers("watch") == "watching"
     cluster.order("add", "started")
     wait_until("the new node has slots", lambda: cluster.has_slots(COMPUTE_NODES))
     time.sleep(2)
+    outcome = watchers("commit")
+    assert outcome == "0 lost", f"ioredis's watched updates through a join: {outcome}"
 
 
 def leave(cluster: Cluster) -> None:

@@ -9,7 +9,9 @@ use crate::linearizability::{Unexplained, explain};
 use crate::record::{Operation, Outcome, Record};
 
 const PROMISED_WAIT: Duration = Duration::from_secs(5);
-const RETRY_HINTS: [&str; 3] = ["MOVED ", "TRYAGAIN ", "CLUSTERDOWN "];
+/// The last is for a client that is watching, which must start again and not merely resend.
+const RETRY_HINTS: [&str; 4] =
+    ["MOVED ", "TRYAGAIN ", "CLUSTERDOWN ", "ERR the watched slot is out of reach"];
 /// These tell an operator that data is lost, so no retry hint may say them without cause.
 const ALARMS: [&str; 2] = ["is refused", "is damaged"];
 

@@ -127,8 +127,12 @@ async fn hand_over_and_linger(worker: &Worker) {
         sleep(QUIET).await;
         silence =
             if worker.counters.cluster_requests.get() == before { silence + QUIET } else { Duration::ZERO };
-        let is_connected = worker.clients.all().iter().any(|connection| connection.follows_map.get());
-        if silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET } {
+        let clients = worker.clients.all();
+        let is_connected = clients.iter().any(|connection| connection.follows_map.get());
+        // A client that lost its connection might send its transaction elsewhere, unwatched.
+        let is_watched =
+            clients.iter().any(|connection| connection.session.borrow().watched_slot().is_some());
+        if !is_watched && silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET } {
             break;
         }
     }

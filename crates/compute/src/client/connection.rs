@@ -7,18 +7,16 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use tenure_commands::Call;
-use tenure_host::{Instant, Stream};
-use tenure_resp::Limits;
+use tenure_host::{Instant, Stream, now};
+use tenure_resp::{Limits, ParseError, Request};
 
+use super::backlog::{Backlog, READ_AHEAD_BYTES, Search};
 use super::input::Input;
 use super::output::{Output, Ticket};
-use super::refusals::Refusals;
+use super::refusals::{EVERY_SLOT, Refusals};
 use crate::arena::Arena;
 use crate::commands::Session;
-
-/// Many clients send a whole pipeline before they read a reply. They would deadlock against a server that
-/// stopped reading, so this much is read from a client that is not taking its replies.
-const READ_AHEAD_BYTES: usize = 32 << 20;
+use crate::work::Work;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Port {
@@ -39,7 +37,10 @@ pub struct Connection {
     stream: RefCell<Option<Stream>>,
     pub(super) input: RefCell<Input>,
     pub(super) output: RefCell<Output>,
-    refusals: RefCell<Refusals>,
+    pub refusals: RefCell<Refusals>,
+    /// The socket was dry when last looked at, and its next bytes will bring a visit.
+    is_in_gap: Cell<bool>,
+    pub(super) backlog: Backlog,
     /// No request is taken until every earlier one has been answered.
     barrier: Cell<bool>,
     /// The request that waits at the barrier.
@@ -75,6 +76,8 @@ impl Connection {
             input: RefCell::default(),
             output: RefCell::default(),
             refusals: RefCell::default(),
+            is_in_gap: Cell::new(false),
+            backlog: Backlog::default(),
             barrier: Cell::new(false),
             parked: Cell::new(None),
             ending: Cell::new(false),
@@ -120,6 +123,11 @@ impl Connection {
         !self.owes_replies() && self.input.borrow().bytes() == 0
     }
 
+    /// Of the latest request. A closed connection has none, and takes no answers.
+    pub fn last_ticket(&self) -> Ticket {
+        self.output.borrow().next_ticket().saturating_sub(1)
+    }
+
     pub fn has_requests_after(&self, ticket: Ticket) -> bool {
         self.output.borrow().next_ticket() > ticket + 1
     }
@@ -136,13 +144,57 @@ impl Connection {
 
     /// Notes that the client is told to send a request again.
     pub fn note_refusal(&self, slot: u16, ticket: Ticket, reply: &Bytes) {
-        self.refusals.borrow_mut().note(slot, ticket, reply);
+        self.refusals.borrow_mut().note(slot, ticket, reply, None);
     }
 
-    /// The reply for a request that must not overtake a refused one.
+    /// The reply for the request that has just been read, if it would overtake a refused one.
     #[inline]
-    pub fn inherited_refusal(&self, slot: u16, ticket: Ticket) -> Option<Bytes> {
-        self.refusals.borrow().inherited_by(slot, ticket)
+    pub fn inherited_refusal(&self, slot: u16, ticket: Ticket, work: &Work) -> Option<Bytes> {
+        let mut refusals = self.refusals.borrow_mut();
+        if refusals.is_empty() {
+            return None;
+        }
+        let (slot, refusal) = [slot, EVERY_SLOT]
+            .into_iter()
+            .find_map(|slot| Some((slot, refusals.inherited_by_new(slot, ticket, work)?)))?;
+        if refusals.is_overdue(slot, now()) {
+            self.backlog.wants_pause.set(true);
+        }
+        Some(refusal)
+    }
+
+    /// Marks a gap if the socket is dry. A client whose own socket is full has not seen its replies.
+    #[inline]
+    pub(super) fn look_for_gap(&self) {
+        if !self.refusals.borrow().is_empty() && !self.is_readable() {
+            self.is_in_gap.set(self.mark_gap());
+        }
+    }
+
+    /// At the start of a visit: a gap that was open has lasted until now.
+    #[inline]
+    pub(super) fn extend_gap(&self) {
+        if self.is_in_gap.take() {
+            self.is_in_gap.set(self.mark_gap() && !self.is_readable());
+        }
+    }
+
+    fn mark_gap(&self) -> bool {
+        let output = self.output.borrow();
+        let counts = !output.socket_is_full() && self.backlog.search.get() != Some(Search::Draining);
+        if counts {
+            self.input.borrow_mut().mark_gap(now(), output.first_ticket());
+        }
+        counts
+    }
+
+    #[inline]
+    pub(super) fn next_request(&self) -> Result<Option<Request>, ParseError> {
+        let mut input = self.input.borrow_mut();
+        if let Some(gap) = input.take_gap() {
+            self.refusals.borrow_mut().pass(gap, self.output.borrow().next_ticket());
+        }
+        input.next_request()
     }
 
     pub fn bytes(&self) -> usize {
@@ -155,16 +207,28 @@ impl Connection {
         if output.is_empty() {
             self.barrier.set(false);
         }
-        !self.ending.get() && !self.barrier.get() && output.has_room()
+        !self.ending.get() && !self.barrier.get() && !self.backlog.is_searched() && output.has_room()
     }
 
     pub(super) fn should_read_ahead(&self) -> bool {
         let input = self.input.borrow();
-        self.output.borrow().socket_is_full() && !input.has_ended() && input.bytes() < READ_AHEAD_BYTES
+        (self.output.borrow().socket_is_full() || self.backlog.is_searched() || input.is_dropping())
+            && !input.has_ended()
+            && input.bytes() < self.backlog.read_ahead_bytes()
+    }
+
+    /// Neither end may be able to send.
+    #[inline]
+    pub(super) fn is_backed_up(&self) -> bool {
+        let input = self.input.borrow();
+        input.bytes() >= READ_AHEAD_BYTES && !input.has_ended() && self.output.borrow().socket_is_full()
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.ending.get() && !self.owes_replies()
+        // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
+        self.ending.get()
+            && !self.owes_replies()
+            && !(self.input.borrow().is_dropping() && self.is_readable())
     }
 
     /// If not, the connection's task is woken when it is.
@@ -186,17 +250,22 @@ impl Connection {
     }
 
     pub(super) fn read(&self, arena: &mut Arena) -> io::Result<()> {
-        // When reading ahead, requests that were received earlier have no tickets yet.
-        if !self.takes_requests() {
-            return self.with_stream(|stream| self.input.borrow_mut().read_ahead_from(stream));
-        }
-        let output = self.output.borrow();
-        self.refusals.borrow_mut().before_reading(output.first_ticket(), output.next_ticket());
-        self.with_stream(|stream| self.input.borrow_mut().read_from(stream, arena))
+        self.with_stream(|stream| match self.takes_requests() {
+            true => self.input.borrow_mut().read_from(stream, arena),
+            false => self.input.borrow_mut().read_ahead_from(stream),
+        })?;
+        self.is_in_gap.set(false);
+        self.look_for_gap();
+        Ok(())
     }
 
     pub(super) fn write(&self) -> io::Result<()> {
-        self.with_stream(|stream| self.output.borrow_mut().write_to(stream))
+        self.with_stream(|stream| self.output.borrow_mut().write_to(stream))?;
+        if !self.refusals.borrow().is_empty() {
+            self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), now());
+            self.look_for_gap();
+        }
+        Ok(())
     }
 
     fn with_stream(&self, action: impl FnOnce(&Stream) -> io::Result<()>) -> io::Result<()> {

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::BytesMut;
-use tenure_host::Stream;
+use tenure_host::{Instant, Stream};
 use tenure_resp::{Limits, ParseError, Parser, Request};
 
+use super::Ticket;
+use super::gaps::{Gap, Gaps};
 use crate::arena::{Arena, CHUNK_BYTES};
 
 /// The start of a request is carried over to the arena for the next read, unless it is larger than this.
@@ -23,6 +25,10 @@ pub struct Input {
     ahead_bytes: usize,
     parser: Parser,
     ended: bool,
+    received_bytes: u64,
+    gaps: Gaps,
+    /// What the client still sends is read only so that it can finish sending.
+    is_dropping: bool,
 }
 
 impl Input {
@@ -44,6 +50,34 @@ impl Input {
         self.parser.parse(&mut self.buffer)
     }
 
+    /// Notes that the socket has nothing more just now.
+    pub fn mark_gap(&mut self, now: Instant, sent_until: Ticket) {
+        self.gaps.mark(self.received_bytes, now, sent_until);
+    }
+
+    /// The gap between the last request and the next, if there was one.
+    #[inline]
+    pub fn take_gap(&mut self) -> Option<Gap> {
+        if self.gaps.is_empty() { None } else { self.gaps.pass(self.parsed_bytes()) }
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    pub fn parsed_bytes(&self) -> u64 {
+        self.received_bytes - self.bytes() as u64
+    }
+
+    pub fn is_dropping(&self) -> bool {
+        self.is_dropping && !self.ended
+    }
+
+    /// Drops the requests that have not been taken, and all that follow.
+    pub fn drop_all(&mut self) {
+        *self = Input { is_dropping: true, ended: self.ended, ..Input::default() };
+    }
+
     /// Gives the parser the next piece of what was read ahead. False if there is none.
     #[inline]
     pub fn catch_up(&mut self) -> bool {
@@ -62,9 +96,12 @@ impl Input {
         let unfilled = self.ahead.pop_back_if(|piece| piece.len() < piece.capacity());
         let mut piece = unfilled.unwrap_or_else(|| BytesMut::with_capacity(CHUNK_BYTES));
         let count = stream.try_read(&mut piece)?;
-        self.ahead_bytes += count.unwrap_or(0);
         self.ended = count == Some(0);
-        self.ahead.extend(Some(piece).filter(|piece| !piece.is_empty()));
+        if !self.is_dropping {
+            self.ahead_bytes += count.unwrap_or(0);
+            self.received_bytes += count.unwrap_or(0) as u64;
+            self.ahead.extend(Some(piece).filter(|piece| !piece.is_empty()));
+        }
         Ok(())
     }
 
@@ -81,7 +118,9 @@ impl Input {
             self.buffer = arena.cut();
             outcome
         };
-        self.ended = outcome? == Some(0);
+        let count = outcome?;
+        self.received_bytes += count.unwrap_or(0) as u64;
+        self.ended = count == Some(0);
         Ok(())
     }
 

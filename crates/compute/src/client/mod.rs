@@ -4,7 +4,9 @@
 //! rotation, and one writes at the end of each turn. A connection's own task only passes on its socket's
 //! events. So a turn's length is bounded however many clients are busy, and none of them can starve another.
 
+mod backlog;
 mod connection;
+mod gaps;
 mod input;
 mod output;
 mod overflow;
@@ -28,6 +30,7 @@ use tenure_host::{Listener, Signal, Stint, Stream, hooks, next_turn, sleep, spaw
 pub use connection::{Connection, Port};
 use output::Encoded;
 pub use output::Ticket;
+pub use refusals::EVERY_SLOT;
 use tenure_resp::Reply;
 
 use self::pauses::Pauses;
@@ -276,6 +279,7 @@ async fn read_requests(worker: Rc<Worker>) {
         if requests > 0 {
             connection.output.borrow_mut().end_burst();
         }
+        backlog::tend(&worker, &connection);
         charge(&worker, &connection, connection.bytes());
         effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
         if effort >= REQUESTS_PER_TURN {
@@ -294,6 +298,7 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usi
         clients.close(connection);
         return 0;
     }
+    connection.extend_gap();
     let (mut taken, mut has_read) = (0, false);
     while taken < REQUESTS_PER_VISIT {
         if connection.takes_requests() {
@@ -301,8 +306,7 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usi
                 commands::run(worker, connection, *call);
                 continue;
             }
-            let parsed = connection.input.borrow_mut().next_request();
-            if let Some(request) = parsed.transpose() {
+            if let Some(request) = connection.next_request().transpose() {
                 commands::dispatch(worker, connection, request);
                 taken += 1;
                 if stint.seems_over() {

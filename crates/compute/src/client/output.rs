@@ -76,6 +76,7 @@ pub struct Output {
     /// Replies before this ticket have been copied out of the arena.
     copied_until: Ticket,
     socket_is_full: bool,
+    sent_bytes: u64,
 }
 
 impl Default for Output {
@@ -91,6 +92,7 @@ impl Default for Output {
             estimate_bytes: FIRST_ESTIMATE_BYTES,
             copied_until: 0,
             socket_is_full: false,
+            sent_bytes: 0,
         }
     }
 }
@@ -102,6 +104,10 @@ impl Output {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
     }
 
     pub fn socket_is_full(&self) -> bool {
@@ -202,6 +208,7 @@ impl Output {
     }
 
     fn discard(&mut self, mut count: usize) {
+        self.sent_bytes += count as u64;
         self.bytes -= count;
         self.ready_bytes -= count;
         while let Some(Place::Ready(reply)) = self.places.front_mut() {

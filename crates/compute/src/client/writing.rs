@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use tenure_host::{Instant, Stint, end_of_turn, now, sleep_until};
 
-use super::{Connection, charge};
+use super::{Connection, backlog, charge};
 use crate::worker::Worker;
 
 /// About a read from the pool under load.
@@ -57,13 +57,14 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
     }
 }
 
-fn write(worker: &Worker, connection: &Rc<Connection>) {
+fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     let clients = &worker.clients;
     connection.lingers_until.set(None);
     if connection.write().is_err() || connection.is_finished() {
         clients.close(connection);
         return;
     }
+    backlog::tend(worker, connection);
     charge(worker, connection, connection.bytes());
     let output = connection.output.borrow();
     if output.socket_is_full() && (connection.is_writable() || output.has_more_to_copy()) {

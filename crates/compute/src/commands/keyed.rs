@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tenure_commands::{Access, Call};
 use tenure_host::{hooks, random_below};
 
-use crate::client::{self, Connection, Port};
+use super::{Replied, watch};
+use crate::client::{self, Connection, EVERY_SLOT, Port, Ticket};
 use crate::operation::{Operation, Origin};
 use crate::routing;
 use crate::work::{Question, Work};
@@ -34,11 +35,9 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     };
     let access = work.access();
     let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
-    if let Some(refusal) =
-        redirection(worker, connection, slot).or_else(|| connection.inherited_refusal(slot, ticket))
-    {
-        connection.note_refusal(slot, ticket, &refusal);
-        return client::answer(worker, connection, ticket, refusal);
+    if let Some(refusal) = refusal(worker, connection, slot, ticket, &work) {
+        let reply = refuse(worker, connection, slot, ticket, &work, refusal);
+        return client::answer(worker, connection, ticket, reply);
     }
     if let Work::Call(_) | Work::Transaction(_) = work {
         worker.heat.count(slot, work.key(0), access == Access::Read);
@@ -50,9 +49,68 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     routing::submit(worker, operation);
 }
 
+/// Why the request that has just been read cannot be taken on, if it cannot.
+#[inline]
+pub fn refusal(
+    worker: &Worker,
+    connection: &Connection,
+    slot: u16,
+    ticket: Ticket,
+    work: &Work,
+) -> Option<Bytes> {
+    let redirection = redirection(worker, connection, slot, work);
+    match connection.inherited_refusal(slot, ticket, work) {
+        None => redirection,
+        Some(earlier) if earlier.starts_with(b"-MOVED") => redirection.or(Some(earlier)),
+        // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
+        earlier => earlier,
+    }
+}
+
+/// The reply to a client's request that was not applied. Every such reply passes through here.
+#[cold]
+pub fn refuse(
+    worker: &Worker,
+    connection: &Connection,
+    slot: u16,
+    ticket: Ticket,
+    work: &Work,
+    refusal: Bytes,
+) -> Bytes {
+    watch::instead_of(worker, connection, slot, work, &refusal).unwrap_or_else(|| {
+        connection.refusals.borrow_mut().note(slot, ticket, &refusal, Some(work));
+        refusal
+    })
+}
+
+/// Runs a deferred command that changes every slot. It neither overtakes a refused request, nor is overtaken if
+/// it is refused itself.
+pub async fn in_order(
+    connection: &Connection,
+    call: &Call,
+    command: impl Future<Output = Replied>,
+) -> Replied {
+    const BEHIND_A_REFUSAL: Bytes =
+        Bytes::from_static(b"-TRYAGAIN an earlier request was refused; nothing was changed\r\n");
+    let (ticket, work) = (connection.last_ticket(), Work::Call(call.clone()));
+    let inherited = connection.inherited_refusal(EVERY_SLOT, ticket, &work);
+    let must_wait = inherited.is_some() || connection.refusals.borrow().has_unseen();
+    let outcome = if must_wait { Err(BEHIND_A_REFUSAL) } else { command.await };
+    outcome.inspect_err(|error| {
+        if is_refusal(error) {
+            connection.refusals.borrow_mut().note(EVERY_SLOT, ticket, error, Some(&work));
+        }
+    })
+}
+
+/// Whether clients answer this error by sending the request again.
+pub fn is_refusal(error: &[u8]) -> bool {
+    error.starts_with(b"-MOVED") || error.starts_with(b"-TRYAGAIN")
+}
+
 /// The refusal, usually `MOVED`, if this client should take the slot's requests elsewhere.
 #[inline]
-pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Option<Bytes> {
+fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> Option<Bytes> {
     if connection.port == Port::AnyKey {
         worker.control.doubt_if_split(slot);
         return None;
@@ -62,7 +120,7 @@ pub fn redirection(worker: &Worker, connection: &Connection, slot: u16) -> Optio
     match worker.placement.redirect(worker, slot, connection.address) {
         Some(address) => {
             worker.control.doubt(worker.pool.partition_of(slot));
-            Some(moved(worker, slot, &address))
+            (!watch::is_under_way(connection, work)).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
     }

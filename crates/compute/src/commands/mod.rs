@@ -8,6 +8,7 @@ mod pages;
 mod server;
 mod session;
 mod transaction;
+mod watch;
 
 use std::fmt::Display;
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use tenure_host::spawn;
 use tenure_resp::{ParseError, Reply, Request};
 
 pub use cluster::Maps;
+pub use keyed::refuse;
 pub use session::Session;
 
 use crate::client::{self, Connection};
@@ -93,13 +95,13 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         Info => return defer(worker, connection, call, server::info),
         Hot => return defer(worker, connection, call, server::hot),
         DbSize => return defer(worker, connection, call, keyspace::count),
-        FlushAll => return defer(worker, connection, call, keyspace::flush),
+        FlushAll => return defer(worker, connection, call, flush),
         Scan => return defer(worker, connection, call, keyspace::scan),
         ClusterScan => return defer(worker, connection, call, cluster_scan::scan),
         ScanPartition => return pages::scan_partition(worker, connection, request),
         Snapshot => return pages::snapshot(worker, connection, request),
         Multi | Discard | Unwatch => transaction::begin_or_drop(worker, connection, command),
-        Watch => return defer(worker, connection, call, transaction::watch),
+        Watch => return defer(worker, connection, call, watch::watch),
         Exec => return transaction::exec(worker, connection),
         Peer => {
             if let Some(stream) = worker.clients.close(connection) {
@@ -109,6 +111,10 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         }
     };
     client::answer_now(worker, connection, reply);
+}
+
+async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
+    keyed::in_order(connection, call, keyspace::flush(worker, connection, call)).await
 }
 
 /// Runs a command that has to wait for something. It starts when the connection's earlier requests have been

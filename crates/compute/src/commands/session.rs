@@ -26,6 +26,10 @@ pub struct Session {
 }
 
 impl Session {
+    pub fn watched_slot(&self) -> Option<u16> {
+        self.transaction.watched_slot()
+    }
+
     pub fn bytes(&self) -> usize {
         self.transaction.bytes()
     }
@@ -118,6 +122,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
 
 pub fn reset(worker: &Worker, connection: &Connection) -> Bytes {
     connection.session.take();
+    connection.refusals.borrow_mut().take_failed_watch();
     connection.set_logged_in(worker.node.config.passwords.is_empty());
     Bytes::from_static(b"+RESET\r\n")
 }

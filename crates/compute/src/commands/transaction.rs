@@ -1,16 +1,15 @@
-//! `MULTI`, `EXEC` and `WATCH`, inside one slot. A transaction becomes one operation, so it is atomic.
+//! `MULTI` and `EXEC`, inside one slot. A transaction becomes one operation, so it is atomic.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use tenure_commands::{Call, Rejection, ServerCommand};
 use tenure_resp::{Reply, Request};
 
-use super::{OK, Replied, encode, keyed, reject, server};
+use super::{OK, encode, keyed, reject, server};
 use crate::client::{self, Connection};
-use crate::operation::{MALFORMED_REPLY, ask};
-use crate::work::{Step, Transaction, VERSION_BYTES, Work};
+use crate::work::{Step, Transaction, Work};
 use crate::worker::Worker;
 
 /// Limits on the queued commands and the watched keys together.
@@ -24,7 +23,9 @@ const ITEM_BYTES: usize = 128;
 #[derive(Default)]
 pub struct Pending {
     slot: Option<u16>,
-    watched: Vec<(Bytes, u128)>,
+    pub(super) watched: Vec<(Bytes, u128)>,
+    /// A further `WATCH` failed, so not all that the client means to watch is watched.
+    pub(super) is_watch_broken: bool,
     /// Present after `MULTI`.
     steps: Option<Vec<Step>>,
     doomed: bool,
@@ -43,11 +44,15 @@ impl Pending {
         self.bytes
     }
 
+    pub fn watched_slot(&self) -> Option<u16> {
+        self.slot.filter(|_| !self.watched.is_empty())
+    }
+
     pub fn doom(&mut self) {
         self.doomed |= self.is_open();
     }
 
-    fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
+    pub(super) fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
         let (bytes, keys) = (self.bytes + bytes + ITEM_BYTES * keys.max(1), self.keys + keys);
         if bytes > MAX_BYTES || keys > MAX_KEYS {
             return Err(TOO_LARGE);
@@ -56,7 +61,7 @@ impl Pending {
         Ok(())
     }
 
-    fn touch(&mut self, slot: u16) {
+    pub(super) fn touch(&mut self, slot: u16) {
         self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
     }
 }
@@ -66,7 +71,10 @@ pub fn begin_or_drop(worker: &Worker, connection: &Connection, command: ServerCo
     match (command, pending.is_open()) {
         (ServerCommand::Multi, _) => pending.steps = Some(Vec::new()),
         (ServerCommand::Discard, false) => return worker.encode_error("ERR DISCARD without MULTI"),
-        _ => *pending = Pending::default(),
+        _ => {
+            connection.refusals.borrow_mut().take_failed_watch();
+            *pending = Pending::default();
+        }
     }
     OK
 }
@@ -112,17 +120,25 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     }
 }
 
-/// A client that is in the wrong place hears so from `EXEC`, whose `MOVED` means that nothing was applied.
+/// A client that is in the wrong place, and watches nothing, hears so from `EXEC`. Nothing was applied then.
 pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     if !connection.session.borrow().transaction.is_open() {
         return reject(worker, connection, "ERR EXEC without MULTI");
     }
     let pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
+    let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;
     if pending.doomed {
         return reject(worker, connection, "EXECABORT Transaction discarded because of previous errors.");
     }
     if pending.crosses_slots {
         return reject(worker, connection, Rejection::CrossSlot);
+    }
+    if watch_has_failed {
+        return client::answer_now(
+            worker,
+            connection,
+            encode(worker, connection, |reply| reply.null_array()),
+        );
     }
     let steps = pending.steps.unwrap_or_default();
     if let Some(slot) = pending.slot {
@@ -138,23 +154,4 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         }
     });
     client::answer_now(worker, connection, reply);
-}
-
-pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
-    let slot = call.slot().map_err(|rejection| worker.encode_error(rejection))?;
-    if let Some(moved) = keyed::redirection(worker, connection, slot) {
-        return Err(moved);
-    }
-    let versions = ask(worker, slot, Work::Versions(Box::new(call.clone()))).await?;
-    let versions = versions.as_bytes().filter(|versions| versions.len() == call.key_count() * VERSION_BYTES);
-    let mut versions = &versions.ok_or(MALFORMED_REPLY)?[..];
-    let pending = &mut connection.session.borrow_mut().transaction;
-    pending
-        .make_room(call.request().frame().len(), call.key_count())
-        .map_err(|error| worker.encode_error(error))?;
-    pending.touch(slot);
-    for key in 0..call.key_count() {
-        pending.watched.push((Bytes::copy_from_slice(call.key(key)), versions.get_u128_le()));
-    }
-    Ok(OK)
 }

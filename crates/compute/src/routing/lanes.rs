@@ -18,6 +18,7 @@ use tenure_host::{Instant, Signal, hooks, now, timeout};
 use tenure_pool::{PartitionId, PoolError};
 
 use super::placement::Outlook;
+use crate::commands;
 use crate::forward::Channel;
 use crate::operation::{Answer, Operation, Operations, Origin};
 use crate::worker::Worker;
@@ -179,6 +180,25 @@ pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     if not_applied {
         lanes.stall(partition, None);
     }
+    conclude(worker, operation, answer);
+}
+
+#[inline]
+fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
+    let answer = match (&operation.origin, answer) {
+        (Origin::Client(connection, ticket), Answer::Refused(refusal)) => {
+            worker.counters.refusals.add();
+            Answer::Reply(commands::refuse(
+                worker,
+                connection,
+                operation.slot,
+                *ticket,
+                &operation.work,
+                refusal,
+            ))
+        }
+        (_, answer) => answer,
+    };
     operation.conclude(worker, answer);
 }
 
@@ -229,7 +249,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     let mut held = Vec::with_capacity(stall.held.len());
     for operation in stall.held {
         match verdict(worker, &operation, now, outlook) {
-            Some(answer) => operation.conclude(worker, answer),
+            Some(answer) => conclude(worker, operation, answer),
             None => held.push(operation),
         }
     }
@@ -247,7 +267,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     for operation in held {
         // One that is refused at once passes that on to those behind it.
         match inherited_refusal(&operation) {
-            Some(refusal) => operation.conclude(worker, refusal),
+            Some(refusal) => conclude(worker, operation, refusal),
             None => submit(worker, operation),
         }
     }
@@ -273,10 +293,16 @@ fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outloo
     }
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
-        Origin::Client(connection, _) if connection.has_hung_up() && !outlook.is_expected_here => {
+        Origin::Client(connection, _)
+            if connection.is_closed() || connection.has_hung_up() && !outlook.is_expected_here =>
+        {
             Duration::ZERO
         }
-        Origin::Client(connection, ticket) if connection.has_requests_after(*ticket) => {
+        // A request for a watched slot cannot be tried again, so it gets the full wait.
+        Origin::Client(connection, ticket)
+            if connection.has_requests_after(*ticket)
+                && connection.session.borrow().watched_slot() != Some(operation.slot) =>
+        {
             if outlook.is_expected_soon { HOLD_DURING_MOVE } else { HOLD_DURING_TAKEOVER }
         }
         _ if worker.pool.failure(worker.pool.home(operation.partition)).is_some() => HOLD_WITHOUT_HOME,
@@ -303,5 +329,5 @@ fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
 
 fn inherited_refusal(operation: &Operation) -> Option<Answer> {
     let Origin::Client(connection, ticket) = &operation.origin else { return None };
-    connection.inherited_refusal(operation.slot, *ticket).map(Answer::Refused)
+    connection.refusals.borrow().inherited_by(operation.slot, *ticket).map(Answer::Refused)
 }

@@ -1,6 +1,6 @@
 //! A cluster client: it pipelines, follows redirections, gives up after a while, and records everything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -16,6 +16,8 @@ use super::{Action, Workload};
 
 /// Errors that promise that nothing was applied, and that a healthy store may give.
 const REFUSALS: [&str; 5] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "EXECABORT"];
+/// Takes the place of the first two between a `WATCH` and its `EXEC`.
+const WATCH_REFUSAL: &str = "ERR the watched slot is out of reach";
 /// Sent only to see that they do no harm.
 const UNCHECKED: [&str; 5] = ["DBSIZE", "SCAN 0 COUNT 50", "INFO", "CLUSTER SHARDS", "CLUSTER NODES"];
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -68,6 +70,7 @@ pub struct Client {
     map: Vec<(RangeInclusive<u16>, String)>,
     turn: Option<usize>,
     connections: BTreeMap<String, Connection>,
+    is_watching: bool,
     pub last_failure: String,
 }
 
@@ -82,6 +85,7 @@ impl Client {
             habits,
             map: Vec::new(),
             connections: BTreeMap::new(),
+            is_watching: false,
             last_failure: String::new(),
         }
     }
@@ -137,7 +141,8 @@ impl Client {
         let watch =
             [b"WATCH".to_vec()].into_iter().chain((0..group.cells).map(|cell| group.key(cell))).collect();
         let read = workload.read_all(index);
-        if let [Value::Status(_)] = self.exchange(address, vec![watch]).await[..]
+        self.is_watching = matches!(self.exchange(address, vec![watch]).await[..], [Value::Status(_)]);
+        if self.is_watching
             && let [reply] = &self.perform(address, std::slice::from_ref(&read)).await[..]
             && let Ok(Some(seen)) = read.effects(group, Some(reply))
         {
@@ -146,6 +151,7 @@ impl Client {
         } else {
             self.connections.remove(address);
         }
+        self.is_watching = false;
     }
 
     fn route(&mut self, group: usize) -> String {
@@ -197,6 +203,7 @@ impl Client {
         let requests: Vec<_> = actions.iter().map(Action::requests).collect();
         let (replies, error) = self.timed_exchange(address, requests.concat()).await;
         let (mut replies, mut answers, mut refused) = (replies.into_iter(), Vec::new(), false);
+        let mut refused_keys = BTreeSet::new();
         for (action, requests) in actions.iter().zip(requests) {
             let own: Vec<_> = replies.by_ref().take(requests.len()).collect();
             for (reply, _) in &own {
@@ -204,8 +211,23 @@ impl Client {
             }
             let (reply, returned) = own.into_iter().nth(requests.len() - 1).unzip();
             let text = action.describe(reply.as_ref());
+            let group = &workload.groups[action.group];
+            let mut keys = (0..group.cells)
+                .map(|cell| group.key(cell))
+                .filter(|key| requests.iter().any(|words| words.contains(key)));
+            match &reply {
+                Some(Value::Error(error))
+                    if error.starts_with(b"MOVED") || error.starts_with(b"TRYAGAIN") =>
+                {
+                    refused_keys.extend(keys);
+                }
+                Some(_) if keys.any(|key| refused_keys.contains(&key)) => {
+                    world.fail(format_args!("a request overtook a refused one: {text}"));
+                }
+                _ => {}
+            }
             world.note(format_args!("#{connection} {address} since {:.6}: {text}", called.as_secs_f64()));
-            match action.effects(&workload.groups[action.group], reply.as_ref()) {
+            match action.effects(group, reply.as_ref()) {
                 Ok(Some(effects)) => {
                     let (steps, revealed) = (effects.steps, effects.revealed);
                     workload.record(
@@ -232,13 +254,18 @@ impl Client {
         let Value::Error(message) = reply else { return false };
         self.last_failure = String::from_utf8_lossy(message).into_owned();
         let words: Vec<&str> = self.last_failure.split(' ').collect();
+        if self.is_watching && ["MOVED", "TRYAGAIN"].contains(&words[0]) {
+            let text = action.describe(Some(reply));
+            self.workload.world.fail(format_args!("a watching client was invited to resend: {text}"));
+        }
         if let ["MOVED", slot, address] = words[..]
             && let Ok(slot) = slot.parse()
         {
             self.map.insert(0, (slot..=slot, address.to_owned()));
             return self.habits.trusts_only_maps || self.workload.world.dice.one_in(8);
         }
-        if !REFUSALS.contains(&words[0]) && !self.workload.damaged.get() {
+        let is_watch_refusal = self.is_watching && self.last_failure.starts_with(WATCH_REFUSAL);
+        if !REFUSALS.contains(&words[0]) && !is_watch_refusal && !self.workload.damaged.get() {
             self.workload
                 .world
                 .fail(format_args!("an error with no cause: {}", action.describe(Some(reply))));

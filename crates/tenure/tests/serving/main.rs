@@ -4,6 +4,7 @@ mod exile;
 mod forwarding;
 mod hot_keys;
 mod monitoring;
+mod order;
 mod overload;
 mod protocol;
 mod scanning;

@@ -1,7 +1,9 @@
 use std::thread;
+use std::time::Duration;
 
 use tenure_resp::Value;
 
+use crate::order::Takeover;
 use crate::support::*;
 
 #[test]
@@ -47,4 +49,91 @@ fn watched_increments_through_two_nodes_are_never_lost() {
         }
     });
     assert_eq!(Wire::connect(ports[0]).call("GET count"), bulk("200"));
+}
+
+fn assert_invites_no_resend(replies: &[Value]) {
+    let codes: Vec<_> = replies.iter().filter_map(error_code).collect();
+    assert!(codes.iter().all(|&code| code == "ERR"), "{replies:?}");
+}
+
+#[test]
+fn a_watch_whose_slot_moves_is_never_redirected_and_ends_in_null() {
+    let mut cluster = Cluster::start(1, 2);
+    let mut watchers: Vec<_> = (0..64).map(|key| (format!("k{key}"), cluster.connect(0))).collect();
+    watchers.iter_mut().for_each(|(key, wire)| assert_eq!(wire.call(&format!("WATCH {key}")), ok()));
+    let (mut rival, mut stale) =
+        (Wire::connect(cluster.add_with_port("--any-key-listen").1), cluster.connect(0));
+    let mut moved = Vec::new();
+    eventually("watched keys have moved", || {
+        moved = Vec::from_iter((0..64).filter(|key| moved_to(&stale.call(&format!("GET k{key}"))).is_some()));
+        moved.len() >= 2
+    });
+    for (key, wire) in &mut watchers {
+        assert_eq!(rival.call(&format!("SET {key} changed")), ok());
+        assert_eq!(wire.call(&format!("GET {key}")), bulk("changed"));
+        assert_eq!(wire.call(&format!("WATCH {{{key}}}more")), ok());
+        assert_invites_no_resend(&[wire.call(&format!("GET k{}", moved[0]))]);
+        let replies = wire.pipeline(&["MULTI", &format!("SET {key} stale"), "EXEC"]).unwrap();
+        assert_eq!(replies, [ok(), status("QUEUED"), Value::Null]);
+        assert_eq!(rival.call(&format!("GET {key}")), bulk("changed"));
+    }
+
+    // The next attempt is redirected by its `WATCH`. A transaction that is sent with that one must not run.
+    let (key, wire) = &mut watchers[moved[1]];
+    let write = format!("SET {key} stale");
+    eventually("the watch is redirected", || {
+        let replies = wire.pipeline(&[&format!("WATCH {key}"), "MULTI", &write, "EXEC"]).unwrap();
+        moved_to(&replies[0]).inspect(|_| assert_eq!(replies[3], Value::Null)).is_some()
+    });
+    assert_ne!(wire.pipeline(&["MULTI", &write, "EXEC"]).unwrap()[2], Value::Null, "nothing is watched");
+}
+
+#[test]
+fn a_watch_whose_owner_dies_gets_no_retry_hint_and_ends_in_null() {
+    // Longer than a request is held.
+    let mut takeover = Takeover::prepare("4s");
+    let orphan = takeover.orphan.clone();
+    let (read, write) = (format!("GET {orphan}"), format!("SET {orphan} stale"));
+    let watchers = [vec![], vec![&read[..]], vec![&format!("WATCH {orphan}more")[..]]].map(|before| {
+        let mut wire = Wire::connect(takeover.ports[1]);
+        assert_eq!(wire.call(&format!("WATCH {orphan}")), ok());
+        (wire, Vec::from_iter(before.into_iter().map(String::from)))
+    });
+    takeover.begin();
+    thread::scope(|scope| {
+        for (mut wire, before) in watchers {
+            let write = &write;
+            scope.spawn(move || {
+                assert_invites_no_resend(&wire.pipeline(&before).unwrap());
+                let replies = wire.pipeline(&["MULTI", write, "EXEC", "PING"]).unwrap();
+                assert_eq!(replies, [ok(), status("QUEUED"), Value::Null, status("PONG")]);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_transaction_behind_a_watch_that_failed_does_not_run() {
+    let cluster = Cluster::start(1, 1);
+    let (mut wire, too_long) = (cluster.connect(0), format!("WATCH {{t}}{}", "x".repeat(5000)));
+    let write = ["MULTI", "INCR {t}", "EXEC"];
+    assert_eq!(wire.pipeline(&[&[&too_long[..]], &write[..]].concat()).unwrap()[3], Value::Null);
+    assert_eq!(wire.call("WATCH {t}"), ok());
+    assert_eq!(error_code(&wire.call(&too_long)), Some("ERR"));
+    assert_eq!(wire.pipeline(&write).unwrap()[2], Value::Null);
+    // A client that has seen the error watches nothing.
+    assert_eq!(error_code(&wire.call(&too_long)), Some("ERR"));
+    assert_eq!(wire.pipeline(&write).unwrap()[2], Value::Array(vec![Value::Integer(1)]));
+}
+
+#[test]
+fn a_leaving_node_waits_for_a_watch_to_end() {
+    let mut cluster = Cluster::start(1, 1);
+    let (leaver, port) = cluster.add_with_port("--any-key-listen");
+    let mut wire = Wire::connect(port);
+    assert_eq!(wire.call("WATCH key"), ok());
+    cluster.fleet.terminate(leaver).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    assert_invites_no_resend(&wire.pipeline(&["MULTI", "SET key 1", "EXEC"]).unwrap());
+    assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
 }
