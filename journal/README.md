@@ -62,8 +62,9 @@ Read these first, in order.
 |---|---|
 | [commands](commands.md) | A parser of our own, and Valkey as the specification |
 | [clients](clients.md) | Who is slow after a crash |
+| [scanning-each-node](scanning-each-node.md) | Fixed shares, or holding balancing still |
 | [tls](tls.md) | Where TLS goes |
-| [transfer](transfer.md) | Backup, restore and import as ordinary clients |
+| [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot |
 
 ## Testing
 

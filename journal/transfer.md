@@ -30,6 +30,14 @@ checkpoint in every root, for a loss of one partition's reading. Each partition 
 file, and the format is unchanged. A pin gives way to a memory node that is out of space: otherwise a cycle could take the
 reserve and not repay it.
 
+One run each, of an optimised debug build with one worker, on a 32-core machine whose load average was 40 to 87 from other work.
+The wait is the longest of a `PING` sent every millisecond, so it includes the machine's own delays.
+
+| Data | Backup | Longest wait | With no backup |
+|---|---|---|---|
+| 2 million keys in one slot, under 15,000 transactions a second | 10.6 s; the sum was exact, and the node's memory did not grow | 44 ms | 28 ms |
+| 100 values of 4 MiB | 1.8 s | 25 ms | 7 ms |
+
 ## What a review of the three tools found
 
 | Fault | Now |

@@ -35,3 +35,10 @@ for protocol in (2, 3):
     assert not raise_fare(client, interfere=True) and raise_fare(client, interfere=False)
     assert (client.get("{trip}fare"), client.hgetall("{trip}state")) == ("16", {"phase": "priced"})
     assert client.set("{trip}fare", 20, ifeq="16") and not client.set("{trip}fare", 30, ifeq="16")
+
+    assert set(client.scan_iter(match="driver:*", count=100)) == set(keys)
+    cursor, listed = client.execute_command("CLUSTERSCAN", "0")
+    while cursor != "0":
+        cursor, page = client.execute_command("CLUSTERSCAN", cursor, "MATCH", "driver:*", "COUNT", 100)
+        listed += page
+    assert sorted(listed) == sorted(keys)

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use tenure_host::{Instant, hooks, next_turn, now, sleep, spawn};
+use tenure_host::{Instant, next_turn, now, sleep, spawn};
 use tenure_pool::Lane;
 
 use super::listing::{Window, within};
@@ -161,7 +161,6 @@ impl Partition {
         dead.append(&mut pins.withheld);
         // S10: writes and cleaning come before a backup.
         if dead.iter().any(|segment| pins.reach(segment.generation) && space.is_starved(segment.member)) {
-            hooks::probe("index: pins were dropped for space");
             pins.holders.clear();
         }
         pins.withheld = dead.extract_if(.., |segment| pins.reach(segment.generation)).collect();
