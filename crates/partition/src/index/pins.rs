@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use tenure_host::{Instant, hooks, next_turn, now, sleep, spawn};
+use tenure_host::{Instant, next_turn, now, sleep, spawn};
 use tenure_pool::Lane;
 
 use super::listing::{Window, within};
@@ -163,7 +163,6 @@ impl Partition {
         let is_starved =
             |segment: &Segment| segment.members().into_iter().any(|member| space.is_starved(member));
         if dead.iter().any(|segment| pins.reach(segment.generation) && is_starved(segment)) {
-            hooks::probe("index: pins were dropped for space");
             pins.holders.clear();
         }
         pins.withheld = dead.extract_if(.., |segment| pins.reach(segment.generation)).collect();
