@@ -1,14 +1,19 @@
 use std::fmt::Write;
 
 use bytes::Bytes;
-use tenure_resp::{Reply, Request, key_slot};
+use tenure_resp::{Reply, Request, key_slot, parse_integer};
 
-use crate::command::Action;
+use crate::command::{Action, Uses};
 use crate::keyed::set;
-use crate::{Access, Command, Keyspace, ServerCommand, find_command};
+use crate::{Access, Command, Keyspace, Scope, ServerCommand, find_command};
 
 /// How much of a client's input an error quotes.
 const QUOTED_BYTES: usize = 128;
+const LIGHT_ARGUMENTS: usize = 16;
+/// What a command may keep about each of its arguments while it runs.
+const ARGUMENT_BYTES: usize = 64;
+/// No value is longer.
+const LARGEST_OFFSET: i64 = 4 << 20;
 
 /// Why a request cannot be run at all. Displays as the error reply; inside `MULTI`, it dooms the transaction.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,9 +120,42 @@ impl Call {
         }
     }
 
-    /// Runs a keyed command and appends exactly one reply.
+    /// If not, the key's kind and deadline are enough.
+    pub fn needs_value(&self, key: usize) -> bool {
+        match (self.command.action, self.command.uses) {
+            (Action::Set, _) => set::needs_value(&self.request),
+            (_, Uses::Presence) => false,
+            (_, Uses::Source) => key == 0,
+            _ => true,
+        }
+    }
+
+    /// Whether it is quick whenever its keys' values are short. Any other call should run in a
+    /// [`Sequence`](crate::Sequence).
+    #[inline]
+    pub fn is_light(&self) -> bool {
+        self.request.argument_count() <= LIGHT_ARGUMENTS && self.command.uses != Uses::ValueAmplified
+    }
+
+    /// Roughly what it is about to allocate, as far as the request tells.
+    pub(crate) fn expected_bytes(&self) -> usize {
+        let offset = (self.command.name == "setrange").then(|| parse_integer(self.request.argument(2)));
+        let offset = offset.flatten().map_or(0, |offset| offset.clamp(0, LARGEST_OFFSET) as usize);
+        offset + self.request.argument_count() * ARGUMENT_BYTES
+    }
+
+    /// Runs a keyed command to its end, and appends exactly one reply.
     #[inline]
     pub fn execute(&self, keys: &mut impl Keyspace, reply: &mut Reply<'_>) {
+        let mut scope = Scope::new(keys, 0, None);
+        self.execute_in(&mut scope, reply);
+        if let Some(mut unwritten) = scope.unwritten {
+            while unwritten.write_next(keys, reply) {}
+        }
+    }
+
+    #[inline]
+    pub(crate) fn execute_in(&self, keys: &mut Scope<'_>, reply: &mut Reply<'_>) {
         let start = reply.position();
         let outcome = match self.command.action {
             Action::Keyed(_, handler) => handler(&self.request, keys, reply),
@@ -125,6 +163,7 @@ impl Call {
             Action::Server(command) => unreachable!("{command:?} is not a keyed command"),
         };
         if let Err(failure) = outcome {
+            keys.unwritten = None;
             reply.rewind(start);
             reply.error(failure);
         }

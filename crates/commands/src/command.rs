@@ -2,7 +2,7 @@
 
 use tenure_resp::{Reply, Request, parse_integer};
 
-use crate::Keyspace;
+use crate::Scope;
 use crate::failure::Outcome;
 
 /// What a keyed call needs from the store.
@@ -57,7 +57,7 @@ pub enum ServerCommand {
     Watch,
 }
 
-pub(crate) type Handler = fn(&Request, &mut dyn Keyspace, &mut Reply<'_>) -> Outcome;
+pub(crate) type Handler = fn(&Request, &mut Scope<'_>, &mut Reply<'_>) -> Outcome;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Action {
@@ -80,6 +80,22 @@ pub(crate) enum Keys {
     CountedPairs,
 }
 
+/// What a keyed command uses of the values that its keys had.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Uses {
+    Value,
+    /// As `Value`, and it may make far more bytes than it reads.
+    ValueAmplified,
+    /// Only the first key's value.
+    Source,
+    /// Only whether they exist, their kinds and their deadlines.
+    Presence,
+    /// It stores its key's value again, unread.
+    Deadline,
+    /// The fields of its key's hash.
+    Fields,
+}
+
 pub struct Command {
     /// In lower case.
     pub name: &'static str,
@@ -89,9 +105,14 @@ pub struct Command {
     pub summary: &'static str,
     pub(crate) keys: Keys,
     pub(crate) action: Action,
+    pub(crate) uses: Uses,
 }
 
 impl Command {
+    pub(crate) const fn using(self, uses: Uses) -> Command {
+        Command { uses, ..self }
+    }
+
     #[inline]
     pub(crate) fn accepts(&self, argument_count: usize) -> bool {
         let needed = usize::from(self.arity.unsigned_abs());

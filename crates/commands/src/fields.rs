@@ -7,25 +7,34 @@
 //! Lengths are little-endian, names are distinct, and there is at least one field. The record that holds the
 //! value carries its checksum. Every operation is one pass over the hash, however many fields it names.
 
+use std::collections::{HashMap, HashSet};
 use std::iter;
 
 use bytes::{BufMut, Bytes};
 use smallvec::SmallVec;
 
+use crate::open_hash::OpenHash;
+
 const VERSION: u8 = 1;
 const LENGTHS_BYTES: usize = 8;
+/// Up to this many names are compared one by one.
+const FEW: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 #[error("ERR the hash is damaged, or in a format newer than this release")]
 pub struct UnreadableHash;
 
-type Pair<'a> = (&'a [u8], &'a [u8]);
-type Few<T> = SmallVec<[T; 16]>;
+pub(crate) type Pair<'a> = (&'a [u8], &'a [u8]);
+/// A name and its new value, or `None` to remove it.
+pub(crate) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+type Few<T> = SmallVec<[T; FEW]>;
 
 /// A view of a hash's fields; by default, of none.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Fields<'a> {
     encoded: &'a [u8],
+    /// In place of `encoded`.
+    open: Option<&'a OpenHash>,
     count: usize,
 }
 
@@ -40,7 +49,19 @@ impl<'a> Fields<'a> {
         let [VERSION, encoded @ ..] = value else { return Err(UnreadableHash) };
         let mut rest = encoded;
         let count = iter::from_fn(|| take_pair(&mut rest)).count();
-        if rest.is_empty() && count > 0 { Ok(Fields { encoded, count }) } else { Err(UnreadableHash) }
+        if rest.is_empty() && count > 0 {
+            Ok(Fields { encoded, open: None, count })
+        } else {
+            Err(UnreadableHash)
+        }
+    }
+
+    pub fn of_open(open: &'a OpenHash) -> Fields<'a> {
+        Fields { encoded: &[], open: Some(open), count: open.count() }
+    }
+
+    pub fn encoded(self) -> &'a [u8] {
+        self.encoded
     }
 
     pub fn count(self) -> usize {
@@ -49,16 +70,19 @@ impl<'a> Fields<'a> {
 
     pub fn pairs(self) -> impl Iterator<Item = Pair<'a>> + Clone {
         let mut rest = self.encoded;
-        iter::from_fn(move || take_pair(&mut rest))
+        iter::from_fn(move || take_pair(&mut rest)).chain(self.open.into_iter().flat_map(OpenHash::pairs))
     }
 
     pub fn has_distinct_names(self) -> bool {
-        let names = Names::new(self.pairs().map(|(name, _)| name));
-        names.sorted.windows(2).all(|pair| pair[0].0 != pair[1].0)
+        let mut names = HashSet::with_capacity(self.count);
+        self.pairs().all(|(name, _)| names.insert(name))
     }
 
     pub fn get(self, name: &[u8]) -> Option<&'a [u8]> {
-        self.pairs().find(|pair| pair.0 == name).map(|(_, value)| value)
+        match self.open {
+            Some(open) => open.get(name),
+            None => self.pairs().find(|pair| pair.0 == name).map(|(_, value)| value),
+        }
     }
 
     /// The value of each name, in the order given. With `first_only`, a repeated name finds nothing.
@@ -66,71 +90,130 @@ impl<'a> Fields<'a> {
         self,
         names: impl Iterator<Item = &'n [u8]>,
         first_only: bool,
-    ) -> Few<Option<&'a [u8]>> {
-        let names = Names::new(names);
-        let mut values = Few::from_elem(None, names.sorted.len());
-        for (name, value) in self.pairs() {
-            let positions = names.positions(name).take(if first_only { 1 } else { usize::MAX });
-            positions.for_each(|position| values[position] = Some(value));
+    ) -> Vec<Option<&'a [u8]>> {
+        let mut distinct = Names::default();
+        let numbers: Few<_> = names.map(|name| distinct.number(name)).collect();
+        let mut values = Few::from_elem(None, distinct.names.len());
+        if let Some(open) = self.open {
+            values.iter_mut().zip(&distinct.names).for_each(|(value, name)| *value = open.get(name));
+        } else {
+            let named = self.pairs().filter_map(|(name, value)| Some((distinct.find(name)?, value)));
+            named.for_each(|(number, value)| values[number] = Some(value));
         }
-        values
+        numbers
+            .iter()
+            .map(|&number| if first_only { values[number].take() } else { values[number] })
+            .collect()
     }
 
-    /// Sets each name to its value, or removes it for `None`. The last change to a name wins.
-    pub fn change<'c>(self, changes: impl Iterator<Item = (&'c [u8], Option<&'c [u8]>)>) -> Changed {
-        let changes: Few<_> = changes.collect();
-        let names = Names::new(changes.iter().map(|(name, _)| *name));
-        let growth: usize =
-            changes.iter().filter_map(|(name, value)| Some(pair_bytes((name, (*value)?)))).sum();
-        let mut encoded = Vec::with_capacity(1 + self.encoded.len() + growth);
-        encoded.push(VERSION);
-
-        let (mut count, mut applied) = (0, Few::from_elem(false, changes.len()));
-        let old = self.pairs().map(|(name, value)| (name, Some(value)));
-        for (name, old_value) in old.chain(changes.iter().map(|(name, _)| (*name, None))) {
-            let value = match names.positions(name).next_back() {
-                None => old_value,
-                Some(last) if std::mem::replace(&mut applied[last], true) => None,
-                Some(last) => changes[last].1,
-            };
+    pub fn change(self, changes: &Changes<'_>) -> Changed {
+        let mut encoded = begin(self.encoded.len() + changes.growth());
+        let (mut count, mut applied) = (0, Few::from_elem(false, changes.values.len()));
+        let mut put = |name: &[u8], value: Option<&[u8]>| {
             if let Some(value) = value {
                 put_pair(&mut encoded, (name, value));
                 count += 1;
             }
-        }
+        };
+        self.pairs().for_each(|(name, old)| match changes.names.find(name) {
+            None => put(name, Some(old)),
+            Some(number) => {
+                applied[number] = true;
+                put(name, changes.values[number]);
+            }
+        });
+        let new = changes.last_of_each().zip(applied).filter(|(_, applied)| !applied);
+        new.for_each(|((name, value), _)| put(name, value));
         Changed { value: encoded.into(), count }
     }
 }
 
 /// The stored form of a hash with these fields, for `TENURE.LOAD`. The last value of a repeated name wins.
 pub fn encode_hash<'a>(pairs: impl Iterator<Item = Pair<'a>>) -> Bytes {
-    Fields::default().change(pairs.map(|(name, value)| (name, Some(value)))).value
+    Fields::default().change(&Changes::new(pairs.map(|(name, value)| (name, Some(value))))).value
 }
 
-/// The names in a request, sorted, each with its position there.
+/// The stored form of distinct pairs that take `bytes`.
+pub(crate) fn encode<'a>(pairs: impl Iterator<Item = Pair<'a>>, bytes: usize) -> Bytes {
+    let mut encoded = begin(bytes);
+    pairs.for_each(|pair| put_pair(&mut encoded, pair));
+    encoded.into()
+}
+
+fn begin(pairs_bytes: usize) -> Vec<u8> {
+    let mut encoded = Vec::with_capacity(size_of_val(&VERSION) + pairs_bytes);
+    encoded.push(VERSION);
+    encoded
+}
+
+/// The changes in one request. The last to a name wins, in the place of the first.
+pub(crate) struct Changes<'a> {
+    names: Names<'a>,
+    values: Few<Option<&'a [u8]>>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn new(changes: impl Iterator<Item = Change<'a>>) -> Changes<'a> {
+        let (mut names, mut values) = (Names::default(), Few::new());
+        for (name, value) in changes {
+            match values.get_mut(names.number(name)) {
+                Some(earlier) => *earlier = value,
+                None => values.push(value),
+            }
+        }
+        Changes { names, values }
+    }
+
+    pub fn last_of_each(&self) -> impl Iterator<Item = Change<'a>> {
+        self.names.names.iter().copied().zip(self.values.iter().copied())
+    }
+
+    /// Of the stored form.
+    pub fn length_after(&self, hash: &OpenHash) -> usize {
+        let replaced = self.names.names.iter().filter_map(|name| Some(pair_bytes((name, hash.get(name)?))));
+        size_of_val(&VERSION) + hash.live_bytes() + self.growth() - replaced.sum::<usize>()
+    }
+
+    pub fn growth(&self) -> usize {
+        self.last_of_each().filter_map(|(name, value)| Some(pair_bytes((name, value?)))).sum()
+    }
+}
+
+/// The distinct names in a request, numbered in the order of their first occurrence.
+#[derive(Default)]
 struct Names<'a> {
-    sorted: Few<(&'a [u8], usize)>,
+    names: Few<&'a [u8]>,
+    /// Empty while there are [`FEW`].
+    numbers: HashMap<&'a [u8], usize>,
 }
 
 impl<'a> Names<'a> {
-    fn new(names: impl Iterator<Item = &'a [u8]>) -> Names<'a> {
-        let mut sorted: Few<_> = names.zip(0..).collect();
-        sorted.sort_unstable();
-        Names { sorted }
+    #[inline]
+    fn find(&self, name: &[u8]) -> Option<usize> {
+        match self.names.len() {
+            ..=FEW => self.names.iter().position(|other| *other == name),
+            _ => self.numbers.get(name).copied(),
+        }
     }
 
-    fn positions(&self, name: &[u8]) -> impl DoubleEndedIterator<Item = usize> + use<'_, 'a> {
-        let start = self.sorted.partition_point(|entry| entry.0 < name);
-        let length = self.sorted[start..].partition_point(|entry| entry.0 == name);
-        self.sorted[start..start + length].iter().map(|entry| entry.1)
+    /// Adds the name if it is new.
+    fn number(&mut self, name: &'a [u8]) -> usize {
+        self.find(name).unwrap_or_else(|| {
+            self.names.push(name);
+            if self.names.len() > FEW {
+                let known = self.numbers.len();
+                self.numbers.extend(self.names[known..].iter().copied().zip(known..));
+            }
+            self.names.len() - 1
+        })
     }
 }
 
-fn pair_bytes((name, value): Pair<'_>) -> usize {
+pub(crate) fn pair_bytes((name, value): Pair<'_>) -> usize {
     LENGTHS_BYTES + name.len() + value.len()
 }
 
-fn put_pair(encoded: &mut Vec<u8>, (name, value): Pair<'_>) {
+pub(crate) fn put_pair(encoded: &mut Vec<u8>, (name, value): Pair<'_>) {
     encoded.put_u32_le(name.len() as u32);
     encoded.put_u32_le(value.len() as u32);
     encoded.put_slice(name);
@@ -138,7 +221,7 @@ fn put_pair(encoded: &mut Vec<u8>, (name, value): Pair<'_>) {
 }
 
 /// Leaves `encoded` alone unless a whole pair is there.
-fn take_pair<'a>(encoded: &mut &'a [u8]) -> Option<Pair<'a>> {
+pub(crate) fn take_pair<'a>(encoded: &mut &'a [u8]) -> Option<Pair<'a>> {
     let (name_length, rest) = encoded.split_first_chunk()?;
     let (value_length, rest) = rest.split_first_chunk()?;
     let (name, rest) = rest.split_at_checked(u32::from_le_bytes(*name_length) as usize)?;

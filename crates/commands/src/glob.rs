@@ -8,13 +8,15 @@ use std::mem;
 const WORDS: usize = 4;
 /// One bit is for the state before the first item.
 const MAX_ITEMS: usize = WORDS * 64 - 1;
+/// Stars and classes have no length of their own to bound the time that compiling takes.
+const MAX_BYTES: usize = 64 << 10;
 
 /// Bit `n` is set if the first `n` items can have matched the text so far.
 type States = [u64; WORDS];
 
 /// Displays as the error reply.
 #[derive(Debug, thiserror::Error)]
-#[error("ERR pattern has more than the limit of {MAX_ITEMS} items besides its stars")]
+#[error("ERR pattern has more than the limit of {MAX_ITEMS} items besides its stars, or {MAX_BYTES} bytes")]
 pub struct PatternTooLong;
 
 pub struct Pattern {
@@ -27,6 +29,9 @@ pub struct Pattern {
 
 impl Pattern {
     pub fn new(mut text: &[u8]) -> Result<Pattern, PatternTooLong> {
+        if text.len() > MAX_BYTES {
+            return Err(PatternTooLong);
+        }
         let mut pattern = Pattern { entered_by: Box::new([[0; WORDS]; 256]), starred: [0; WORDS], items: 0 };
         while let [first, rest @ ..] = text {
             text = rest;

@@ -1,4 +1,4 @@
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 /// The kinds of value. They are stored with it, so the numbers never change.
 pub const STRING: u8 = 0;
@@ -32,11 +32,24 @@ pub trait Keyspace {
         deadline_ms <= self.now_ms()
     }
     /// `None` if the key is absent or has expired. Never called under [`Access::Overwrite`](crate::Access).
+    /// The value may be empty unless the call [needs](crate::Call::needs_value) it.
     fn get(&self, key: usize) -> Option<Entry<'_>>;
+    /// The value of a key that is present.
+    fn bytes(&self, key: usize) -> Bytes {
+        Bytes::copy_from_slice(self.get(key).expect("the key is present").value)
+    }
+    /// The key's value, if it can be changed without a copy. The key is then put before it is read again.
+    fn take(&mut self, _key: usize) -> Option<BytesMut> {
+        None
+    }
     /// The deadline is in the future, and the value within `max_value_bytes`. The value may be a slice of the
     /// request's buffer.
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes);
     /// Under `Access::Overwrite`, the key may be absent: a write with a past deadline is a blind delete.
     fn delete(&mut self, key: usize);
     fn max_value_bytes(&self) -> usize;
+    /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
+    fn must_stop(&mut self, _held_bytes: usize) -> bool {
+        false
+    }
 }

@@ -6,6 +6,8 @@
 //!
 //! Execution is pure: it touches only the keyspace and the reply, so it may be run again. Every command makes
 //! all its checks before its first change, so one that fails changes nothing.
+//!
+//! A [`Sequence`] runs many calls, or one that may be long, and stops between steps when its keyspace says so.
 
 mod call;
 mod command;
@@ -16,6 +18,9 @@ mod float;
 mod glob;
 mod keyed;
 mod keyspace;
+mod open_hash;
+mod scope;
+mod sequence;
 mod table;
 
 pub use call::{Call, Rejection};
@@ -24,4 +29,6 @@ pub use describe::describe_commands;
 pub use fields::{UnreadableHash, encode_hash};
 pub use glob::{Pattern, PatternTooLong};
 pub use keyspace::{Entry, HASH, Keyspace, STRING, kind_name};
+use scope::Scope;
+pub use sequence::{Sequence, Stopped};
 pub use table::{commands, find_command};

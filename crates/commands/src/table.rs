@@ -2,6 +2,7 @@
 
 use crate::Access::{self, Overwrite, Read, Update};
 use crate::command::Keys::{self, All, CountedPairs, First, FirstTwo, Pairs};
+use crate::command::Uses::{self, Deadline, Fields, Presence, Source, ValueAmplified};
 use crate::command::{Action, Handler};
 use crate::keyed::{counter, dump, expire, generic, hash_read, hash_write, set, string};
 use crate::{Command, ServerCommand as Server};
@@ -15,7 +16,7 @@ const fn keyed(
     handler: Handler,
     summary: &'static str,
 ) -> Command {
-    Command { name, arity, group, summary, keys, action: Action::Keyed(access, handler) }
+    Command { name, arity, group, summary, keys, action: Action::Keyed(access, handler), uses: Uses::Value }
 }
 
 const fn server(
@@ -30,21 +31,21 @@ const fn server(
         Server::ClusterScan => First,
         _ => Keys::None,
     };
-    Command { name, arity, group, summary, keys, action: Action::Server(which) }
+    Command { name, arity, group, summary, keys, action: Action::Server(which), uses: Presence }
 }
 
 /// `GET` and `SET` must stay first: [`find_command`] tries them before anything else.
 #[rustfmt::skip]
 const ROWS: &[Command] = &[
     keyed("string", "get", 2, First, Read, string::get, "Read a string"),
-    Command { name: "set", arity: -3, group: "string", summary: "Write a string, optionally on a condition", keys: First, action: Action::Set },
-    keyed("string", "mget", -2, All, Read, string::mget, "Read several strings at one instant"),
-    keyed("string", "mset", -3, Pairs, Overwrite, set::mset, "Write several strings atomically"),
-    keyed("string", "msetnx", -3, Pairs, Update, set::msetnx, "Write several strings if none of the keys exists"),
-    keyed("string", "msetex", -4, CountedPairs, Update, set::msetex, "Write several strings with one deadline and condition"),
-    keyed("string", "setnx", 3, First, Update, set::setnx, "Write a string if the key is absent"),
-    keyed("string", "setex", 4, First, Overwrite, set::setex, "Write a string that lasts some seconds"),
-    keyed("string", "psetex", 4, First, Overwrite, set::psetex, "Write a string that lasts some milliseconds"),
+    Command { name: "set", arity: -3, group: "string", summary: "Write a string, optionally on a condition", keys: First, action: Action::Set, uses: Uses::Value },
+    keyed("string", "mget", -2, All, Read, string::mget, "Read several strings at one instant").using(ValueAmplified),
+    keyed("string", "mset", -3, Pairs, Overwrite, set::mset, "Write several strings atomically").using(Presence),
+    keyed("string", "msetnx", -3, Pairs, Update, set::msetnx, "Write several strings if none of the keys exists").using(Presence),
+    keyed("string", "msetex", -4, CountedPairs, Update, set::msetex, "Write several strings with one deadline and condition").using(Presence),
+    keyed("string", "setnx", 3, First, Update, set::setnx, "Write a string if the key is absent").using(Presence),
+    keyed("string", "setex", 4, First, Overwrite, set::setex, "Write a string that lasts some seconds").using(Presence),
+    keyed("string", "psetex", 4, First, Overwrite, set::psetex, "Write a string that lasts some milliseconds").using(Presence),
     keyed("string", "getset", 3, First, Update, set::getset, "Write a string and return the old one"),
     keyed("string", "getex", -2, First, Update, expire::getex, "Read a string and change its deadline"),
     keyed("string", "getdel", 2, First, Update, string::getdel, "Read a string and delete it"),
@@ -53,49 +54,49 @@ const ROWS: &[Command] = &[
     keyed("string", "strlen", 2, First, Read, string::strlen, "Measure a string"),
     keyed("string", "getrange", 4, First, Read, string::getrange, "Read part of a string"),
     keyed("string", "substr", 4, First, Read, string::getrange, "Read part of a string"),
-    keyed("string", "setrange", 4, First, Update, string::setrange, "Overwrite part of a string"),
+    keyed("string", "setrange", 4, First, Update, string::setrange, "Overwrite part of a string").using(ValueAmplified),
     keyed("string", "incr", 2, First, Update, counter::incr, "Add one to an integer"),
     keyed("string", "decr", 2, First, Update, counter::decr, "Take one from an integer"),
     keyed("string", "incrby", 3, First, Update, counter::incrby, "Add to an integer"),
     keyed("string", "decrby", 3, First, Update, counter::decrby, "Take from an integer"),
     keyed("string", "incrbyfloat", 3, First, Update, counter::incrbyfloat, "Add to a decimal number"),
 
-    keyed("generic", "del", -2, All, Update, generic::del, "Delete keys"),
-    keyed("generic", "unlink", -2, All, Update, generic::del, "Delete keys"),
-    keyed("generic", "exists", -2, All, Read, generic::exists, "Count the keys that exist"),
-    keyed("generic", "touch", -2, All, Read, generic::exists, "Count the keys that exist"),
-    keyed("generic", "type", 2, First, Read, generic::kind, "Name a key's type"),
-    keyed("generic", "rename", 3, FirstTwo, Update, generic::rename, "Rename a key within its slot"),
-    keyed("generic", "renamenx", 3, FirstTwo, Update, generic::renamenx, "Rename a key unless the new name is taken"),
-    keyed("generic", "copy", -3, FirstTwo, Update, generic::copy, "Copy a key within its slot"),
-    keyed("generic", "expire", -3, First, Update, expire::expire, "Make a key last some seconds"),
-    keyed("generic", "pexpire", -3, First, Update, expire::pexpire, "Make a key last some milliseconds"),
-    keyed("generic", "expireat", -3, First, Update, expire::expireat, "Set a key's deadline in Unix seconds"),
-    keyed("generic", "pexpireat", -3, First, Update, expire::pexpireat, "Set a key's deadline in Unix milliseconds"),
-    keyed("generic", "persist", 2, First, Update, expire::persist, "Remove a key's deadline"),
-    keyed("generic", "ttl", 2, First, Read, expire::ttl, "Read the seconds that a key has left"),
-    keyed("generic", "pttl", 2, First, Read, expire::pttl, "Read the milliseconds that a key has left"),
-    keyed("generic", "expiretime", 2, First, Read, expire::expiretime, "Read a key's deadline in Unix seconds"),
-    keyed("generic", "pexpiretime", 2, First, Read, expire::pexpiretime, "Read a key's deadline in Unix milliseconds"),
+    keyed("generic", "del", -2, All, Update, generic::del, "Delete keys").using(Presence),
+    keyed("generic", "unlink", -2, All, Update, generic::del, "Delete keys").using(Presence),
+    keyed("generic", "exists", -2, All, Read, generic::exists, "Count the keys that exist").using(Presence),
+    keyed("generic", "touch", -2, All, Read, generic::exists, "Count the keys that exist").using(Presence),
+    keyed("generic", "type", 2, First, Read, generic::kind, "Name a key's type").using(Presence),
+    keyed("generic", "rename", 3, FirstTwo, Update, generic::rename, "Rename a key within its slot").using(Source),
+    keyed("generic", "renamenx", 3, FirstTwo, Update, generic::renamenx, "Rename a key unless the new name is taken").using(Source),
+    keyed("generic", "copy", -3, FirstTwo, Update, generic::copy, "Copy a key within its slot").using(Source),
+    keyed("generic", "expire", -3, First, Update, expire::expire, "Make a key last some seconds").using(Deadline),
+    keyed("generic", "pexpire", -3, First, Update, expire::pexpire, "Make a key last some milliseconds").using(Deadline),
+    keyed("generic", "expireat", -3, First, Update, expire::expireat, "Set a key's deadline in Unix seconds").using(Deadline),
+    keyed("generic", "pexpireat", -3, First, Update, expire::pexpireat, "Set a key's deadline in Unix milliseconds").using(Deadline),
+    keyed("generic", "persist", 2, First, Update, expire::persist, "Remove a key's deadline").using(Deadline),
+    keyed("generic", "ttl", 2, First, Read, expire::ttl, "Read the seconds that a key has left").using(Presence),
+    keyed("generic", "pttl", 2, First, Read, expire::pttl, "Read the milliseconds that a key has left").using(Presence),
+    keyed("generic", "expiretime", 2, First, Read, expire::expiretime, "Read a key's deadline in Unix seconds").using(Presence),
+    keyed("generic", "pexpiretime", 2, First, Read, expire::pexpiretime, "Read a key's deadline in Unix milliseconds").using(Presence),
     keyed("generic", "tenure.dump", 2, First, Read, dump::dump, "Read a key's kind, deadline and stored value at one instant"),
-    keyed("generic", "tenure.load", 5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned"),
+    keyed("generic", "tenure.load", 5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned").using(Presence),
 
-    keyed("hash", "hset", -4, First, Update, hash_write::hset, "Write fields"),
-    keyed("hash", "hmset", -4, First, Update, hash_write::hmset, "Write fields"),
-    keyed("hash", "hsetnx", 4, First, Update, hash_write::hsetnx, "Write a field if it is absent"),
-    keyed("hash", "hdel", -3, First, Update, hash_write::hdel, "Delete fields"),
-    keyed("hash", "hgetdel", -5, First, Update, hash_write::hgetdel, "Read fields and delete them"),
-    keyed("hash", "hincrby", 4, First, Update, counter::hincrby, "Add to an integer field"),
-    keyed("hash", "hincrbyfloat", 4, First, Update, counter::hincrbyfloat, "Add to a decimal field"),
-    keyed("hash", "hget", 3, First, Read, hash_read::hget, "Read a field"),
-    keyed("hash", "hmget", -3, First, Read, hash_read::hmget, "Read several fields"),
-    keyed("hash", "hgetall", 2, First, Read, hash_read::hgetall, "Read all fields and values"),
-    keyed("hash", "hkeys", 2, First, Read, hash_read::hkeys, "List the fields"),
-    keyed("hash", "hvals", 2, First, Read, hash_read::hvals, "List the values"),
-    keyed("hash", "hlen", 2, First, Read, hash_read::hlen, "Count the fields"),
-    keyed("hash", "hexists", 3, First, Read, hash_read::hexists, "Check for a field"),
-    keyed("hash", "hstrlen", 3, First, Read, hash_read::hstrlen, "Measure a field's value"),
-    keyed("hash", "hscan", -3, First, Read, hash_read::hscan, "List the fields that match a pattern"),
+    keyed("hash", "hset", -4, First, Update, hash_write::hset, "Write fields").using(Fields),
+    keyed("hash", "hmset", -4, First, Update, hash_write::hmset, "Write fields").using(Fields),
+    keyed("hash", "hsetnx", 4, First, Update, hash_write::hsetnx, "Write a field if it is absent").using(Fields),
+    keyed("hash", "hdel", -3, First, Update, hash_write::hdel, "Delete fields").using(Fields),
+    keyed("hash", "hgetdel", -5, First, Update, hash_write::hgetdel, "Read fields and delete them").using(Fields),
+    keyed("hash", "hincrby", 4, First, Update, counter::hincrby, "Add to an integer field").using(Fields),
+    keyed("hash", "hincrbyfloat", 4, First, Update, counter::hincrbyfloat, "Add to a decimal field").using(Fields),
+    keyed("hash", "hget", 3, First, Read, hash_read::hget, "Read a field").using(Fields),
+    keyed("hash", "hmget", -3, First, Read, hash_read::hmget, "Read several fields").using(Fields),
+    keyed("hash", "hgetall", 2, First, Read, hash_read::hgetall, "Read all fields and values").using(Fields),
+    keyed("hash", "hkeys", 2, First, Read, hash_read::hkeys, "List the fields").using(Fields),
+    keyed("hash", "hvals", 2, First, Read, hash_read::hvals, "List the values").using(Fields),
+    keyed("hash", "hlen", 2, First, Read, hash_read::hlen, "Count the fields").using(Fields),
+    keyed("hash", "hexists", 3, First, Read, hash_read::hexists, "Check for a field").using(Fields),
+    keyed("hash", "hstrlen", 3, First, Read, hash_read::hstrlen, "Measure a field's value").using(Fields),
+    keyed("hash", "hscan", -3, First, Read, hash_read::hscan, "List the fields that match a pattern").using(Fields),
 
     server("generic", "scan", -2, Server::Scan, "List this node's share of the keys, a page at a time"),
     server("transactions", "multi", 1, Server::Multi, "Start a transaction within one slot"),

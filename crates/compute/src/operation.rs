@@ -3,20 +3,21 @@
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
 use tenure_host::{Instant, Signal, spawn};
 use tenure_pool::PartitionId;
-use tenure_resp::{Protocol, ReplyParser, Value};
-use tenure_store::{Keys, Outcome, Refusal, ScanError};
+use tenure_resp::{Protocol, Reply, ReplyParser, Value};
+use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError};
 
 use crate::client::{self, Connection, Ticket};
 use crate::forward::Requester;
 use crate::routing;
-use crate::work::{Chore, Work};
+use crate::work::{Chore, Progress, Work};
 use crate::worker::Worker;
 
 pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
+const LONG_REPLY_BYTES: usize = 8 << 20;
 
 /// How an attempt at some work ended.
 #[derive(Clone)]
@@ -102,6 +103,21 @@ impl Operation {
         matches!((&self.origin, &self.work), (Origin::Client(..), Work::Call(call)) if call.command().name == "get")
     }
 
+    /// Runs a later slice of an execution, whose reply has left the arena.
+    #[cold]
+    fn resume(&self, worker: &Worker, keys: &mut Keys<'_>, mut progress: Box<Progress>) -> Bytes {
+        let mut output = std::mem::take(&mut progress.reply);
+        if output.len() > LONG_REPLY_BYTES && output.capacity() < BUDGET_BYTES {
+            // Growing later would copy it all in one step. Pages that stay untouched cost nothing.
+            output.reserve(BUDGET_BYTES - output.len());
+        }
+        let reply = &mut Reply::new(&mut output, self.protocol);
+        match self.work.execute(keys, worker.max_value_bytes, reply, Some(progress)) {
+            None => Vec::from(output).into_boxed_slice().into(),
+            Some(progress) => suspend(keys, progress, output),
+        }
+    }
+
     /// Gives the final answer to whoever waits for it.
     #[inline]
     pub fn conclude(self: Box<Self>, worker: &Worker, answer: Answer) {
@@ -161,16 +177,21 @@ impl tenure_store::Operation for Box<Operation> {
         }
     }
 
+    fn needs_value(&self, key: usize) -> bool {
+        self.work.needs_value(key)
+    }
+
     fn session(&self) -> u64 {
         self.session
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
         (self.reply, self.long_value) = (None, None);
-        let Some(worker) = self.worker.upgrade() else { return };
-        if worker.lanes.is_closed(self.partition) {
-            return;
-        }
+        let progress = keys.resume();
+        let Some(worker) = self.worker.upgrade().filter(|worker| !worker.lanes.is_closed(self.partition))
+        else {
+            return keys.undo();
+        };
         // A connection that was closed for holding too much must not have more encoded for it.
         self.reply = Some(if self.is_abandoned() && self.work.access() == Access::Read {
             Bytes::new()
@@ -180,8 +201,17 @@ impl tenure_store::Operation for Box<Operation> {
             worker.encode(self.protocol, |reply| {
                 reply.bulk_header(self.long_value.insert(Box::new(value)).len())
             })
+        } else if let Some(progress) = progress {
+            self.resume(&worker, keys, progress)
         } else {
-            worker.encode(self.protocol, |reply| self.work.execute(keys, worker.max_value_bytes, reply))
+            let mut stopped = None;
+            let reply = worker.encode(self.protocol, |reply| {
+                stopped = self.work.execute(keys, worker.max_value_bytes, reply, None);
+            });
+            match stopped {
+                None => reply,
+                Some(progress) => suspend(keys, progress, reply.into()),
+            }
         });
     }
 
@@ -198,6 +228,14 @@ impl tenure_store::Operation for Box<Operation> {
         };
         routing::settle(&worker, self, answer);
     }
+}
+
+/// Returns a stand-in for the reply, which a later execution replaces.
+#[cold]
+fn suspend(keys: &mut Keys<'_>, mut progress: Box<Progress>, reply: BytesMut) -> Bytes {
+    progress.reply = reply;
+    keys.suspend(progress);
+    Bytes::new()
 }
 
 fn answer_to(worker: &Worker, refusal: &Refusal) -> Answer {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tenure_commands::{Access, Call, Entry, Keyspace};
+use bytes::{Bytes, BytesMut};
+use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, Stopped};
 use tenure_resp::Reply;
 use tenure_store::Keys;
 
@@ -11,6 +11,8 @@ use tenure_store::Keys;
 pub const VERSION_BYTES: usize = 16;
 /// Replies of a transaction that come after this many bytes are replaced by errors.
 const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
+const REPLY_LEFT_OUT: &[u8] =
+    b"-ERR the command ran, but the transaction's reply is over the limit of 64 MiB\r\n";
 
 #[derive(Clone)]
 pub enum Work {
@@ -63,44 +65,72 @@ pub struct Transaction {
     pub steps: Vec<Step>,
     /// The watched keys, then each step's.
     keys: Vec<Bytes>,
+    needs_values: Vec<bool>,
     access: Access,
 }
 
 impl Transaction {
     pub fn new(watched: Vec<(Bytes, u128)>, steps: Vec<Step>) -> Transaction {
         let mut keys: Vec<Bytes> = watched.iter().map(|(key, _)| key.clone()).collect();
+        let mut needs_values = vec![false; keys.len()];
         let mut access = (!watched.is_empty()).then_some(Access::Read);
         for step in &steps {
             if let Step::Call(call) = step {
                 keys.extend((0..call.key_count()).map(|key| call.key_bytes(key)));
+                needs_values.extend((0..call.key_count()).map(|key| call.needs_value(key)));
                 let agrees = access.is_none_or(|access| access == call.access());
                 access = Some(if agrees { call.access() } else { Access::Update });
             }
         }
-        Transaction { watched, steps, keys, access: access.unwrap_or(Access::Read) }
+        Transaction { watched, steps, keys, needs_values, access: access.unwrap_or(Access::Read) }
     }
 
-    fn execute(&self, keys: &mut Keys<'_>, max_value_bytes: usize, reply: &mut Reply<'_>) {
-        if self.watched.iter().enumerate().any(|(key, (_, version))| keys.version(key) != *version) {
-            return reply.null_array();
+    fn execute(
+        &self,
+        keys: &mut StoreKeys,
+        reply: &mut Reply<'_>,
+        progress: &mut Progress,
+    ) -> Result<(), Stopped> {
+        let Progress { sequence, step: done, first_key, step_start, .. } = progress;
+        if reply.position() == 0 {
+            if self.watched.iter().enumerate().any(|(key, (_, version))| keys.keys.version(key) != *version) {
+                reply.null_array();
+                return Ok(());
+            }
+            reply.array(self.steps.len());
+            (*first_key, *step_start) = (self.watched.len(), reply.position());
         }
-        reply.array(self.steps.len());
-        let mut first = self.watched.len();
-        for step in &self.steps {
-            let start = reply.position();
+        for step in &self.steps[*done..] {
+            let is_over_limit = *step_start > TRANSACTION_REPLY_BYTES;
             match step {
                 Step::Answered(encoded) => reply.raw(encoded),
                 Step::Call(call) => {
-                    call.execute(&mut CallKeys { keys, first, max_value_bytes }, reply);
-                    first += call.key_count();
+                    if !is_over_limit || call.access() != Access::Read {
+                        sequence.run(call, keys, *first_key, reply)?;
+                    }
+                    *first_key += call.key_count();
                 }
             }
-            if start > TRANSACTION_REPLY_BYTES {
-                reply.rewind(start);
-                reply.error("ERR the command ran, but the transaction's reply is over the limit of 64 MiB");
+            if is_over_limit {
+                reply.rewind(*step_start);
+                reply.raw(REPLY_LEFT_OUT);
             }
+            (*done, *step_start) = (*done + 1, reply.position());
         }
+        sequence.finish(keys, reply.position())
     }
+}
+
+/// How far an execution that takes several slices has come.
+#[derive(Default)]
+pub struct Progress {
+    /// Between slices.
+    pub reply: BytesMut,
+    sequence: Sequence,
+    step: usize,
+    first_key: usize,
+    /// Where the step's own reply starts.
+    step_start: usize,
 }
 
 impl Work {
@@ -127,6 +157,15 @@ impl Work {
         call.key(key)
     }
 
+    pub fn needs_value(&self, key: usize) -> bool {
+        match self {
+            Work::Call(call) => call.needs_value(key),
+            Work::Question(_) => true,
+            Work::Transaction(transaction) => transaction.needs_values[key],
+            Work::Versions(_) | Work::Chore(_) => false,
+        }
+    }
+
     #[inline]
     pub fn access(&self) -> Access {
         match self {
@@ -136,39 +175,70 @@ impl Work {
         }
     }
 
+    /// Returns how far it came, if it had to stop. To go on, call it with that and the same reply.
     #[inline]
-    pub fn execute(&self, keys: &mut Keys<'_>, max_value_bytes: usize, reply: &mut Reply<'_>) {
+    pub fn execute(
+        &self,
+        keys: &mut Keys<'_>,
+        max_value_bytes: usize,
+        reply: &mut Reply<'_>,
+        progress: Option<Box<Progress>>,
+    ) -> Option<Box<Progress>> {
+        let keys = &mut StoreKeys { keys, max_value_bytes };
         match self {
-            Work::Call(call) => call.execute(&mut CallKeys { keys, first: 0, max_value_bytes }, reply),
+            Work::Call(call) if call.is_light() => call.execute(keys, reply),
+            Work::Call(call) => {
+                return in_slices(keys, reply, progress, |keys, reply, progress| {
+                    if progress.step == 0 {
+                        progress.sequence.run(call, keys, 0, reply)?;
+                        progress.step = 1;
+                    }
+                    progress.sequence.finish(keys, reply.position())
+                });
+            }
+            Work::Transaction(transaction) => {
+                return in_slices(keys, reply, progress, |keys, reply, progress| {
+                    transaction.execute(keys, reply, progress)
+                });
+            }
             Work::Question(question) => {
-                let version = keys.version(0);
+                let version = keys.keys.version(0);
                 reply.raw(&[Question::VERSIONED]);
                 reply.raw(&version.to_le_bytes());
                 if question.known != Some(version) || keys.get(0).is_none() {
-                    question.get.execute(&mut CallKeys { keys, first: 0, max_value_bytes }, reply);
+                    question.get.execute(keys, reply);
                 }
             }
             Work::Versions(watch) => {
                 reply.bulk(
                     (0..watch.key_count())
-                        .flat_map(|key| keys.version(key).to_le_bytes())
+                        .flat_map(|key| keys.keys.version(key).to_le_bytes())
                         .collect::<Vec<_>>(),
                 );
             }
-            Work::Transaction(transaction) => transaction.execute(keys, max_value_bytes, reply),
             Work::Chore(_) => unreachable!("a chore is not given to the store"),
         }
+        None
     }
 }
 
-/// One call's keys, which are those of the operation from `first` on.
-struct CallKeys<'a, 'b> {
+#[inline(never)]
+fn in_slices(
+    keys: &mut StoreKeys,
+    reply: &mut Reply<'_>,
+    progress: Option<Box<Progress>>,
+    slice: impl FnOnce(&mut StoreKeys, &mut Reply<'_>, &mut Progress) -> Result<(), Stopped>,
+) -> Option<Box<Progress>> {
+    let mut progress = progress.map_or_else(Progress::default, |progress| *progress);
+    slice(keys, reply, &mut progress).err().map(|Stopped| Box::new(progress))
+}
+
+struct StoreKeys<'a, 'b> {
     keys: &'a mut Keys<'b>,
-    first: usize,
     max_value_bytes: usize,
 }
 
-impl Keyspace for CallKeys<'_, '_> {
+impl Keyspace for StoreKeys<'_, '_> {
     fn now_ms(&self) -> u64 {
         self.keys.now_ms()
     }
@@ -178,19 +248,31 @@ impl Keyspace for CallKeys<'_, '_> {
     }
 
     fn get(&self, key: usize) -> Option<Entry<'_>> {
-        let entry = self.keys.get(self.first + key)?;
+        let entry = self.keys.get(key)?;
         Some(Entry { kind: entry.kind, deadline_ms: entry.deadline_ms, value: entry.value })
     }
 
+    fn bytes(&self, key: usize) -> Bytes {
+        self.keys.bytes(key)
+    }
+
+    fn take(&mut self, key: usize) -> Option<BytesMut> {
+        self.keys.take(key)
+    }
+
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
-        self.keys.put(self.first + key, kind, deadline_ms, value);
+        self.keys.put(key, kind, deadline_ms, value);
     }
 
     fn delete(&mut self, key: usize) {
-        self.keys.delete(self.first + key);
+        self.keys.delete(key);
     }
 
     fn max_value_bytes(&self) -> usize {
         self.max_value_bytes
+    }
+
+    fn must_stop(&mut self, held_bytes: usize) -> bool {
+        self.keys.must_stop(held_bytes)
     }
 }

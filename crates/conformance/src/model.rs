@@ -55,6 +55,11 @@ struct CheckedKeys<'a> {
 }
 
 impl CheckedKeys<'_> {
+    fn needs_value(&self, key: usize) -> bool {
+        let is_same = |&other: &usize| self.call.key(other) == self.call.key(key);
+        (0..self.call.key_count()).filter(is_same).any(|other| self.call.needs_value(other))
+    }
+
     fn name(&self, key: usize, forbidden: Access) -> Bytes {
         assert!(key < self.call.key_count(), "{:?} used a key that it did not declare", self.call.request());
         assert_ne!(self.call.access(), forbidden, "{:?} overstepped its access", self.call.request());
@@ -72,7 +77,7 @@ impl Keyspace for CheckedKeys<'_> {
         deadline_ms.is_none_or(|deadline_ms| deadline_ms > self.now_ms()).then_some(Entry {
             kind,
             deadline_ms,
-            value,
+            value: if self.needs_value(key) { value } else { &[] },
         })
     }
 

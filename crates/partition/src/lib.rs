@@ -36,7 +36,7 @@ pub use error::Error;
 pub use expiry::Review;
 pub use format::root::{Claim, claim_in};
 pub use geometry::{KeyHash, Limits};
-pub use index::{Footprint, Found, Glance, Listed, Nominee, PinnedPage};
+pub use index::{Footprint, Found, Glance, Listed, MOST_KEYS, Nominee, PinnedPage};
 pub use log::{Key, Write};
 pub use partition::{Partition, Site, Value};
 pub use prepare::format_member;

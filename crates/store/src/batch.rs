@@ -9,6 +9,7 @@ use tenure_partition::{Key, KeyHash, Value, Write};
 use crate::Operation;
 use crate::clock::Origin;
 use crate::job::Job;
+use crate::room::Charge;
 
 /// A batch that has held more gives its memory back.
 const USUAL_JOBS: usize = 16;
@@ -22,6 +23,8 @@ pub(crate) struct Batch<O> {
     /// Set if a write counts its deadline from the time.
     pub origin: Option<Origin>,
     pub jobs: Vec<Job<O>>,
+    /// For what costly jobs have left here.
+    pub charges: Vec<Charge>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
 }
@@ -34,6 +37,7 @@ impl<O> Default for Batch<O> {
             bytes: 0,
             origin: None,
             jobs: Vec::new(),
+            charges: Vec::new(),
             involved: FxHashSet::default(),
         }
     }
@@ -69,6 +73,13 @@ impl<O: Operation> Batch<O> {
         }
     }
 
+    /// Spares a job of many keys the cost of growing step by step.
+    pub fn reserve(&mut self, keys: usize) {
+        let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
+        writes.reserve(keys);
+        self.positions.reserve(keys, |&position| writes[position as usize].hash.full);
+    }
+
     pub fn attach(&mut self, job: Job<O>) {
         self.involved.extend(job.hashes.iter().map(|hash| job.session ^ hash.full));
         self.jobs.push(job);
@@ -79,6 +90,7 @@ impl<O: Operation> Batch<O> {
         self.positions.clear();
         self.bytes = 0;
         self.origin = None;
+        self.charges.clear();
     }
 
     /// Empties the batch.

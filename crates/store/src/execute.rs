@@ -10,10 +10,17 @@ use crate::budget::Cache;
 use crate::clock::Origin;
 use crate::job::Job;
 use crate::keys::{Change, Entry, Keys, Stored};
+use crate::meter::{CHEAP_BYTES, Meter};
 use crate::stats::count;
 use crate::tenancy::{Book, Finished, Tenancy};
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, View};
 use crate::{Access, Operation, Refusal};
+
+/// Why a job was not executed on the spot.
+pub(crate) enum Delay {
+    Loads(Missing),
+    Costly,
+}
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
 macro_rules! per_key {
@@ -48,9 +55,9 @@ impl<O: Operation> Tenancy<O> {
         self.consult(&mut self.shared.cache.borrow_mut(), job);
     }
 
-    /// Executes the job and stages its writes, unless some of its keys must be loaded first.
+    /// Executes the job and stages its writes, unless that cannot be done on the spot.
     #[inline]
-    pub fn execute(&self, book: &mut Book<O>, job: &mut Job<O>) -> Result<Dependency, Missing> {
+    pub fn execute(&self, book: &mut Book<O>, job: &mut Job<O>) -> Result<Dependency, Delay> {
         let cache = &mut *self.shared.cache.borrow_mut();
         let cached = self.consult(cache, job);
         let key_count = job.hashes.len();
@@ -63,15 +70,13 @@ impl<O: Operation> Tenancy<O> {
             return Ok(dependency);
         }
         if !missing.is_empty() {
-            return Err(missing);
+            return Err(Delay::Loads(missing));
         }
-        for (stored, change) in stored.iter_mut().zip(&mut *changes) {
-            if stored.entry.take_if(|entry| view.has_expired(entry)).is_some() {
-                // S11: the job now writes a tombstone, so its answer waits until no owner can revive the key.
-                *change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
-                stored.identity.inspect(|&identity| self.shared.versions.borrow_mut().forget(identity));
-            }
+        let seen_bytes: usize = stored.iter().filter_map(|stored| Some(stored.entry?.value.len())).sum();
+        if seen_bytes > CHEAP_BYTES || hooks::provoke("store: treat a job as costly") {
+            return Err(Delay::Costly);
         }
+        view.remove_expired(stored, changes);
 
         let versions = &self.shared.versions;
         let holder = match stored {
@@ -81,31 +86,47 @@ impl<O: Operation> Tenancy<O> {
             _ => None,
         };
         let (clock, origin_ms) = (&*self.shared.clock, &Cell::new(None));
-        job.work.execute(&mut Keys {
+        let (firsts, meter) = (&job.firsts, Meter::cheap());
+        let mut keys = Keys {
             stored,
             changes,
-            firsts: &job.firsts,
+            firsts,
             versions,
             holder,
+            gathered: &[],
             clock,
             time,
             origin_ms,
-        });
+            meter,
+            progress: None,
+        };
+        job.work.execute(&mut keys);
+        if keys.progress.is_some() || keys.meter.put_bytes > CHEAP_BYTES {
+            return Err(Delay::Costly);
+        }
         if changes.iter().all(|change| matches!(change, Change::None)) {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
-        if let Some(unix_ms) = origin_ms.get() {
-            if !clock.is_known() {
-                job.refuse(Refusal::NoTime);
-                return Ok(dependency);
-            }
-            book.staged.origin.get_or_insert_with(|| Origin { at: now(), unix_ms });
-        }
-        Ok(if self.stage(book, job, changes) { Dependency::Staged } else { dependency })
+        let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
+        Ok(if self.stage(book, job, changes, origin) { Dependency::Staged } else { dependency })
     }
 
     /// Adds all of a job's changes to the next batch, or refuses it and adds none.
-    fn stage(&self, book: &mut Book<O>, job: &mut Job<O>, changes: &mut [Change]) -> bool {
+    pub fn stage(
+        &self,
+        book: &mut Book<O>,
+        job: &mut Job<O>,
+        changes: &mut [Change],
+        origin: Option<Origin>,
+    ) -> bool {
+        if let Some(origin) = origin {
+            if !self.shared.clock.is_known() {
+                job.refuse(Refusal::NoTime);
+                return false;
+            }
+            // A costly job's may be older than the batch.
+            book.staged.origin = book.staged.origin.filter(|first| first.at <= origin.at).or(Some(origin));
+        }
         let (site, limit) = (&self.shared.site, self.shared.site.limits().value_bytes);
         let put_bytes =
             |change: &Change| if let Change::Put(value) = change { Some(value.bytes.len()) } else { None };
@@ -117,6 +138,10 @@ impl<O: Operation> Tenancy<O> {
         }
         if job.puts && site.is_full() {
             job.refuse(Refusal::Full);
+            return false;
+        }
+        if job.puts && self.fenced().is_some_and(|partition| partition.has_most_keys()) {
+            job.refuse(Refusal::TooManyKeys);
             return false;
         }
         for (number, change) in changes.iter_mut().enumerate() {
@@ -171,6 +196,6 @@ impl<O: Operation> Book<O> {
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
         self.staged.bytes >= self.batch_bytes
             && job.access != Access::Read
-            && job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none())
+            && (job.is_wide() || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
     }
 }

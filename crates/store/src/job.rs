@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tenure_partition::{KeyHash, Site};
 
+use crate::meter::CHEAP_KEYS;
 use crate::{Access, Keys, Operation, Outcome, Refusal};
 
 /// The store's own read of a key, which like any other deletes the key if it has expired.
@@ -64,7 +65,18 @@ impl<O: Operation> Job<O> {
 
     #[inline]
     pub fn is_first(&self, number: usize) -> bool {
-        self.firsts.get(number).is_none_or(|&first| first as usize == number)
+        self.first(number) == number
+    }
+
+    #[inline]
+    pub fn first(&self, number: usize) -> usize {
+        self.firsts.get(number).map_or(number, |&first| first as usize)
+    }
+
+    /// Even looking its keys up is costly.
+    #[inline]
+    pub fn is_wide(&self) -> bool {
+        self.hashes.len() > CHEAP_KEYS
     }
 
     /// Each key once.
@@ -88,9 +100,10 @@ impl<O: Operation> Job<O> {
 }
 
 fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
-    let mut met = FxHashMap::default();
+    let mut met = HashTable::with_capacity(hashes.len());
     let first = |(number, hash): (usize, &KeyHash)| {
-        *met.entry((hash.full, work.key(number))).or_insert(number as u32)
+        let is_same = |&other: &u32| work.key(other as usize) == work.key(number);
+        *met.entry(hash.full, is_same, |&other| hashes[other as usize].full).or_insert(number as u32).get()
     };
     hashes.iter().enumerate().map(first).collect()
 }
@@ -122,6 +135,13 @@ impl<O: Operation> Operation for Work<O> {
         match self {
             Work::Client(operation) => operation.access(),
             Work::Touch(_) => Access::Update,
+        }
+    }
+
+    fn needs_value(&self, number: usize) -> bool {
+        match self {
+            Work::Client(operation) => operation.needs_value(number),
+            Work::Touch(_) => false,
         }
     }
 

@@ -1,10 +1,12 @@
 //! An operation's view of its keys while it executes.
 
+use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use tenure_partition::Value;
 
+use crate::meter::Meter;
 use crate::versions::Versions;
 use crate::{Clock, Time};
 
@@ -43,6 +45,11 @@ pub struct Keys<'a> {
     pub(crate) time: OnceCell<Time>,
     /// What `now_ms` returned, if it was called.
     pub(crate) origin_ms: &'a Cell<Option<u64>>,
+    /// What holds each stored value, for a costly job. Otherwise empty.
+    pub(crate) gathered: &'a [Option<Value>],
+    pub(crate) meter: Meter,
+    /// Present from [`Keys::suspend`] until [`Keys::resume`].
+    pub(crate) progress: Option<Box<dyn Any>>,
 }
 
 impl Keys<'_> {
@@ -79,14 +86,64 @@ impl Keys<'_> {
         Some((self.stored[0].entry?.kind, holder.clone()))
     }
 
-    pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
+    /// The value of a key that is present, copied only if it must be.
+    pub fn bytes(&self, key: usize) -> Bytes {
         let first = self.first(key);
-        self.changes[first] = Change::Put(Value { kind, deadline_ms, bytes });
+        match (&self.changes[first], self.gathered.get(first)) {
+            (Change::Put(value), _) | (Change::None, Some(Some(value))) => value.bytes.clone(),
+            _ => Bytes::copy_from_slice(self.get(key).expect("the key is present").value),
+        }
+    }
+
+    /// The key's value if this execution made it and nothing shares it. The key must then be put again.
+    pub fn take(&mut self, key: usize) -> Option<BytesMut> {
+        let Change::Put(value) = &mut self.changes[self.first(key)] else { return None };
+        let taken = value.bytes.is_unique().then(|| std::mem::take(&mut value.bytes))?;
+        self.meter.put_bytes -= taken.len();
+        Some(taken.into())
+    }
+
+    #[inline]
+    pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
+        self.meter.put_bytes += bytes.len();
+        self.change(key, Change::Put(Value { kind, deadline_ms, bytes }));
     }
 
     pub fn delete(&mut self, key: usize) {
+        self.change(key, Change::Deleted);
+    }
+
+    #[inline]
+    fn change(&mut self, key: usize, change: Change) {
         let first = self.first(key);
-        self.changes[first] = Change::Deleted;
+        if let Change::Put(replaced) = std::mem::replace(&mut self.changes[first], change) {
+            self.meter.put_bytes -= replaced.bytes.len();
+        }
+    }
+
+    /// Forgets every change of this execution, in whichever slice it was made.
+    pub fn undo(&mut self) {
+        self.changes.fill(Change::None);
+        (self.meter.put_bytes, self.progress) = (0, None);
+    }
+
+    /// Whether to [`suspend`](Self::suspend) before the next step, which must take milliseconds at most.
+    /// `own_bytes`: what the operation will hold after that step, besides its keys' values.
+    pub fn must_stop(&mut self, own_bytes: usize) -> bool {
+        self.meter.own_bytes = own_bytes;
+        self.meter.is_spent()
+    }
+
+    /// Ends a slice: the operation must return. If the budget allows, it is executed again with its changes so
+    /// far, and [`resume`](Self::resume) gives `progress` back. Or else it is refused, or begins anew.
+    pub fn suspend(&mut self, progress: Box<dyn Any>) {
+        self.progress = Some(progress);
+    }
+
+    /// `None` at the start of an execution.
+    #[inline]
+    pub fn resume<T: Any>(&mut self) -> Option<Box<T>> {
+        Some(self.progress.take()?.downcast().expect("an operation resumes what it suspended"))
     }
 
     /// Two operations get the same version only if the key was not written between them. They may get

@@ -8,6 +8,9 @@
 //! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
 //!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
 //!
+//! Every operation has one budget of bytes and time (`meter`). One that uses more than a little of it takes the first two
+//! steps in slices, between other work (`costly`, `gather`, `room`).
+//!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`).
 
@@ -16,15 +19,19 @@ mod budget;
 mod census;
 mod clock;
 mod commit;
+mod costly;
 mod execute;
 mod expiry;
+mod gather;
 mod holding;
 mod job;
 mod keys;
 mod lines;
 mod loads;
+mod meter;
 mod moves;
 mod operation;
+mod room;
 mod stats;
 mod store;
 mod tenancy;
@@ -34,6 +41,7 @@ mod view;
 
 pub use clock::{Clock, Time};
 pub use keys::{Entry, Keys};
+pub use meter::{BUDGET_BYTES, BUDGET_TIME};
 pub use moves::MoveError;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use stats::Stats;

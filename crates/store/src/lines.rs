@@ -12,15 +12,21 @@ use std::rc::Rc;
 
 use hashbrown::HashTable;
 use slab::Slab;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tenure_host::{hooks, next_turn, spawn};
-use tenure_partition::{Error, Key, KeyHash, Partition, Value, Write};
+use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
 
+use crate::costly::{Costly, Executed};
+use crate::execute::Delay;
 use crate::job::Job;
+use crate::meter::CHEAP_BYTES;
 use crate::tenancy::{Book, Finished, Tenancy};
-use crate::view::Missing;
 use crate::{Access, Operation};
 
+/// Of an `advance`, before it looks at the clock. Most end sooner.
+const UNTIMED_STEPS: usize = 8;
+
+type Stirred = SmallVec<[u32; 4]>;
 type Loaded = Result<Option<Value>, Error>;
 
 struct Line {
@@ -29,12 +35,19 @@ struct Line {
     loading: bool,
     /// The committed value, once it is known.
     loaded: Option<Loaded>,
+    /// If not zero, the value is this long, and `loaded` has only its kind and deadline.
+    left_out_bytes: u32,
     jobs: SmallVec<[u32; 4]>,
     /// The jobs before this one have left.
     first: usize,
 }
 
 impl Line {
+    #[inline]
+    fn keep(&mut self, loaded: Loaded, left_out_bytes: usize) {
+        (self.loaded, self.left_out_bytes) = (Some(loaded), left_out_bytes as u32);
+    }
+
     /// A hot key's line may never empty, so those that have left are forgotten now and then.
     #[inline]
     fn let_first_go(&mut self) {
@@ -57,6 +70,9 @@ impl Line {
 struct Waiting<O> {
     job: Job<O>,
     lines: SmallVec<[u32; 4]>,
+    /// It is known to be first in this many of them, with no load under way.
+    ready_lines: u32,
+    costly: Option<Box<Costly>>,
 }
 
 pub(crate) struct Lines<O> {
@@ -88,7 +104,51 @@ impl<O: Operation> Lines<O> {
 
     #[inline]
     pub fn loaded(&self, hash: KeyHash, key: &[u8]) -> Option<&Loaded> {
-        self.lines[self.find(hash, key)?].loaded.as_ref()
+        self.loaded_in_part(hash, key).filter(|&(_, left_out_bytes)| left_out_bytes == 0).map(|whole| whole.0)
+    }
+
+    /// With the length of the value, if that was left out.
+    #[inline]
+    pub fn loaded_in_part(&self, hash: KeyHash, key: &[u8]) -> Option<(&Loaded, usize)> {
+        let line = &self.lines[self.find(hash, key)?];
+        Some((line.loaded.as_ref()?, line.left_out_bytes as usize))
+    }
+
+    pub fn job(&self, position: usize) -> &Job<O> {
+        &self.waiting[position].job
+    }
+
+    pub fn job_mut(&mut self, position: usize) -> &mut Job<O> {
+        &mut self.waiting[position].job
+    }
+
+    /// Only for a job of one key: what lines keep is charged to nobody.
+    pub fn share_with_followers(&mut self, position: usize, found: &Found) {
+        if let [only] = self.waiting[position].lines[..] {
+            self.lines[only as usize].keep(Ok(found.value.clone()), found.left_out_bytes);
+        }
+    }
+
+    /// For a job that has to wait with no room of its own. Long values are loaded again when it goes on.
+    pub fn leave_out_long_values(&mut self, position: usize) {
+        for &line in &self.waiting[position].lines {
+            let line = &mut self.lines[line as usize];
+            if let Some(Ok(Some(value))) = &mut line.loaded
+                && value.bytes.len() > CHEAP_BYTES
+            {
+                line.left_out_bytes = std::mem::take(&mut value.bytes).len() as u32;
+            }
+        }
+    }
+
+    /// A costly job that makes progress is not waiting for the pool, and nor are those behind it.
+    pub fn renew_patience(&mut self, position: usize, tick: u32) {
+        for number in 0..self.waiting[position].lines.len() {
+            let line = &self.lines[self.waiting[position].lines[number] as usize];
+            for &waiting in &line.jobs[line.first..] {
+                self.waiting[waiting as usize].job.submitted_tick = tick;
+            }
+        }
     }
 
     #[inline]
@@ -109,7 +169,7 @@ impl<O: Operation> Lines<O> {
 
     pub fn note_committed(&mut self, write: &Write) {
         if let Some(line) = self.find(write.hash, &write.key) {
-            self.lines[line].loaded = Some(Ok(write.value.clone()));
+            self.lines[line].keep(Ok(write.value.clone()), 0);
         }
     }
 
@@ -136,6 +196,10 @@ impl<O: Operation> Lines<O> {
 
     fn join(&mut self, job: Job<O>) -> usize {
         let (position, mut lines) = (self.waiting.vacant_key(), SmallVec::new());
+        if job.is_wide() {
+            self.lines.reserve(job.hashes.len());
+            self.by_key.reserve(job.hashes.len(), |&line| self.lines[line as usize].hash.full);
+        }
         for (hash, key) in job.keys() {
             let line = self.find(hash, key).unwrap_or_else(|| {
                 let line = Line {
@@ -143,6 +207,7 @@ impl<O: Operation> Lines<O> {
                     key: Key::from_slice(key),
                     loading: false,
                     loaded: None,
+                    left_out_bytes: 0,
                     jobs: SmallVec::new(),
                     first: 0,
                 };
@@ -154,7 +219,7 @@ impl<O: Operation> Lines<O> {
             self.lines[line].jobs.push(position as u32);
             lines.push(line as u32);
         }
-        self.waiting.insert(Waiting { job, lines })
+        self.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None })
     }
 
     /// The job that is first in this line, if it can run. A line that has emptied is removed.
@@ -168,10 +233,15 @@ impl<O: Operation> Lines<O> {
                 .remove();
             return None;
         };
-        // Loads end roughly in order, so the last line is the likeliest to say no.
-        let mut lines =
-            self.waiting[position as usize].lines.iter().rev().map(|&line| &self.lines[line as usize]);
-        lines.all(|line| !line.loading && line.jobs[line.first] == position).then_some(position as usize)
+        let waiting = &mut self.waiting[position as usize];
+        for &line in &waiting.lines[waiting.ready_lines as usize..] {
+            let line = &self.lines[line as usize];
+            if line.loading || line.jobs[line.first] != position {
+                return None;
+            }
+            waiting.ready_lines += 1;
+        }
+        waiting.costly.as_ref().is_none_or(|costly| costly.executed.is_some()).then_some(position as usize)
     }
 }
 
@@ -184,6 +254,10 @@ impl<O: Operation> Tenancy<O> {
         mut job: Job<O>,
         finished: &mut Finished<O>,
     ) {
+        if job.is_wide() {
+            let position = book.lines.join(job);
+            return self.advance(partition, book, book.lines.waiting[position].lines[0], finished);
+        }
         let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;
         if job.keys().any(|(hash, key)| book.lines.find(hash, key).is_some()) && !overtakes {
             self.note_reads(&mut job);
@@ -197,9 +271,9 @@ impl<O: Operation> Tenancy<O> {
         }
         match self.execute(book, &mut job) {
             Ok(dependency) => self.dispatch(partition, book, job, dependency, finished),
-            Err(missing) => {
+            Err(delay) => {
                 let position = book.lines.join(job);
-                self.start_loads(&mut book.lines, position, &missing);
+                self.delay(partition, &mut book.lines, position, delay);
             }
         }
     }
@@ -212,62 +286,98 @@ impl<O: Operation> Tenancy<O> {
                 && let Some(line) = book.lines.crowded_out.pop_front()
             {
                 hooks::probe("store: a write waited for room in a batch");
-                self.advance(partition, book, line as usize, finished);
+                self.advance(partition, book, line, finished);
             }
         });
     }
 
     /// Runs every job that was waiting only for this line.
+    #[inline]
     fn advance(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
         book: &mut Book<O>,
-        line: usize,
+        line: u32,
         finished: &mut Finished<O>,
     ) {
-        // A job of several keys stirs the lines of the others.
-        let (mut next, mut stirred) = (Some(line as u32), Vec::new());
-        while let Some(line) = next.take().or_else(|| stirred.pop()) {
+        self.advance_all(partition, book, smallvec![line], finished);
+    }
+
+    /// A job of several keys stirs the lines of the others.
+    fn advance_all(
+        self: &Rc<Self>,
+        partition: &Rc<Partition>,
+        book: &mut Book<O>,
+        mut stirred: Stirred,
+        finished: &mut Finished<O>,
+    ) {
+        for step in 0.. {
+            if step >= UNTIMED_STEPS && !stirred.is_empty() && self.shared.advancing.seems_over() {
+                return self.advance_next_turn(partition, stirred);
+            }
+            let Some(line) = stirred.pop() else { return };
             let Some(position) = book.lines.next_ready(line as usize) else { continue };
-            if book.has_no_room_for(&book.lines.waiting[position].job) {
+            let Waiting { job, costly, .. } = &book.lines.waiting[position];
+            let executed = costly.as_ref().and_then(|costly| costly.executed.as_ref());
+            if executed.is_none() && job.is_wide() {
+                self.delay(partition, &mut book.lines, position, Delay::Costly);
+                continue;
+            }
+            if executed.is_none_or(Executed::writes) && book.has_no_room_for(job) {
+                book.lines.leave_out_long_values(position);
                 book.lines.crowded_out.push_back(line);
                 continue;
             }
-            if !self.shared.may_copy(book.lines.lines[line as usize].shared_bytes()) {
+            if executed.is_none() && !self.shared.may_copy(book.lines.lines[line as usize].shared_bytes()) {
                 hooks::probe("store: a line of large replies waited for the next turn");
-                self.advance_next_turn(partition, line as usize);
+                self.advance_next_turn(partition, smallvec![line]);
                 continue;
             }
-            let Waiting { mut job, lines } = book.lines.waiting.remove(position);
-            match self.execute(book, &mut job) {
+            let Waiting { mut job, lines, costly, .. } = book.lines.waiting.remove(position);
+            let outcome = match costly.and_then(|mut costly| costly.executed.take()) {
+                Some(executed) => Ok(self.stage_costly(book, &mut job, executed)),
+                None => self.execute(book, &mut job),
+            };
+            match outcome {
                 Ok(dependency) => {
-                    for &line in &lines {
-                        book.lines.lines[line as usize].let_first_go();
-                        stirred.extend(next.replace(line));
-                    }
+                    lines.iter().for_each(|&line| book.lines.lines[line as usize].let_first_go());
+                    stirred.extend_from_slice(&lines);
                     self.dispatch(partition, book, job, dependency, finished);
                 }
-                Err(missing) => {
-                    let again = book.lines.waiting.insert(Waiting { job, lines });
+                Err(delay) => {
+                    let again =
+                        book.lines.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None });
                     assert_eq!(again, position, "a slab reuses the entry that was vacated last");
-                    self.start_loads(&mut book.lines, position, &missing);
+                    self.delay(partition, &mut book.lines, position, delay);
                 }
             }
         }
     }
 
     #[cold]
-    fn advance_next_turn(self: &Rc<Self>, partition: &Rc<Partition>, line: usize) {
+    fn advance_next_turn(self: &Rc<Self>, partition: &Rc<Partition>, stirred: Stirred) {
         let (tenancy, partition) = (self.clone(), partition.clone());
         spawn(async move {
             next_turn().await;
-            tenancy.run_jobs(|book, finished| tenancy.advance(&partition, book, line, finished));
+            tenancy.run_jobs(|book, finished| tenancy.advance_all(&partition, book, stirred, finished));
         });
     }
 
-    fn start_loads(self: &Rc<Self>, lines: &mut Lines<O>, position: usize, missing: &Missing) {
-        let Waiting { job, lines: joined } = &lines.waiting[position];
-        for &number in missing {
+    /// Starts what a job waits for, now that it is first in all its lines.
+    fn delay(
+        self: &Rc<Self>,
+        partition: &Rc<Partition>,
+        lines: &mut Lines<O>,
+        position: usize,
+        delay: Delay,
+    ) {
+        let Waiting { job, lines: joined, .. } = &lines.waiting[position];
+        let is_too_long = |&line: &u32| lines.lines[line as usize].left_out_bytes > 0;
+        let missing = match delay {
+            Delay::Loads(missing) if !joined.iter().any(is_too_long) => missing,
+            _ => return lines.waiting[position].costly = Some(self.start_costly(partition, position)),
+        };
+        for number in missing {
             let line = match joined[..] {
                 [only] => only as usize,
                 _ => lines
@@ -275,24 +385,39 @@ impl<O: Operation> Tenancy<O> {
                     .expect("the job stands in this line"),
             };
             lines.lines[line].loading = true;
-            self.want_load(line, job.work.is_client_read(job.access));
+            self.want_load(line, job);
         }
+    }
+
+    pub fn end_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize, executed: Executed) {
+        self.run_jobs(|book, finished| {
+            let Waiting { costly, lines, .. } = &mut book.lines.waiting[position];
+            costly.as_mut().expect("a job that is taken back loses its task").executed = Some(executed);
+            let line = lines[0];
+            self.advance(partition, book, line, finished);
+        });
     }
 
     /// `None`: the load was given up, because no job waits for it any more.
     #[inline]
-    pub fn end_load(self: &Rc<Self>, partition: &Rc<Partition>, line: usize, loaded: Option<Loaded>) {
+    pub fn end_load(
+        self: &Rc<Self>,
+        partition: &Rc<Partition>,
+        line: usize,
+        found: Option<Result<Found, Error>>,
+    ) {
         self.run_jobs(|book, finished| {
-            if loaded.is_some() {
+            if found.is_some() {
                 book.obstacle = None;
             }
             if book.lines.is_overtaken(line) {
                 hooks::probe("store: a write committed while its key was being loaded");
-            } else {
-                book.lines.lines[line].loaded = loaded;
+            } else if let Some(found) = found {
+                let left_out_bytes = found.as_ref().map_or(0, |found| found.left_out_bytes);
+                book.lines.lines[line].keep(found.map(|found| found.value), left_out_bytes);
             }
             book.lines.lines[line].loading = false;
-            self.advance(partition, book, line, finished);
+            self.advance(partition, book, line as u32, finished);
         });
     }
 }

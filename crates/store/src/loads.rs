@@ -13,22 +13,28 @@ use std::task::{Context, Poll};
 use futures_util::FutureExt;
 use futures_util::future::select;
 use tenure_cache::Served;
-use tenure_host::{Signal, spawn};
-use tenure_partition::{Found, Glance, Key, Nominee, Partition};
+use tenure_host::{Signal, hooks, spawn};
+use tenure_partition::{Error, Found, Glance, Key, KeyHash, Nominee, Partition};
 use tenure_verbs::Read;
 
+use crate::job::Job;
 use crate::keys::entry_of;
+use crate::meter::CHEAP_BYTES;
 use crate::stats::count;
 use crate::tenancy::Tenancy;
 use crate::{Operation, Refusal};
 
 const WORK_OF_A_LOAD: usize = 2;
+/// A value that is not in fragments is no longer than this.
+pub(crate) const ONE_RECORD_BYTES: usize = 16 << 10;
 
 struct Load<O> {
     tenancy: Rc<Tenancy<O>>,
     line: usize,
     /// Whether the cache should learn from it.
     for_client: bool,
+    /// A longer value is left out.
+    most_bytes: u32,
 }
 
 struct Reading<O> {
@@ -86,14 +92,60 @@ fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut
 
 impl<O: Operation> Tenancy<O> {
     #[inline]
-    pub fn want_load(self: &Rc<Self>, line: usize, for_client: bool) {
+    pub fn want_load(self: &Rc<Self>, line: usize, job: &Job<O>) {
         let Some(loads) = self.loads.upgrade() else { return };
-        count(&self.pool_work, WORK_OF_A_LOAD);
+        self.count_load();
         let mut wanted = loads.wanted.borrow_mut();
         if wanted.is_empty() {
             loads.more_wanted.notify();
         }
-        wanted.push(Load { tenancy: self.clone(), line, for_client });
+        let most_bytes = ONE_RECORD_BYTES.max(CHEAP_BYTES >> job.hashes.len().ilog2()) as u32;
+        let for_client = job.work.is_client_read(job.access);
+        wanted.push(Load { tenancy: self.clone(), line, for_client, most_bytes });
+    }
+
+    #[inline]
+    pub fn count_load(&self) {
+        count(&self.pool_work, WORK_OF_A_LOAD);
+    }
+
+    /// Tries until the key is found or proves unreadable.
+    pub async fn fetch(
+        &self,
+        partition: &Partition,
+        key: &[u8],
+        hash: KeyHash,
+        most_bytes: usize,
+    ) -> Result<Found, Error> {
+        let is_whole = most_bytes == usize::MAX;
+        let most_bytes = if !is_whole && hooks::provoke("store: read only a head") { 0 } else { most_bytes };
+        loop {
+            match partition.get_within(key, hash, most_bytes).await {
+                Err(error) if !matches!(error.clone().into(), Refusal::Broken(_)) => {
+                    self.book.borrow_mut().obstacle = Some(error);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// `is_current`: no write of the key has committed since the load began (S6).
+    #[inline]
+    pub fn tell_cache(&self, key: &[u8], hash: KeyHash, found: &Found, is_current: bool) {
+        let (cache, counters) = (&mut *self.shared.cache.borrow_mut(), &self.shared.counters);
+        count(&counters.read_verbs, found.verbs);
+        if found.left_out_bytes > 0 {
+            return;
+        }
+        let found_bytes = found.value.as_ref().map(|value| (key.len() + value.bytes.len()) as u32);
+        cache.split.record(hash.full, found_bytes, found.served);
+        if let Some(value) = found.value.as_ref().filter(|_| is_current && self.serving().is_some()) {
+            cache.values.offer(self.number, hash.full, key, entry_of(value));
+        }
+        match found.served {
+            Served::Missed => count(&counters.misses, 1),
+            _ => count(&counters.pointer_hits, (found.verbs > 0).into()),
+        }
     }
 }
 
@@ -124,17 +176,11 @@ impl<O: Operation> Load<O> {
             let (key, hash) = book.lines.key_of(self.line);
             (Key::from_slice(key), hash)
         };
-        let loaded = loop {
-            match self.while_awaited(self.partition().get(&key, hash)).await {
-                Some(Ok(found)) => return self.end(found),
-                Some(Err(error)) if matches!(error.clone().into(), Refusal::Broken(_)) => {
-                    break Some(Err(error));
-                }
-                Some(Err(error)) => self.tenancy.book.borrow_mut().obstacle = Some(error),
-                None => break None,
-            }
-        };
-        self.tenancy.end_load(self.partition(), self.line, loaded);
+        let fetch = self.tenancy.fetch(self.partition(), &key, hash, self.most_bytes as usize);
+        match self.while_awaited(fetch).await {
+            Some(Ok(found)) => self.end(found),
+            failed => self.tenancy.end_load(self.partition(), self.line, failed),
+        }
     }
 
     /// Looks for a waiting job only when `lookup` can go on. So a client that is refused and asks again keeps
@@ -150,26 +196,10 @@ impl<O: Operation> Load<O> {
 
     fn end(&self, found: Found) {
         if self.for_client {
-            self.tell_cache(&found);
+            let book = self.tenancy.book.borrow();
+            let (key, hash) = book.lines.key_of(self.line);
+            self.tenancy.tell_cache(key, hash, &found, !book.lines.is_overtaken(self.line));
         }
-        self.tenancy.end_load(self.partition(), self.line, Some(Ok(found.value)));
-    }
-
-    #[inline]
-    fn tell_cache(&self, found: &Found) {
-        let (tenancy, book) = (&self.tenancy, self.tenancy.book.borrow());
-        let (key, hash) = book.lines.key_of(self.line);
-        let (cache, counters) = (&mut *tenancy.shared.cache.borrow_mut(), &tenancy.shared.counters);
-        let found_bytes = found.value.as_ref().map(|value| (key.len() + value.bytes.len()) as u32);
-        cache.split.record(hash.full, found_bytes, found.served);
-        let is_current = tenancy.serving().is_some() && !book.lines.is_overtaken(self.line);
-        if let Some(value) = found.value.as_ref().filter(|_| is_current) {
-            cache.values.offer(tenancy.number, hash.full, key, entry_of(value));
-        }
-        count(&counters.read_verbs, found.verbs);
-        match found.served {
-            Served::Missed => count(&counters.misses, 1),
-            _ => count(&counters.pointer_hits, (found.verbs > 0).into()),
-        }
+        self.tenancy.end_load(self.partition(), self.line, Some(Ok(found)));
     }
 }

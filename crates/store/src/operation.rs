@@ -1,8 +1,8 @@
 //! What the store asks of a request, and how it answers.
 
-use tenure_partition::Error;
+use tenure_partition::{Error, MOST_KEYS};
 
-use crate::Keys;
+use crate::{BUDGET_BYTES, BUDGET_TIME, Keys};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -20,9 +20,13 @@ pub trait Operation: 'static {
     /// A key may come more than once.
     fn key(&self, number: usize) -> &[u8];
     fn access(&self) -> Access;
+    /// If not, [`Keys::get`] may give the key's kind and deadline with an empty value.
+    fn needs_value(&self, _number: usize) -> bool {
+        true
+    }
     fn session(&self) -> u64;
     /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
-    /// counts. It must not call the store.
+    /// counts. It must not call the store. If it can take long, it must ask [`Keys::must_stop`] between steps.
     fn execute(&mut self, keys: &mut Keys<'_>);
     /// Called exactly once, perhaps before `submit` returns. It may call the store.
     fn finish(self, outcome: Outcome);
@@ -45,12 +49,23 @@ pub enum Outcome {
 pub enum Refusal {
     #[error("OOM the pool is full; delete keys or add a memory node")]
     Full,
+    #[error(
+        "OOM the key's partition has more than the limit of {MOST_KEYS} keys; delete some, and use more hash tags"
+    )]
+    TooManyKeys,
     #[error("ERR {what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
     #[error(
         "ERR this node cannot set a deadline until it has reached a memory node on another machine, to check its clock"
     )]
     NoTime,
+    #[error(
+        "ERR the request loads, writes and replies more than the limit of {} MiB; nothing was changed",
+        BUDGET_BYTES >> 20
+    )]
+    TooCostly,
+    #[error("ERR the request runs for longer than the limit of {BUDGET_TIME:?}; nothing was changed")]
+    TooSlow,
     #[error("TRYAGAIN {0}")]
     Busy(Error),
     /// Only an operator can help.

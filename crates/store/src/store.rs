@@ -12,6 +12,7 @@ use tenure_pool::{Leases, PartitionId, Pool};
 use crate::budget::Cache;
 use crate::job::{Job, Work};
 use crate::loads::Loads;
+use crate::room::Rooms;
 use crate::stats::{Counters, count};
 use crate::tenancy::Tenancy;
 use crate::versions::Versions;
@@ -55,6 +56,10 @@ pub(crate) struct Shared {
     pub cycle_ended: Signal,
     /// For running held jobs. A lease that resumes releases those of many partitions at once.
     pub resuming: Stint,
+    /// For running jobs that waited in lines.
+    pub advancing: Stint,
+    pub costly: Stint,
+    pub rooms: Rooms,
     copied_bytes: Cell<usize>,
 }
 
@@ -113,6 +118,9 @@ impl<O: Operation> Store<O> {
             running_cycles: Cell::new(0),
             cycle_ended: Signal::default(),
             resuming: Stint::default(),
+            advancing: Stint::default(),
+            costly: Stint::default(),
+            rooms: Rooms::default(),
             copied_bytes: Cell::new(0),
         };
         let store = Store(Rc::new(Inner {

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tenure_cache::Values;
 use tenure_host::hooks;
-use tenure_partition::{Error, KeyHash};
+use tenure_partition::{Error, KeyHash, Write};
 
 use crate::job::Job;
-use crate::keys::{Entry, Stored, entry_of};
+use crate::keys::{Change, Entry, Stored, entry_of};
 use crate::tenancy::{Book, Tenancy};
 use crate::{Access, Operation, Time};
 
@@ -60,6 +60,28 @@ impl<'a, O: Operation> View<'a, '_, O> {
     pub fn has_expired(&self, entry: &Entry<'_>) -> bool {
         let time = || self.time.get_or_init(|| self.tenancy.shared.clock.time());
         entry.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time().earliest_ms)
+    }
+
+    /// S11: the job now writes a tombstone for each, so its answer waits until no owner can revive the key.
+    #[inline(always)]
+    pub fn remove_expired(&self, stored: &mut [Stored<'_>], changes: &mut [Change]) {
+        for (stored, change) in stored.iter_mut().zip(changes) {
+            if stored.entry.take_if(|entry| self.has_expired(entry)).is_some() {
+                *change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
+                stored
+                    .identity
+                    .inspect(|&identity| self.tenancy.shared.versions.borrow_mut().forget(identity));
+            }
+        }
+    }
+
+    /// S4: what a job depends on if it saw the newest state of all its keys.
+    pub fn newest_batch(&self, job: &Job<O>) -> Dependency {
+        let batches = job.keys().map(|(hash, key)| {
+            let written_by = self.book.pending(hash, key).map_or(Dependency::None, |(_, batch)| batch);
+            written_by.max(self.last_involving(job.session, hash))
+        });
+        batches.fold(Dependency::None, Ord::max)
     }
 
     /// Puts each of the job's keys in `stored` or in `missing`, and refuses the job if one is unreadable.
@@ -132,9 +154,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
             Some(Err(error)) => State::Unreadable(error),
             None => cached().map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
         };
-        let staged = book.staged.find(hash, key).map(|write| (write, Dependency::Staged));
-        let flying = || Some((book.flying.find(hash, key)?, Dependency::Flying));
-        let Some((write, batch)) = staged.or_else(flying) else { return committed };
+        let Some((write, batch)) = book.pending(hash, key) else { return committed };
         let pending = write.value.as_ref().map(entry_of);
         match committed {
             State::Known(entry, _)
@@ -166,6 +186,13 @@ impl<'a, O: Operation> View<'a, '_, O> {
 }
 
 impl<O: Operation> Book<O> {
+    /// The key's newest write that is not committed.
+    #[inline(always)]
+    pub fn pending(&self, hash: KeyHash, key: &[u8]) -> Option<(&Write, Dependency)> {
+        let staged = self.staged.find(hash, key).map(|write| (write, Dependency::Staged));
+        staged.or_else(|| Some((self.flying.find(hash, key)?, Dependency::Flying)))
+    }
+
     /// The pending write or the load that `value`, a state of this key, lies in.
     #[cold]
     pub fn holder_of(&self, hash: KeyHash, key: &[u8], value: &[u8]) -> Option<&Bytes> {

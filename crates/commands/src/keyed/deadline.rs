@@ -1,7 +1,7 @@
 //! The four ways to spell a deadline.
 
 use super::{integer, is};
-use crate::Keyspace;
+use crate::Scope;
 use crate::failure::{Failure, Outcome};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,7 +24,7 @@ impl Unit {
     }
 
     /// Milliseconds in one step of this unit, and the Unix time at which it reads zero.
-    fn scale_and_origin(self, keys: &dyn Keyspace) -> (i64, i64) {
+    fn scale_and_origin(self, keys: &Scope<'_>) -> (i64, i64) {
         match self {
             Unit::SecondsFromNow => (1000, keys.now_ms() as i64),
             Unit::MillisecondsFromNow => (1, keys.now_ms() as i64),
@@ -34,7 +34,7 @@ impl Unit {
     }
 
     /// The Unix time that `amount` means, or zero for one that has passed by any clock.
-    pub(super) fn deadline_ms(self, amount: i64, keys: &dyn Keyspace, command: &'static str) -> Outcome<u64> {
+    pub(super) fn deadline_ms(self, amount: i64, keys: &Scope<'_>, command: &'static str) -> Outcome<u64> {
         let (scale, origin) = self.scale_and_origin(keys);
         let deadline_ms = amount.checked_mul(scale).and_then(|offset| offset.checked_add(origin));
         let deadline_ms = deadline_ms.ok_or(Failure::InvalidExpireTime(command))?;
@@ -42,7 +42,7 @@ impl Unit {
     }
 
     /// A deadline in this unit, to the nearest step.
-    pub(super) fn amount(self, deadline_ms: u64, keys: &dyn Keyspace) -> i64 {
+    pub(super) fn amount(self, deadline_ms: u64, keys: &Scope<'_>) -> i64 {
         let (scale, origin) = self.scale_and_origin(keys);
         ((deadline_ms.saturating_sub(origin as u64) + scale as u64 / 2) / scale as u64) as i64
     }
@@ -51,7 +51,7 @@ impl Unit {
     pub(super) fn parse_positive(
         self,
         amount: &[u8],
-        keys: &dyn Keyspace,
+        keys: &Scope<'_>,
         command: &'static str,
     ) -> Outcome<u64> {
         match integer(amount)? {

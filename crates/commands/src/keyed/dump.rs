@@ -6,10 +6,10 @@ use tenure_resp::{Reply, Request};
 use super::{integer, store};
 use crate::failure::{Failure, Outcome};
 use crate::fields::{Fields, UnreadableHash};
-use crate::{HASH, Keyspace, STRING};
+use crate::{HASH, STRING, Scope};
 
 /// Answers `[kind, deadline in Unix milliseconds, value]`, or null.
-pub(crate) fn dump(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let Some(entry) = keys.get(0) else {
         reply.null();
         return Ok(());
@@ -22,7 +22,7 @@ pub(crate) fn dump(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) 
 }
 
 /// `TENURE.LOAD key kind deadline value`
-pub(crate) fn load(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let deadline_ms = u64::try_from(integer(request.argument(3))?);
     let deadline_ms = deadline_ms.map_err(|_| Failure::InvalidExpireTime("tenure.load"))?;
     let kind = match u8::try_from(integer(request.argument(2))?) {

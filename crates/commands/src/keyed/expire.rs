@@ -1,54 +1,53 @@
 //! Setting and reading deadlines.
 
-use bytes::Bytes;
 use tenure_resp::{Reply, Request};
 
 use super::deadline::Unit;
 use super::string::string_value;
 use super::{integer, is, put_unless_past};
-use crate::Keyspace;
+use crate::Scope;
 use crate::call::quote;
 use crate::failure::{Failure, Outcome};
 
-pub(crate) fn expire(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn expire(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     expire_in(Unit::SecondsFromNow, "expire", request, keys, reply)
 }
 
-pub(crate) fn pexpire(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn pexpire(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     expire_in(Unit::MillisecondsFromNow, "pexpire", request, keys, reply)
 }
 
-pub(crate) fn expireat(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn expireat(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     expire_in(Unit::UnixSeconds, "expireat", request, keys, reply)
 }
 
-pub(crate) fn pexpireat(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn pexpireat(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     expire_in(Unit::UnixMilliseconds, "pexpireat", request, keys, reply)
 }
 
-pub(crate) fn ttl(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn ttl(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     report_in(Unit::SecondsFromNow, keys, reply)
 }
 
-pub(crate) fn pttl(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn pttl(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     report_in(Unit::MillisecondsFromNow, keys, reply)
 }
 
-pub(crate) fn expiretime(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn expiretime(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     report_in(Unit::UnixSeconds, keys, reply)
 }
 
-pub(crate) fn pexpiretime(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn pexpiretime(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     report_in(Unit::UnixMilliseconds, keys, reply)
 }
 
-pub(crate) fn persist(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn persist(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.count(keys.get(0).is_some_and(|entry| entry.deadline_ms.is_some()).into());
     change_deadline(keys, None);
     Ok(())
 }
 
-pub(crate) fn getex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn getex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (mut persist, mut expiry) = (false, None);
     let mut arguments = request.arguments_from(2);
     while let Some(option) = arguments.next() {
@@ -111,7 +110,7 @@ fn expire_in(
     unit: Unit,
     command: &'static str,
     request: &Request,
-    keys: &mut dyn Keyspace,
+    keys: &mut Scope<'_>,
     reply: &mut Reply<'_>,
 ) -> Outcome {
     let conditions = Conditions::parse(request)?;
@@ -125,14 +124,14 @@ fn expire_in(
 }
 
 /// The deadline is part of the key's record, so changing it writes the value again.
-fn change_deadline(keys: &mut dyn Keyspace, deadline_ms: Option<u64>) {
+fn change_deadline(keys: &mut Scope<'_>, deadline_ms: Option<u64>) {
     if let Some(entry) = keys.get(0).filter(|entry| entry.deadline_ms != deadline_ms) {
-        let (kind, value) = (entry.kind, Bytes::copy_from_slice(entry.value));
+        let (kind, value) = (entry.kind, keys.bytes(0));
         put_unless_past(keys, 0, kind, deadline_ms, value);
     }
 }
 
-fn report_in(unit: Unit, keys: &dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+fn report_in(unit: Unit, keys: &Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.integer(match keys.get(0).map(|entry| entry.deadline_ms) {
         None => -2,
         Some(None) => -1,

@@ -1,13 +1,12 @@
 //! Commands that work on a key of any kind.
 
-use bytes::Bytes;
 use tenure_resp::{Reply, Request};
 
 use super::{integer, is, put_unless_past};
 use crate::failure::{Failure, Outcome};
-use crate::{Keyspace, kind_name};
+use crate::{Scope, kind_name};
 
-pub(crate) fn del(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn del(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let mut deleted = 0;
     for key in 0..request.argument_count() - 1 {
         if keys.get(key).is_some() {
@@ -19,28 +18,28 @@ pub(crate) fn del(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<
     Ok(())
 }
 
-pub(crate) fn exists(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn exists(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.count((0..request.argument_count() - 1).filter(|&key| keys.get(key).is_some()).count());
     Ok(())
 }
 
-pub(crate) fn kind(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn kind(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.status(keys.get(0).map_or("none", |entry| kind_name(entry.kind)));
     Ok(())
 }
 
-pub(crate) fn rename(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn rename(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     move_key(request, keys, true)?;
     reply.ok();
     Ok(())
 }
 
-pub(crate) fn renamenx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn renamenx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.count(move_key(request, keys, false)?.into());
     Ok(())
 }
 
-pub(crate) fn copy(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn copy(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let mut replace = false;
     let mut arguments = request.arguments_from(3);
     while let Some(option) = arguments.next() {
@@ -59,7 +58,7 @@ pub(crate) fn copy(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply
     Ok(())
 }
 
-fn move_key(request: &Request, keys: &mut dyn Keyspace, replace: bool) -> Outcome<bool> {
+fn move_key(request: &Request, keys: &mut Scope<'_>, replace: bool) -> Outcome<bool> {
     keys.get(0).ok_or(Failure::Other("no such key"))?;
     let moved = request.argument(1) != request.argument(2) && copy_key(keys, replace);
     if moved {
@@ -69,9 +68,9 @@ fn move_key(request: &Request, keys: &mut dyn Keyspace, replace: bool) -> Outcom
 }
 
 /// Copies the first key to the second, with its deadline, and says whether it did.
-fn copy_key(keys: &mut dyn Keyspace, replace: bool) -> bool {
+fn copy_key(keys: &mut Scope<'_>, replace: bool) -> bool {
     let Some(source) = keys.get(0).filter(|_| replace || keys.get(1).is_none()) else { return false };
-    let (kind, deadline_ms, value) = (source.kind, source.deadline_ms, Bytes::copy_from_slice(source.value));
+    let (kind, deadline_ms, value) = (source.kind, source.deadline_ms, keys.bytes(0));
     put_unless_past(keys, 1, kind, deadline_ms, value);
     true
 }

@@ -16,14 +16,15 @@ use bytes::Bytes;
 use tenure_resp::{Reply, Request, parse_integer};
 
 use crate::failure::{Failure, Outcome};
-use crate::{Entry, Keyspace, Rejection};
+use crate::{Entry, Rejection, Scope};
 
 /// Naming one large value many times would otherwise let a small request ask for a reply of any size.
 const MAX_REPLY_BYTES: usize = 64 * 1024 * 1024;
+const SHORT_REPLY_BYTES: usize = 64 << 10;
 
 /// The first key's entry, which must be of `kind` if it exists.
 #[inline]
-fn entry_of_kind(keys: &dyn Keyspace, kind: u8) -> Outcome<Option<Entry<'_>>> {
+fn entry_of_kind<'a>(keys: &'a Scope<'_>, kind: u8) -> Outcome<Option<Entry<'a>>> {
     match keys.get(0) {
         Some(entry) if entry.kind != kind => Err(Failure::WrongType),
         entry => Ok(entry),
@@ -31,13 +32,13 @@ fn entry_of_kind(keys: &dyn Keyspace, kind: u8) -> Outcome<Option<Entry<'_>>> {
 }
 
 #[inline]
-fn check_size(keys: &dyn Keyspace, bytes: usize) -> Outcome {
+fn check_size(keys: &Scope<'_>, bytes: usize) -> Outcome {
     let limit = keys.max_value_bytes();
     if bytes <= limit { Ok(()) } else { Err(Failure::ValueTooLarge(limit)) }
 }
 
 #[inline]
-fn put_unless_past(keys: &mut dyn Keyspace, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+fn put_unless_past(keys: &mut Scope<'_>, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
     match deadline_ms {
         Some(deadline_ms) if keys.has_passed(deadline_ms) => keys.delete(key),
         _ => keys.put(key, kind, deadline_ms, value),
@@ -46,31 +47,28 @@ fn put_unless_past(keys: &mut dyn Keyspace, key: usize, kind: u8, deadline_ms: O
 
 /// Replaces the first key.
 #[inline]
-fn store(keys: &mut dyn Keyspace, kind: u8, deadline_ms: Option<u64>, value: Bytes) -> Outcome {
+fn store(keys: &mut Scope<'_>, kind: u8, deadline_ms: Option<u64>, value: Bytes) -> Outcome {
     check_size(keys, value.len())?;
     put_unless_past(keys, 0, kind, deadline_ms, value);
     Ok(())
 }
 
 /// Gives the first key a new value, keeping its deadline.
-fn update(keys: &mut dyn Keyspace, kind: u8, value: Bytes) -> Outcome {
+fn update(keys: &mut Scope<'_>, kind: u8, value: Bytes) -> Outcome {
     let deadline_ms = keys.get(0).and_then(|entry| entry.deadline_ms);
     store(keys, kind, deadline_ms, value)
 }
 
-fn reply_values<'a>(
+/// Begins an array of values, and returns whether it is short enough to be written at once.
+fn begin_values<'a>(
     reply: &mut Reply<'_>,
     values: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
-) -> Outcome {
-    let limit = reply.position() + MAX_REPLY_BYTES;
+) -> Outcome<bool> {
     reply.array(values.len());
-    for value in values {
-        if reply.position() + value.map_or(0, <[u8]>::len) > limit {
-            return Err(Failure::ReplyTooLarge(MAX_REPLY_BYTES));
-        }
-        reply.bulk_or_null(value);
+    match values.flatten().map(<[u8]>::len).sum::<usize>() {
+        bytes if bytes > MAX_REPLY_BYTES => Err(Failure::ReplyTooLarge(MAX_REPLY_BYTES)),
+        bytes => Ok(bytes <= SHORT_REPLY_BYTES),
     }
-    Ok(())
 }
 
 /// The arguments from `first` on, which must pair up. An odd one fails this command only, not its transaction.

@@ -10,7 +10,7 @@ use super::string::string_value;
 use super::{check_size, is, put_unless_past, store, whole_pairs};
 use crate::command::declared_pairs;
 use crate::failure::{Failure, Outcome};
-use crate::{Access, Keyspace, STRING};
+use crate::{Access, STRING, Scope};
 
 #[derive(Clone, Copy)]
 enum Condition<'a> {
@@ -57,7 +57,7 @@ impl<'a> Options<'a> {
     }
 
     #[inline]
-    fn deadline_ms(&self, keys: &dyn Keyspace, command: &'static str) -> Outcome<Option<u64>> {
+    fn deadline_ms(&self, keys: &Scope<'_>, command: &'static str) -> Outcome<Option<u64>> {
         self.expiry.map(|(unit, amount)| unit.parse_positive(amount, keys, command)).transpose()
     }
 
@@ -78,8 +78,13 @@ pub(crate) fn access(request: &Request) -> Access {
     }
 }
 
+pub(crate) fn needs_value(request: &Request) -> bool {
+    Options::parse(request, 3)
+        .is_ok_and(|options| options.return_old || matches!(options.condition, Some(Condition::Equals(_))))
+}
+
 #[inline]
-pub(crate) fn set(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn set(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let options = Options::parse(request, 3)?;
     let deadline_ms = match options.keep_deadline {
         true => keys.get(0).and_then(|entry| entry.deadline_ms),
@@ -99,42 +104,42 @@ pub(crate) fn set(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<
     if allowed { store(keys, STRING, deadline_ms, request.argument_bytes(2)) } else { Ok(()) }
 }
 
-pub(crate) fn setnx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn setnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let absent = keys.get(0).is_none();
     reply.count(absent.into());
     if absent { store(keys, STRING, None, request.argument_bytes(2)) } else { Ok(()) }
 }
 
-pub(crate) fn setex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn setex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let deadline_ms = Unit::SecondsFromNow.parse_positive(request.argument(2), keys, "setex")?;
     reply.ok();
     store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
 }
 
-pub(crate) fn psetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn psetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let deadline_ms = Unit::MillisecondsFromNow.parse_positive(request.argument(2), keys, "psetex")?;
     reply.ok();
     store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
 }
 
-pub(crate) fn getset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn getset(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.bulk_or_null(string_value(keys)?);
     store(keys, STRING, None, request.argument_bytes(2))
 }
 
-pub(crate) fn mset(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn mset(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.ok();
     store_pairs(request, keys, whole_pairs(request, 1, "mset")?, |_| None)
 }
 
-pub(crate) fn msetnx(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn msetnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let pairs = whole_pairs(request, 1, "msetnx")?;
     let absent = (0..pairs.len() / 2).all(|key| keys.get(key).is_none());
     reply.count(absent.into());
     if absent { store_pairs(request, keys, pairs, |_| None) } else { Ok(()) }
 }
 
-pub(crate) fn msetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn msetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     if !matches!(parse_integer(request.argument(1)), Some(1..=0x7fff_ffff)) {
         return Err(Failure::Other("invalid numkeys value or out of range"));
     }
@@ -159,7 +164,7 @@ pub(crate) fn msetex(request: &Request, keys: &mut dyn Keyspace, reply: &mut Rep
 /// Writes the keys and values that alternate in `arguments`: all, or none if one is too large.
 fn store_pairs(
     request: &Request,
-    keys: &mut dyn Keyspace,
+    keys: &mut Scope<'_>,
     arguments: Range<usize>,
     deadline_ms: impl Fn(usize) -> Option<u64>,
 ) -> Outcome {

@@ -2,34 +2,38 @@
 
 use tenure_resp::{Reply, Request};
 
-use super::{check_size, entry_of_kind, integer, reply_values, update};
+use super::{begin_values, check_size, entry_of_kind, integer};
 use crate::failure::{Failure, Outcome};
-use crate::{Keyspace, STRING};
+use crate::scope::string;
+use crate::{STRING, Scope};
 
 #[inline]
-pub(super) fn string_value(keys: &dyn Keyspace) -> Outcome<Option<&[u8]>> {
+pub(super) fn string_value<'a>(keys: &'a Scope<'_>) -> Outcome<Option<&'a [u8]>> {
     Ok(entry_of_kind(keys, STRING)?.map(|entry| entry.value))
 }
 
-pub(crate) fn get(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn get(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.bulk_or_null(string_value(keys)?);
     Ok(())
 }
 
-pub(crate) fn mget(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    let entries = (0..request.argument_count() - 1).map(|key| keys.get(key));
-    reply_values(
-        reply,
-        entries.map(|entry| entry.filter(|entry| entry.kind == STRING).map(|entry| entry.value)),
-    )
+pub(crate) fn mget(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    let count = request.argument_count() - 1;
+    let values = (0..count).map(|key| string(keys.get(key)));
+    if begin_values(reply, values.clone())? {
+        values.for_each(|value| reply.bulk_or_null(value));
+    } else {
+        keys.write_strings_later(count);
+    }
+    Ok(())
 }
 
-pub(crate) fn strlen(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn strlen(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.count(string_value(keys)?.unwrap_or_default().len());
     Ok(())
 }
 
-pub(crate) fn getrange(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn getrange(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (first, last) = (integer(request.argument(2))?, integer(request.argument(3))?);
     let value = string_value(keys)?.unwrap_or_default();
     let offset = |index: i64| if index < 0 { (value.len() as i64 + index).max(0) } else { index } as usize;
@@ -39,7 +43,7 @@ pub(crate) fn getrange(request: &Request, keys: &mut dyn Keyspace, reply: &mut R
     Ok(())
 }
 
-pub(crate) fn getdel(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn getdel(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let value = string_value(keys)?;
     reply.bulk_or_null(value);
     if value.is_some() {
@@ -48,7 +52,7 @@ pub(crate) fn getdel(_: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>
     Ok(())
 }
 
-pub(crate) fn delifeq(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn delifeq(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let equal = string_value(keys)? == Some(request.argument(2));
     if equal {
         keys.delete(0);
@@ -57,13 +61,11 @@ pub(crate) fn delifeq(request: &Request, keys: &mut dyn Keyspace, reply: &mut Re
     Ok(())
 }
 
-pub(crate) fn append(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
-    let value = [string_value(keys)?.unwrap_or_default(), request.argument(2)].concat();
-    reply.count(value.len());
-    update(keys, STRING, value.into())
+pub(crate) fn append(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    patch_at(string_value(keys)?.unwrap_or_default().len(), request.argument(2), keys, reply)
 }
 
-pub(crate) fn setrange(request: &Request, keys: &mut dyn Keyspace, reply: &mut Reply<'_>) -> Outcome {
+pub(crate) fn setrange(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let start = integer(request.argument(2))?;
     let start = usize::try_from(start).map_err(|_| Failure::Other("offset is out of range"))?;
     let (old, patch) = (string_value(keys)?.unwrap_or_default(), request.argument(3));
@@ -71,12 +73,17 @@ pub(crate) fn setrange(request: &Request, keys: &mut dyn Keyspace, reply: &mut R
         reply.count(old.len());
         return Ok(());
     }
-    // Checked before allocating, because the offset is only a number that the client declared.
+    patch_at(start, patch, keys, reply)
+}
+
+fn patch_at(start: usize, patch: &[u8], keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    // Checked before allocating, because an offset is only a number that the client declared.
     let end = start + patch.len();
     check_size(keys, end)?;
-    let mut value = vec![0; old.len().max(end)];
-    value[..old.len()].copy_from_slice(old);
+    let deadline_ms = keys.get(0).and_then(|entry| entry.deadline_ms);
+    let mut value = keys.edit(end);
     value[start..end].copy_from_slice(patch);
     reply.count(value.len());
-    update(keys, STRING, value.into())
+    keys.put(0, STRING, deadline_ms, value.freeze());
+    Ok(())
 }

@@ -135,7 +135,7 @@ impl Partition {
             if snapshot.records == 0 {
                 return Ok(snapshot.checkpoint.manifest.keys);
             }
-            match self.resolve(&snapshot).await? {
+            match self.tally(&snapshot).await? {
                 draft if draft.unreadable && stamp != self.root.get().stamp => {
                     Err(Error::damaged(self.id, "a record moved"))
                 }

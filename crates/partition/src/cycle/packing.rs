@@ -9,7 +9,7 @@ use super::resolve::Draft;
 use super::spool::Spool;
 use crate::Partition;
 use crate::format::manifest::{Holding, Manifest, PageRef};
-use crate::format::page;
+use crate::format::page::{self, Entry};
 use crate::format::place::{Location, Place, Segment, StoredLocation, UNIT};
 use crate::format::record::{Head, Kind};
 use crate::segments::Cursor;
@@ -48,17 +48,18 @@ impl Partition {
         let mut packed = Packed {
             spool: Spool::new(size, open),
             pages: Vec::with_capacity(draft.entries.len() / 128 + 1),
-            page_bytes: Vec::with_capacity(expected),
+            page_bytes: Vec::with_capacity(expected + snapshot.records * size_of::<Entry>()),
             parts: Vec::new(),
         };
-        for entry in &mut draft.entries {
-            entry.pointer.slot =
-                renumbered[entry.pointer.slot as usize].expect("an entry keeps its segment live");
-        }
-        let head = Head::new(Kind::Page, &[]);
-        for (number, entries) in page::paginate(&draft.entries).enumerate() {
+        let (head, mut entries) = (Head::new(Kind::Page, &[]), Vec::new());
+        for (number, drafted) in page::paginate(&draft.entries).enumerate() {
+            drafted.clone_into(&mut entries);
+            for entry in &mut entries {
+                entry.pointer.slot =
+                    renumbered[entry.pointer.slot as usize].expect("an entry keeps its segment live");
+            }
             let start = packed.page_bytes.len();
-            page::encode(entries, &mut packed.page_bytes);
+            page::encode(&entries, &mut packed.page_bytes);
             let page = &packed.page_bytes[start..];
             let (run, offset, output) = packed.spool.place(head.record_length(page.len()));
             head.encode(page, Place::NOWHERE, output);

@@ -19,6 +19,8 @@ use crate::space::Claimed;
 use crate::{Error, Partition};
 
 const LEASE_PATIENCE: Duration = Duration::from_secs(1);
+/// Following more would hold up the turn, so the shortcuts are dropped instead.
+const MOST_MOVES: usize = 200_000;
 
 impl Snapshot {
     /// S8: the segments of the old checkpoint and log that are not `needed`. The new replay point's always is.
@@ -185,9 +187,9 @@ impl Partition {
 
         // S6: a shortcut counts only for its own checkpoint, so each one follows its record or is dropped.
         if index.shortcuts.bytes() > 0 {
-            let moves: FxHashMap<_, _> = moves.collect();
+            let moves: Option<FxHashMap<_, _>> = (moves.size_hint().0 <= MOST_MOVES).then(|| moves.collect());
             index.shortcuts.retarget(|packed| {
-                let mut pointer = Pointer::unpack(packed);
+                let (moves, mut pointer) = (moves.as_ref()?, Pointer::unpack(packed));
                 // A key's new record may itself have been moved.
                 while let Some(&next) = moves.get(&pointer).filter(|_| !hooks::sabotaged("S6.shortcut")) {
                     pointer = next?;

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tenure_host::hooks;
+use tenure_host::{Stint, hooks, next_turn};
 
 use super::Snapshot;
 use crate::format::footer::Listing;
 use crate::format::manifest::Holding;
-use crate::format::page::Entry;
+use crate::format::page::{Entry, PAGE_ENTRIES};
 use crate::format::place::{Location, Pointer};
 use crate::format::record::{Kind, Record};
-use crate::index::Newest;
+use crate::index::{Newest, PAGES_AT_ONCE};
 use crate::{Error, Partition};
 
 /// Bounds the memory that heads pin, and the time between two turns.
@@ -60,6 +60,7 @@ impl Group<'_> {
 struct Merge<'a> {
     partition: &'a Partition,
     snapshot: &'a Snapshot,
+    /// Of the pages that are being merged.
     old: Vec<Entry>,
     /// The draft's slot for each segment of the log's chain.
     slots: Vec<u32>,
@@ -70,29 +71,63 @@ struct Merge<'a> {
 
 impl Partition {
     pub(super) async fn resolve(&self, snapshot: &Snapshot) -> Result<Draft, Error> {
-        let manifest = &snapshot.checkpoint.manifest;
-        let old = snapshot.checkpoint.entries(self.segments(), 0..manifest.pages.len()).await?;
-        let mut tail: Vec<_> = snapshot.tail.iter().collect();
-        if self.cleaner.borrow().met_unreadable {
-            // S5: such an entry must outlive its own key, or the others would read as absent.
-            tail.iter_mut().for_each(|newest| newest.had_value = false);
-        }
-        tail.sort_unstable_by_key(|newest| newest.hash);
-        let groups = group_by_hash(&tail, snapshot.inherited.all(), &old);
+        let pages = snapshot.checkpoint.manifest.pages.len();
+        // More than is usually needed, so that it never has to be moved.
+        let entries = Vec::with_capacity(pages * (PAGE_ENTRIES + 4) + snapshot.records);
+        self.merge(snapshot, entries, |_| ()).await
+    }
 
-        let mut merge = Merge::new(self, snapshot, old);
-        for groups in groups.chunks(HEADS_AT_ONCE) {
-            let unclear = groups.iter().filter(|group| !group.is_plain());
-            let locations: Vec<_> = unclear.flat_map(|group| merge.locations(group)).collect();
-            let heads = self.segments().read_heads(&locations).await?;
-            let mut heads = locations.iter().zip(&heads);
-            for group in groups {
-                merge.add(group, &mut heads);
-            }
+    /// A draft that is good only for its number of keys, and takes little memory.
+    pub(super) async fn tally(&self, snapshot: &Snapshot) -> Result<Draft, Error> {
+        self.merge(snapshot, Vec::new(), |draft| draft.entries.clear()).await
+    }
+
+    /// Takes a few old pages at a time, with the part of the log whose hashes belong there.
+    async fn merge(
+        &self,
+        snapshot: &Snapshot,
+        entries: Vec<Entry>,
+        after_each: impl Fn(&mut Draft),
+    ) -> Result<Draft, Error> {
+        let (pages, stint) = (&snapshot.checkpoint.manifest.pages, Stint::default());
+        // S5: such an entry must outlive its own key, or the others would read as absent.
+        let met_unreadable = self.cleaner.borrow().met_unreadable;
+        if pages.len() > PAGES_AT_ONCE {
+            // Copying so long a tail, after the last cycle installed it, was enough for one turn.
+            next_turn().await;
         }
-        merge.copy_old_until(merge.old.len());
+        let tail = snapshot.tail.by_hash();
+        let tail = tail.map(|newest| Newest { had_value: newest.had_value && !met_unreadable, ..newest });
+        let (mut tail, mut inherited) = (tail.peekable(), snapshot.inherited.all());
+        let mut merge = Merge::new(self, snapshot, entries);
+        for first in (0..pages.len().max(1)).step_by(PAGES_AT_ONCE) {
+            let end = pages.len().min(first + PAGES_AT_ONCE);
+            (merge.old, merge.copied) = (snapshot.checkpoint.entries(self.segments(), first..end).await?, 0);
+            let belongs = |hash: u32| pages.get(end).is_none_or(|next| hash < next.first_hash);
+            let tail: Vec<_> = std::iter::from_fn(|| tail.next_if(|newest| belongs(newest.hash))).collect();
+            let inherited = take_while(&mut inherited, |(_, listing)| belongs(listing.hash()));
+            for groups in group_by_hash(&tail, inherited, &merge.old).chunks(HEADS_AT_ONCE) {
+                let unclear = groups.iter().filter(|group| !group.is_plain());
+                let locations: Vec<_> = unclear.flat_map(|group| merge.locations(group)).collect();
+                let heads = self.segments().read_heads(&locations).await?;
+                let mut heads = locations.iter().zip(&heads);
+                for group in groups {
+                    merge.add(group, &mut heads);
+                }
+                if stint.is_over() {
+                    next_turn().await;
+                }
+            }
+            merge.copy_old_until(merge.old.len());
+            after_each(&mut merge.draft);
+        }
         Ok(merge.draft)
     }
+}
+
+fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {
+    let count = items.iter().take_while(|item| wanted(item)).count();
+    items.split_off(..count).expect("they were counted")
 }
 
 fn group_by_hash<'a>(
@@ -100,10 +135,6 @@ fn group_by_hash<'a>(
     mut inherited: &'a [(u32, Listing)],
     old: &[Entry],
 ) -> Vec<Group<'a>> {
-    fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {
-        let count = items.iter().take_while(|item| wanted(item)).count();
-        items.split_off(..count).expect("they were counted")
-    }
     let (mut groups, mut rest) = (Vec::with_capacity(tail.len()), old);
     loop {
         let firsts =
@@ -121,27 +152,26 @@ fn group_by_hash<'a>(
 }
 
 impl<'a> Merge<'a> {
-    fn new(partition: &'a Partition, snapshot: &'a Snapshot, old: Vec<Entry>) -> Merge<'a> {
+    fn new(partition: &'a Partition, snapshot: &'a Snapshot, entries: Vec<Entry>) -> Merge<'a> {
         let mut table = snapshot.checkpoint.manifest.table.clone();
         let mut slots = Vec::new();
         for (link, written_at) in snapshot.chain.links.iter().zip(snapshot.chain.first_slot..) {
             // The old replay point's segment is in the table already, if anything before that point lives.
-            let slot =
-                table.iter().position(|holding| holding.segment == link.segment).unwrap_or_else(|| {
-                    table.push(Holding::empty(link.segment, written_at));
-                    table.len() - 1
-                });
+            let rows = if slots.is_empty() { &table[..] } else { &[] };
+            let slot = rows.iter().position(|holding| holding.segment == link.segment).unwrap_or_else(|| {
+                table.push(Holding::empty(link.segment, written_at));
+                table.len() - 1
+            });
             table[slot].review_at_ms.update(|at_ms| at_ms.min(link.review_at_ms));
             slots.push(slot as u32);
         }
-        let entries = Vec::with_capacity(old.len() + snapshot.tail.len());
         let keys = snapshot.checkpoint.manifest.keys;
         let draft = Draft { table, entries, keys, replaced: Vec::new(), unreadable: false };
-        Merge { partition, snapshot, old, slots, copied: 0, draft }
+        Merge { partition, snapshot, old: Vec::new(), slots, copied: 0, draft }
     }
 
     /// The records whose keys are unknown, newest first.
-    fn locations(&self, group: &Group<'a>) -> impl Iterator<Item = Location> {
+    fn locations(&self, group: &Group<'_>) -> impl Iterator<Item = Location> {
         let inherited =
             group.inherited.iter().map(|&(slot, listing)| self.snapshot.chain.locate(listing.pointer(slot)));
         inherited.chain(
@@ -149,7 +179,7 @@ impl<'a> Merge<'a> {
         )
     }
 
-    fn add<'h>(&mut self, group: &Group<'a>, heads: &mut impl Iterator<Item = (&'h Location, &'h Bytes)>) {
+    fn add<'h>(&mut self, group: &Group<'_>, heads: &mut impl Iterator<Item = (&'h Location, &'h Bytes)>) {
         self.copy_old_until(group.old.start);
         self.copied = group.old.end;
         for newest in group.tail.iter().filter(|newest| !newest.deleted) {
@@ -172,7 +202,7 @@ impl<'a> Merge<'a> {
 
     fn add_by_key<'h>(
         &mut self,
-        group: &Group<'a>,
+        group: &Group<'_>,
         heads: &mut impl Iterator<Item = (&'h Location, &'h Bytes)>,
     ) {
         // Each key that has been met, with the version of its fragments if more of them may follow.

@@ -1,6 +1,6 @@
 //! Copying the live records out of victims. They stay on their memory node.
 
-use tenure_host::hooks;
+use tenure_host::{Stint, hooks, next_turn};
 use tenure_pool::{Lane, MemberId};
 
 use super::Snapshot;
@@ -14,6 +14,7 @@ use crate::{Error, Partition};
 // Bound the buffers on both sides, and the time for which one read holds up requests.
 const RECORDS_AT_ONCE: usize = 512;
 const RECORDS_AT_ONCE_BYTES: usize = 192 << 10;
+const ENTRIES_AT_ONCE: usize = 64 << 10;
 
 pub(super) struct Survivors {
     pub spool: Spool,
@@ -46,29 +47,17 @@ impl Partition {
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);
         let mut survivors = Survivors { spool, member, slots: Vec::new(), moved: Vec::new() };
 
-        // Oldest victims first, so that records of one age stay together.
-        let mut rank = vec![None; draft.table.len()];
-        victims
-            .slots
-            .iter()
-            .for_each(|&slot| rank[slot as usize] = Some(draft.table[slot as usize].written_at));
-        let mut live: Vec<_> = (draft.entries.iter().enumerate())
-            .filter_map(|(position, entry)| {
-                Some((rank[entry.pointer.slot as usize]?, entry.pointer, position))
-            })
-            .collect();
-        live.sort_unstable();
-
+        let live = live_records(draft, &victims.slots).await;
         let mut rest = &live[..];
         while !rest.is_empty() {
             let mut bytes = 0;
-            let within_bound = |(_, pointer, _): &&(_, Pointer, _)| {
+            let within_bound = |(pointer, _): &&(Pointer, _)| {
                 bytes += pointer.length();
                 bytes <= RECORDS_AT_ONCE_BYTES
             };
             let count = rest.iter().take(RECORDS_AT_ONCE).take_while(within_bound).count();
             let batch = rest.split_off(..count).expect("they were counted");
-            let positions: Vec<_> = batch.iter().map(|&(_, _, position)| position).collect();
+            let positions: Vec<_> = batch.iter().map(|&(_, position)| position as usize).collect();
             self.copy_records(draft, &positions, &mut survivors).await?;
         }
         let rest = victims.slots.iter().map(|&slot| &draft.table[slot as usize]);
@@ -100,6 +89,33 @@ impl Partition {
         }
         Ok(())
     }
+}
+
+/// With their positions in the draft. Oldest victims first, so that records of one age stay together.
+async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
+    let (mut by_slot, stint) = (vec![None; draft.table.len()], Stint::default());
+    victims.iter().for_each(|&slot| by_slot[slot as usize] = Some(Vec::new()));
+    let chunks = draft.entries.chunks(ENTRIES_AT_ONCE).take_while(|_| !victims.is_empty());
+    for (entries, first) in chunks.zip((0..).step_by(ENTRIES_AT_ONCE)) {
+        for (entry, position) in entries.iter().zip(first..) {
+            if let Some(live) = &mut by_slot[entry.pointer.slot as usize] {
+                live.push((entry.pointer, position));
+            }
+        }
+        if stint.is_over() {
+            next_turn().await;
+        }
+    }
+    let (mut victims, mut all) = (victims.to_vec(), Vec::new());
+    victims.sort_unstable_by_key(|&slot| (draft.table[slot as usize].written_at, slot));
+    for mut live in victims.into_iter().filter_map(|slot| by_slot[slot as usize].take()) {
+        live.sort_unstable();
+        all.append(&mut live);
+        if stint.is_over() {
+            next_turn().await;
+        }
+    }
+    all
 }
 
 impl Survivors {

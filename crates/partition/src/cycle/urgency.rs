@@ -9,6 +9,8 @@ use crate::{Error, Partition};
 
 /// A checkpoint rewrites the whole index, so one is written for about this many keys to each changed key.
 const KEYS_PER_CHANGE: usize = 20;
+/// But a tail is copied and sorted within one turn, so it stays this short in the largest partition.
+const MOST_CHANGES: usize = 60_000;
 /// Puts wait when the tail is this many times as long as calls for a checkpoint.
 const HARD_LIMIT: f32 = 6.0;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
@@ -32,14 +34,14 @@ impl Partition {
         let segment_bytes = self.segments().geometry.segment_bytes;
         let (keys, holdings) =
             (index.checkpoint.manifest.keys as usize, index.checkpoint.manifest.table.len());
-        let changes = (keys / KEYS_PER_CHANGE).max(segment_bytes / 512);
+        let changes = (keys / KEYS_PER_CHANGE).min(MOST_CHANGES).max(segment_bytes / 512);
         let index_segments = index.checkpoint.page_bytes() / segment_bytes;
         let shares = [
             // The owner's memory.
             (index.tail.len() + index.inherited.all().len() / 4, changes),
             (index.tail.key_bytes(), changes * 64),
             // A successor's memory and time.
-            (log.records, changes * 8),
+            (log.records, (changes * 8).min(2 * MOST_CHANGES)),
             (log.chain.links.len() - 1, (holdings / 8).clamp(4, 16).max(4 * index_segments)),
         ];
         Urgency(shares.into_iter().map(|(used, allowed)| used as f32 / allowed as f32).fold(0.0, f32::max))

@@ -22,6 +22,8 @@ const MOST_LIVE_BAR: f32 = 0.93;
 const BARGAIN: f32 = 3.0;
 /// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
 const SURVIVOR_SEGMENTS: usize = 10;
+/// However large the index is.
+const MOST_SURVIVOR_SEGMENTS: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Victims {
@@ -50,7 +52,7 @@ impl Partition {
 
         let member = table[best as usize].segment.member;
         let index_segments = self.index.borrow().checkpoint.page_bytes() / size;
-        let mut segments = SURVIVOR_SEGMENTS + 4 * index_segments;
+        let mut segments = (SURVIVOR_SEGMENTS + 4 * index_segments).min(MOST_SURVIVOR_SEGMENTS);
         if starved {
             segments = self.site.space.bundle(member).saturating_sub(index_segments + 2).clamp(1, segments);
         }

@@ -20,7 +20,7 @@ use crate::format::root::Root;
 use crate::segments::Segments;
 
 /// Bounds both the size of a read and the time between two turns.
-const PAGES_AT_ONCE: usize = 128;
+pub(crate) const PAGES_AT_ONCE: usize = 128;
 
 pub(crate) type Pointers = SmallVec<[Pointer; 2]>;
 
@@ -47,7 +47,7 @@ impl Checkpoint {
             Some(*end)
         });
         let starts: Vec<_> = [0].into_iter().chain(ends).collect();
-        let resident = Resident::new(&resident, &starts);
+        let resident = Resident::new(resident, &starts);
         Checkpoint { partition, manifest, manifest_segments, starts, resident: resident.into() }
     }
 
@@ -182,10 +182,9 @@ impl Checkpoint {
     }
 
     fn replace_resident(&self, kept: usize, added: &[u8]) {
-        let mut bytes = Vec::with_capacity(kept + added.len());
-        self.resident.borrow().copy_into(0..kept, &mut bytes);
+        let mut bytes = self.resident.take().into_start(kept, added.len());
         bytes.extend_from_slice(added);
-        self.resident.replace(Resident::new(&bytes, &self.starts));
+        self.resident.replace(Resident::new(bytes, &self.starts));
     }
 
     /// The pages laid end to end, from memory as far as they are there.

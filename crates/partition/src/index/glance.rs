@@ -35,7 +35,7 @@ impl Nominee {
 impl Partition {
     pub fn glance(&self, key: &[u8], hash: KeyHash) -> Glance {
         let (index, hash) = (self.index.borrow(), hash.filed);
-        let absent = |served| Glance::Absent(Found { value: None, served, verbs: 0 });
+        let absent = |served| Glance::Absent(Found { value: None, served, verbs: 0, left_out_bytes: 0 });
         let logged = |pointer| (self.log.borrow().chain.locate(pointer), Served::Tail);
         let (location, served) = match index.nominate(hash, key) {
             Nomination::Deleted => return absent(Served::Tail),
@@ -69,6 +69,6 @@ impl Partition {
             Verdict::Deleted => None,
             Verdict::Silent | Verdict::Unreadable(_) => return None,
         };
-        Some(Found { value, served: nominee.served, verbs: 1 })
+        Some(Found { value, served: nominee.served, verbs: 1, left_out_bytes: 0 })
     }
 }

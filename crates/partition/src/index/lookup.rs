@@ -10,7 +10,11 @@ use tenure_pool::Lane;
 use super::verdict::{Order, Verdict};
 use super::{Checkpoint, Nomination};
 use crate::format::place::{Location, Pointer};
+use crate::format::record::{Kind, Record};
 use crate::{Error, KeyHash, Partition, Value};
+
+/// With a deadline and a fragment's place, and some to spare.
+const HEAD_BYTES_BESIDES_KEY: usize = 64;
 
 type Locations = SmallVec<[Location; 1]>;
 
@@ -20,6 +24,8 @@ pub struct Found {
     /// Where the pointer came from.
     pub served: Served,
     pub verbs: usize,
+    /// If not zero, the value is this long, and `value` has only its kind and deadline.
+    pub left_out_bytes: usize,
 }
 
 struct Lookup<'a> {
@@ -28,14 +34,22 @@ struct Lookup<'a> {
     hash: u32,
     began: Instant,
     verbs: usize,
+    most_bytes: usize,
+    left_out_bytes: usize,
 }
 
 impl Partition {
     /// The key's committed value as of some moment during the call.
     pub async fn get(&self, key: &[u8], hash: KeyHash) -> Result<Found, Error> {
-        let began = now();
+        self.get_within(key, hash, usize::MAX).await
+    }
+
+    /// As [`Self::get`], but a value longer than `most_bytes` is left out, unless another key has the same hash.
+    pub async fn get_within(&self, key: &[u8], hash: KeyHash, most_bytes: usize) -> Result<Found, Error> {
+        let (began, hash) = (now(), hash.filed);
         self.despite_cleaning(async || {
-            let mut lookup = Lookup { partition: self, key, hash: hash.filed, began, verbs: 0 };
+            let mut lookup =
+                Lookup { partition: self, key, hash, began, verbs: 0, most_bytes, left_out_bytes: 0 };
             let (verdict, served) = lookup.run().await?;
             let value = match verdict {
                 Verdict::Present(value) => Some(value),
@@ -45,7 +59,7 @@ impl Partition {
                     return Err(Error::damaged(self.id, format_args!("its record at {location} is invalid")));
                 }
             };
-            Ok(Found { value, served, verbs: lookup.verbs })
+            Ok(Found { value, served, verbs: lookup.verbs, left_out_bytes: lookup.left_out_bytes })
         })
         .await
     }
@@ -140,10 +154,34 @@ impl Lookup<'_> {
         self.examine(&locations, Order::OneVersionEach).await
     }
 
+    /// The first candidate decides if it has the key, whatever the order of the others.
+    async fn head_if_too_long(&mut self, first: Location) -> Result<Option<Value>, Error> {
+        self.verbs += 1;
+        let length = first.length.min((self.key.len() + HEAD_BYTES_BESIDES_KEY) as u32);
+        let bytes = self.partition.segments().read(Location { length, ..first }, Lane::Request).await?;
+        let Some(record) = Record::decode_indexed(&bytes, first.place(self.partition.id)) else {
+            return Ok(None);
+        };
+        let head = record.head;
+        let length =
+            head.fragment.map_or(record.length() - head.length(), |fragment| fragment.total as usize);
+        if head.key != self.key || head.kind != Kind::Value || length <= self.most_bytes {
+            return Ok(None);
+        }
+        self.left_out_bytes = length;
+        Ok(Some(Value { kind: head.value_kind, deadline_ms: head.deadline_ms, bytes: Default::default() }))
+    }
+
     async fn examine(&mut self, locations: &[Location], order: Order) -> Result<Verdict, Error> {
         let segments = self.partition.segments();
         let Some(first) = locations.first() else { return Ok(Verdict::Silent) };
         segments.pool.turn_to_read(first.segment.member, self.began).await?;
+        let bytes: usize = locations.iter().map(|location| location.length as usize).sum();
+        if bytes > self.most_bytes
+            && let Some(value) = Box::pin(self.head_if_too_long(*first)).await?
+        {
+            return Ok(Verdict::Present(value));
+        }
         match locations {
             &[location] => {
                 self.verbs += 1;

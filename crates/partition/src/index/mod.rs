@@ -16,7 +16,7 @@ mod verdict;
 
 use std::rc::Rc;
 
-pub(crate) use checkpoint::Checkpoint;
+pub(crate) use checkpoint::{Checkpoint, PAGES_AT_ONCE};
 pub use glance::{Glance, Nominee};
 pub(crate) use inherited::Inherited;
 pub use listing::Listed;
@@ -30,6 +30,9 @@ use tenure_host::hooks;
 use crate::format::footer::Listing;
 use crate::format::place::Pointer;
 use crate::{Error, Partition};
+
+/// A cycle holds about 25 bytes for each key of its partition. Only a hash tag can put this many in one.
+pub const MOST_KEYS: u64 = 12_000_000;
 
 pub(crate) struct Index {
     pub tail: Tail,
@@ -77,6 +80,12 @@ pub struct Footprint {
 }
 
 impl Partition {
+    /// As of the checkpoint.
+    #[inline]
+    pub fn has_most_keys(&self) -> bool {
+        self.index.borrow().checkpoint.manifest.keys > MOST_KEYS
+    }
+
     pub fn footprint(&self) -> Footprint {
         let Index { tail, inherited, checkpoint, shortcuts } = &*self.index.borrow();
         Footprint {

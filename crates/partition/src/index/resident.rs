@@ -14,10 +14,20 @@ pub(super) struct Resident {
 
 impl Resident {
     /// `starts` are the offsets of the pages, from zero.
-    pub fn new(bytes: &[u8], starts: &[u32]) -> Resident {
+    pub fn new(mut bytes: Vec<u8>, starts: &[u32]) -> Resident {
         let cut = starts[starts.partition_point(|&start| start as usize <= affordable(bytes.len())) - 1];
-        let (first, second) = bytes.split_at(cut as usize);
-        Resident { first: first.into(), second: second.into() }
+        let second = bytes[cut as usize..].into();
+        bytes.truncate(cut as usize);
+        Resident { first: bytes.into(), second }
+    }
+
+    /// The first `length` bytes, with room for `more`. A large index is cut short without being copied.
+    pub fn into_start(self, length: usize, more: usize) -> Vec<u8> {
+        let mut bytes = Vec::from(self.first);
+        bytes.truncate(length);
+        bytes.reserve_exact(length + more - bytes.len());
+        bytes.extend_from_slice(&self.second[..length - bytes.len()]);
+        bytes
     }
 
     pub fn len(&self) -> usize {

@@ -82,9 +82,22 @@ impl Tail {
         (0..self.slots.len() as u32).map(|index| self.view(index))
     }
 
+    pub fn by_hash(&self) -> impl Iterator<Item = Newest<'_>> {
+        let packed =
+            self.slots.iter().zip(0..).map(|(slot, index): (_, u64)| u64::from(slot.hash) << 32 | index);
+        let mut order: Vec<_> = packed.collect();
+        order.sort_unstable();
+        order.into_iter().map(|packed| self.view(packed as u32))
+    }
+
     /// `had_value` is about the moment before this write, so it counts only for a key's first.
     pub fn insert(&mut self, hash: u32, key: &[u8], deleted: bool, pointers: &[Pointer], had_value: bool) {
         let index = self.index_of(hash, key).unwrap_or_else(|| self.add(hash, key, pointers[0], had_value));
+        self.set(index, deleted, pointers);
+    }
+
+    #[inline]
+    fn set(&mut self, index: u32, deleted: bool, pointers: &[Pointer]) {
         let slot = &mut self.slots[index as usize];
         slot.pointer = pointers[0];
         slot.key_end_and_flags = slot.key_end_and_flags & !DELETED | if deleted { DELETED } else { 0 };
@@ -97,12 +110,18 @@ impl Tail {
 
     /// What remains once `covered`, an earlier copy of this tail, is in a checkpoint.
     pub fn without(&self, covered: &Tail) -> Tail {
-        let mut rest = Tail::default();
+        let (mut rest, mut earlier) = (Tail::default(), covered.iter());
+        let added = self.len() - covered.len();
+        rest.by_hash.reserve(added, |_| unreachable!("it is empty"));
+        reserve_snugly(&mut rest.slots, added);
+        reserve_snugly(&mut rest.keys, self.keys.len() - covered.keys.len());
         for newest in self.iter() {
-            let earlier = covered.find(newest.hash, newest.key);
+            let earlier = earlier.next();
+            assert!(earlier.is_none_or(|earlier| earlier.hash == newest.hash), "a key keeps its slot");
             if earlier.is_none_or(|earlier| earlier.pointers[0] != newest.pointers[0]) {
                 let had_value = earlier.map_or(newest.had_value, |earlier| !earlier.deleted);
-                rest.insert(newest.hash, newest.key, newest.deleted, newest.pointers, had_value);
+                let index = rest.add(newest.hash, newest.key, newest.pointers[0], had_value);
+                rest.set(index, newest.deleted, newest.pointers);
             }
         }
         rest

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use smallvec::SmallVec;
-use tenure_host::{Instant, hooks, now, sleep, spawn};
+use tenure_host::{Instant, hooks, next_turn, now, sleep, spawn};
 use tenure_pool::Lane;
 
 use super::layout::{Step, lay_out};
@@ -54,6 +55,9 @@ impl Partition {
             })?;
         }
 
+        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
+        let bytes = buffer(length + MARKER_BYTES + new_segments * segments.geometry.segment_bytes / 16).await;
+
         let members: SmallVec<[_; 2]> = {
             let log = self.log.borrow();
             let spares = log.spares[..new_segments].iter().map(|spare| spare.cursor());
@@ -66,7 +70,7 @@ impl Partition {
         if self.deposed.get() {
             return Err(Error::Deposed);
         }
-        let encoded = self.encode(&steps, writes, new_segments);
+        let encoded = self.encode(&steps, writes, new_segments, bytes);
         // S4: after any failure this log is never extended, so nothing can link what was refused.
         let written = segments.write(self.id, &encoded.pieces, &links, Lane::Request, &self.lease).await;
         written.inspect_err(|_| {
@@ -103,13 +107,16 @@ impl Partition {
         }
     }
 
-    fn encode(&self, steps: &[Step<'_>], writes: &[Write], new_segments: usize) -> Encoded {
+    fn encode(
+        &self,
+        steps: &[Step<'_>],
+        writes: &[Write],
+        new_segments: usize,
+        mut bytes: BytesMut,
+    ) -> Encoded {
         let log = &mut *self.log.borrow_mut();
         let segment_bytes = self.segments().geometry.segment_bytes;
         let mut spares = log.spares.drain(..new_segments).map(|spare| spare.keep());
-        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
-        let mut bytes =
-            bytes::BytesMut::with_capacity(length + MARKER_BYTES + new_segments * segment_bytes / 16);
         let (mut at, mut slot) = (log.cursor, log.chain.open_slot());
         let mut earliest_deadline_ms = log.chain.open().review_at_ms;
         let mut pieces = SmallVec::new();
@@ -188,6 +195,19 @@ impl Partition {
             log.fetching_spare = false;
         });
     }
+}
+
+/// An empty buffer whose pages have been touched. That is most of what encoding a large batch costs, and unlike
+/// the rest it can be spread over turns.
+async fn buffer(capacity: usize) -> BytesMut {
+    const BYTES_PER_TURN: usize = 4 << 20;
+    let mut bytes = BytesMut::with_capacity(capacity);
+    while bytes.len() + BYTES_PER_TURN < capacity {
+        next_turn().await;
+        bytes.resize(bytes.len() + BYTES_PER_TURN, 0);
+    }
+    bytes.clear();
+    bytes
 }
 
 struct Encoded {

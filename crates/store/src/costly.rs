@@ -1,0 +1,220 @@
+//! Jobs that name many keys, hold many bytes or take long.
+//!
+//! Such a job gets a task, and stays first in the lines of its keys until it is staged. So the newest state of
+//! those keys cannot change, and the task can take many turns to gather it and to execute the job. If a pending
+//! write is undone meanwhile, the job is taken back with all the others, which ends the task.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{AbortHandle, abortable};
+use tenure_host::{hooks, now, spawn};
+use tenure_partition::{Partition, Value};
+
+use crate::clock::Origin;
+use crate::job::Job;
+use crate::keys::{Change, Keys, Stored, entry_of};
+use crate::meter::{BUDGET_BYTES, BUDGET_TIME, CHEAP_BYTES, Meter};
+use crate::room::Charge;
+use crate::tenancy::{Book, Tenancy};
+use crate::view::{Cached, Dependency, View};
+use crate::{Operation, Refusal, Time};
+
+/// Kept with the job in its lines.
+pub(crate) struct Costly {
+    task: AbortHandle,
+    pub executed: Option<Executed>,
+}
+
+impl Drop for Costly {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Executed {
+    /// Empty if there are none.
+    changes: Vec<Change>,
+    charge: Option<Charge>,
+    own_bytes: usize,
+    origin: Option<Origin>,
+}
+
+impl Executed {
+    pub fn writes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+}
+
+/// Why an attempt ended early.
+pub(crate) enum Stop {
+    /// It needs this many bytes, and others have the room.
+    NoRoom(usize),
+    Refused(Refusal),
+}
+
+/// One costly job, as its task sees it.
+pub(crate) struct Run<O> {
+    pub tenancy: Rc<Tenancy<O>>,
+    pub partition: Rc<Partition>,
+    /// Of the job among those that wait in lines.
+    pub position: usize,
+    charge: RefCell<Option<Charge>>,
+    progress_tick: Cell<Option<u32>>,
+}
+
+impl<O: Operation> Tenancy<O> {
+    #[cold]
+    pub fn start_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize) -> Box<Costly> {
+        hooks::probe("store: a job was costly");
+        let (tenancy, partition) = (self.clone(), partition.clone());
+        let run = Run { tenancy, partition, position, charge: None.into(), progress_tick: None.into() };
+        let (running, task) = abortable(run.run());
+        spawn(async { _ = running.await });
+        Box::new(Costly { task, executed: None })
+    }
+
+    /// What the job still holds is charged to the batch that it waits for.
+    #[cold]
+    pub fn stage_costly(&self, book: &mut Book<O>, job: &mut Job<O>, mut executed: Executed) -> Dependency {
+        let before = book.staged.bytes;
+        book.staged.reserve(executed.changes.len());
+        let dependency = if executed.writes() && self.stage(book, job, &mut executed.changes, executed.origin)
+        {
+            Dependency::Staged
+        } else {
+            View { tenancy: self, book, cached: Cached::Seen(None), time: &OnceCell::new() }.newest_batch(job)
+        };
+        if let Some(mut charge) = executed.charge {
+            charge.shrink_to(executed.own_bytes + 2 * book.staged.bytes.saturating_sub(before));
+            match dependency {
+                Dependency::None => {}
+                Dependency::Flying => book.flying.charges.push(charge),
+                Dependency::Staged => book.staged.charges.push(charge),
+            }
+        }
+        dependency
+    }
+}
+
+impl<O: Operation> Run<O> {
+    async fn run(self) {
+        let executed = loop {
+            match self.attempt().await {
+                Ok(executed) => break executed,
+                Err(Stop::NoRoom(bytes)) => {
+                    hooks::probe("store: a costly job waited for room, and began again");
+                    self.charge.take();
+                    self.tenancy.book.borrow_mut().lines.leave_out_long_values(self.position);
+                    self.charge.replace(Some(self.tenancy.shared.rooms.cover(bytes).await));
+                }
+                Err(Stop::Refused(refusal)) => {
+                    self.with_job(|job| job.refuse(refusal));
+                    break Executed::default();
+                }
+            }
+        };
+        self.pace().await;
+        self.tenancy.end_costly(&self.partition, self.position, executed);
+    }
+
+    async fn attempt(&self) -> Result<Executed, Stop> {
+        if self.with_job(|job| job.refusal.is_some()) {
+            return Ok(Executed::default());
+        }
+        let values = self.gather().await?;
+        let held_bytes: usize = values.iter().flatten().map(|value| value.bytes.len()).sum();
+        let (mut changes, clock) = (vec![Change::None; values.len()], &*self.tenancy.shared.clock);
+        let (time, timed_at, origin_ms) = (OnceCell::from(clock.time()), now(), &Cell::new(None));
+        let stored = self.view(&values, &mut changes, &time);
+        let firsts = self.with_job(|job| job.firsts.clone());
+        let mut keys = Keys {
+            stored: &stored,
+            changes: &mut changes,
+            firsts: &firsts,
+            versions: &self.tenancy.shared.versions,
+            holder: if let [Some(only)] = &values[..] { Some(&only.bytes) } else { None },
+            gathered: &values,
+            clock,
+            time,
+            origin_ms,
+            meter: Meter::cheap(),
+            progress: None,
+        };
+        let mut spent = Duration::ZERO;
+        loop {
+            self.pace().await;
+            keys.meter.begin_slice(self.allowed_bytes() - held_bytes);
+            let began = now();
+            self.with_job(|job| job.work.execute(&mut keys));
+            spent += began.elapsed();
+            self.afford(held_bytes + keys.meter.bytes())?;
+            if keys.progress.is_none() {
+                break;
+            }
+            if spent >= BUDGET_TIME {
+                return Err(Stop::Refused(Refusal::TooSlow));
+            }
+        }
+        let own_bytes = keys.meter.own_bytes;
+        if changes.iter().all(|change| matches!(change, Change::None)) {
+            changes.clear();
+        }
+        let origin = origin_ms.get().map(|unix_ms| Origin { at: timed_at, unix_ms });
+        Ok(Executed { changes, charge: self.charge.take(), own_bytes, origin })
+    }
+
+    fn view<'a>(
+        &self,
+        values: &'a [Option<Value>],
+        changes: &mut [Change],
+        time: &OnceCell<Time>,
+    ) -> Vec<Stored<'a>> {
+        let (tenancy, book) = (&*self.tenancy, &*self.tenancy.book.borrow());
+        let stored = |(value, &hash): (&'a Option<Value>, _)| Stored {
+            entry: value.as_ref().map(entry_of),
+            identity: Some(tenancy.identity(hash)),
+        };
+        let mut stored: Vec<_> =
+            values.iter().zip(&book.lines.job(self.position).hashes).map(stored).collect();
+        View { tenancy, book, cached: Cached::Seen(None), time }.remove_expired(&mut stored, changes);
+        stored
+    }
+
+    pub fn with_job<T>(&self, action: impl FnOnce(&mut Job<O>) -> T) -> T {
+        action(self.tenancy.book.borrow_mut().lines.job_mut(self.position))
+    }
+
+    /// Called between any two pieces of work. All costly jobs share one stint.
+    pub async fn pace(&self) {
+        let shared = &self.tenancy.shared;
+        if shared.costly.is_over() {
+            shared.costly.next().await;
+        }
+        self.note_progress();
+    }
+
+    pub fn note_progress(&self) {
+        let tick = self.tenancy.shared.tick.get();
+        if self.progress_tick.replace(Some(tick)) != Some(tick) {
+            self.tenancy.book.borrow_mut().lines.renew_patience(self.position, tick);
+        }
+    }
+
+    /// Sees that the job may hold `bytes` in all.
+    pub fn afford(&self, bytes: usize) -> Result<(), Stop> {
+        if bytes > BUDGET_BYTES {
+            return Err(Stop::Refused(Refusal::TooCostly));
+        }
+        let rooms = &self.tenancy.shared.rooms;
+        let is_covered =
+            bytes <= self.allowed_bytes() || rooms.try_cover(&mut self.charge.borrow_mut(), bytes);
+        if is_covered { Ok(()) } else { Err(Stop::NoRoom(bytes)) }
+    }
+
+    fn allowed_bytes(&self) -> usize {
+        self.charge.borrow().as_ref().map_or(CHEAP_BYTES, Charge::bytes)
+    }
+}

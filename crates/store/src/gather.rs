@@ -1,0 +1,153 @@
+//! Collecting the newest state of a costly job's keys.
+//!
+//! A long value's head is read first. So a job that needs too much is refused before it has loaded any of it,
+//! and one that needs no values loads none.
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use tenure_host::next_turn;
+use tenure_partition::{Key, Value};
+
+use crate::costly::{Run, Stop};
+use crate::loads::ONE_RECORD_BYTES;
+use crate::{Access, Operation};
+
+/// Enough to keep a link busy. Its window bounds the bytes.
+const LOADS_AT_ONCE: usize = 512;
+/// Reading a record up to this long costs little more than reading its head.
+const UNNEEDED_BYTES: usize = 2 << 10;
+
+struct Gathered {
+    /// Under the number of each key's first occurrence, as is `is_needed`. One that is not needed is empty.
+    values: Vec<Option<Value>>,
+    is_needed: Vec<bool>,
+    /// Needed values of which only the head has been read.
+    left_out: Vec<usize>,
+    /// Of all the needed values, those included.
+    bytes: usize,
+}
+
+impl Gathered {
+    fn note(&mut self, number: usize, mut value: Option<Value>, left_out_bytes: usize) {
+        match &mut value {
+            Some(value) if self.is_needed[number] => {
+                self.bytes += value.bytes.len() + left_out_bytes;
+                self.left_out.extend((left_out_bytes > 0).then_some(number));
+            }
+            Some(value) => value.bytes = Bytes::new(),
+            None => {}
+        }
+        self.values[number] = value;
+    }
+}
+
+impl<O: Operation> Run<O> {
+    pub async fn gather(&self) -> Result<Vec<Option<Value>>, Stop> {
+        self.pace().await;
+        let (count, access) = self.with_job(|job| (job.hashes.len(), job.access));
+        let (values, mut is_needed) = (vec![None; count], vec![false; count]);
+        if access == Access::Overwrite {
+            return Ok(values);
+        }
+        self.with_job(|job| {
+            self.tenancy.note_reads(job);
+            (0..count).for_each(|number| is_needed[job.first(number)] |= job.work.needs_value(number));
+        });
+        let mut gathered = Gathered { values, is_needed, left_out: Vec::new(), bytes: 0 };
+
+        let mut unknown = Vec::new();
+        for number in 0..count {
+            self.pace().await;
+            if !self.note_if_at_hand(number, &mut gathered)? {
+                unknown.push((
+                    number,
+                    if gathered.is_needed[number] { ONE_RECORD_BYTES } else { UNNEEDED_BYTES },
+                ));
+            }
+            self.afford(gathered.bytes)?;
+        }
+        self.load(unknown, |number, value, left_out_bytes| {
+            gathered.note(number, value, left_out_bytes);
+            self.afford(gathered.bytes)
+        })
+        .await?;
+        if (count, access) == (1, Access::Update) {
+            // It will most likely write as much, and would load again if it found no room for that.
+            self.afford(3 * gathered.bytes)?;
+        }
+        let long = gathered.left_out.iter().map(|&number| (number, usize::MAX)).collect();
+        self.load(long, |number, value, _| {
+            gathered.values[number] = value;
+            Ok(())
+        })
+        .await?;
+        Ok(gathered.values)
+    }
+
+    /// False if the key must be loaded.
+    fn note_if_at_hand(&self, number: usize, gathered: &mut Gathered) -> Result<bool, Stop> {
+        let (book, cache) = (self.tenancy.book.borrow(), self.tenancy.shared.cache.borrow());
+        let job = book.lines.job(self.position);
+        let (hash, key) = (job.hashes[number], job.work.key(number));
+        if !job.is_first(number) {
+            return Ok(true);
+        }
+        if let Some((write, _)) = book.pending(hash, key) {
+            gathered.note(number, write.value.clone(), 0);
+        } else if let Some((loaded, left_out_bytes)) = book.lines.loaded_in_part(hash, key) {
+            gathered.note(
+                number,
+                loaded.clone().map_err(|error| Stop::Refused(error.into()))?,
+                left_out_bytes,
+            );
+        } else if let Some(entry) = cache.values.peek(self.tenancy.number, hash.full, key) {
+            let bytes = Bytes::copy_from_slice(if gathered.is_needed[number] { entry.value } else { &[] });
+            gathered.note(number, Some(Value { kind: entry.kind, deadline_ms: entry.deadline_ms, bytes }), 0);
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Loads each key, without its value if that is longer than the number beside it.
+    ///
+    /// S6: none of them has a pending write, nor can get one, so what is loaded may be cached and shared.
+    async fn load(
+        &self,
+        wanted: Vec<(usize, usize)>,
+        mut note: impl FnMut(usize, Option<Value>, usize) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        let load = async |(number, most_bytes): (usize, usize)| {
+            let (key, hash, for_client) = self.with_job(|job| {
+                (
+                    Key::from_slice(job.work.key(number)),
+                    job.hashes[number],
+                    job.work.is_client_read(job.access),
+                )
+            });
+            self.tenancy.count_load();
+            let found = self.tenancy.fetch(&self.partition, &key, hash, most_bytes).await;
+            let found = found.map_err(|error| Stop::Refused(error.into()))?;
+            if for_client {
+                self.tenancy.tell_cache(&key, hash, &found, true);
+            }
+            Ok((number, found))
+        };
+        let mut loads = stream::iter(wanted).map(load).buffer_unordered(LOADS_AT_ONCE);
+        while let Some(loaded) = loads.next().await {
+            let (number, found) = loaded?;
+            {
+                let book = &mut *self.tenancy.book.borrow_mut();
+                book.obstacle = None;
+                book.lines.share_with_followers(self.position, &found);
+            }
+            note(number, found.value, found.left_out_bytes)?;
+            // Not `pace`, which can take many turns: other readers may be queued behind these loads.
+            if self.tenancy.shared.costly.is_over() {
+                next_turn().await;
+            }
+            self.note_progress();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! The budget that every operation has, and what one execution has used of it.
+
+use std::time::Duration;
+
+use tenure_host::{Instant, hooks, now};
+
+/// The most that one operation may hold: the values that it needs, its reply, and twice what it writes, since
+/// an append makes a copy.
+pub const BUDGET_BYTES: usize = 144 << 20;
+/// The longest that one operation may execute, in all its slices together.
+pub const BUDGET_TIME: Duration = Duration::from_secs(1);
+
+/// An operation that stays within these three is executed on the spot. Any other is [costly](crate::costly).
+pub(crate) const CHEAP_BYTES: usize = 256 << 10;
+pub(crate) const CHEAP_KEYS: usize = 64;
+const CHEAP_TIME: Duration = Duration::from_micros(500);
+
+const SLICE: Duration = Duration::from_millis(2);
+
+pub(crate) struct Meter {
+    pub put_bytes: usize,
+    /// What the operation says that it holds.
+    pub own_bytes: usize,
+    allowed_bytes: usize,
+    allowed_time: Duration,
+    /// The first look at the clock, so that an operation that never asks costs none.
+    began: Option<Instant>,
+}
+
+impl Meter {
+    #[inline]
+    pub fn cheap() -> Meter {
+        Meter {
+            put_bytes: 0,
+            own_bytes: 0,
+            allowed_bytes: CHEAP_BYTES,
+            allowed_time: CHEAP_TIME,
+            began: None,
+        }
+    }
+
+    pub fn begin_slice(&mut self, allowed_bytes: usize) {
+        *self = Meter { allowed_bytes, allowed_time: SLICE, began: None, ..*self };
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        2 * self.put_bytes + self.own_bytes
+    }
+
+    /// Time never stops the first step of a slice, so every slice makes progress.
+    pub fn is_spent(&mut self) -> bool {
+        let now = now();
+        let is_late = self.began.is_some_and(|began| {
+            now - began >= self.allowed_time || hooks::provoke("store: a slice ends early")
+        });
+        self.began.get_or_insert(now);
+        is_late || self.bytes() > self.allowed_bytes
+    }
+}

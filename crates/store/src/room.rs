@@ -1,0 +1,149 @@
+//! The memory that all of a worker's costly jobs may hold together.
+//!
+//! Middling jobs share one room. Large ones have another in turn, so that they do not keep the rest waiting.
+//! Nobody waits for room while holding any, so there is no deadlock.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tenure_host::{Signal, hooks};
+
+use crate::meter::BUDGET_BYTES;
+
+const SHARED_BYTES: usize = 48 << 20;
+/// Enough to read and rewrite the largest value.
+const MIDDLING_BYTES: usize = 16 << 20;
+
+pub(crate) struct Rooms {
+    shared: Rc<Room>,
+    large: Rc<Room>,
+}
+
+impl Default for Rooms {
+    fn default() -> Rooms {
+        Rooms { shared: Room::new(SHARED_BYTES), large: Room::new(BUDGET_BYTES) }
+    }
+}
+
+impl Rooms {
+    /// Makes `charge` cover `bytes`, if that needs no wait.
+    pub fn try_cover(&self, charge: &mut Option<Charge>, bytes: usize) -> bool {
+        let (room, bytes) = self.fitting(bytes);
+        let here = charge.as_mut().filter(|charge| Rc::ptr_eq(&charge.room, room));
+        let more = bytes.saturating_sub(here.as_ref().map_or(0, |charge| charge.bytes));
+        if room.free.get() < more || !room.waiting.borrow().is_empty() || hooks::provoke("store: no room") {
+            return false;
+        }
+        let mut taken = room.take(more);
+        match here {
+            Some(charge) => charge.bytes += std::mem::take(&mut taken.bytes),
+            None => *charge = Some(taken),
+        }
+        true
+    }
+
+    /// First come, first served.
+    pub async fn cover(&self, bytes: usize) -> Charge {
+        let (room, bytes) = self.fitting(bytes);
+        room.arrivals.update(|count| count + 1);
+        let place = Place { room, number: room.arrivals.get() };
+        room.waiting.borrow_mut().insert(place.number);
+        let has_turn = || room.waiting.borrow().first() == Some(&place.number) && room.free.get() >= bytes;
+        room.changed.until(has_turn).await;
+        room.take(bytes)
+    }
+
+    /// With some to spare, so that a job that grows seldom has to ask again.
+    fn fitting(&self, bytes: usize) -> (&Rc<Room>, usize) {
+        match bytes {
+            ..=MIDDLING_BYTES => (&self.shared, (bytes + bytes / 2).min(MIDDLING_BYTES)),
+            _ => (&self.large, BUDGET_BYTES),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Room {
+    free: Cell<usize>,
+    waiting: RefCell<BTreeSet<u64>>,
+    arrivals: Cell<u64>,
+    changed: Signal,
+}
+
+impl Room {
+    fn new(bytes: usize) -> Rc<Room> {
+        Rc::new(Room { free: bytes.into(), ..Room::default() })
+    }
+
+    fn take(self: &Rc<Self>, bytes: usize) -> Charge {
+        self.free.update(|free| free - bytes);
+        Charge { room: self.clone(), bytes }
+    }
+}
+
+/// Whether its job goes on or gives up, the next one looks for room.
+struct Place<'a> {
+    room: &'a Room,
+    number: u64,
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.room.waiting.borrow_mut().remove(&self.number);
+        self.room.changed.notify();
+    }
+}
+
+/// Part of a room, until it is dropped.
+pub(crate) struct Charge {
+    room: Rc<Room>,
+    bytes: usize,
+}
+
+impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let freed = self.bytes.saturating_sub(bytes);
+        if freed > 0 {
+            self.bytes -= freed;
+            self.room.free.update(|free| free + freed);
+            self.room.changed.notify();
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_large_job_waits_only_for_another_and_nobody_overtakes_a_waiter() {
+        let (rooms, mut large, mut middling) = (Rooms::default(), None, [None, None, None]);
+        assert!(
+            rooms.try_cover(&mut large, MIDDLING_BYTES) && rooms.try_cover(&mut large, MIDDLING_BYTES + 1)
+        );
+        assert!(!rooms.try_cover(&mut None, MIDDLING_BYTES + 1));
+        assert!(middling.iter_mut().all(|charge| rooms.try_cover(charge, MIDDLING_BYTES)));
+
+        let mut waiter = pin!(rooms.cover(MIDDLING_BYTES));
+        assert!(waiter.as_mut().now_or_never().is_none());
+        middling[0].as_mut().unwrap().shrink_to(1);
+        assert!(!rooms.try_cover(&mut None, 1) && waiter.as_mut().now_or_never().is_none());
+        middling[0] = None;
+        assert!(waiter.now_or_never().is_some() && rooms.try_cover(&mut None, 1));
+    }
+}
