@@ -1,5 +1,6 @@
 //! What clients see of compute nodes, on real processes.
 
+mod costly;
 mod exile;
 mod forwarding;
 mod hot_keys;
