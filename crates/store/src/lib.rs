@@ -9,6 +9,9 @@
 //!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
 //!    Otherwise it finishes when the partition's seats have confirmed its owner (`confirmation`).
 //!
+//! Every operation has one budget of bytes and time (`meter`). One that uses more than a little of it takes the first two
+//! steps in slices, between other work (`costly`, `gather`, `room`).
+//!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`).
 
@@ -18,15 +21,19 @@ mod census;
 mod clock;
 mod commit;
 mod confirmation;
+mod costly;
 mod execute;
 mod expiry;
+mod gather;
 mod holding;
 mod job;
 mod keys;
 mod lines;
 mod loads;
+mod meter;
 mod moves;
 mod operation;
+mod room;
 mod stats;
 mod store;
 mod tenancy;
@@ -36,6 +43,7 @@ mod view;
 
 pub use clock::{Clock, Time};
 pub use keys::{Entry, Keys};
+pub use meter::{BUDGET_BYTES, BUDGET_TIME};
 pub use moves::MoveError;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use stats::Stats;

@@ -13,6 +13,7 @@ use crate::budget::Cache;
 use crate::confirmation::Confirmations;
 use crate::job::{Job, Work};
 use crate::loads::Loads;
+use crate::room::Rooms;
 use crate::stats::{Counters, count};
 use crate::tenancy::Tenancy;
 use crate::versions::Versions;
@@ -57,6 +58,10 @@ pub(crate) struct Shared {
     pub cycle_ended: Signal,
     /// For running held jobs. Seats that come back release those of many partitions at once.
     pub resuming: Stint,
+    /// For running jobs that waited in lines.
+    pub advancing: Stint,
+    pub costly: Stint,
+    pub rooms: Rooms,
     copied_bytes: Cell<usize>,
 }
 
@@ -119,6 +124,9 @@ impl<O: Operation> Store<O> {
             running_checks: Cell::new(0),
             cycle_ended: Signal::default(),
             resuming: Stint::default(),
+            advancing: Stint::default(),
+            costly: Stint::default(),
+            rooms: Rooms::default(),
             copied_bytes: Cell::new(0),
         };
         let store = Store(Rc::new(Inner {

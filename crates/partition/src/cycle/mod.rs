@@ -139,7 +139,7 @@ impl Partition {
             if snapshot.records == 0 {
                 return Ok(snapshot.checkpoint.manifest.keys);
             }
-            match self.resolve(&snapshot).await? {
+            match self.tally(&snapshot).await? {
                 draft
                     if draft.unreadable
                         && !Rc::ptr_eq(&snapshot.checkpoint, &self.index.borrow().checkpoint) =>

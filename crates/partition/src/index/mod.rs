@@ -17,7 +17,7 @@ mod verdict;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub(crate) use checkpoint::Checkpoint;
+pub(crate) use checkpoint::{Checkpoint, PAGES_AT_ONCE};
 pub use glance::{Glance, Nominee};
 pub(crate) use inherited::Inherited;
 pub use listing::Listed;
@@ -33,6 +33,8 @@ use crate::format::place::Pointer;
 use crate::{Error, Partition};
 
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
+/// A cycle holds about 25 bytes for each key of its partition. Only a hash tag can put this many in one.
+pub const MOST_KEYS: u64 = 12_000_000;
 
 pub(crate) struct Index {
     pub tail: Tail,
@@ -80,6 +82,12 @@ pub struct Footprint {
 }
 
 impl Partition {
+    /// As of the checkpoint.
+    #[inline]
+    pub fn has_most_keys(&self) -> bool {
+        self.index.borrow().checkpoint.manifest.keys > MOST_KEYS
+    }
+
     pub fn footprint(&self) -> Footprint {
         let Index { tail, inherited, checkpoint, shortcuts } = &*self.index.borrow();
         Footprint {

@@ -134,6 +134,7 @@ impl Partition {
             return Box::pin(self.try_append(writes, attempt, deadline)).await;
         }
 
+        let bytes = self.buffer_for(&steps, needed).await;
         let first = open.or(spare).expect("room was made");
         let links = match segments.links(first, Lane::Request).await {
             Ok(links) => links,
@@ -148,7 +149,7 @@ impl Partition {
         }
         let mut fresh: Vec<Claimed> = self.log.borrow_mut().spares.drain(..needed).collect();
         let opening = open.is_none().then(|| authority.opening());
-        let encoded = self.encode(&steps, writes, opening, fresh.iter().map(Claimed::cursor));
+        let encoded = self.encode(&steps, writes, opening, fresh.iter().map(Claimed::cursor), bytes);
         // C12: a deposed owner that went on appending could outrun its heir's re-stamp for ever.
         authority.confirm(segments.pool.moment());
         let is_saved = match opening {

@@ -2,6 +2,7 @@
 
 use bytes::BytesMut;
 use smallvec::SmallVec;
+use tenure_host::next_turn;
 
 use super::layout::Step;
 use super::{Log, Write};
@@ -30,6 +31,22 @@ impl Encoded {
 }
 
 impl Partition {
+    /// An empty buffer for the batch, whose pages have been touched. That is most of what encoding a large batch
+    /// costs, and unlike the rest it can be spread over turns.
+    pub(super) async fn buffer_for(&self, steps: &[Step<'_>], new_segments: usize) -> BytesMut {
+        const BYTES_PER_TURN: usize = 4 << 20;
+        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
+        let footers = new_segments * self.segments().geometry.segment_bytes / 16;
+        let capacity = OPENING_BYTES + length + MARKER_BYTES + footers;
+        let mut bytes = BytesMut::with_capacity(capacity);
+        while bytes.len() + BYTES_PER_TURN < capacity {
+            next_turn().await;
+            bytes.resize(bytes.len() + BYTES_PER_TURN, 0);
+        }
+        bytes.clear();
+        bytes
+    }
+
     /// With an `opening`, the batch starts a run in the first of the `fresh` segments. Otherwise it goes on at the
     /// log's cursor.
     pub(super) fn encode(
@@ -37,12 +54,10 @@ impl Partition {
         steps: &[Step<'_>],
         writes: &[Write],
         opening: Option<Opening>,
-        mut fresh: impl ExactSizeIterator<Item = Cursor>,
+        mut fresh: impl Iterator<Item = Cursor>,
+        mut bytes: BytesMut,
     ) -> Encoded {
         let (log, segment_bytes) = (self.log.borrow(), self.segments().geometry.segment_bytes);
-        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
-        let mut bytes =
-            BytesMut::with_capacity(OPENING_BYTES + length + MARKER_BYTES + fresh.len() * segment_bytes / 16);
         let (mut at, mut slot, mut listed, mut earliest_deadline_ms) = match opening {
             Some(opening) => {
                 let at = fresh.next().expect("room was made");

@@ -141,6 +141,11 @@ impl Segments {
         self.read_one(partition, location, lane, Extent::Whole).await
     }
 
+    /// Enough of a record to hold its head, for a client's lookup.
+    pub async fn read_head(&self, partition: PartitionId, location: Location) -> Result<Bytes, Error> {
+        self.read_one(partition, location, Lane::Request, Extent::Head).await
+    }
+
     /// A record for a client's lookup that `began` then, which waits its turn at a busy memory node.
     pub async fn read_in_turn(
         &self,
