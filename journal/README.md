@@ -26,7 +26,10 @@ Read these first, in order.
 | [homes](homes.md) | Which memory node is a partition's home |
 | [segments-and-checkpoints](segments-and-checkpoints.md) | Segment size and checkpoint interval |
 | [stranded-space](stranded-space.md) | What bounds the space that crashes strand |
-| [old-disks](old-disks.md) | Noticing that a memory node has come back with an old disk |
+| [old-disks](old-disks.md) | Noticing that a memory node has come back with an old disk, in a pool of one copy |
+| [two-copies](two-copies.md) | Seats, runs and cuts: where the rules left a choice, and what a second copy costs |
+| [confirmed-reads](confirmed-reads.md) | Reads that ask, or leases that expire |
+| [repair](repair.md) | Knowing what lacks a copy, and restoring it behind traffic |
 
 ## A compute node
 

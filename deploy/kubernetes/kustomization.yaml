@@ -11,7 +11,7 @@ generatorOptions: {disableNameSuffixHash: true}
 configMapGenerator:
   - name: tenure
     literals:
-      - TENURE_POOL=tenure-memory-0.tenure-memory:7100,tenure-memory-1.tenure-memory:7100
+      - TENURE_POOL=tenure-memory-0.tenure-memory:7100,tenure-memory-1.tenure-memory:7100,tenure-memory-2.tenure-memory:7100
       - TENURE_SECRET_FILE=/etc/tenure/secret
       - TENURE_PASSWORD_FILE=/etc/tenure/password
       - TENURE_LOG_FORMAT=json

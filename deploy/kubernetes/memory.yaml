@@ -7,12 +7,12 @@ spec:
   selector: {app: tenure-memory}
   ports: [{name: pool, port: 7100}]
 ---
-# Never lower the replicas: each memory node has the only copy of its data.
+# Before lowering the replicas, drain the last one with `tenure repair --drain`. Two copies need three.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: tenure-memory}
 spec:
-  replicas: 2
+  replicas: 3
   serviceName: tenure-memory
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: tenure-memory}}
@@ -22,6 +22,10 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tenure-memory}}}
       volumes:
         - {name: secrets, secret: {secretName: tenure}}
       containers:

@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     compute: u8,
     /// Memory nodes. A directory that has a pool keeps those it has
-    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     memory: u8,
     /// The first compute node's port. The others follow it
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]

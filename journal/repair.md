@@ -1,0 +1,28 @@
+# Repair
+
+## The problem
+
+After a loss the pool must know how much has one copy, say whether another node can be stopped, and restore copies without hurting requests. No
+process sees the whole pool, and `status` must work with no compute node running.
+
+## Choices
+
+**The root records the check.** Each owner looks at the end of its copies on a member after that member restarts, and writes into its root the
+boots that it has checked and the bytes that lack a copy. `status` and `repair` then read only seats. The other way, a scan of every
+segment header by the tool, cannot tell a short copy from a dead segment without each partition's index.
+
+**Repair is cleaning with other victims.** Copying a segment byte for byte would be faster, but needs a second way to claim, write and name a segment,
+and a rule for a copy that is half made. The cleaner already moves live records under S7 and C10, and copies no garbage. Draining is the same, with
+the member's segments as victims.
+
+**The tool only asks.** It keeps changing a notice word that workers watch, and they stop two seconds after the last change. So an interrupted
+`repair` leaves no state, and there is no job to resume or cancel.
+
+**Pacing.** A worker rests twice as long as each repair cycle took. A rate in bytes would need a number that suits every machine.
+
+**Checks take turns with cycles.** Run beside a cycle, a check can count a segment that the cycle has just freed as lost.
+
+## Measured
+
+By hand, on a loaded machine: an empty disk, an old disk, a lost node, a drain and a second loss in turn. Repair of 27 to 41 MiB took
+1.3 to 3.8 s, and every key read back right.
