@@ -65,6 +65,10 @@ has dropped the refused request and gone on.
 The first three were weighed on paper. Our wrong guess was that a dry socket means that the client has stopped. Flow control
 empties it every window, and with requests of 22 bytes one such cut in 22 falls between two of them.
 
+Just after a kill we sent `SET k 1`, filler and `SET k 2` in four ways: a million requests in one write, a million in writes of 6 KB,
+and 60,000 at one segment a millisecond, with two segment sizes. Before, all four were reordered. After, none was in three runs, nor
+was a pipeline of 2.5 million.
+
 ## Valkey GLIDE
 
 With GLIDE 2.7.0, 24 tasks each appended numbers to a key of their own while one node of four was killed. Keys left out of order,

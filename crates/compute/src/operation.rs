@@ -11,6 +11,7 @@ use tenure_resp::{Protocol, Reply, ReplyParser, Value};
 use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError};
 
 use crate::client::{self, Connection, Ticket};
+use crate::commands;
 use crate::forward::Requester;
 use crate::routing;
 use crate::work::{Chore, Progress, Work};
@@ -128,7 +129,7 @@ impl Operation {
             },
             (Origin::Client(connection, ticket), Answer::Refused(reply)) => {
                 worker.counters.refusals.add();
-                connection.note_refusal(self.slot, *ticket, &reply);
+                let reply = commands::refuse(worker, connection, self.slot, *ticket, &self.work, reply);
                 client::answer(worker, connection, *ticket, reply);
             }
             (Origin::Client(connection, _), Answer::Unknown) => client::abandon(worker, connection),

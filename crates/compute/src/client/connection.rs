@@ -142,11 +142,6 @@ impl Connection {
         self.raise_barrier();
     }
 
-    /// Notes that the client is told to send a request again.
-    pub fn note_refusal(&self, slot: u16, ticket: Ticket, reply: &Bytes) {
-        self.refusals.borrow_mut().note(slot, ticket, reply, None);
-    }
-
     /// The reply for the request that has just been read, if it would overtake a refused one.
     #[inline]
     pub fn inherited_refusal(&self, slot: u16, ticket: Ticket, work: &Work) -> Option<Bytes> {

@@ -58,7 +58,7 @@ impl Refusals {
         self.by_slot.is_empty() && self.failed_watch.is_none()
     }
 
-    pub fn note(&mut self, slot: u16, ticket: Ticket, reply: &Bytes, work: Option<&Work>) {
+    pub fn note(&mut self, slot: u16, ticket: Ticket, reply: &Bytes, work: &Work) {
         let after = match self.by_slot.get_mut(&slot) {
             Some(known) if known.first == ticket || known.covers(ticket) => {
                 return known.last = known.last.max(ticket);
@@ -66,7 +66,7 @@ impl Refusals {
             Some(known) => known.after.min(ticket),
             None => ticket,
         };
-        let (reply, fingerprint) = (Bytes::copy_from_slice(reply), work.and_then(fingerprint));
+        let (reply, fingerprint) = (Bytes::copy_from_slice(reply), fingerprint(work));
         let refusal =
             Refusal { reply, first: ticket, fingerprint, sent_at: None, last: ticket, after, until: None };
         self.by_slot.insert(slot, refusal);
@@ -167,7 +167,7 @@ mod tests {
     /// `SET k 1` was request 10, for slot 7. Its refusal was sent at time zero.
     fn refused() -> Refusals {
         let mut refusals = Refusals::default();
-        refusals.note(7, 10, &REPLY, Some(&set("1")));
+        refusals.note(7, 10, &REPLY, &set("1"));
         refusals.note_sent(11, Instant::default());
         refusals
     }
@@ -190,7 +190,7 @@ mod tests {
         let mut refusals = refused();
         refusals.pass(gap(GRACE / 2, 11), 11);
         assert_eq!(refusals.inherited_by_new(7, 11, &set("2")), Some(REPLY));
-        refusals.note(7, 11, &REPLY, Some(&set("2")));
+        refusals.note(7, 11, &REPLY, &set("2"));
         refusals.pass(gap(GRACE, 11), 15);
         assert_eq!((refusals.inherited_by(7, 14), refusals.inherited_by(7, 15)), (Some(REPLY), None));
         refusals.note_sent(15, Instant::default() + GRACE);
@@ -201,7 +201,7 @@ mod tests {
     fn a_resend_ends_it_at_once_but_never_behind_another_refusal() {
         let mut refusals = refused();
         refusals.pass(gap(Duration::ZERO, 11), 11);
-        refusals.note(7, 11, &REPLY, Some(&set("2")));
+        refusals.note(7, 11, &REPLY, &set("2"));
         assert_eq!(refusals.inherited_by_new(7, 12, &set("1")), Some(REPLY));
         refusals.pass(gap(Duration::ZERO, 13), 13);
         assert_eq!(refusals.inherited_by_new(7, 13, &set("1")), None);

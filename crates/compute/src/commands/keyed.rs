@@ -78,7 +78,7 @@ pub fn refuse(
     refusal: Bytes,
 ) -> Bytes {
     watch::instead_of(worker, connection, slot, work, &refusal).unwrap_or_else(|| {
-        connection.refusals.borrow_mut().note(slot, ticket, &refusal, Some(work));
+        connection.refusals.borrow_mut().note(slot, ticket, &refusal, work);
         refusal
     })
 }
@@ -98,7 +98,7 @@ pub async fn in_order(
     let outcome = if must_wait { Err(BEHIND_A_REFUSAL) } else { command.await };
     outcome.inspect_err(|error| {
         if is_refusal(error) {
-            connection.refusals.borrow_mut().note(EVERY_SLOT, ticket, error, Some(&work));
+            connection.refusals.borrow_mut().note(EVERY_SLOT, ticket, error, &work);
         }
     })
 }

@@ -18,7 +18,6 @@ use tenure_host::{Instant, Signal, hooks, now, timeout};
 use tenure_pool::{PartitionId, PoolError};
 
 use super::placement::Outlook;
-use crate::commands;
 use crate::forward::Channel;
 use crate::operation::{Answer, Operation, Operations, Origin};
 use crate::worker::Worker;
@@ -180,25 +179,6 @@ pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     if not_applied {
         lanes.stall(partition, None);
     }
-    conclude(worker, operation, answer);
-}
-
-#[inline]
-fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
-    let answer = match (&operation.origin, answer) {
-        (Origin::Client(connection, ticket), Answer::Refused(refusal)) => {
-            worker.counters.refusals.add();
-            Answer::Reply(commands::refuse(
-                worker,
-                connection,
-                operation.slot,
-                *ticket,
-                &operation.work,
-                refusal,
-            ))
-        }
-        (_, answer) => answer,
-    };
     operation.conclude(worker, answer);
 }
 
@@ -249,7 +229,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     let mut held = Vec::with_capacity(stall.held.len());
     for operation in stall.held {
         match verdict(worker, &operation, now, outlook) {
-            Some(answer) => conclude(worker, operation, answer),
+            Some(answer) => operation.conclude(worker, answer),
             None => held.push(operation),
         }
     }
@@ -267,7 +247,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     for operation in held {
         // One that is refused at once passes that on to those behind it.
         match inherited_refusal(&operation) {
-            Some(refusal) => conclude(worker, operation, refusal),
+            Some(refusal) => operation.conclude(worker, refusal),
             None => submit(worker, operation),
         }
     }
