@@ -6,12 +6,13 @@
 #   scripts/audit-links.sh DIRECTORY_WITH_BINARIES [CUTS] [KINDS]
 #
 # KINDS is a list such as "9 10", of the cases at the end of this file. The default is 0 to 13, in turn.
+# AUDIT_COPIES=1 audits a pool of one copy.
 set -euo pipefail
 if [ $$ != 1 ]; then
     # As the first process of its own PID namespace, this script takes every node with it when it ends.
     exec unshare --map-root-user --net --mount --pid --fork --kill-child "$0" "$@"
 fi
-binaries=$1 cuts=${2:-14} work=$(mktemp -d)
+binaries=$1 cuts=${2:-14} copies=${AUDIT_COPIES:-2} work=$(mktemp -d)
 net=192.0.2 keepers=(1 2 3) added=4 fourth=5 compute=(11 12 13 14)
 # Longer than the promised 5 s, so that the cluster must work round a cut and cannot sit it out.
 short_cut_seconds=7 long_cut_seconds=21 calm_seconds=3
@@ -23,7 +24,6 @@ case " ${kinds[*]} " in
     " 14 ") founder_mib=384 ;;
     " 15 ") audit_flags=(--outages) ;;
     " 16 ") founders+=("$fourth") founder_mib=384 sentries=128 ;;
-    # Workers after the 64th make the fourth founder an outpost.
     " 17 ") founders+=("$fourth") founder_mib=384 sentries=128 least_threads=20 init_flags=(--partitions 128) ;;
     *" "1[4-7]" "*) echo "kinds 14 to 17 each need a run of their own" >&2 && exit 2 ;;
 esac
@@ -120,9 +120,9 @@ export TENURE_SECRET_FILE=$work/secret TENURE_NO_TLS=true TENURE_ALLOW_VOLATILE=
 pool=$(addresses 7100 "${founders[@]}")
 for host in "${memory[@]}"; do
     start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" \
-        --size $((host == added ? 384 : founder_mib))MiB
+        --size $((copies * (host == added ? 384 : founder_mib)))MiB
 done
-"$binaries/tenure" init --pool "$pool" "${init_flags[@]}"
+"$binaries/tenure" init --pool "$pool" --copies "$copies" "${init_flags[@]}"
 for host in "${compute[@]}"; do
     start "$host" compute --listen "$net.$host:7000" --any-key-listen "$net.$host:7001" --pool "$pool" \
         --no-password --cache 2MiB --threads $((host % 2 + least_threads))

@@ -6,7 +6,7 @@
 #
 # Each disk is a file on a second file system, whose page cache plays the disk's volatile cache. Shutting that
 # file system down loses every write that was not flushed, O_DIRECT ones too. With `nobarrier` for
-# MOUNT_OPTIONS the disks ignore syncs, and the audit must fail.
+# MOUNT_OPTIONS the disks ignore syncs, and the audit must fail. AUDIT_COPIES=1 audits a pool of one copy.
 set -euo pipefail
 if [ $$ != 1 ]; then
     # As the first process of its own namespaces, this script takes every node and mount with it when it ends.
@@ -75,7 +75,7 @@ for node in "${memory[@]}"; do
     umount "$disks/cache$node"
     power_on "$node"
 done
-"$binaries/tenure" init --pool "$pool"
+"$binaries/tenure" init --pool "$pool" --copies "${AUDIT_COPIES:-2}"
 for node in "${compute[@]}"; do start_compute "$node"; done
 sleep 3
 

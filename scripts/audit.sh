@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# The outside check of docs/promises.md, on this machine, with fresh seeds. audit-power.sh, which needs
-# root, is the rest of it.
+# The outside check of docs/promises.md, on this machine, with fresh seeds, for two copies and for one.
+# audit-power.sh, which needs root, is the rest of it.
 #
 #   scripts/audit.sh [ROUNDS]     each test repeats its faults this many times; 3 by default
 set -euo pipefail
@@ -8,12 +8,15 @@ cd "$(dirname "$0")/.."
 export AUDIT_ROUNDS=${1:-3}
 
 cargo test --release -p tenure-audit
-cargo test --release -p tenure --test audit -- --nocapture --include-ignored
 cargo build --release -p tenure -p tenure-audit
 binaries=${CARGO_TARGET_DIR:-target}/release
-scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 14))
-scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 14
-scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 15
-scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 16
-scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 17
-scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) "18 19"
+for copies in 2 1; do
+    export AUDIT_COPIES=$copies
+    cargo test --release -p tenure --test audit -- --nocapture --include-ignored
+    scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 14))
+    scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 14
+    scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 15
+    scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 16
+    scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 17
+    scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) "18 19"
+done

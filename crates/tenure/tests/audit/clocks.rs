@@ -33,7 +33,8 @@ fn skewed_tenure(directory: &Path) -> PathBuf {
 
 fn start(compute_nodes: usize, memory_nodes: usize) -> Trial {
     let mut trial = Trial::start(compute_nodes, |config| {
-        (config.binary, config.memory_nodes) = (skewed_tenure(&config.directory), memory_nodes)
+        (config.binary, config.memory_nodes) = (skewed_tenure(&config.directory), memory_nodes);
+        config.copies = (memory_nodes == 1).then_some(1);
     });
     trial.settle();
     trial

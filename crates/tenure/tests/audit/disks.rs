@@ -22,7 +22,7 @@ fn copy_disk(from: &Path, to: &Path) {
 }
 
 fn return_with_wrong_disk(is_empty: bool) {
-    let mut trial = Trial::start(3, |config| config.memory_nodes = 3);
+    let mut trial = Trial::start(3, |config| (config.memory_nodes, config.copies) = (3, Some(1)));
     let member = rand::random_range(0..3);
     let (node, disk) = (Memory(member), trial.fleet.data_directory(Memory(member)));
     let (wrong, latest) = (trial.path().join("wrong-disk"), trial.path().join("latest-disk"));
@@ -98,7 +98,7 @@ fn an_old_copy_is_never_served_until_its_loss_is_accepted() {
 fn accepting_a_loss_under_load_and_beside_crashes_spares_the_other_members_keys() {
     for round in rounds(2) {
         let mut trial = Trial::start(4, |config| {
-            (config.memory_nodes, config.memory_bytes) = (4, 128 * MIB);
+            (config.memory_nodes, config.memory_bytes, config.copies) = (4, 128 * MIB, Some(1));
             config.init_flags = vec!["--partitions".into(), "32".into()];
         });
         let member = rand::random_range(0..4);
@@ -153,7 +153,7 @@ fn accepting_a_loss_under_load_and_beside_crashes_spares_the_other_members_keys(
 /// The limit of one copy, and proof that the audit notices lost writes in a real cluster.
 #[test]
 fn a_rollback_that_outlives_every_witness_is_seen_only_by_clients() {
-    let mut trial = Trial::start(1, |config| config.memory_nodes = 1);
+    let mut trial = Trial::start(1, |config| (config.memory_nodes, config.copies) = (1, Some(1)));
     let (disk, copy) = (trial.fleet.data_directory(Memory(0)), trial.path().join("copy"));
     trial.fleet.kill(Memory(0)).unwrap();
     copy_disk(&disk, &copy);
@@ -183,7 +183,7 @@ fn a_disk_that_takes_no_more_writes_gives_no_false_ok_and_heals() {
         sleep_up_to(3000);
         trial.fleet.restart(node).unwrap();
         trial.fleet.wait_until_ready().unwrap();
-        recording.note_outage(began);
+        trial.note_return(&mut recording, began);
         await_service(&recording);
     }
     trial.judge(recording);

@@ -60,7 +60,8 @@ fn a_memory_node_that_keeps_freezing_is_held_against_no_owner() {
     }
 }
 
-/// To the others this looks like a split, but there is nobody on the far side to send clients to.
+/// To the others this looks like a split, but there is nobody on the far side to send clients to. With two copies
+/// there is nothing to tell.
 #[test]
 fn when_a_host_of_both_kinds_of_node_falls_silent_clients_are_told_the_cause() {
     let mut trial = Trial::start(3, |config| config.memory_nodes = 3);
@@ -83,10 +84,13 @@ fn when_a_host_of_both_kinds_of_node_falls_silent_clients_are_told_the_cause() {
         let errors = Vec::from_iter(errors);
         [victim, member].into_iter().for_each(|node| trial.fleet.thaw(node).unwrap());
         assert!(!errors.iter().any(|error| error.ends_with(&dead_end)), "{errors:?}");
-        if errors.iter().any(|error| error.starts_with("TRYAGAIN") && error.contains("memory node")) {
+        if trial.copies == 2 {
+            assert!(errors.iter().all(|error| error.starts_with("MOVED")), "{errors:?}");
+            trial.await_safety();
+        } else if errors.iter().any(|error| error.starts_with("TRYAGAIN") && error.contains("memory node")) {
             return;
         }
         trial.settle();
     }
-    panic!("no error named a memory node");
+    assert_eq!(trial.copies, 2, "no error named a memory node");
 }

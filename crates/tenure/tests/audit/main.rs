@@ -1,7 +1,8 @@
 //! Real processes fail under load, and `tenure-audit` judges what the clients saw. See docs/promises.md.
 //!
-//! Every run has fresh seeds. `AUDIT_ROUNDS` repeats each test's faults that many times. A test that fails
-//! keeps its record and its nodes' logs, and says where.
+//! Every run has fresh seeds. `AUDIT_ROUNDS` repeats each test's faults that many times. `AUDIT_COPIES` is 1 or 2
+//! for every test that suits both; without it, about a third of them keep one copy. A test that fails keeps its
+//! record and its nodes' logs, and says where.
 
 mod clocks;
 mod disks;

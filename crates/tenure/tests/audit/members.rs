@@ -45,7 +45,7 @@ fn a_member_that_was_added_takes_data_and_keeps_it_through_a_move() {
     fs::rename(trial.fleet.data_directory(joiner), directory).unwrap();
     trial.fleet.restart(successor).unwrap();
     announce(&trial, "move-memory", successor);
-    recording.note_outage(began);
+    trial.note_return(&mut recording, began);
     await_service(&recording);
     for key in keys {
         assert!(trial.call(&["GET", &key.to_string()]) == Reply::Bulk(value(key).into()), "{key} was lost");
@@ -53,7 +53,8 @@ fn a_member_that_was_added_takes_data_and_keeps_it_through_a_move() {
     trial.judge(recording);
 }
 
-/// The pool has room, so each partition lies wholly on its home. The last outage takes every copy of the board.
+/// The pool has room, so with one copy each partition lies wholly on its home. With two, every partition can do
+/// without one memory node, and none without three. The last outage takes every copy of the board.
 #[test]
 fn partitions_are_served_while_memory_nodes_that_they_do_not_use_are_down() {
     const OUTAGE: Duration = Duration::from_secs(4);
@@ -73,12 +74,23 @@ fn partitions_are_served_while_memory_nodes_that_they_do_not_use_are_down() {
         outages.push((members.clone(), began..recording.now()));
         members.iter().for_each(|&member| trial.fleet.restart(Memory(member)).unwrap());
         trial.fleet.wait_until_ready().unwrap();
-        recording.note_outage(began);
+        if members.len() == 1 {
+            trial.note_return(&mut recording, began)
+        } else {
+            recording.note_outage(began)
+        }
         await_service(&recording);
+        if trial.copies == 2 {
+            trial.await_safety();
+        }
     }
     let record = trial.judge(recording);
     for (members, outage) in outages {
-        for partition in (0..16).filter(|partition| !members.contains(&usize::from(partition / 4))) {
+        let is_spared = |partition: &u16| match trial.copies {
+            1 => !members.contains(&usize::from(partition / 4)),
+            _ => members.len() == 1,
+        };
+        for partition in (0..16).filter(is_spared) {
             let mut operations = record.operations.iter().filter(|operation| {
                 outage.contains(&operation.sent)
                     && slot(&tag(record.seed, operation.group)) / 1024 == partition
@@ -112,7 +124,7 @@ fn eighty_workers_on_seven_members_survive_faults_of_both_kinds() {
         sleep_up_to(1500);
         trial.fleet.restart(member).unwrap();
         until("it listens", || std::net::TcpStream::connect(trial.address(member)).is_ok());
-        recording.note_outage(began);
+        trial.note_return(&mut recording, began);
         fault.strike(&mut trial, Compute(7 - turn % 8), &recording);
         await_service(&recording);
     }

@@ -35,7 +35,11 @@ fn no_join_leave_or_failure_copies_a_value_to_another_memory_node() {
         assert_eq!(trial.call(&["SET", &key.to_string(), &value(key)]), ok());
     }
     let before = placement(&trial);
-    assert_eq!(before.len(), KEYS);
+    // A write that met a slow copy was sent to a third node too.
+    for key in 0..KEYS {
+        let holders = before.iter().filter(|(number, _)| *number == format!("{key:04}").as_bytes()).count();
+        assert!(if trial.copies == 1 { holders == 1 } else { holders >= 2 }, "{key} is on {holders} nodes");
+    }
     trial.fleet.add_compute().unwrap();
     trial.fleet.add_compute().unwrap();
     trial.settle();

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tenure_audit::{Connection, Options, Record, Recording, Reply, SlotMap, is_retry_hint};
+use tenure_audit::{Connection, Options, Record, Recording, Reply, SlotMap, is_retry_hint, slot};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 
 pub const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
@@ -17,6 +17,7 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Trial {
     pub fleet: Fleet,
+    pub copies: u32,
     directory: Evidence,
 }
 
@@ -33,18 +34,25 @@ impl Drop for Evidence {
 }
 
 impl Trial {
-    /// The caches are small, so that most reads reach the pool.
+    /// The caches are small, so that most reads reach the pool. Unless `adjust` chooses the copies, it describes a
+    /// pool of one copy, which grows to hold as much if it keeps two.
     pub fn start(compute_nodes: usize, adjust: impl FnOnce(&mut Config)) -> Self {
         let directory = Evidence(TempDir::with_prefix("tenure-audit-").unwrap());
         let mut config = Config {
             compute_nodes,
+            memory_nodes: 2,
             memory_bytes: 64 * MIB,
             cache_bytes: MIB,
             patience: PATIENCE,
             ..Config::new(TENURE, directory.0.path())
         };
         adjust(&mut config);
-        Self { fleet: Fleet::start(config).unwrap(), directory }
+        if config.copies.is_none() && *config.copies.insert(chosen_copies()) == 2 {
+            let pool_bytes = 2 * config.memory_nodes as u64 * config.memory_bytes;
+            config.memory_nodes = config.memory_nodes.max(3);
+            config.memory_bytes = (pool_bytes / config.memory_nodes as u64).next_multiple_of(MIB);
+        }
+        Self { copies: config.copies(), fleet: Fleet::start(config).unwrap(), directory }
     }
 
     pub fn path(&self) -> &Path {
@@ -59,6 +67,10 @@ impl Trial {
         self.fleet.ids().filter(|node| node.is_compute()).collect()
     }
 
+    pub fn memory_nodes(&self) -> Vec<NodeId> {
+        self.fleet.ids().filter(|node| !node.is_compute()).collect()
+    }
+
     pub fn node_at(&self, address: SocketAddr) -> NodeId {
         self.fleet.ids().find(|&node| self.address(node) == address).unwrap()
     }
@@ -69,6 +81,16 @@ impl Trial {
         let recording = Recording::start(options);
         await_service(&recording);
         recording
+    }
+
+    /// One memory node, down since `began`, is back. That excuses waits only with one copy. With two, the next
+    /// may fail once `status` says so.
+    pub fn note_return(&self, recording: &mut Recording, began: u64) {
+        if self.copies == 1 { recording.note_outage(began) } else { self.await_safety() }
+    }
+
+    pub fn await_safety(&self) {
+        until("a memory node can be stopped", || self.status()["safe_to_stop_a_memory_node"] == true);
     }
 
     /// Ends the recording, which must show every promise kept and leave a sound pool.
@@ -89,7 +111,7 @@ impl Trial {
 
     pub fn uphold(&self, record: &Record) {
         let verdict = tenure_audit::check(record);
-        println!("{}: seed {}: {verdict}", thread::current().name().unwrap(), record.seed);
+        println!("{}: copies {}, seed {}: {verdict}", test_name(), self.copies, record.seed);
         if !verdict.violations.is_empty() {
             self.fail(record, "a promise was broken");
         }
@@ -181,6 +203,15 @@ impl Drop for SetOnDrop<'_> {
 
 pub fn ok() -> Reply {
     Reply::Status("OK".into())
+}
+
+pub fn test_name() -> String {
+    thread::current().name().unwrap().into()
+}
+
+fn chosen_copies() -> u32 {
+    let by_name = if slot(&test_name()).is_multiple_of(3) { 1 } else { 2 };
+    std::env::var("AUDIT_COPIES").map_or(by_name, |copies| copies.parse().unwrap())
 }
 
 pub fn rounds(usual: usize) -> std::ops::Range<usize> {

@@ -43,7 +43,7 @@ fn data_is_kept_and_nothing_is_left_running_however_it_ends() {
         let mut dev = start(seed, directory.path(), Stdio::null());
         written.inspect(|value| check_keys(seed, value));
         written = Some(format!("{signal:?}")).inspect(|value| write_keys(seed, value));
-        assert_eq!(survivors(&dev), 4);
+        assert_eq!(survivors(&dev), 5);
         dev.signal(signal);
         if dev.wait().success() {
             assert_eq!(survivors(&dev), 0);
@@ -69,7 +69,7 @@ fn nodes_can_be_added_removed_killed_and_frozen() {
         ("freeze 1", "compute-1 frozen"),
         ("thaw 1", "compute-1 thawed"),
         ("remove", "compute-2 is leaving"),
-        ("add memory", "memory-2 added"),
+        ("add memory", "memory-3 added"),
         ("remove memory-0", "cannot leave"),
         ("kill compute-9", "there is no node"),
         ("dance", "try `help`"),
@@ -84,7 +84,7 @@ fn nodes_can_be_added_removed_killed_and_frozen() {
     let _dev = start(seed, directory.path(), Stdio::null());
     check_keys(seed, "before");
     let pool = fs::read_to_string(directory.path().join("pool")).unwrap();
-    assert_eq!(succeeds(&format!("status --pool {pool}")).matches(" up ").count(), 3);
+    assert_eq!(succeeds(&format!("status --pool {pool}")).matches(" up ").count(), 4);
 }
 
 #[test]

@@ -26,7 +26,9 @@ fn flags_come_from_the_environment_unless_given() {
         command.env("TENURE_LOG_FORMAT", "json");
     });
     let mut init = Tenure::start_with("init", |command| {
-        command.env("TENURE_POOL", port.address.to_string()).env("TENURE_PARTITIONS", "4");
+        command
+            .env("TENURE_POOL", port.address.to_string())
+            .envs([("TENURE_PARTITIONS", "4"), ("TENURE_COPIES", "1")]);
     });
     assert!(init.wait().success() && init.output().contains("4 partitions"));
     let first_log: serde_json::Value = serde_json::from_str(memory.output().lines().next().unwrap()).unwrap();

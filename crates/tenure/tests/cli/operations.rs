@@ -9,8 +9,8 @@ use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, Fleet, Reply};
 
 use crate::support::{
-    KEYS, Tenure, call, check_keys, eventually, fails, fleet, memory_line, port, read_keys, succeeds,
-    write_keys,
+    KEYS, Tenure, call, check_keys, eventually, fails, fleet, memory_line, one_copy_fleet, port, read_keys,
+    succeeds, write_keys,
 };
 
 #[track_caller]
@@ -49,26 +49,35 @@ fn status_and_top_follow_the_cluster() {
     });
 }
 
-#[test]
-fn an_added_memory_node_takes_what_a_full_pool_refused() {
-    let directory = TempDir::new().unwrap();
-    let mut fleet = fleet(directory.path());
+/// Adds a memory node for each copy, because the last node with room has no partner.
+fn grow_a_full_pool(mut fleet: Fleet, added_members: &[usize]) {
     let (seed, value) = (fleet.address(Compute(0)).unwrap(), "v".repeat(500_000));
     let put = |key: u32| call(seed, &["SET", &format!("large {key}"), &value]) == Reply::Status("OK".into());
     write_keys(seed, "before");
     let refused = (0..).find(|&key| !put(key)).unwrap();
 
     let members = fleet.pool();
-    let added = fleet.add_memory().unwrap();
-    fleet.wait_until_ready().unwrap();
-    let add = format!("add-memory --pool {members} --address {}", fleet.address(added).unwrap());
-    assert!(succeeds(&add).contains("memory node 2"));
-    fails(&add, "already memory node 2");
+    for member in added_members {
+        let added = fleet.add_memory().unwrap();
+        fleet.wait_until_ready().unwrap();
+        let add = format!("add-memory --pool {members} --address {}", fleet.address(added).unwrap());
+        assert!(succeeds(&add).contains(&format!("memory node {member}")));
+        fails(&add, &format!("already memory node {member}"));
+    }
     (refused..refused + 50).for_each(|key| eventually("room", || put(key).then_some(())));
     status_when(&fleet, "data on the new node", |status| {
-        status["memory_nodes"][2]["used_bytes"].as_u64() > Some(10_000_000)
+        added_members
+            .iter()
+            .all(|member| status["memory_nodes"][member]["used_bytes"].as_u64() > Some(10_000_000))
     });
     check_keys(seed, "before");
+}
+
+#[test]
+fn added_memory_nodes_take_what_a_full_pool_refused() {
+    let directory = TempDir::new().unwrap();
+    grow_a_full_pool(one_copy_fleet(directory.path().join("one")), &[2]);
+    grow_a_full_pool(fleet(directory.path().join("two")), &[3, 4]);
 }
 
 #[test]
@@ -88,7 +97,7 @@ fn a_memory_node_can_restart_at_a_new_address() {
 /// that loss has been accepted.
 fn lose_a_disk(empty: bool) -> Vec<Reply> {
     let directory = TempDir::new().unwrap();
-    let mut fleet = fleet(directory.path());
+    let mut fleet = one_copy_fleet(directory.path());
     let (seed, disk, copy) =
         (fleet.address(Compute(0)).unwrap(), fleet.data_directory(Memory(1)), directory.path().join("copy"));
     write_keys(seed, "old");

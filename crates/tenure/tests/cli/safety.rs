@@ -68,8 +68,8 @@ fn secrets_are_read_as_editors_save_them_can_be_rotated_and_are_never_shown() {
     let holder = memory_line(memory.address, &directory.path().join("data"));
     let holder = Tenure::start(&format!("{holder} --secret-file {plain} --log trace"));
     let pool = format!("--pool {}", memory.address);
-    fails(&format!("init {pool} --wait 1h --secret-file {wrong}"), "secret");
-    succeeds(&format!("init {pool} --secret-file {windows}"));
+    fails(&format!("init --copies 1 {pool} --wait 1h --secret-file {wrong}"), "secret");
+    succeeds(&format!("init --copies 1 {pool} --secret-file {windows}"));
     fails(&format!("status {pool}"), "secret");
     let node = format!("compute --listen {} {pool}", compute.address);
     fails(&format!("{node} --secret-file {wrong}"), "secret");

@@ -121,7 +121,7 @@ fn a_bad_certificate_is_refused_with_its_reason() {
         let (node, port) = (file(&directory, name, ""), port());
         issuer.issue(host, last_year, node.as_ref());
         let line = memory_line(port.address, format!("{node}.data").as_ref());
-        let init = format!("init --wait 1h --pool {} --tls-ca {ca}", port.address);
+        let init = format!("init --copies 1 --wait 1h --pool {} --tls-ca {ca}", port.address);
         (init, Tenure::start(&format!("{line} --tls-cert {node} --tls-key {node}")), port)
     };
     fails(

@@ -12,7 +12,7 @@ fn nodes_start_in_any_order_and_say_what_they_wait_for() {
     node.expect(&format!("memory node {}: unreachable", memory.address));
     let mut holder = Tenure::start(&memory_line(memory.address, directory.path()));
     node.expect("tenure init");
-    succeeds(&format!("init --pool {}", memory.address));
+    succeeds(&format!("init --copies 1 --pool {}", memory.address));
     let state =
         || Client::connect(compute.address).ok()?.fields(&["CLUSTER", "INFO"]).ok()?.remove("cluster_state");
     eventually("the cluster", || state().filter(|state| state == "ok"));
@@ -38,11 +38,22 @@ fn a_node_that_is_still_waiting_stops_when_told() {
 #[test]
 fn init_waits_for_memory_nodes_but_not_for_ever() {
     let (directory, memory) = (TempDir::new().unwrap(), port());
-    fails(&format!("init --pool {} --wait 100ms", memory.address), &memory.address.to_string());
-    let mut init = Tenure::start(&format!("init --pool {} --wait 90s", memory.address));
+    fails(&format!("init --copies 1 --pool {} --wait 100ms", memory.address), &memory.address.to_string());
+    let mut init = Tenure::start(&format!("init --copies 1 --pool {} --wait 90s", memory.address));
     init.expect("waiting");
     let _holder = Tenure::start(&memory_line(memory.address, directory.path()));
     assert!(init.wait().success());
+}
+
+#[test]
+fn two_copies_need_three_memory_nodes() {
+    let (directory, ports) = (TempDir::new().unwrap(), [port(), port()]);
+    let [first, second] = [0, 1].map(|number| ports[number].address);
+    let _holders = [first, second].map(|address| {
+        Tenure::start(&memory_line(address, &directory.path().join(address.port().to_string())))
+    });
+    fails(&format!("init --pool {first},{second}"), "--copies 1");
+    succeeds(&format!("init --copies 1 --pool {first},{second}"));
 }
 
 #[test]

@@ -109,6 +109,11 @@ pub fn fleet(directory: impl Into<PathBuf>) -> Fleet {
     Fleet::start(Config { memory_bytes: 64 << 20, ..Config::new(BINARY, directory) }).unwrap()
 }
 
+pub fn one_copy_fleet(directory: impl Into<PathBuf>) -> Fleet {
+    Fleet::start(Config { memory_nodes: 2, memory_bytes: 64 << 20, ..Config::new(BINARY, directory) })
+        .unwrap()
+}
+
 /// Follows redirections, and retries until some node gives another kind of answer.
 #[track_caller]
 pub fn call(seed: SocketAddr, command: &[&str]) -> Reply {
