@@ -2,7 +2,7 @@
 //! hold their requests and give them its old slot map for as long as the cut lasts.
 //!
 //! So the nodes that have channels to it tell it, and it turns its clients away, who then go elsewhere as after
-//! a crash. This is only for their sake: its leases have already lapsed. While the pool itself is down nobody
+//! a crash. This is only for their sake: it can confirm no answer. While the pool itself is down nobody
 //! is replaced, and clients stay.
 
 use std::rc::Rc;
@@ -38,8 +38,10 @@ pub fn hear(worker: &Worker, plan_version: u64) {
 }
 
 async fn consider(worker: Rc<Worker>, plan_version: u64) {
-    let is_news = !worker.leaving.get() && worker.control.view().version() < plan_version;
-    if !is_news || timeout(CATCH_UP, worker.control.changed().notified()).await.is_some() {
+    let has_caught_up = || worker.control.view().version() >= plan_version;
+    if worker.leaving.get()
+        || timeout(CATCH_UP, worker.control.changed().until(has_caught_up)).await.is_some()
+    {
         return;
     }
     // Its plan is late, but it is still joining, or the pool hears it and so the planner will too.

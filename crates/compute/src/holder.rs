@@ -1,23 +1,18 @@
 //! The store, as the control plane steers it.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_control::Holder;
-use tenure_pool::{MemberId, PartitionId};
+use tenure_pool::PartitionId;
 use tenure_store::{MoveError, Standing, Store};
 
 use crate::heat::Heat;
-use crate::node::Shared;
 use crate::operation::Operation;
 
 pub struct StoreHolder {
     pub store: Store<Box<Operation>>,
     pub heat: Rc<Heat>,
-    pub node: Arc<Shared>,
-    pub thread: u16,
 }
 
 impl Holder for StoreHolder {
@@ -47,10 +42,12 @@ impl Holder for StoreHolder {
         self.heat.take_slot_requests()
     }
 
-    fn share_silences(&self, own: BTreeSet<MemberId>) -> BTreeSet<MemberId> {
-        let mut silences = self.node.silences.lock().expect("no thread panics while it holds the lock");
-        silences[usize::from(self.thread)] = own;
-        silences.iter().flatten().copied().collect()
+    fn let_go(&self, partition: PartitionId) {
+        self.store.let_go(partition);
+    }
+
+    async fn could_serve(&self, partition: PartitionId) -> bool {
+        self.store.could_serve(partition).await
     }
 
     async fn take_over(&self, partition: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {

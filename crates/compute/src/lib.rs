@@ -32,4 +32,4 @@ mod worker;
 
 pub use config::Config;
 pub use lifecycle::Error;
-pub use node::{Handle, Node, Seed};
+pub use node::{Handle, Node, PlannerSeed, Seed};

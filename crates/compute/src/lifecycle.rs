@@ -54,6 +54,7 @@ pub(crate) async fn run(Seed { node, thread, letters, leave }: Seed) -> Result<(
     let Some(pool) = open_pool(&node, &listeners[0].0, &leave).await? else {
         node.still_needed.fetch_sub(1, Ordering::SeqCst);
         node.still_draining.fetch_sub(1, Ordering::SeqCst);
+        node.planner.stop();
         return Ok(());
     };
     let worker = Worker::start(node.clone(), thread, pool, letters)?;
@@ -76,6 +77,7 @@ pub(crate) async fn run(Seed { node, thread, letters, leave }: Seed) -> Result<(
     timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
     timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
     meet(&node.still_draining).await;
+    node.planner.stop();
     if thread == 0 {
         tracing::info!("left the cluster");
     }

@@ -1,12 +1,11 @@
 //! What a node's threads have in common, and how they are handed out.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
-use tenure_control::NodeId;
+use tenure_control::{NodeId, PlannerHandle, PlannerThread};
 use tenure_host::{Mailbox, Postbox};
-use tenure_pool::MemberId;
+use tenure_pool::Pool;
 
 use crate::routing::Servers;
 use crate::worker::Letter;
@@ -20,8 +19,7 @@ pub(crate) struct Shared {
     pub pool_id: OnceLock<u128>,
     pub postboxes: Vec<Postbox<Letter>>,
     pub servers: Servers,
-    /// For each thread, the memory nodes that have long been silent to it.
-    pub silences: Mutex<Vec<BTreeSet<MemberId>>>,
+    pub planner: PlannerHandle,
     pub clients: AtomicUsize,
     handle: Handle,
     has_successor: AtomicBool,
@@ -52,6 +50,7 @@ impl Shared {
 /// A compute node that has not started.
 pub struct Node {
     seeds: Vec<Seed>,
+    planner: PlannerThread,
 }
 
 /// One worker, ready to be sent to its thread.
@@ -72,6 +71,7 @@ impl Node {
         assert!((1..=1024).contains(&config.threads), "a node has from 1 to 1024 threads");
         let mailboxes: Vec<Mailbox<Letter>> = (0..config.threads).map(|_| Mailbox::default()).collect();
         let leaves: Vec<Mailbox<()>> = (0..config.threads).map(|_| Mailbox::default()).collect();
+        let planner = PlannerThread::default();
         let node = Arc::new(Shared {
             handle: Handle(leaves.iter().map(Mailbox::postbox).collect()),
             has_successor: AtomicBool::new(false),
@@ -79,14 +79,14 @@ impl Node {
             pool_id: OnceLock::new(),
             postboxes: mailboxes.iter().map(Mailbox::postbox).collect(),
             servers: Servers::default(),
-            silences: Mutex::new(vec![BTreeSet::new(); config.threads]),
+            planner: planner.handle(),
             clients: AtomicUsize::new(0),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),
             config,
         });
         let seed = |(thread, (letters, leave))| Seed { node: node.clone(), thread, letters, leave };
-        Node { seeds: (0..).zip(mailboxes.into_iter().zip(leaves)).map(seed).collect() }
+        Node { seeds: (0..).zip(mailboxes.into_iter().zip(leaves)).map(seed).collect(), planner }
     }
 
     pub fn handle(&self) -> Handle {
@@ -94,8 +94,23 @@ impl Node {
     }
 
     /// Every seed must be run, each on a runtime of its own.
-    pub fn into_seeds(self) -> Vec<Seed> {
-        self.seeds
+    pub fn into_seeds(self) -> (Vec<Seed>, PlannerSeed) {
+        let planner = PlannerSeed { node: self.seeds[0].node.clone(), thread: self.planner };
+        (self.seeds, planner)
+    }
+}
+
+/// The thread that plans if one of the node's workers is elected, so that planning delays no request.
+pub struct PlannerSeed {
+    node: Arc<Shared>,
+    thread: PlannerThread,
+}
+
+impl PlannerSeed {
+    /// Returns once the node has left.
+    pub async fn run(self) {
+        let config = &self.node.config;
+        self.thread.run(async || Pool::open(&config.pool, &config.secrets).await).await;
     }
 }
 

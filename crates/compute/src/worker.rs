@@ -71,10 +71,9 @@ impl Worker {
         let options = tenure_store::Options { cache_bytes, ..config.store.clone() };
         let store = Store::new(pool.clone(), leases.clone(), options);
         let heat = Rc::new(Heat::default());
-        let holder = StoreHolder { store: store.clone(), heat: heat.clone(), node: node.clone(), thread };
+        let holder = StoreHolder { store: store.clone(), heat: heat.clone() };
         let identity = Identity { node: node.id(), address: config.advertise.clone(), thread, threads };
-        let takeover_wait = leases.takeover_wait();
-        let control = Control::start(pool.clone(), leases, holder, identity)?;
+        let control = Control::start(pool.clone(), leases, holder, identity, node.planner.clone())?;
         let partitions = pool.layout().partitions as usize;
         let worker = Rc::new(Worker {
             thread,
@@ -82,7 +81,7 @@ impl Worker {
             leaving: Cell::new(false),
             exiled_until: Cell::default(),
             clients: Clients::new(config.client_buffer_bytes),
-            placement: Placement::new(control.view(), partitions, takeover_wait),
+            placement: Placement::new(control.view(), partitions),
             lanes: Lanes::new(partitions),
             channels: Channels::new(threads),
             maps: Maps::default(),

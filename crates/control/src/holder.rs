@@ -1,12 +1,9 @@
 //! What the control plane asks of the worker that it steers.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
 
-use tenure_pool::MemberId;
-
-use crate::PartitionId;
+use tenure_pool::PartitionId;
 
 /// One worker's partitions. At most one of the asynchronous calls is pending for a partition, and none is
 /// dropped before it ends.
@@ -19,7 +16,7 @@ pub trait Holder: 'static {
     /// Every partition for which [`Holder::holds`] is true.
     fn held(&self) -> Vec<PartitionId>;
 
-    /// The partitions whose requests, or whose arrival, have been waiting for unusually long.
+    /// The partitions held here that have for a moment been unable to serve.
     fn stuck(&self) -> Vec<PartitionId>;
 
     /// Requests run on the partition so far. The count may restart when the partition arrives.
@@ -34,13 +31,13 @@ pub trait Holder: 'static {
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;
 
-    /// Adds to the members that have long been silent to this worker those that have been to its node's other
-    /// threads, which share its network but not its links.
-    fn share_silences(&self, own: BTreeSet<MemberId>) -> BTreeSet<MemberId> {
-        own
-    }
+    /// Stops serving a partition that has another owner, and writes nothing.
+    fn let_go(&self, partition: PartitionId);
 
-    /// Takes the partition from a dead owner or from none. Fails if its root is past `seen_epoch`.
+    /// Whether this worker reaches all the partition's data, and enough memory nodes to write.
+    fn could_serve(&self, partition: PartitionId) -> impl Future<Output = bool>;
+
+    /// Takes the partition from a silent owner or from none. Fails if a seat is past `seen_epoch`.
     fn take_over(
         &self,
         partition: PartitionId,

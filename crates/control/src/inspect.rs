@@ -1,24 +1,24 @@
 //! Looking at a cluster without joining it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use futures_util::future::join_all;
 use tenure_host::timeout;
 use tenure_pool::{Pool, PoolError};
 
-use crate::board::outposts::Outposts;
-use crate::board::{self, Copies};
+use crate::board::Copies;
+use crate::board::report::Report;
 use crate::plan::log::PlanLog;
-use crate::ticker::RESPITE;
-use crate::{CellId, Report, View};
+use crate::rota::RESPITE;
+use crate::view::View;
+use crate::worker::CellId;
 
 pub struct Overview {
     /// The latest plan. After the whole fleet has crashed, it still lists the workers as they were.
     pub view: View,
     /// What each occupied cell says.
     pub reports: BTreeMap<CellId, Report>,
-    /// The count of each occupied cell's beats. It grows about ten times a second while the worker lives.
+    /// The count of each occupied cell's beats. It grows at least four times a second while the worker lives.
     pub beats: BTreeMap<CellId, u32>,
 }
 
@@ -32,21 +32,8 @@ pub async fn inspect(pool: &Pool) -> Result<Overview, PoolError> {
         let cells = (start..).zip(copies.latest().cloned());
         occupied.extend(cells.filter(|(_, cell)| !cell.is_free()));
     }
-    let read_block = async |(member, block): (_, Range<_>)| {
-        let cells = timeout(RESPITE, board::read(pool, member, block.clone())).await;
-        block.zip(cells.and_then(Result::ok).unwrap_or_default())
-    };
-    let blocks = Outposts::of(pool).blocks(occupied.keys().copied());
-    for (number, copy) in join_all(blocks.into_iter().map(read_block)).await.into_iter().flatten() {
-        if let Some(cell) = occupied.get_mut(&number)
-            && copy.mark().generation == cell.mark().generation
-            && copy.mark() > cell.mark()
-        {
-            *cell = copy;
-        }
-    }
     let reports = occupied.iter().filter_map(|(&number, cell)| Some((number, cell.report()?))).collect();
-    let beats = occupied.iter().map(|(&number, cell)| (number, cell.mark().beat)).collect();
+    let beats = occupied.iter().map(|(&number, cell)| (number, cell.serial().count)).collect();
     let log = PlanLog::new(pool.clone());
     let reads = join_all(members.iter().map(|&member| timeout(10 * RESPITE, log.catch_up(member)))).await;
     let reads = reads.into_iter().flatten().reduce(Result::or);

@@ -1,41 +1,49 @@
-//! The control plane. It only gives advice: authority is decided in the pool, partition by partition, so
-//! two planners, or none, cost time and never a right answer.
+//! The control plane. It only gives advice: authority is decided in the pool, partition by partition, so a wrong
+//! takeover, two planners or none cost time and never a right answer.
 //!
-//! Workers never talk to one another here. Everything passes through the first three memory nodes:
+//! Workers never talk to one another here. Everything passes through the memory nodes:
 //!
 //! ```text
-//!  each worker                          the pool                      one elected worker
-//!  meter -> heartbeat  --beats-->   board: a cell a worker  --reads-->  census  \
-//!  steward -> Holder   --moves-->   roots                   --reads-->  survey   > planner
-//!  follower -> View    <--polls--   plan log                <-appends-- publisher/
+//!  each worker                       the pool                           one thread of one node
+//!  succession <-beats, seats->  each partition's seats  ----reads--->  survey  \
+//!  meter      ----reports---->  the keepers' board      ----reads--->  census   > planner
+//!  follower   <----polls------  the keepers' plan log   <--appends---  publisher/
 //! ```
+//!
+//! `succession` alone decides who takes over. `rhythm` drives it, and the `steward` does what it and the plan ask.
 
 mod board;
 mod control;
+mod corrections;
+#[cfg(test)]
+mod elections;
 mod follower;
 mod holder;
 mod inspect;
 mod meter;
 mod plan;
 mod planner;
-mod reach;
-mod second_opinion;
+mod rhythm;
+mod rota;
+mod rounds;
+mod seating;
+mod share;
+mod shared;
 mod shares;
-mod split;
-mod stalls;
 mod steward;
+mod succession;
 #[cfg(test)]
 mod testing;
-mod ticker;
 mod view;
-mod vigil;
 mod worker;
 
-pub use board::report::{Effort, Rate, Report, Stall, StallLevel};
-pub use control::{AddressTooLong, Control, Stats};
+pub use board::report::{Dispute, Effort, Rate, Report};
+pub use control::{AddressTooLong, Control};
 pub use holder::Holder;
 pub use inspect::{Overview, inspect};
-pub use shares::{LONGEST_PAUSE, NoShares, Share, Shares};
-use tenure_pool::PartitionId;
+pub use planner::{PlannerHandle, PlannerThread};
+pub use share::Share;
+pub use shared::Stats;
+pub use shares::{LONGEST_PAUSE, NoShares, Shares};
 pub use view::{Node, Route, View};
-pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Seat, State, Worker};
+pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, State, Worker};

@@ -1,28 +1,27 @@
 //! Measures the load that a worker reports.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::time::Duration;
 
-use futures_util::future::{Either, select};
-use tenure_host::{now, time_behind};
+use tenure_host::{Instant, now, time_behind};
+use tenure_pool::{PartitionId, Pool};
 
-use crate::board::report::LIST_LIMIT;
-use crate::control::Shared;
-use crate::ticker::{BEAT, TICK};
-use crate::{Effort, Holder, PartitionId, Rate, Report};
+use crate::board::cell::REPORT_BYTES;
+use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Rate, Report};
+use crate::holder::Holder;
+use crate::shared::Shared;
+use crate::succession::timing::{BEAT, LONGEST};
 
-/// The weight of the newest sample in a running mean. There is one for each beat.
+/// A report is made at the first tick after this long: every third, in a busy worker.
+const REPORT_PERIOD: Duration = Duration::from_millis(100);
+/// The weight of the newest sample in a running mean. There is one for each report.
 const SMOOTHING: f32 = 0.16;
 /// A partition's load has surged if it has doubled, and grown by this share of its worker's...
 const SURGE_SHARE: f32 = 0.15;
 /// ...and by more requests a second than chance would bring.
 const LEAST_SURGE: f32 = 500.0;
-/// Below this many requests a second for one slot, any node copes alone.
-pub const LEAST_HOT_RATE: f64 = 30_000.0;
-/// A slot has flared up if it reaches that within one tick, and this many times its reported rate.
+/// A slot has flared up if it reaches [`LEAST_HOT_RATE`] within one tick, and this many times its reported rate.
 const FLARE: u32 = 4;
-/// A worker with fewer requests a second than this does not wake each tick to look.
-const LEAST_WATCHFUL_LOAD: u32 = 1000;
 /// A worker is strained once it is behind with its work for this many microseconds of each second.
 const STRAINED: f32 = 500_000.0;
 
@@ -70,15 +69,56 @@ struct PartitionGauges {
     pool_work: Gauge,
 }
 
-pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
-    let pool_bytes = || shared.pool.traffic().bytes_in.get() + shared.pool.traffic().bytes_out.get();
-    let (mut sampled_at, mut traffic) = (now(), Gauge::new(pool_bytes()));
-    let micros_behind = || time_behind().as_micros() as u64;
-    let mut behind = Gauge::new(micros_behind());
-    let mut gauges: Vec<PartitionGauges> = Vec::new();
-    while !shared.heartbeat.is_retired() {
-        let slots = watch_slots(&shared, &*holder).await;
-        let seconds = std::mem::replace(&mut sampled_at, now()).elapsed().max(BEAT / 2).as_secs_f32();
+pub struct Meter {
+    sampled_at: Instant,
+    looked_at: Instant,
+    busy_at: Option<Instant>,
+    /// Each slot's requests since the last report.
+    slots: BTreeMap<u16, u32>,
+    traffic: Gauge,
+    behind: Gauge,
+    gauges: Vec<PartitionGauges>,
+}
+
+fn pool_bytes(pool: &Pool) -> u64 {
+    pool.traffic().bytes_in.get() + pool.traffic().bytes_out.get()
+}
+
+fn micros_behind() -> u64 {
+    time_behind().as_micros() as u64
+}
+
+impl Meter {
+    pub fn new(pool: &Pool) -> Meter {
+        let (traffic, behind) = (Gauge::new(pool_bytes(pool)), Gauge::new(micros_behind()));
+        let (busy_at, slots, gauges) = Default::default();
+        Meter { sampled_at: now(), looked_at: now(), busy_at, slots, traffic, behind, gauges }
+    }
+
+    /// Whether the worker has had requests lately.
+    pub fn is_busy(&self) -> bool {
+        self.busy_at.is_some_and(|then| then.elapsed() < LONGEST)
+    }
+
+    /// At each tick. True if it has made a new report. A flare is reported at once: until the slot has relays, every
+    /// millisecond adds several to a backlog.
+    pub fn sample(&mut self, shared: &Shared, holder: &impl Holder) -> bool {
+        let latest = holder.take_slot_requests();
+        latest.iter().for_each(|&(slot, requests)| *self.slots.entry(slot).or_default() += requests);
+        let seconds = std::mem::replace(&mut self.looked_at, now()).elapsed().max(BEAT).as_secs_f32();
+        let is_due = self.sampled_at.elapsed() >= REPORT_PERIOD;
+        if is_due {
+            self.report(shared, holder);
+        }
+        if note_flare(busiest(latest, seconds), &mut shared.heartbeat.report.borrow_mut()) {
+            shared.has_news.set(true);
+        }
+        is_due
+    }
+
+    fn report(&mut self, shared: &Shared, holder: &impl Holder) {
+        let (slots, gauges) = (std::mem::take(&mut self.slots), &self.gauges);
+        let seconds = std::mem::replace(&mut self.sampled_at, now()).elapsed().as_secs_f32();
         let usual = gauges.iter().map(|last| last.requests.per_second).sum();
         let mut held = holder.held();
         held.sort_unstable();
@@ -93,12 +133,13 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
             };
             PartitionGauges { partition, requests, pool_work }
         };
-        gauges = held.into_iter().map(sample).collect();
-        traffic = traffic.sample(pool_bytes(), seconds);
-        behind = behind.sample(micros_behind(), seconds);
+        self.gauges = held.into_iter().map(sample).collect();
+        self.traffic = self.traffic.sample(pool_bytes(&shared.pool), seconds);
+        self.behind = self.behind.sample(micros_behind(), seconds);
 
+        let Meter { gauges, traffic, behind, .. } = self;
         let report = &mut *shared.heartbeat.report.borrow_mut();
-        let counts_pool_work = shared.counts_pool_work.get();
+        let counts_pool_work = shared.log.view().plan.counts_pool_work;
         let rate = |PartitionGauges { partition, requests, pool_work }: &_| {
             (*partition, requests.per_second + if counts_pool_work { pool_work.per_second } else { 0.0 })
         };
@@ -109,25 +150,8 @@ pub async fn measure_load(shared: Rc<Shared>, holder: Rc<impl Holder>) {
             gauges.iter().map(|latest| latest.requests.latest_per_second).sum::<f32>() as u32;
         report.pool_bytes_per_second = traffic.per_second as u64;
         report.busy_slots = busiest(slots, seconds);
-    }
-}
-
-/// Returns each slot's requests at the next beat. A flare is reported at once: until the slot has relays, every
-/// millisecond adds several to a backlog.
-async fn watch_slots(shared: &Shared, holder: &impl Holder) -> BTreeMap<u16, u32> {
-    let is_watchful = shared.heartbeat.report.borrow().requests_per_second >= LEAST_WATCHFUL_LOAD;
-    let (mut beat, mut slots, mut looked_at) = (shared.ticker.next(BEAT), BTreeMap::new(), now());
-    loop {
-        let tick = shared.ticker.next(if is_watchful { TICK } else { BEAT });
-        let is_beat = matches!(select(&mut beat, tick).await, Either::Left(_));
-        let latest = holder.take_slot_requests();
-        latest.iter().for_each(|&(slot, requests)| *slots.entry(slot).or_default() += requests);
-        if is_beat {
-            return slots;
-        }
-        let seconds = std::mem::replace(&mut looked_at, now()).elapsed().max(TICK).as_secs_f32();
-        if note_flare(busiest(latest, seconds), &mut shared.heartbeat.report.borrow_mut()) {
-            shared.heartbeat.beat_now();
+        if report.requests_per_second > 0 || !report.busy_slots.is_empty() {
+            self.busy_at = Some(now());
         }
     }
 }
@@ -159,7 +183,8 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
     let busier = |a: &(PartitionId, f32), b: &(PartitionId, f32)| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0));
     report.partitions = rates.len() as u32;
 
-    let listed = report.room_for_busiest().min(rates.iter().filter(|(_, rate)| *rate >= 1.0).count());
+    let listed =
+        report.room_for_busiest(REPORT_BYTES).min(rates.iter().filter(|(_, rate)| *rate >= 1.0).count());
     if listed < rates.len() {
         rates.select_nth_unstable_by(listed, busier);
     }
@@ -212,6 +237,6 @@ mod tests {
         );
         assert_eq!(report.partitions, 700);
         assert_eq!((report.busiest[0], report.other_rate), ((400, Rate::new(4096.0)), Rate::new(8.0)));
-        assert_eq!(report.busiest.len(), report.room_for_busiest());
+        assert_eq!(report.busiest.len(), report.room_for_busiest(REPORT_BYTES));
     }
 }

@@ -1,50 +1,46 @@
-//! Every worker's steward: does what the plan asks of it, all partitions at once.
+//! Carries out the plan's moves and the watch's takeovers, all partitions at once.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
 use tenure_host::{Instant, hooks, now, random_below, spawn};
+use tenure_pool::PartitionId;
 
-use crate::control::{Shared, Stats};
-use crate::plan::{Placement, Transfer};
-use crate::ticker::BEAT;
-use crate::{CellId, Holder, PartitionId, StallLevel, State, View, split, vigil};
+use crate::holder::Holder;
+use crate::plan::Placement;
+use crate::shared::{Shared, Stats};
+use crate::succession::{Action, Cause, Local};
+use crate::view::View;
+use crate::worker::{CellId, State};
 
 /// How long each side of a move waits for the other before it looks at the plan again.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The pause before the same duty is tried again, and the most that failures stretch it to.
+/// The pause before the same move is tried again, and the most that failures stretch it to.
 const RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Duty {
-    TakeOver {
-        epoch: u32,
-        from: Option<CellId>,
-    },
-    /// The plan says that the root names this worker, so it should hold the partition.
-    Keep,
+    /// The plan has it here, or gives it here because it has no owner. The watch sees to that.
+    Hold,
     HandOver,
     Receive,
     Release,
-    /// Clients want it, and its owner has long been silent.
-    Rescue {
+    TakeOver {
         epoch: u32,
+        from: Option<CellId>,
+        cause: Cause,
     },
 }
 
 impl Duty {
-    fn of(placement: Placement, me: CellId) -> Option<Duty> {
-        match placement.transfer {
-            Some(Transfer::Takeover { heir, epoch }) => {
-                (heir == me).then_some(Duty::TakeOver { epoch, from: placement.owner })
-            }
-            Some(Transfer::Move { to }) if to == me => Some(Duty::Receive),
-            Some(Transfer::Move { .. }) => (placement.owner == Some(me)).then_some(Duty::HandOver),
-            None => (placement.owner == Some(me)).then_some(Duty::Keep),
+    fn of(Placement { owner, target }: Placement, me: CellId) -> Option<Duty> {
+        match (owner, target) {
+            (Some(owner), Some(_)) if owner == me => Some(Duty::HandOver),
+            (Some(_), Some(target)) => (target == me).then_some(Duty::Receive),
+            _ => (owner.or(target) == Some(me)).then_some(Duty::Hold),
         }
     }
 }
@@ -59,127 +55,105 @@ struct Attempt {
 pub struct Steward<H> {
     shared: Rc<Shared>,
     holder: Rc<H>,
+    /// In order of partition.
+    duties: RefCell<Vec<(PartitionId, Duty)>>,
     attempts: RefCell<BTreeMap<PartitionId, Attempt>>,
-    vigils: RefCell<BTreeSet<PartitionId>>,
+    is_content: Cell<bool>,
 }
 
 impl<H: Holder> Steward<H> {
-    pub async fn run(shared: Rc<Shared>, holder: Rc<H>) {
-        let (attempts, vigils) = Default::default();
-        let steward = Rc::new(Steward { shared: shared.clone(), holder, attempts, vigils });
-        let (mut seen, mut duties) = (None, Vec::new());
-        while !shared.heartbeat.is_retired() {
-            let (view, standing) = (shared.view(), (shared.heartbeat.seat(), shared.lookout.ceded_homes()));
-            if seen.as_ref().is_none_or(|(old, stood)| !Rc::ptr_eq(old, &view) || *stood != standing) {
-                duties = steward.read_duties(&view);
-                steward.note_needs(&duties);
-            }
-            seen = Some((view, standing));
-            steward.attend(&duties);
-            select(std::pin::pin!(shared.log.changed.notified()), shared.ticker.next(BEAT)).await;
+    pub fn new(shared: Rc<Shared>, holder: Rc<H>) -> Rc<Steward<H>> {
+        let (duties, attempts, is_content) = Default::default();
+        Rc::new(Steward { shared, holder, duties, attempts, is_content })
+    }
+
+    /// Whether nothing has changed hands lately.
+    pub fn is_content(&self) -> bool {
+        self.is_content.get()
+    }
+
+    pub fn local(&self, partition: PartitionId) -> Local {
+        match self.attempts.borrow().get(&partition) {
+            Some(Attempt { ended: None, .. }) => Local::Changing,
+            _ if self.holder.holds(partition) => Local::Held,
+            _ => Local::Absent,
         }
     }
 
-    /// In order of partition. A plan that does not know this worker's seat speaks of the cell's last occupant.
-    fn read_duties(&self, view: &View) -> Vec<(PartitionId, Duty)> {
-        let Some(me) = self.shared.me_in(view) else { return Vec::new() };
-        if self.shared.heartbeat.state() == State::Joining {
+    pub fn follow(self: &Rc<Self>, view: &View) {
+        let me = self.shared.me_in(view).map(|me| me.occupant.cell);
+        if me.is_some() && self.shared.heartbeat.state() == State::Joining {
             self.shared.announce(State::Active);
         }
-        let duties = view
-            .plan
-            .placements()
-            .filter_map(|(at, placement)| Some((at, Duty::of(placement, me.seat.cell)?)));
-        duties.collect()
+        let duties =
+            view.plan.placements().filter_map(|(at, placement)| Some((at, Duty::of(placement, me?)?)));
+        self.duties.replace(duties.collect());
+        self.attend();
     }
 
-    /// A lease is kept ready on each needed home. On a ceded one its word may be another worker's by now, because
-    /// the other side frees this worker's cell.
-    fn note_needs(&self, duties: &[(PartitionId, Duty)]) {
-        let mut homes =
-            BTreeSet::from_iter(duties.iter().map(|&(partition, _)| self.shared.pool.home(partition)));
-        homes.retain(|&home| !self.shared.lookout.has_ceded(home));
-        self.shared.needed_homes.replace(homes);
-    }
-
-    fn attend(self: &Rc<Self>, duties: &[(PartitionId, Duty)]) {
-        let (shared, held) = (&self.shared, self.holder.held());
-        let recent =
+    /// Starts the moves that are due, and tells the watch where the store and the plan disagree.
+    pub fn attend(self: &Rc<Self>) {
+        let (shared, held, duties) = (&self.shared, self.holder.held(), self.duties.borrow());
+        let is_recent =
             |attempt: &Attempt| attempt.ended.is_none_or(|ended| ended.elapsed() < 2 * SLOWEST_RETRY);
-        self.attempts.borrow_mut().retain(|_, attempt| recent(attempt));
+        self.attempts.borrow_mut().retain(|_, attempt| is_recent(attempt));
+        let disagree = |partition| shared.with_watch(|watch| watch.handle_discrepancy(partition, now()));
+        let is_leaving = shared.heartbeat.state() == State::Leaving;
         if shared.releasing.get() {
             held.iter().for_each(|&partition| self.start(partition, Duty::Release));
         } else {
-            let leaving = shared.heartbeat.state() == State::Leaving;
-            for &(partition, duty) in duties {
-                match (duty, self.holder.holds(partition)) {
-                    (Duty::HandOver, true) => self.start(partition, duty),
-                    (Duty::HandOver | Duty::Keep, false) => self.start(partition, Duty::Keep),
-                    (Duty::TakeOver { .. } | Duty::Receive, false) if !leaving => self.start(partition, duty),
+            for &(partition, duty) in duties.iter() {
+                match (duty, self.local(partition)) {
+                    (Duty::HandOver, Local::Held) => self.start(partition, duty),
+                    // After a handover the plan follows in a moment, and it already names the receiver.
+                    (Duty::HandOver, Local::Absent) if self.attempts.borrow().contains_key(&partition) => {}
+                    (Duty::HandOver | Duty::Hold, Local::Absent) => disagree(partition),
+                    (Duty::Receive, Local::Absent) if !is_leaving && self.can_receive(partition) => {
+                        self.start(partition, duty)
+                    }
                     _ => {}
                 }
             }
-            let unplanned =
-                |partition: &&PartitionId| duties.binary_search_by_key(*partition, |duty| duty.0).is_err();
-            for &partition in held.iter().filter(unplanned) {
-                shared.disputed.borrow_mut().insert(partition);
-                self.let_go_if_replaced(partition);
-            }
-            shared.wanted.take().into_iter().filter(|_| !leaving).for_each(|partition| self.watch(partition));
-            // No answer may depend on the plan, so any worker may take any partition at any time.
-            if !leaving && hooks::provoke("control: a rival takes a partition") {
+            let is_unplanned = |at: &&PartitionId| duties.binary_search_by_key(*at, |duty| duty.0).is_err();
+            held.iter().filter(is_unplanned).copied().for_each(disagree);
+            // No answer may depend on the control plane, so any worker may take any partition at any time.
+            if !is_leaving && hooks::provoke("control: a rival takes a partition") {
                 let partition = random_below(shared.pool.layout().partitions.into()) as PartitionId;
-                self.start(partition, Duty::Rescue { epoch: u32::MAX });
+                self.start(partition, Duty::TakeOver { epoch: u32::MAX, from: None, cause: Cause::Unowned });
             }
         }
-        let running = self.attempts.borrow().values().filter(|attempt| attempt.ended.is_none()).count();
-        shared.unfinished.set(held.len() + running);
-        shared.refresh_report();
+        let attempts = self.attempts.borrow();
+        shared
+            .unfinished
+            .set(held.len() + attempts.values().filter(|attempt| attempt.ended.is_none()).count());
+        self.is_content.set(attempts.is_empty() && !is_leaving);
     }
 
-    /// A worker that is cut off from a home cannot see its lease revoked there. It would hold its clients'
-    /// requests for as long as the cut lasts, when it could send them to the heir.
-    fn let_go_if_replaced(&self, partition: PartitionId) {
-        let (shared, view) = (&self.shared, self.shared.log.view());
-        let (owner, home) = (view.plan.placements[usize::from(partition)].owner, shared.pool.home(partition));
-        let is_replaced = owner.zip(shared.me_in(&view)).is_some_and(|(owner, me)| owner != me.seat.cell);
-        let report = shared.heartbeat.report.borrow();
-        let is_cut_off = report.unreachable.contains(&(home.0, home.0))
-            || report.stall_level(home).stands_out_from(StallLevel::NONE);
-        if is_replaced && is_cut_off {
-            shared.leases.give_up_if_lapsed(home);
-        }
+    /// Once the giver is overdue, this worker may be the only heir that there is.
+    fn can_receive(&self, partition: PartitionId) -> bool {
+        !self.shared.with_watch(|watch| watch.is_overdue(partition, now()))
     }
 
-    fn watch(self: &Rc<Self>, partition: PartitionId) {
-        const MOST_VIGILS: usize = 64;
-        let mut vigils = self.vigils.borrow_mut();
-        if vigils.len() >= MOST_VIGILS || self.holder.holds(partition) || !vigils.insert(partition) {
-            return;
-        }
-        let steward = self.clone();
-        spawn(async move {
-            if let Some(epoch) = vigil::keep(&steward.shared, partition).await {
-                steward.start(partition, Duty::Rescue { epoch });
+    pub fn act(self: &Rc<Self>, partition: PartitionId, action: Action) {
+        match action {
+            Action::TakeOver { epoch, from, cause } => {
+                self.start(partition, Duty::TakeOver { epoch, from, cause })
             }
-            steward.vigils.borrow_mut().remove(&partition);
-        });
+            Action::LetGo => {
+                hooks::probe("control: a former owner let a partition go");
+                self.holder.let_go(partition);
+            }
+        }
     }
 
-    /// Does nothing if the partition has an attempt running, or this duty was tried a moment ago.
+    /// Does nothing if the partition has an attempt running, or this move was tried a moment ago.
     fn start(self: &Rc<Self>, partition: PartitionId, duty: Duty) {
-        let home = self.shared.pool.home(partition);
-        // Even an offer to receive takes a lease, whose word may be a joiner's on the other side by now.
-        if !matches!(duty, Duty::HandOver | Duty::Release) && self.shared.lookout.has_ceded(home) {
-            return;
-        }
         let mut attempts = self.attempts.borrow_mut();
+        let is_takeover = matches!(duty, Duty::TakeOver { .. });
         let pause = match attempts.get(&partition) {
             Some(Attempt { ended: None, .. }) => return,
-            Some(&Attempt { duty: last, pause, ended: Some(ended) })
-                if last == duty || duty == Duty::Keep =>
-            {
-                if ended.elapsed() < pause {
+            Some(&Attempt { duty: last, pause, ended: Some(ended) }) if last == duty => {
+                if ended.elapsed() < pause && !is_takeover {
                     return;
                 }
                 (pause * 2).min(SLOWEST_RETRY)
@@ -187,95 +161,68 @@ impl<H: Holder> Steward<H> {
             _ => RETRY,
         };
         attempts.insert(partition, Attempt { duty, pause, ended: None });
+        self.is_content.set(false);
         let steward = self.clone();
         spawn(async move {
-            if let Err(error) = steward.perform(partition, duty).await {
-                // Only the first failure in a row is worth a line.
-                if pause == RETRY {
-                    tracing::info!(partition, ?duty, %error, "a partition did not change hands; will follow the plan");
-                }
-                steward.shared.disputed.borrow_mut().insert(partition);
-            }
+            let outcome = steward.perform(partition, duty).await;
             steward.attempts.borrow_mut().insert(partition, Attempt { duty, pause, ended: Some(now()) });
+            // Only the first failure in a row is worth a line.
+            if let (Err(error), RETRY) = (&outcome, pause) {
+                tracing::info!(partition, ?duty, %error, "a partition did not change hands");
+            }
+            steward.shared.with_watch(|watch| match outcome {
+                _ if is_takeover => watch.handle_takeover(partition, outcome.is_ok(), now()),
+                Err(_) => watch.handle_discrepancy(partition, now()),
+                Ok(()) => {}
+            });
+            if is_takeover {
+                steward.shared.news.notify();
+            }
         });
     }
 
-    async fn perform(&self, partition: PartitionId, duty: Duty) -> Result<(), H::Error> {
-        let shared = &self.shared;
+    async fn perform(&self, partition: PartitionId, duty: Duty) -> Result<(), String> {
+        let (shared, holder) = (&self.shared, &self.holder);
+        let text = |error: H::Error| error.to_string();
         match duty {
-            Duty::TakeOver { epoch, from: None } => {
-                self.holder.take_over(partition, epoch).await?;
+            Duty::Hold => {}
+            Duty::TakeOver { cause: Cause::Marked, .. } if !holder.could_serve(partition).await => {
+                return Err("this worker does not reach all its data either".into());
+            }
+            Duty::TakeOver { epoch, from: None, .. } => {
+                holder.take_over(partition, epoch).await.map_err(text)?;
                 tracing::debug!(partition, epoch, "took an unowned partition");
             }
-            Duty::TakeOver { epoch, from: Some(cell) } => {
-                let cause = match shared.log.view().worker(cell) {
-                    _ if shared.heartbeat.has_no_keeper() => "no keeper is in reach, and its owner is silent",
-                    Some(owner) if owner.is_alive() => "its owner cannot reach a memory node that it needs",
-                    _ => "the planner found its owner dead",
-                };
-                self.take_over(partition, epoch, cause).await?;
+            Duty::TakeOver { epoch, from: Some(from_cell), cause } => {
+                let from = shared.view.borrow().worker(from_cell).map(|it| it.identity.address.clone());
+                let began = now();
+                holder.take_over(partition, epoch).await.map_err(text)?;
+                hooks::probe(match cause {
+                    Cause::Named => "control: took a partition whose seats named this worker",
+                    Cause::Marked => "control: took a marked partition",
+                    _ => "control: took a partition from a silent owner",
+                });
+                shared.stats.update(|stats| Stats { takeovers: stats.takeovers + 1, ..stats });
+                let took_ms = began.elapsed().as_millis() as u64;
+                tracing::info!(partition, epoch, from_cell, from, took_ms, ?cause, "took over a partition");
             }
-            Duty::Rescue { epoch } => {
-                hooks::probe("control: a takeover without a plan");
-                self.take_over(partition, epoch, "clients want it, its owner is silent, and no plan came")
-                    .await?;
-            }
-            Duty::Keep => match shared.claim(partition).await {
-                Some(claim) if claim.owner.is_some_and(|lease| Some(lease.word) == shared.leases.cell()) => {
-                    hooks::probe("control: adopted a partition whose root names this worker");
-                    self.take_over(
-                        partition,
-                        claim.epoch,
-                        "its root names this worker, which did not hold it",
-                    )
-                    .await?;
-                }
-                Some(_) => {
-                    shared.disputed.borrow_mut().insert(partition);
-                    split::doubt(shared, partition);
-                }
-                // If the root is damaged, somebody must hold the partition to tell its clients so.
-                None => self.holder.take_over(partition, 0).await?,
-            },
             Duty::Receive => {
-                // Once the giver is given up, this worker may be the only heir that there is.
-                let is_wanted = || {
-                    let transfer = shared.view().plan.placements[usize::from(partition)].transfer;
-                    !matches!(transfer, Some(Transfer::Takeover { .. }))
-                };
-                let bytes = self.holder.receive(partition, PATIENCE, is_wanted).await?;
+                let bytes = holder
+                    .receive(partition, PATIENCE, || self.can_receive(partition))
+                    .await
+                    .map_err(text)?;
                 let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
                 let mean = &mut shared.heartbeat.report.borrow_mut().bytes_per_move;
                 *mean = if *mean == 0 { bytes } else { *mean - *mean / 8 + bytes / 8 };
-                shared.count(|stats| Stats { moves_in: stats.moves_in + 1, ..stats });
+                shared.stats.update(|stats| Stats { moves_in: stats.moves_in + 1, ..stats });
                 tracing::debug!(partition, bytes, "received a partition");
             }
             Duty::HandOver => {
-                self.holder.hand_over(partition, PATIENCE).await?;
-                shared.count(|stats| Stats { moves_out: stats.moves_out + 1, ..stats });
+                holder.hand_over(partition, PATIENCE).await.map_err(text)?;
+                shared.stats.update(|stats| Stats { moves_out: stats.moves_out + 1, ..stats });
             }
-            Duty::Release => self.holder.release(partition).await?,
+            Duty::Release => holder.release(partition).await.map_err(text)?,
         }
-        Ok(())
-    }
-
-    async fn take_over(&self, partition: PartitionId, epoch: u32, cause: &str) -> Result<(), H::Error> {
-        let (began, view) = (now(), self.shared.view());
-        let owner = view.plan.placements[usize::from(partition)].owner;
-        let address = owner.and_then(|cell| view.worker(cell)).map(|worker| worker.identity.address.clone());
-        drop(view);
-        self.holder.take_over(partition, epoch).await?;
-        self.shared.count(|stats| Stats { takeovers: stats.takeovers + 1, ..stats });
-        let took_ms = began.elapsed().as_millis() as u64;
-        tracing::info!(
-            partition,
-            epoch,
-            from_cell = owner,
-            from = address,
-            took_ms,
-            cause,
-            "took over a partition"
-        );
         Ok(())
     }
 }

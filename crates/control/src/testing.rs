@@ -12,14 +12,7 @@ pub fn with_pool(test: impl AsyncFnOnce(Pool, &mut [TestNode]) + 'static) {
 }
 
 pub fn with_cells(cells: u32, test: impl AsyncFnOnce(Pool, &mut [TestNode]) + 'static) {
-    with_members::<3>(cells, test);
-}
-
-pub fn with_members<const MEMBERS: usize>(
-    cells: u32,
-    test: impl AsyncFnOnce(Pool, &mut [TestNode]) + 'static,
-) {
-    let mut nodes = [(); MEMBERS].map(|()| TestNode::start(8 << 20));
+    let mut nodes = [(); 3].map(|()| TestNode::start(8 << 20));
     let addresses = nodes.each_ref().map(|node| node.address().to_owned());
     let options =
         Options { partitions: Some(64), cells: Some(cells), segment_bytes: Some(4096), ..Options::default() };

@@ -1,10 +1,12 @@
 //! One version of the plan, indexed for routing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use crate::plan::{Plan, Transfer, Workers};
-use crate::{CellId, NodeId, PartitionId, Worker};
+use tenure_pool::PartitionId;
+
+use crate::plan::{Plan, Workers};
+use crate::worker::{CellId, NodeId, Worker};
 
 /// A compute process, as clients see it.
 #[derive(Debug)]
@@ -20,11 +22,11 @@ pub struct Node {
 /// Where a partition's requests should go.
 #[derive(Clone, Copy, Debug)]
 pub struct Route<'a> {
-    /// The worker to name in a slot map: the one in the root, or the heir if the root names nobody known.
+    /// The worker to name in a slot map: the one in the seats, or the one that is to take an unowned partition.
     pub owner: &'a Worker,
     /// The owner is believed dead, or cut off from the partition.
     pub failed: bool,
-    /// The heir if the owner has failed, else the receiver of a move under way.
+    /// The receiver of a move under way.
     pub target: Option<&'a Worker>,
 }
 
@@ -53,24 +55,30 @@ impl Roster {
     }
 }
 
-/// Advice only: it trails the roots by some tens of milliseconds, and a worker's own store knows better.
+/// Advice only: it trails the seats by some tens of milliseconds, and a worker's own store knows better.
 pub struct View {
     pub(crate) plan: Plan,
     roster: Rc<Roster>,
+    /// The partitions whose owners this worker has found overdue.
+    failed: BTreeSet<PartitionId>,
 }
 
 impl View {
     pub(crate) fn new(plan: Plan) -> View {
-        View { roster: Rc::new(Roster::new(&plan.workers)), plan }
+        View { roster: Rc::new(Roster::new(&plan.workers)), plan, failed: BTreeSet::new() }
     }
 
     /// The view of a later plan, which shares what it can with this one.
     pub(crate) fn followed_by(&self, plan: Plan) -> View {
         if Rc::ptr_eq(&plan.workers, &self.plan.workers) {
-            View { roster: self.roster.clone(), plan }
+            View { roster: self.roster.clone(), plan, failed: BTreeSet::new() }
         } else {
             View::new(plan)
         }
+    }
+
+    pub(crate) fn with_failures(self, failed: BTreeSet<PartitionId>) -> View {
+        View { failed, ..self }
     }
 
     /// Differs for each plan, and is the same on every node. Zero before the first. It grows, except when
@@ -86,15 +94,15 @@ impl View {
     /// `None` only while no worker stands ready to take an unowned partition.
     pub fn route(&self, partition: PartitionId) -> Option<Route<'_>> {
         let placement = self.plan.placements[usize::from(partition)];
-        let target = placement.transfer.and_then(|transfer| self.worker(transfer.target()));
+        let target = placement.target.and_then(|cell| self.worker(cell));
         let Some(owner) = placement.owner.and_then(|cell| self.worker(cell)) else {
             return target.map(|owner| Route { owner, failed: false, target: None });
         };
-        let failed = !owner.is_alive() || matches!(placement.transfer, Some(Transfer::Takeover { .. }));
+        let failed = !owner.is_alive() || self.failed.contains(&partition);
         Some(Route { owner, failed, target })
     }
 
-    /// Whether every partition has an owner, and not merely an heir. Looks at them all.
+    /// Whether every partition has an owner. Looks at them all.
     pub fn is_complete(&self) -> bool {
         self.plan
             .placements()
@@ -111,7 +119,7 @@ impl View {
     }
 
     pub fn planner(&self) -> Option<&Worker> {
-        self.plan.planner.and_then(|seat| self.worker(seat.cell))
+        self.plan.planner.and_then(|occupant| self.worker(occupant.cell))
     }
 
     /// Sorted by id.
@@ -131,11 +139,5 @@ impl View {
     /// The slots that have relays, in order.
     pub fn hot_slots(&self) -> impl Iterator<Item = u16> {
         self.plan.relays.keys().copied()
-    }
-
-    /// The other live nodes, in a ring that begins after `node`.
-    pub(crate) fn nodes_after(&self, node: NodeId) -> impl Iterator<Item = &Node> {
-        let (before, after) = self.nodes().split_at(self.nodes().partition_point(|other| other.id <= node));
-        after.iter().chain(before).filter(move |other| other.alive && other.id != node)
     }
 }

@@ -37,13 +37,13 @@ pub enum State {
     Joining,
     Active,
     Leaving,
-    /// The planner's verdict. A dead worker stays in the plan while a root names it.
+    /// Unheard on the keepers. It stays in the plan while a seat names it.
     Dead,
 }
 
 /// One occupancy of a cell. Of two that claim a cell, the greater generation has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Occupant {
     pub cell: CellId,
     pub generation: u64,
 }
@@ -51,7 +51,7 @@ pub struct Seat {
 /// One thread of a compute node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Worker {
-    pub seat: Seat,
+    pub occupant: Occupant,
     pub identity: Identity,
     pub state: State,
 }
@@ -70,7 +70,7 @@ pub(crate) mod tests {
     pub fn worker(cell: CellId, state: State) -> Worker {
         let identity =
             Identity { node: NodeId(cell.into()), address: format!("n{cell}:7000"), thread: 0, threads: 1 };
-        Worker { seat: Seat { cell, generation: 1 << 32 }, identity, state }
+        Worker { occupant: Occupant { cell, generation: 1 << 32 }, identity, state }
     }
 
     #[test]

@@ -76,8 +76,6 @@ pub trait Host {
     /// Appends to `buffer` within its spare capacity. Leaving some spare means the socket is drained.
     fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize>;
     fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize>;
-    /// Names the oldest bytes that have been sent and that the peer's kernel has not acknowledged, if there are any.
-    fn unacknowledged(&self, socket: SocketId) -> Option<u64>;
     fn close(&self, socket: SocketId);
     fn doorbell(&self) -> Arc<dyn Doorbell>;
     /// How many more sockets the process can afford.

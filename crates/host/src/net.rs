@@ -123,11 +123,6 @@ impl Stream {
         self.0.readiness(|readiness| readiness.hung_up)
     }
 
-    /// See [`Host::unacknowledged`].
-    pub fn unacknowledged(&self) -> Option<u64> {
-        self.0.host.unacknowledged(self.0.id)
-    }
-
     pub fn poll_readable(&self, context: &Context<'_>) -> Poll<()> {
         self.0.poll_ready(READ, context)
     }

@@ -256,17 +256,6 @@ impl Host for Os {
         }
     }
 
-    fn unacknowledged(&self, socket: SocketId) -> Option<u64> {
-        let (fd, mut length) = (self.socket(socket).ok()?.as_raw_fd(), size_of::<libc::tcp_info>() as u32);
-        // SAFETY: the struct has only integers, and the kernel writes at most `length` bytes of it.
-        let info = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-            info
-        };
-        (info.tcpi_unacked > 0).then_some(info.tcpi_bytes_acked)
-    }
-
     fn close(&self, socket: SocketId) {
         self.sockets.borrow_mut().remove(socket);
     }

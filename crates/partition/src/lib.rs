@@ -48,4 +48,4 @@ pub use prepare::{format_member, found_member};
 pub use segments::Counters;
 pub use space::used_segments;
 mod transitional;
-pub use transitional::{Claim, accept_loss, claim_in};
+pub use transitional::accept_loss;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use futures_util::future::{join, try_join};
-use tenure_host::{hooks, now};
+use tenure_host::hooks;
 use tenure_verbs::{Link, Read};
 
 use crate::member::Member;
@@ -15,9 +15,6 @@ impl Pool {
         let outcome = async {
             let seen = member.seen();
             let link = self.connect(&member, member.admitted.last(lane as usize)).await?;
-            if !member.admitted.failure().is_some_and(|failure| failure.is_permanent()) {
-                member.greeted_at.set(Some(now()));
-            }
             let greeting = link.greeting();
             let has_shrunk = seen.is_some_and(|seen| seen.count > greeting.synced_count);
             if member.boot.get() != Some(greeting.boot) || has_shrunk {

@@ -55,5 +55,3 @@ pub type PartitionId = u16;
 
 /// A partition's seats, or a segment's copies.
 pub type Members = smallvec::SmallVec<[MemberId; 3]>;
-mod transitional;
-pub use transitional::ROOT_BYTES;

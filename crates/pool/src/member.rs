@@ -23,8 +23,6 @@ pub(crate) struct Member {
     pub admitted: Rc<Line>,
     /// A link for notes and the directory only. It needs no admission, which itself depends on them.
     pub side: Rc<Line>,
-    pub greeted_at: Cell<Option<Instant>>,
-    pub restarted_at: Cell<Option<Instant>>,
     /// The boot that was admitted last, until it is doubted.
     pub boot: Cell<Option<u128>>,
     pub superblock_stamp: Cell<[u8; STAMP_BYTES as usize]>,
@@ -44,8 +42,6 @@ impl Member {
             entry: RefCell::new(entry),
             admitted: Rc::default(),
             side: Rc::default(),
-            greeted_at: Cell::default(),
-            restarted_at: Cell::default(),
             boot: Cell::default(),
             superblock_stamp: Cell::default(),
             seat_pages: RefCell::default(),

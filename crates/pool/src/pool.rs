@@ -136,7 +136,7 @@ impl Pool {
     }
 
     /// Whether anything here may be waiting for the member: for a reply, or for a link.
-    pub fn awaits(&self, member: MemberId) -> bool {
+    fn awaits(&self, member: MemberId) -> bool {
         self.member(member).is_ok_and(|member| member.admitted.is_awaited())
     }
 
@@ -145,15 +145,10 @@ impl Pool {
         self.member(member).ok()?.last_answer()
     }
 
-    /// When the member last greeted a new link, which may be several round trips short of admission. A disk that
-    /// stands refused does not count.
-    pub fn greeted_at(&self, member: MemberId) -> Option<Instant> {
-        self.member(member).ok()?.greeted_at.get()
-    }
-
-    /// When this worker admitted the member's present run, if it knew an earlier one.
-    pub fn restarted_at(&self, member: MemberId) -> Option<Instant> {
-        self.member(member).ok()?.restarted_at.get()
+    /// Whether some member has owed requests an answer for half a second, and sent not even a heartbeat.
+    pub fn has_silent_link(&self) -> bool {
+        let links = |member| [Lane::Request, Lane::Bulk].map(|lane| self.live_link(member, lane));
+        self.members().into_iter().flat_map(links).flatten().any(|link| link.is_silent())
     }
 
     /// Why too few of the partition's seats are in reach, if they are.

@@ -110,10 +110,11 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::R
     let mut reached: BTreeMap<String, u64> =
         hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
     let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
-    let mut recoveries = BinaryHeap::new();
+    let (mut recoveries, mut needless) = (BinaryHeap::new(), BinaryHeap::new());
     let run = |seed| Run { recipe, copies, ..Run::new(seed) }.simulate();
     seeds.run(run, |report| {
         recoveries.push((report.slowest_recovery, report.seed));
+        needless.push((report.takeovers_from_the_healthy, report.seed));
         (runs, operations, simulated) =
             (runs + 1, operations + report.operations, simulated + report.simulated);
         report.probes.keys().for_each(|name| *reached.entry((*name).to_owned()).or_default() += 1);
@@ -130,6 +131,10 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::R
     for (span, seed) in std::iter::from_fn(|| recoveries.pop()).take(SLOWEST_SHOWN) {
         println!("seed {seed} took {span:.2?} to serve again");
     }
+    needless.retain(|&(count, _)| count > 0);
+    let worst = needless.peek().map(|(_, seed)| format!(", most in seed {seed}")).unwrap_or_default();
+    let total: u64 = needless.iter().map(|(count, _)| count).sum();
+    println!("{total} takeovers from healthy owners, in {} seeds{worst}", needless.len());
     println!(
         "{runs} seeds, {failures} failed; {operations} operations in {} simulated seconds; {} of {} probes reached",
         simulated.as_secs(),

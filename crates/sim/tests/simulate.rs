@@ -71,16 +71,14 @@ fn every_recipe_keeps_the_promises() {
 }
 
 #[test]
-fn a_slow_disk_is_not_taken_for_a_stalled_link() {
-    const STALLED: &str = "control: a node's links stalled";
-    assert!(hook_names::probes().unwrap().contains(STALLED));
+fn a_slow_disk_deposes_nobody() {
     let mut blamed = Vec::new();
     run_seeds(
         0..16,
         cores(),
         |seed| Run { recipe: Some(Recipe::SlowDisks), ..Run::new(seed) }.simulate(),
         |report| {
-            blamed.extend(report.probes.contains_key(STALLED).then_some(report.seed));
+            blamed.extend((report.takeovers_from_the_healthy > 0).then_some(report.seed));
             ControlFlow::Continue(())
         },
     );

@@ -68,8 +68,9 @@ impl<O: Operation> Tenancy<O> {
         });
     }
 
-    /// Whether it has been waiting for the pool for longer than load explains.
-    pub fn is_stuck(&self) -> bool {
+    /// Whether it has for a moment been unable to serve. Load can make jobs wait too, so waiting counts only if the
+    /// worker `has_silent_link`.
+    pub fn is_stuck(&self, has_silent_link: bool) -> bool {
         let book = self.book.borrow();
         let jobs = book
             .flying
@@ -78,9 +79,10 @@ impl<O: Operation> Tenancy<O> {
             .into_iter()
             .chain(book.lines.jobs())
             .chain(book.unconfirmed.jobs.front());
-        let mut began = jobs.map(|job| job.submitted_tick).chain([self.able_tick.get()]);
+        let is_old = |tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER;
         matches!(book.obstacle, Some(Error::Pool(_)))
-            || began.any(|tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER)
+            || is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some())
+            || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old)
     }
 
     /// How long until the batch in flight would be refused, were it still unsent.

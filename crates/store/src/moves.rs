@@ -68,6 +68,11 @@ impl<O: Operation> Store<O> {
         self.give(&tenancy, &partition, None).await
     }
 
+    /// Stops serving a partition that is known to have another owner. Nothing is written.
+    pub fn let_go(&self, id: PartitionId) {
+        self.tenancy(id).iter().for_each(Tenancy::depart_soon);
+    }
+
     fn expect(&self, id: PartitionId) -> Result<Rc<Tenancy<O>>, MoveError> {
         if self.tenancy(id).is_some() {
             return Err(MoveError::AlreadyHere);

@@ -177,9 +177,15 @@ impl<O: Operation> Store<O> {
         self.tenancies().iter().map(|tenancy| tenancy.id).collect()
     }
 
-    /// The partitions that seem to be waiting for a memory node.
+    /// The partitions that have for a moment been unable to serve. While every memory node answers there are none:
+    /// what is merely busy would be as busy for an heir.
     pub fn stuck(&self) -> Vec<PartitionId> {
-        self.tenancies().iter().filter(|tenancy| tenancy.is_stuck()).map(|tenancy| tenancy.id).collect()
+        let pool = &self.0.shared.pool;
+        let has_silent_link = pool.has_silent_link();
+        if !has_silent_link && pool.members().into_iter().all(|member| pool.failure(member).is_none()) {
+            return Vec::new();
+        }
+        self.tenancies().iter().filter(|it| it.is_stuck(has_silent_link)).map(|tenancy| tenancy.id).collect()
     }
 
     /// Since the partition arrived.

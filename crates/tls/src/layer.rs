@@ -165,10 +165,6 @@ impl Host for Layer {
         open.session.write(self.raw(socket), pieces)
     }
 
-    fn unacknowledged(&self, socket: SocketId) -> Option<u64> {
-        self.os.unacknowledged(socket)
-    }
-
     fn close(&self, socket: SocketId) {
         self.plain_listeners.borrow_mut().remove(&socket);
         let open = self.open.borrow_mut().remove(&socket);

@@ -156,19 +156,10 @@ impl Link {
         self.0.connection.is_owed_replies()
     }
 
-    /// Whether so much is unanswered that even a read may wait, for the link's bandwidth or the node's disk.
-    pub fn is_laden(&self) -> bool {
-        self.0.connection.is_laden()
-    }
-
-    /// See [`Stream::unacknowledged`].
-    pub fn unacknowledged(&self) -> Option<u64> {
-        self.0.connection.stream.upgrade()?.unacknowledged()
-    }
-
-    /// Counts heartbeats, and parts of replies.
-    pub fn received_bytes(&self) -> u64 {
-        self.0.connection.received_bytes.get()
+    /// Whether it is owed replies, and has heard nothing for half a second or more. A node that waits for its disk
+    /// sends heartbeats.
+    pub fn is_silent(&self) -> bool {
+        self.0.connection.is_silent()
     }
 
     /// When a verb was last answered. A heartbeat is no answer.

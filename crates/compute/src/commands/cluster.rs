@@ -10,12 +10,11 @@ use std::net::IpAddr;
 
 use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
-use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, Reply, Request, key_slot};
 
 use super::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
-use crate::routing::{Unannounced, relay_for};
+use crate::routing::relay_for;
 use crate::worker::Worker;
 
 const MOST_CACHED_BYTES: usize = 2 << 20;
@@ -33,7 +32,6 @@ struct MapKey {
     is_resp3: bool,
     /// The client's relay for each hot slot.
     relays: Vec<(u16, NodeId)>,
-    unannounced_takeovers: usize,
 }
 
 /// The current view's maps, encoded, because after a move every client asks at once.
@@ -49,18 +47,12 @@ impl Maps {
         let view = worker.placement.view();
         let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
         let relays = view.hot_slots().filter_map(relay).collect();
-        let unannounced = worker.placement.unannounced();
-        let key = MapKey {
-            unannounced_takeovers: unannounced.len(),
-            form,
-            is_resp3: protocol == Protocol::Resp3,
-            relays,
-        };
+        let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
         let mut maps = self.0.borrow_mut();
         if let Some(map) = maps.get(&key) {
             return map.clone();
         }
-        let ranges = ranges(worker, &view, &unannounced, &key.relays);
+        let ranges = ranges(worker, &view, &key.relays);
         let mut map = BytesMut::new();
         let reply = &mut Reply::new(&mut map, protocol);
         match form {
@@ -108,12 +100,7 @@ struct Range<'a> {
     node: &'a Node,
 }
 
-fn ranges<'a>(
-    worker: &Worker,
-    view: &'a View,
-    unannounced: &'a BTreeMap<PartitionId, Unannounced>,
-    relays: &[(u16, NodeId)],
-) -> Vec<Range<'a>> {
+fn ranges<'a>(worker: &Worker, view: &'a View, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
     let mut ranges: Vec<Range<'a>> = Vec::new();
     let mut add = |slots: std::ops::Range<u16>, node: Option<&'a Node>| {
         let Some(node) = node.filter(|_| !slots.is_empty()) else { return };
@@ -127,8 +114,7 @@ fn ranges<'a>(
     let mut relays = relays.iter().peekable();
     for partition in 0..view.partitions() as u16 {
         let mut slots = worker.pool.layout().slots_of(partition);
-        let shown = unannounced.get(&partition).map_or(view, |takeover| &takeover.view);
-        let owner = shown.route(partition).and_then(|route| shown.node(route.owner.identity.node));
+        let owner = view.route(partition).and_then(|route| view.node(route.owner.identity.node));
         while let Some(&(slot, relay)) = relays.next_if(|(slot, _)| *slot < slots.end) {
             add(slots.start..slot, owner);
             add(slot..slot + 1, view.node(relay));
@@ -217,8 +203,7 @@ fn nodes_text(worker: &Worker, view: &View, ranges: &[Range<'_>]) -> String {
 
 fn info_text(worker: &Worker) -> String {
     let view = worker.placement.view();
-    let unannounced = worker.placement.unannounced();
-    let ranges = ranges(worker, &view, &unannounced, &[]);
+    let ranges = ranges(worker, &view, &[]);
     let slots = |counted: fn(&Node) -> bool| -> u16 {
         ranges.iter().filter(|range| counted(range.node)).map(|range| range.last - range.first + 1).sum()
     };

@@ -112,7 +112,6 @@ pub fn is_refusal(error: &[u8]) -> bool {
 #[inline]
 fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> Option<Bytes> {
     if connection.port == Port::AnyKey {
-        worker.control.doubt_if_split(slot);
         return None;
     }
     worker.counters.cluster_requests.add();

@@ -90,7 +90,7 @@ pub fn start_sibling_channels(worker: &Rc<Worker>) {
 
 /// Keeps channels open to a few nodes, because a connection that breaks is the quickest sign of a death.
 pub fn keep_watch(worker: &Rc<Worker>) {
-    if worker.thread == 0 && !worker.leaving.get() {
+    if !worker.leaving.get() {
         for node in worker.control.watched() {
             worker.channels.peer(worker, node);
         }

@@ -69,6 +69,10 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
     hooks::probe("compute: a channel to another node failed");
     channel.close(worker, reached);
     let pause = match failure {
+        Failure::Broken(_) if reached => {
+            worker.control.note_break(node);
+            Duration::ZERO
+        }
         // A node that fails the TLS handshake is alive, and misconfigured.
         Failure::Broken(error) if error.kind() != io::ErrorKind::InvalidData => {
             worker.control.suspect(node);

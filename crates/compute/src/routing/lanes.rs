@@ -221,11 +221,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     let Some(mut stall) = lanes.stalls.borrow_mut().remove(&partition) else { return TICK };
     stall.held.sort_by_key(|operation| operation.serial);
     let outlook = worker.placement.outlook(worker, partition);
-    match outlook.has_live_owner {
-        // The plan may name a sibling thread that gave the partition away just before a split.
-        true => worker.control.doubt(partition),
-        false => worker.control.wanted(partition),
-    }
+    worker.control.doubt(partition);
     let mut held = Vec::with_capacity(stall.held.len());
     for operation in stall.held {
         match verdict(worker, &operation, now, outlook) {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures_util::future::select;
 
 pub use lanes::{Lanes, settle, submit, tend_stalled_lanes};
-pub use placement::{Placement, Unannounced, relay_for};
+pub use placement::{Placement, relay_for};
 pub use servers::Servers;
 
 use crate::forward;

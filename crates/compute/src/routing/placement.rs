@@ -1,7 +1,6 @@
 //! What the plan means for a request: whether its client is redirected, and where admitted work is sent.
 
 use std::cell::{Ref, RefCell};
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use crate::worker::Worker;
 /// redirected. By then every node has the same plan, so a client that refetches the map agrees with us.
 const SETTLING: Duration = Duration::from_millis(100);
 
-/// The plan names an heir as soon as the root does. It serves within this long of the old lease running out.
+/// The view names an heir as soon as the seats do. It serves within this long.
 const LOG_READING: Duration = Duration::from_millis(750);
 
 /// When the plan's latest changes to a partition will have taken effect.
@@ -29,47 +28,24 @@ struct Changes {
 /// What is ahead of a partition whose work is being held.
 #[derive(Clone, Copy)]
 pub(super) struct Outlook {
-    pub has_live_owner: bool,
     /// The wait is that of a planned move, not of a takeover.
     pub is_expected_soon: bool,
     pub is_expected_here: bool,
 }
 
-/// A takeover that slot maps do not show yet. Clients sent to a waiting heir would fill their connections to it
-/// with requests that it must hold, and so delay its other keys.
-pub struct Unannounced {
-    /// The last in which the failed owner had the partition.
-    pub view: Rc<View>,
-    until: Instant,
-}
-
 pub struct Placement {
     view: RefCell<Rc<View>>,
     changes: RefCell<Vec<Changes>>,
-    unannounced: RefCell<BTreeMap<PartitionId, Unannounced>>,
-    takeover_wait: Duration,
 }
 
 impl Placement {
-    pub fn new(view: Rc<View>, partitions: usize, takeover_wait: Duration) -> Placement {
-        Placement {
-            takeover_wait,
-            unannounced: RefCell::default(),
-            view: RefCell::new(view),
-            changes: RefCell::new(vec![Changes::default(); partitions]),
-        }
+    pub fn new(view: Rc<View>, partitions: usize) -> Placement {
+        Placement { view: RefCell::new(view), changes: RefCell::new(vec![Changes::default(); partitions]) }
     }
 
     #[inline]
     pub fn view(&self) -> Ref<'_, Rc<View>> {
         self.view.borrow()
-    }
-
-    /// Until the next view, these only become fewer.
-    pub fn unannounced(&self) -> Ref<'_, BTreeMap<PartitionId, Unannounced>> {
-        let now = now();
-        self.unannounced.borrow_mut().retain(|_, takeover| now < takeover.until);
-        self.unannounced.borrow()
     }
 
     /// Adopts the control plane's view. Returns whether it was new.
@@ -88,14 +64,9 @@ impl Placement {
                 changes.settled_at = now + SETTLING;
             }
             let has_died =
-                from.and_then(|owner| new.worker(owner.seat.cell)).is_some_and(|owner| !owner.is_alive());
+                from.and_then(|owner| new.worker(owner.occupant.cell)).is_some_and(|owner| !owner.is_alive());
             if has_died || before.is_some_and(|route| route.failed) {
-                changes.recovered_at = now + self.takeover_wait + LOG_READING;
-                if has_moved {
-                    let until = now + self.takeover_wait;
-                    changes.settled_at = changes.settled_at.max(until);
-                    self.unannounced.borrow_mut().insert(partition, Unannounced { view: old.clone(), until });
-                }
+                changes.recovered_at = now + LOG_READING;
             }
         }
         for slot in
@@ -148,7 +119,6 @@ impl Placement {
         let has_live_owner = owner.is_some_and(|owner| !worker.channels.has_failed(owner));
         let is_recovering = now() < self.changes.borrow()[usize::from(partition)].recovered_at;
         Outlook {
-            has_live_owner,
             is_expected_soon: is_served_here || has_live_owner && !is_recovering,
             is_expected_here: is_served_here || owner == Some(worker.node.id()),
         }

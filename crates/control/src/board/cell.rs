@@ -1,88 +1,141 @@
-//! The stored form of a board cell.
+//! The stored form of a board cell. Heirs read only its head.
 //!
 //! ```text
-//! stamp 16 | checksum 4 | format 1 | report length 1 | generation 8 | beat 4 | report | zeros
+//! stamp 16 | checksum 4 | generation 8 | count 4 | grace 2 | busy 1 | marks 12 | report's length 1, checksum 4 | report
 //! ```
 
+use std::ops::Range;
+use std::time::Duration;
+
 use bytes::Bytes;
-use tenure_pool::{CELL_BYTES, checksum, fresh_stamp};
-use zerocopy::little_endian::{U32, U64};
+use tenure_pool::{CELL_BYTES, PartitionId, checksum, fresh_stamp};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::Report;
+use super::report::Report;
 
-const FORMAT: u8 = 1;
-const CHECKSUM: std::ops::Range<usize> = 16..20;
-pub const REPORT_BYTES: usize = CELL_BYTES as usize - size_of::<Header>();
+const CHECKSUM: Range<usize> = 16..20;
+pub const HEAD_BYTES: usize = size_of::<Head>();
+pub const REPORT_BYTES: usize = CELL_BYTES as usize - HEAD_BYTES;
+const MARKED_RUNS: usize = 3;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
-struct Header {
+struct Head {
     stamp: [u8; 16],
-    /// Of all that follows, to the end of the report.
+    /// Of the rest of the head.
     checksum: U32,
-    format: u8,
+    generation: U64,
+    count: U32,
+    grace_ms: U16,
+    is_busy: u8,
+    marks: [[U16; 2]; MARKED_RUNS],
     /// Zero in a free cell.
     report_length: u8,
-    generation: U64,
-    beat: U32,
+    report_checksum: U32,
 }
 
 /// Orders the copies of one cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mark {
+pub struct Serial {
     /// A count of occupants, then 32 bits that tell rival claimants apart.
     pub generation: u64,
-    pub beat: u32,
+    pub count: u32,
 }
 
-impl Mark {
-    /// The first mark of the next occupant.
-    pub fn successor(self) -> Mark {
-        let count = (self.generation >> 32).wrapping_add(1);
-        Mark { generation: count << 32 | tenure_host::random_below(1 << 31), beat: 0 }
+impl Serial {
+    /// The first of the next occupant.
+    pub fn successor(self) -> Serial {
+        let occupants = (self.generation >> 32).wrapping_add(1);
+        Serial { generation: occupants << 32 | tenure_host::random_below(1 << 31), count: 0 }
     }
 
-    /// Later than every mark of that occupant, and earlier than any of the next.
-    pub fn vacated(generation: u64) -> Mark {
-        Mark { generation: generation.wrapping_add(1), beat: 0 }
+    /// Later than all of that occupant's, and earlier than any of the next.
+    pub fn vacated(generation: u64) -> Serial {
+        Serial { generation: generation.wrapping_add(1), count: 0 }
     }
 }
 
-/// A cell that is blank, damaged or of an unknown format counts as free, with the least mark.
+/// The partitions that a worker is named for and cannot serve, as runs from a first to an end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Marks([[PartitionId; 2]; MARKED_RUNS]);
+
+impl Marks {
+    /// `partitions` are in order. If they make too many runs, the last covers the rest, and all between them.
+    pub fn of(partitions: impl IntoIterator<Item = PartitionId>) -> Marks {
+        let (mut runs, mut used) = ([[0; 2]; MARKED_RUNS], 0);
+        for partition in partitions {
+            if used == 0 || used < MARKED_RUNS && runs[used - 1][1] < partition {
+                runs[used][0] = partition;
+                used += 1;
+            }
+            runs[used - 1][1] = partition + 1;
+        }
+        Marks(runs)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Marks::default()
+    }
+
+    pub fn touch(self, partitions: Range<PartitionId>) -> bool {
+        self.0.iter().any(|&[first, end]| first.max(partitions.start) < end.min(partitions.end))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Beat {
+    pub serial: Serial,
+    /// How much longer than usual the worker asks to be waited for, because it is idle or short of CPU.
+    pub grace: Duration,
+    /// It has requests, so its heirs should watch it closely.
+    pub is_busy: bool,
+    pub marks: Marks,
+}
+
+/// A cell that is blank or damaged counts as free, with the least serial.
 #[derive(Clone)]
 pub struct BoardCell {
     bytes: Bytes,
-    mark: Mark,
-    report_length: usize,
+    beat: Beat,
+    is_occupied: bool,
 }
 
 impl BoardCell {
     pub fn new(bytes: Bytes) -> BoardCell {
-        let valid = Header::ref_from_prefix(&bytes).ok().and_then(|(header, _)| {
-            let length = usize::from(header.report_length);
-            let covered = bytes.get(CHECKSUM.end..size_of::<Header>() + length)?;
-            let mark = Mark { generation: header.generation.get(), beat: header.beat.get() };
-            (header.format == FORMAT && header.checksum == checksum(covered) as u32).then_some((mark, length))
+        let head = Head::ref_from_prefix(&bytes).ok().map(|(head, _)| head);
+        let head = head.filter(|head| head.checksum == checksum(&head.as_bytes()[CHECKSUM.end..]) as u32);
+        let beat = head.map_or_else(Beat::default, |head| Beat {
+            serial: Serial { generation: head.generation.get(), count: head.count.get() },
+            grace: Duration::from_millis(head.grace_ms.get().into()),
+            is_busy: head.is_busy != 0,
+            marks: Marks(head.marks.map(|run| run.map(U16::get))),
         });
-        let (mark, report_length) = valid.unwrap_or_default();
-        BoardCell { bytes, mark, report_length }
+        BoardCell { is_occupied: head.is_some_and(|head| head.report_length > 0), beat, bytes }
     }
 
-    pub fn encode(mark: Mark, report: Option<&Report>) -> BoardCell {
-        let report = report.map(Report::encode).unwrap_or_default();
-        let header = Header {
+    pub fn occupied(beat: Beat, report: &Report) -> BoardCell {
+        BoardCell::encode(beat, &report.encode(REPORT_BYTES))
+    }
+
+    pub fn vacated(generation: u64) -> BoardCell {
+        BoardCell::encode(Beat { serial: Serial::vacated(generation), ..Beat::default() }, &[])
+    }
+
+    fn encode(beat: Beat, report: &[u8]) -> BoardCell {
+        let mut head = Head {
             stamp: fresh_stamp(),
             checksum: U32::ZERO,
-            format: FORMAT,
+            generation: beat.serial.generation.into(),
+            count: beat.serial.count.into(),
+            grace_ms: u16::try_from(beat.grace.as_millis()).unwrap_or(u16::MAX).into(),
+            is_busy: beat.is_busy.into(),
+            marks: beat.marks.0.map(|run| run.map(U16::new)),
             report_length: report.len() as u8,
-            generation: mark.generation.into(),
-            beat: mark.beat.into(),
+            report_checksum: (checksum(report) as u32).into(),
         };
-        let mut bytes = [header.as_bytes(), &report].concat();
-        let sum = checksum(&bytes[CHECKSUM.end..]) as u32;
-        bytes[CHECKSUM].copy_from_slice(&sum.to_le_bytes());
-        BoardCell { bytes: bytes.into(), mark, report_length: report.len() }
+        head.checksum = (checksum(&head.as_bytes()[CHECKSUM.end..]) as u32).into();
+        BoardCell { bytes: [head.as_bytes(), report].concat().into(), beat, is_occupied: !report.is_empty() }
     }
 
     /// May leave out trailing zeros.
@@ -90,16 +143,23 @@ impl BoardCell {
         &self.bytes
     }
 
-    pub fn mark(&self) -> Mark {
-        self.mark
+    pub fn beat(&self) -> Beat {
+        self.beat
+    }
+
+    pub fn serial(&self) -> Serial {
+        self.beat.serial
     }
 
     pub fn is_free(&self) -> bool {
-        self.report_length == 0
+        !self.is_occupied
     }
 
+    /// `None` if the cell is free, or the report damaged.
     pub fn report(&self) -> Option<Report> {
-        Report::decode(self.bytes.get(size_of::<Header>()..)?.get(..self.report_length)?)
+        let (head, rest) = Head::ref_from_prefix(&self.bytes).ok().filter(|_| self.is_occupied)?;
+        let report = rest.get(..head.report_length.into())?;
+        Report::decode(report).filter(|_| head.report_checksum == checksum(report) as u32)
     }
 }
 
@@ -109,30 +169,45 @@ mod tests {
     use crate::board::report::tests::largest_report;
 
     #[test]
-    fn a_cell_reads_back_and_any_flipped_bit_frees_it() {
+    fn the_largest_report_is_cut_to_fit() {
+        assert!(largest_report().encode(REPORT_BYTES).len() <= REPORT_BYTES);
+    }
+
+    #[test]
+    fn a_cell_reads_back_and_no_flipped_bit_is_believed() {
         tenure_host::os::block_on(async {
-            let mut report = largest_report();
-            report.busiest.clear();
-            let mark = Mark { generation: 9 << 32, beat: 4 };
-            let bytes = BoardCell::encode(mark, Some(&report)).bytes().clone();
-            let cell = BoardCell::new(bytes.clone());
-            assert_eq!((cell.mark(), cell.report()), (mark, Some(report)));
+            let report = Report::new(largest_report().identity);
+            let serial = Serial { generation: 9 << 32, count: 4 };
+            let beat =
+                Beat { serial, grace: Duration::from_millis(70), is_busy: true, marks: Marks::of([3]) };
+            let bytes = BoardCell::occupied(beat, &report).bytes().clone();
+            assert_eq!(BoardCell::new(bytes.clone()).report(), Some(report));
+            assert_eq!(BoardCell::new(bytes.slice(..HEAD_BYTES)).beat(), beat);
             for bit in CHECKSUM.start * 8..bytes.len() * 8 {
                 let mut damaged = bytes.to_vec();
                 damaged[bit / 8] ^= 1 << (bit % 8);
                 let cell = BoardCell::new(damaged.into());
-                assert!(cell.is_free() && cell.mark() == Mark::default() && cell.report().is_none());
+                assert!(cell.report().is_none());
+                assert!(bit >= HEAD_BYTES * 8 || cell.is_free() && cell.beat() == Beat::default());
             }
         })
         .unwrap();
     }
 
     #[test]
+    fn marks_cover_every_partition_and_others_only_when_the_runs_are_too_many() {
+        let covered = |marks: Marks| Vec::from_iter((0..12).filter(|&at| marks.touch(at..at + 1)));
+        assert_eq!(covered(Marks::of([0, 1, 4, 9])), [0, 1, 4, 9]);
+        assert_eq!(covered(Marks::of([0, 2, 4, 7])), [0, 2, 4, 5, 6, 7]);
+        assert!(Marks::of([]).is_empty() && !Marks::of([0]).is_empty());
+    }
+
+    #[test]
     fn vacating_falls_between_occupants() {
         tenure_host::os::block_on(async {
-            let first = Mark::default().successor();
-            let vacated = Mark::vacated(first.generation);
-            assert!(Mark { beat: u32::MAX, ..first } < vacated && vacated < vacated.successor());
+            let first = Serial::default().successor();
+            let vacated = Serial::vacated(first.generation);
+            assert!(Serial { count: u32::MAX, ..first } < vacated && vacated < vacated.successor());
         })
         .unwrap();
     }

@@ -1,13 +1,12 @@
-//! The board: one cell for each worker, copied on up to three memory nodes.
+//! The board: one cell for each worker, on every memory node. A worker beats in its cell wherever it has or watches
+//! seats. The keepers' copies also say whose each cell is, and carry reports to the planner.
 //!
 //! The copies need no agreement. Whoever reads several takes, cell by cell, the greatest generation and
 //! then the latest beat; whoever writes one replaces only a lesser generation or its own.
 
 pub mod cell;
 pub mod heartbeat;
-pub mod outposts;
 pub mod report;
-pub mod silence;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,12 +16,13 @@ use futures_util::future::join_all;
 use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_pool::{CELL_BYTES, Lane, MemberId, Pool, PoolError};
 
-use crate::ticker::RESPITE;
-use crate::{CellId, Report, Seat};
-use cell::{BoardCell, Mark};
+use crate::rota::RESPITE;
+use crate::worker::{CellId, Occupant};
+use cell::{Beat, BoardCell, HEAD_BYTES};
+use report::Report;
 
 /// A joiner takes a cell at most this far past one that it has seen taken, so the planner reads only this far
-/// past the last worker that it knows. Planners of earlier releases rely on the same number.
+/// past the last worker that it knows.
 pub const JOINING_WINDOW: u32 = 64;
 /// How many cells a joiner looks at after each leap.
 const PROBE: u32 = 8;
@@ -36,6 +36,15 @@ pub async fn read(pool: &Pool, member: MemberId, cells: Range<CellId>) -> Result
 
 pub async fn read_one(pool: &Pool, member: MemberId, cell: CellId) -> Result<BoardCell, PoolError> {
     pool.read(member, Lane::Control, pool.board_address(cell), CELL_BYTES).await.map(BoardCell::new)
+}
+
+/// A cell that the board lacks never beats.
+pub async fn read_beat(pool: &Pool, member: MemberId, cell: CellId) -> Result<Beat, PoolError> {
+    if cell >= pool.layout().cells {
+        return Ok(Beat::default());
+    }
+    let head = pool.read(member, Lane::Control, pool.board_address(cell), HEAD_BYTES as u32).await?;
+    Ok(BoardCell::new(head).beat())
 }
 
 /// S2: the expected bytes begin with a stamp. A lost reply needs no settling, because every caller reads
@@ -53,11 +62,10 @@ pub async fn replace(
 }
 
 /// Frees a dead worker's cell on one member.
-pub async fn reclaim(pool: &Pool, member: MemberId, seat: Seat) -> Result<(), PoolError> {
-    let old = read_one(pool, member, seat.cell).await?;
-    if old.mark().generation <= seat.generation {
-        replace(pool, member, seat.cell, &old, &BoardCell::encode(Mark::vacated(seat.generation), None))
-            .await?;
+pub async fn reclaim(pool: &Pool, member: MemberId, occupant: Occupant) -> Result<(), PoolError> {
+    let old = read_one(pool, member, occupant.cell).await?;
+    if old.serial().generation <= occupant.generation {
+        replace(pool, member, occupant.cell, &old, &BoardCell::vacated(occupant.generation)).await?;
     }
     Ok(())
 }
@@ -97,7 +105,7 @@ impl Copies {
     /// The latest copy of each cell.
     pub fn latest(&self) -> impl Iterator<Item = &BoardCell> {
         (0..self.copies[0].1.len()).filter_map(|index| {
-            self.copies.iter().map(|(_, cells)| &cells[index]).max_by_key(|cell| cell.mark())
+            self.copies.iter().map(|(_, cells)| &cells[index]).max_by_key(|cell| cell.serial())
         })
     }
 }
@@ -107,7 +115,7 @@ impl Copies {
 ///
 /// Once the first cells are taken it leaps ahead at random, so that a crowd of joiners spreads out and each
 /// reads little. Only if that passes the board's end does it look at every cell.
-pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Seat>, PoolError> {
+pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, PoolError> {
     let (mut members, cells) = (pool.board_members(), pool.layout().cells);
     let (mut start, mut may_leap) = (0, true);
     let mut choices = if hooks::provoke("control: claim any cell") { JOINING_WINDOW } else { 1 };
@@ -120,10 +128,13 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Seat>, PoolErr
         let mut extent = stretch.end;
         if !free.is_empty() {
             let (cell, latest) = free[random_below(free.len() as u64) as usize];
-            let (mark, (member, copy)) = (latest.mark().successor(), &copies.copies[0]);
-            let (old, new) = (&copy[(cell - start) as usize], BoardCell::encode(mark, Some(report)));
+            let (serial, (member, copy)) = (latest.serial().successor(), &copies.copies[0]);
+            let (old, new) = (
+                &copy[(cell - start) as usize],
+                BoardCell::occupied(Beat { serial, ..Beat::default() }, report),
+            );
             if replace(pool, *member, cell, old, &new).await? {
-                return Ok(Some(Seat { cell, generation: mark.generation }));
+                return Ok(Some(Occupant { cell, generation: serial.generation }));
             }
             hooks::probe("control: lost the race for a cell");
             if !has_leapt {
@@ -152,10 +163,10 @@ pub async fn reclaim_silent(pool: &Pool, span: Duration) -> Result<(), PoolError
     let after = Copies::read(pool, &mut members, cells.clone()).await?;
     let mut reclaims = Vec::new();
     for (cell, (then, now)) in cells.zip(before.latest().zip(after.latest())) {
-        if then.mark() == now.mark() && !now.is_free() {
+        if then.serial() == now.serial() && !now.is_free() {
             hooks::probe("control: a joiner freed a cell of a full board");
-            let seat = Seat { cell, generation: now.mark().generation };
-            reclaims.extend(members.iter().map(|&member| reclaim(pool, member, seat)));
+            let occupant = Occupant { cell, generation: now.serial().generation };
+            reclaims.extend(members.iter().map(|&member| reclaim(pool, member, occupant)));
         }
     }
     join_all(reclaims).await.into_iter().collect()
@@ -178,8 +189,9 @@ mod tests {
     fn a_crowd_of_joiners_fills_the_board_with_one_each() {
         with_pool(async |pool, _| {
             let report = report();
-            let seats = join_all((0..103).map(|_| claim(&pool, &report))).await;
-            let cells: Vec<_> = seats.into_iter().filter_map(|seat| Some(seat.unwrap()?.cell)).collect();
+            let occupants = join_all((0..103).map(|_| claim(&pool, &report))).await;
+            let cells: Vec<_> =
+                occupants.into_iter().filter_map(|occupant| Some(occupant.unwrap()?.cell)).collect();
             assert_eq!((cells.len(), BTreeSet::from_iter(cells)), (100, (0..100).collect()));
         });
     }
@@ -188,8 +200,9 @@ mod tests {
     fn a_crowd_of_joiners_reads_little_and_stays_within_the_planners_sight() {
         with_cells(4096, async |pool, _| {
             let report = report();
-            let seats = join_all((0..1000).map(|_| claim(&pool, &report))).await;
-            let cells = BTreeSet::from_iter(seats.into_iter().map(|seat| seat.unwrap().unwrap().cell));
+            let occupants = join_all((0..1000).map(|_| claim(&pool, &report))).await;
+            let cells =
+                BTreeSet::from_iter(occupants.into_iter().map(|occupant| occupant.unwrap().unwrap().cell));
             assert_eq!(cells.len(), 1000);
             let extent = cells.into_iter().fold(0, |extent, cell| {
                 assert!(cell < extent + JOINING_WINDOW);

@@ -4,14 +4,16 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tenure_pool::PartitionId;
 
 use super::{Placement, Plan, Relays, Version};
-use crate::{CellId, PartitionId, Seat, Shares, Worker};
+use crate::shares::Shares;
+use crate::worker::{CellId, Occupant, Worker};
 
-/// The order of the fields is the stored format. The plan's shares follow, if they have changed.
+/// The order of the fields is the stored format.
 #[derive(Serialize, Deserialize)]
 struct Changes {
-    planner: Option<Seat>,
+    planner: Option<Occupant>,
     departed: Vec<CellId>,
     /// New or changed.
     workers: Vec<Rc<Worker>>,
@@ -19,6 +21,9 @@ struct Changes {
     runs: Vec<(PartitionId, u16, Placement)>,
     /// The whole table, if it has changed.
     relays: Option<Relays>,
+    /// Likewise.
+    shares: Option<Option<Rc<Shares>>>,
+    counts_pool_work: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,12 +52,10 @@ impl Delta {
             workers.extend(changed.map(|(_, worker)| worker.clone()));
         }
         let relays = (old.relays != new.relays).then(|| new.relays.clone());
-        let changes = Changes { planner: new.planner, departed, workers, runs, relays };
-        let changes = match old.shares == new.shares {
-            true => postcard::to_stdvec(&changes),
-            false => postcard::to_stdvec(&(changes, &new.shares)),
-        };
-        let changes = changes.expect("a plan has only plain fields").into();
+        let shares = (old.shares != new.shares).then(|| new.shares.clone());
+        let Plan { planner, counts_pool_work, .. } = *new;
+        let changes = Changes { planner, departed, workers, runs, relays, shares, counts_pool_work };
+        let changes = postcard::to_stdvec(&changes).expect("a plan has only plain fields").into();
         Delta { base: old.version, version: new.version, changes }
     }
 
@@ -66,25 +69,23 @@ impl Delta {
 
     /// `None` if the changes do not decode, or name a partition or a cell that the pool lacks.
     pub fn apply(&self, mut plan: Plan, cells: u32) -> Option<Plan> {
-        let (changes, rest) = postcard::take_from_bytes::<Changes>(&self.changes).ok()?;
-        if !rest.is_empty() {
-            plan.shares = postcard::from_bytes::<Option<Rc<Shares>>>(rest).ok()?;
-        }
+        let changes: Changes = postcard::from_bytes(&self.changes).ok()?;
         let in_range = |cell: CellId| (cell < cells).then_some(cell);
         for cell in changes.departed {
             Rc::make_mut(&mut plan.workers).remove(&cell);
         }
         for worker in changes.workers {
-            Rc::make_mut(&mut plan.workers).insert(in_range(worker.seat.cell)?, worker);
+            Rc::make_mut(&mut plan.workers).insert(in_range(worker.occupant.cell)?, worker);
         }
         for (first, count, placement) in changes.runs {
             plan.placements.get_mut(usize::from(first)..)?.get_mut(..usize::from(count))?.fill(placement);
         }
-        if let Some(seat) = changes.planner {
-            in_range(seat.cell)?;
+        if let Some(occupant) = changes.planner {
+            in_range(occupant.cell)?;
         }
-        let relays = changes.relays.unwrap_or(plan.relays);
-        Some(Plan { version: self.version, planner: changes.planner, relays, ..plan })
+        let (relays, shares) = (changes.relays.unwrap_or(plan.relays), changes.shares.unwrap_or(plan.shares));
+        let Changes { planner, counts_pool_work, .. } = changes;
+        Some(Plan { version: self.version, planner, relays, shares, counts_pool_work, ..plan })
     }
 }
 
@@ -94,7 +95,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::plan::Transfer;
     use crate::worker::tests::worker;
     use crate::{NodeId, State};
 
@@ -117,13 +117,13 @@ mod tests {
             let mut next = plan.clone();
             next.version.sequence += 1;
             let (cell, first) = (random.random_range(0..20), random.random_range(0..16000));
-            let transfer = random.random_bool(0.5).then_some(Transfer::Takeover { heir: cell, epoch: 7 });
+            let target = random.random_bool(0.5).then_some(cell);
             next.placements[first..first + random.random_range(0..384)]
-                .fill(Placement { owner: None, transfer });
+                .fill(Placement { owner: None, target });
             if Rc::make_mut(&mut next.workers).remove(&cell).is_none() {
                 Rc::make_mut(&mut next.workers).insert(cell, Rc::new(worker(cell, State::Joining)));
                 next.relays.insert(first as u16, vec![NodeId(cell.into())]);
-                next.planner = Some(Seat { cell, generation: 3 });
+                next.planner = Some(Occupant { cell, generation: 3 });
             }
             assert_eq!(Delta::between(&plan, &next).apply(plan, 20).as_ref(), Some(&next));
             assert_eq!(Delta::snapshot(&next).apply(Plan::empty(16384), 20).as_ref(), Some(&next));
@@ -136,7 +136,7 @@ mod tests {
         for workers in [24, 1000] {
             let old = fleet(workers);
             let mut new = old.clone();
-            new.placements[9000].transfer = Some(Transfer::Move { to: 3 });
+            new.placements[9000].target = Some(3);
             assert!(Delta::between(&old, &new).changes.len() <= 16);
         }
     }

@@ -5,11 +5,17 @@ pub mod entry;
 pub mod log;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use tenure_pool::PartitionId;
 
-use crate::{CellId, NodeId, PartitionId, Seat, Shares, Worker};
+use crate::shares::Shares;
+use crate::worker::{CellId, NodeId, Occupant, Worker};
+
+/// A term and a ballot.
+pub type Election = (u32, u32);
 
 /// Orders all plans, rival planners' included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,33 +29,17 @@ pub struct Version {
 }
 
 impl Version {
-    pub fn election(self) -> (u32, u32) {
+    pub fn election(self) -> Election {
         (self.term, self.ballot)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Transfer {
-    /// The owner is to hand the partition over.
-    Move { to: CellId },
-    /// The heir is to take the partition, unless its root is past `epoch`.
-    Takeover { heir: CellId, epoch: u32 },
-}
-
-impl Transfer {
-    pub fn target(self) -> CellId {
-        match self {
-            Transfer::Move { to } => to,
-            Transfer::Takeover { heir, .. } => heir,
-        }
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// The lease word that the planner last saw in the partition's root.
+    /// The lease word that the planner last saw in the partition's seats.
     pub owner: Option<CellId>,
-    pub transfer: Option<Transfer>,
+    /// The owner is to hand the partition to this worker. If there is no owner, this worker is to take it.
+    pub target: Option<CellId>,
 }
 
 pub type Workers = BTreeMap<CellId, Rc<Worker>>;
@@ -58,10 +48,12 @@ pub type Relays = BTreeMap<u16, Vec<NodeId>>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
     pub version: Version,
-    pub planner: Option<Seat>,
+    pub planner: Option<Occupant>,
     pub workers: Rc<Workers>,
     pub placements: Vec<Placement>,
     pub relays: Relays,
+    /// Whether workers should report [`crate::Holder::pool_work`] as load.
+    pub counts_pool_work: bool,
     pub shares: Option<Rc<Shares>>,
 }
 
@@ -73,8 +65,21 @@ impl Plan {
             workers: Rc::default(),
             placements: vec![Placement::default(); partitions],
             relays: Relays::new(),
+            counts_pool_work: false,
             shares: None,
         }
+    }
+
+    pub fn placement(&self, partition: PartitionId) -> Placement {
+        self.placements[usize::from(partition)]
+    }
+
+    /// The runs of partitions that have one owner.
+    pub fn owners(&self) -> impl Iterator<Item = (Range<PartitionId>, Option<CellId>)> {
+        self.placements.chunk_by(|one, other| one.owner == other.owner).scan(0, |end, run| {
+            let first = std::mem::replace(end, *end + run.len() as PartitionId);
+            Some((first..*end, run[0].owner))
+        })
     }
 
     pub fn placements(&self) -> impl Iterator<Item = (PartitionId, Placement)> {

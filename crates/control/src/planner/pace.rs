@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use crate::Report;
+use crate::board::report::Report;
 
 /// Of the fleet's pool traffic.
 const BYTES_SHARE: f64 = 0.15;

@@ -1,80 +1,76 @@
-//! Keeps each member's plan log level with the planner's plan, and its flag on the homes that keep no board.
+//! Keeps each keeper's plan log level with the planner's plan.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tenure_host::{hooks, sleep, spawn, timeout};
-use tenure_pool::{MemberId, PoolError};
+use tenure_pool::{MemberId, Pool, PoolError};
 
-use super::Term;
-use crate::control::Shared;
-use crate::split;
-use crate::ticker::RESPITE;
+use crate::plan::Election;
+use crate::plan::log::PlanLog;
+use crate::rota::RESPITE;
 
 /// After this long without a new plan every reader is at the tail, and a snapshot costs them nothing.
 const QUIET: Duration = Duration::from_millis(500);
 
-/// Each member has a task of its own, so that a slow one delays no other. They end with the term.
+/// Each keeper has a task of its own, so that a slow one delays no other.
 pub struct Publisher {
-    shared: Rc<Shared>,
-    term: Term,
-    served: RefCell<BTreeSet<MemberId>>,
+    pool: Pool,
+    log: Rc<PlanLog>,
+    /// A task ends when its entry is dropped.
+    served: BTreeMap<MemberId, Rc<Election>>,
 }
 
 impl Publisher {
-    pub fn new(shared: Rc<Shared>, term: Term) -> Rc<Publisher> {
-        for home in split::plain_homes(&shared.pool) {
-            let shared = shared.clone();
-            spawn(async move {
-                split::fly(&shared, home, || term.is_current(&shared) && shared.is_planner()).await
+    pub fn new(pool: Pool, log: Rc<PlanLog>) -> Publisher {
+        Publisher { pool, log, served: BTreeMap::new() }
+    }
+
+    pub fn serve_all(&mut self) {
+        let keepers = self.pool.board_members();
+        self.served.retain(|member, _| keepers.contains(member));
+        for keeper in keepers {
+            self.served.entry(keeper).or_insert_with(|| {
+                let election = Rc::new(self.log.view().plan.version.election());
+                spawn(serve(self.log.clone(), keeper, Rc::downgrade(&election)));
+                election
             });
         }
-        Rc::new(Publisher { shared, term, served: RefCell::default() })
     }
+}
 
-    /// Starts on the keepers, and on the outposts that have come into use.
-    pub fn serve_all(self: &Rc<Self>) {
-        for member in self.members().into_iter().filter(|&member| self.served.borrow_mut().insert(member)) {
-            spawn(self.clone().serve(member));
-        }
-    }
-
-    fn members(&self) -> Vec<MemberId> {
-        let mut members = self.shared.pool.board_members();
-        members.extend(&*self.shared.heartbeat.tended.borrow());
-        members
-    }
-
-    async fn serve(self: Rc<Self>, member: MemberId) {
-        let (shared, term, mut quiet) = (&self.shared, self.term, false);
-        while term.is_current(shared) && !shared.heartbeat.is_retired() && self.members().contains(&member) {
-            let version = shared.log.view().plan.version;
-            let newer = shared.log.changed.until(|| shared.log.view().plan.version != version);
-            quiet = match publish(shared, member, term, quiet).await {
-                Ok(true) => timeout(QUIET, newer).await.is_none(),
-                Ok(false) => false,
-                Err(_) => {
-                    sleep(RESPITE).await;
-                    false
-                }
-            };
-        }
-        self.served.borrow_mut().remove(&member);
+async fn serve(log: Rc<PlanLog>, keeper: MemberId, term: Weak<Election>) {
+    let mut is_quiet = false;
+    while let Some(election) = term.upgrade().map(|election| *election) {
+        let version = log.view().plan.version;
+        let newer = log.changed.until(|| log.view().plan.version != version);
+        is_quiet = match publish(&log, keeper, election, is_quiet).await {
+            Ok(true) => timeout(QUIET, newer).await.is_none(),
+            Ok(false) => false,
+            Err(_) => {
+                sleep(RESPITE).await;
+                false
+            }
+        };
     }
 }
 
 /// False if somebody else wrote first.
-async fn publish(shared: &Shared, member: MemberId, term: Term, quiet: bool) -> Result<bool, PoolError> {
-    let cursor = shared.log.catch_up(member).await?;
-    let plan = &shared.log.view().plan;
-    if !term.is_current(shared) || shared.log.is_rivals(member) {
+async fn publish(
+    log: &PlanLog,
+    keeper: MemberId,
+    election: Election,
+    is_quiet: bool,
+) -> Result<bool, PoolError> {
+    let cursor = log.catch_up(keeper).await?;
+    let plan = &log.view().plan;
+    if plan.version.election() != election {
         Ok(true)
     } else if cursor.version < plan.version || cursor.is_damaged() {
-        shared.log.extend(member, cursor, plan).await
-    } else if quiet && (cursor.is_long() || hooks::provoke("control: compact the plan log")) {
-        shared.log.rewrite(member, cursor, plan).await
+        log.extend(keeper, cursor, plan).await
+    } else if is_quiet && (cursor.is_long() || hooks::provoke("control: compact the plan log")) {
+        log.rewrite(keeper, cursor, plan).await
     } else {
         Ok(true)
     }

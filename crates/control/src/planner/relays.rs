@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
 
-use crate::meter::LEAST_HOT_RATE;
+use crate::board::report::{LEAST_HOT_RATE, Report};
 use crate::plan::{Relays, Workers};
-use crate::{CellId, NodeId, Report, State};
+use crate::worker::{CellId, NodeId, State};
 
 /// A slot is hot when it alone would unbalance the fleet: this many times a node's mean load.
 const HOT: f64 = 1.25;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use crate::Report;
+use crate::board::report::Report;
 
 /// Catching up after a takeover strains a worker for less than this.
 const PERSISTENT: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ impl Strain {
 }
 
 /// Gives the factor that turns a report's rates into requests of the mean cost. Reports can then be compared while
-/// only some count pool work: workers change over one by one, and those of earlier releases never do.
+/// only some count pool work: workers change over one by one.
 pub fn common_scale<'a>(reports: impl Iterator<Item = &'a Report>) -> impl Fn(&Report) -> f32 {
     let (mut requests, mut work) = (1.0, 1.0);
     for report in reports.filter(|report| report.effort.counts_pool_work) {

@@ -1,165 +1,152 @@
-//! The planner's reads of roots, which alone say who owns a partition.
+//! The planner's reads of seats, which alone say who owns a partition.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, Signal, now, spawn};
-use tenure_partition::claim_in;
-use tenure_pool::{Lane, MemberId, Pool, PoolError, ROOT_BYTES};
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use tenure_host::{Instant, Signal, now, random_below, sleep, spawn};
+use tenure_partition::{SeatState, read_seats};
+use tenure_pool::{Lane, Members, PartitionId, Pool};
 
-use super::ledger::Root;
-use crate::PartitionId;
-use crate::ticker::RESPITE;
+use crate::plan::Placement;
+use crate::seating::Seating;
+use crate::worker::CellId;
 
-const ROOTS_A_READ: usize = 512;
-/// Roots that nobody has doubts about are read too, this many a period, in case a change was missed.
+const SEATS_A_READ: usize = 512;
+/// Seats that nobody has doubts about are read too, this many a period, in case a change was missed.
 const SWEEP: usize = 512;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
-/// A longer gap between replies breaks a home's record of being reachable.
-const GAP: Duration = Duration::from_millis(300);
-/// The same for its record of being steady. Any pause of the home that is long enough to stall a worker is longer.
-const STEADY_GAP: Duration = Duration::from_millis(150);
+/// How long one seat has to answer before the next is asked too, and how long they all have.
+const HEDGE: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(1);
 
-/// `None` for a root that is damaged, or on a memory node that is refused.
-type Findings = Rc<RefCell<Vec<(PartitionId, Option<Root>)>>>;
-
-#[derive(Default)]
-struct Home {
-    busy: Cell<bool>,
-    /// When the first read was sent that has had no success after it.
-    unanswered_since: Cell<Option<Instant>>,
-    reachable: Series,
-    steady: Series,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    Holder(Option<CellId>),
+    /// Its seats are out of reach, or disagree.
+    Unknown,
+    /// Too many of its seats are damaged, or on memory nodes that are refused.
+    Broken,
 }
 
-/// The first and the latest of a series of successes with no long gap.
+/// A run of partitions that share their seats.
 #[derive(Default)]
-struct Series(Cell<Option<(Instant, Instant)>>);
-
-impl Series {
-    fn since(&self, gap: Duration) -> Option<Instant> {
-        self.0.get().filter(|(_, latest)| latest.elapsed() < gap).map(|(first, _)| first)
-    }
-
-    fn extend(&self, gap: Duration) {
-        self.0.set(Some((self.since(gap).unwrap_or(now()), now())));
-    }
+struct Run {
+    is_busy: Cell<bool>,
+    is_out_of_reach: Cell<bool>,
 }
 
 pub struct Survey {
     pool: Pool,
     news: Rc<Signal>,
-    homes: BTreeMap<MemberId, Rc<Home>>,
-    findings: Findings,
+    seating: Seating,
+    runs: BTreeMap<usize, Rc<Run>>,
+    findings: Rc<RefCell<Vec<(PartitionId, Finding)>>>,
     swept_at: Instant,
     swept_to: usize,
 }
 
 impl Survey {
     pub fn new(pool: Pool, news: Rc<Signal>) -> Survey {
-        Survey { pool, news, homes: BTreeMap::new(), findings: Rc::default(), swept_at: now(), swept_to: 0 }
+        let (seating, (runs, findings)) = (Seating::of(&pool), Default::default());
+        Survey { pool, news, seating, runs, findings, swept_at: now(), swept_to: 0 }
     }
 
-    pub fn take_findings(&self) -> Vec<(PartitionId, Option<Root>)> {
+    pub fn take_findings(&self) -> Vec<(PartitionId, Finding)> {
         self.findings.take()
     }
 
-    pub fn reachable_since(&self, home: MemberId) -> Option<Instant> {
-        self.homes.get(&home)?.reachable.since(GAP)
+    pub fn reaches(&self, partition: PartitionId) -> bool {
+        self.runs.get(&self.seating.index_of(partition)).is_none_or(|run| !run.is_out_of_reach.get())
     }
 
-    pub fn steady_since(&self, home: MemberId) -> Option<Instant> {
-        self.homes.get(&home)?.steady.since(STEADY_GAP)
+    pub fn reaches_all(&self) -> bool {
+        self.runs.values().all(|run| !run.is_out_of_reach.get())
     }
 
-    pub fn failing_since(&self, home: MemberId) -> Option<Instant> {
-        self.homes.get(&home)?.unanswered_since.get().filter(|since| since.elapsed() > RESPITE)
-    }
-
-    /// Starts to read these roots, and to try each of `troubled`, except on members that are still being read.
-    pub fn read(&mut self, partitions: impl Iterator<Item = PartitionId>, mut troubled: BTreeSet<MemberId>) {
-        let count = self.pool.layout().partitions as usize;
-        let mut sweep = 0..0;
+    /// Starts to read the `wanted` seats, except in runs that are still being read.
+    pub fn read(&mut self, mut wanted: BTreeSet<PartitionId>, placements: impl Fn(PartitionId) -> Placement) {
         if self.swept_at.elapsed() >= SWEEP_PERIOD {
-            sweep = self.swept_to..count.min(self.swept_to + SWEEP);
+            let count = self.pool.layout().partitions as usize;
+            let sweep = self.swept_to..count.min(self.swept_to + SWEEP);
             (self.swept_at, self.swept_to) = (now(), sweep.end % count);
+            wanted.extend(sweep.map(|partition| partition as PartitionId));
+            if !self.seating.is_current(&self.pool) {
+                (self.seating, self.runs) = (Seating::of(&self.pool), BTreeMap::new());
+            }
+            wanted.extend(self.seating.runs.iter().map(|(run, _)| run.start).filter(|&at| !self.reaches(at)));
         }
-        troubled.extend(self.homes.keys().filter(|&&home| self.failing_since(home).is_some()));
-        let wanted = partitions.chain(sweep.map(|partition| partition as PartitionId));
-        let mut by_home: BTreeMap<MemberId, Vec<PartitionId>> =
-            troubled.into_iter().map(|member| (member, Vec::new())).collect();
-        for partition in wanted.filter(|&partition| usize::from(partition) < count) {
-            by_home.entry(self.pool.home(partition)).or_default().push(partition);
-        }
-        for (member, partitions) in by_home {
-            let home = self.homes.entry(member).or_default().clone();
-            if home.busy.replace(true) {
+        let wanted = Vec::from_iter(wanted);
+        for partitions in wanted.chunk_by(|&a, &b| self.seating.around(a).0.contains(&b)) {
+            let index = self.seating.index_of(partitions[0]);
+            let run = self.runs.entry(index).or_default().clone();
+            if run.is_busy.replace(true) {
                 continue;
             }
+            let expected = Vec::from_iter(partitions.iter().map(|&at| (at, placements(at))));
+            let (seats, majority) = (self.seating.runs[index].1.clone(), self.seating.majority);
             let (pool, findings, news) = (self.pool.clone(), self.findings.clone(), self.news.clone());
             spawn(async move {
-                match read_roots(&pool, &home, member, &partitions, &findings).await {
-                    Ok(()) => news.notify(),
-                    // S15: else the slot map would name a dead owner, and nobody would tell clients why.
-                    Err(error) if error.is_permanent() => findings
-                        .borrow_mut()
-                        .extend(partitions.into_iter().map(|partition| (partition, None))),
-                    Err(_) => {}
+                for batch in expected.chunks(SEATS_A_READ) {
+                    let (found, is_out_of_reach) = read_batch(&pool, seats.clone(), majority, batch).await;
+                    findings.borrow_mut().extend(batch.iter().map(|&(partition, _)| partition).zip(found));
+                    run.is_out_of_reach.set(is_out_of_reach);
+                    news.notify();
                 }
-                home.busy.set(false);
+                run.is_busy.set(false);
             });
         }
     }
 }
 
-/// Sends [`ROOTS_A_READ`] at a time in one frame, so that no reply takes long to decode.
-async fn read_roots(
+/// One seat is enough if it says what is expected. Also returns whether too few answered.
+async fn read_batch(
     pool: &Pool,
-    home: &Home,
-    member: MemberId,
-    partitions: &[PartitionId],
-    findings: &Findings,
-) -> Result<(), PoolError> {
-    let adjacent = |a: &PartitionId, b: &PartitionId| {
-        pool.root_address(*a) + u64::from(ROOT_BYTES) == pool.root_address(*b)
-    };
-    // A link that is up shows a cut much sooner than a new one fails.
-    if pool.live_link(member, Lane::Control).is_none()
-        && let Some(link) = pool.live_link(member, Lane::Request)
-    {
-        home.unanswered_since.update(|since| since.or(Some(now())));
-        link.read(0, 1).await.map_err(|lost| pool.unreachable(member, lost))?;
-        home.unanswered_since.set(None);
-    }
-    // With no roots to read, one empty batch still shows whether the member answers.
-    for batch in partitions.chunks(ROOTS_A_READ).chain(partitions.is_empty().then_some(partitions)) {
-        // A new planner must link to every member, and under load that is slow. So only a failure counts.
-        let (asked_at, link) = (now(), pool.link(member, Lane::Control).await);
-        let waiting_since = if link.is_ok() { now() } else { asked_at };
-        home.unanswered_since.update(|since| since.or(Some(waiting_since)));
-        let link = link?;
-        if batch.is_empty() {
-            link.read(0, 1).await.map_err(|lost| pool.unreachable(member, lost))?;
+    mut seats: Members,
+    majority: usize,
+    batch: &[(PartitionId, Placement)],
+) -> (Vec<Finding>, bool) {
+    let partitions = Vec::from_iter(batch.iter().map(|&(partition, _)| partition));
+    let (count, first) = (seats.len(), random_below(seats.len() as u64) as usize);
+    seats.rotate_left(first);
+    let (mut answers, mut refusals, deadline) = (Vec::<Vec<Option<SeatState>>>::new(), 0, now() + PATIENCE);
+    let (mut unasked, mut reads) = (seats.into_iter(), FuturesUnordered::new());
+    loop {
+        let find = |(index, &(_, expected)): (usize, &(PartitionId, Placement))| {
+            let states = || answers.iter().map(|answer| answer[index]);
+            let holders = || states().flatten().map(|state| state.holder.map(|lease| lease.word));
+            let is_decided = |&holder: &Option<CellId>| {
+                holders().filter(|&other| other == holder).count() >= majority
+                    || answers.len() == 1
+                        && holder.is_some()
+                        && [expected.owner, expected.target].contains(&holder)
+            };
+            match holders().find(is_decided) {
+                Some(holder) => Finding::Holder(holder),
+                None if count - refusals - states().filter(Option::is_none).count() < majority => {
+                    Finding::Broken
+                }
+                None => Finding::Unknown,
+            }
+        };
+        let found = Vec::from_iter(batch.iter().enumerate().map(find));
+        let is_complete = !found.contains(&Finding::Unknown);
+        if !is_complete {
+            reads.extend(unasked.next().map(|member| read_seats(pool, member, &partitions, Lane::Control)));
         }
-        let read = |run: &[PartitionId]| link.read(pool.root_address(run[0]), run.len() as u32 * ROOT_BYTES);
-        let reads: Vec<_> = batch.chunk_by(adjacent).map(|run| (run, read(run))).collect();
-        for (run, read) in reads {
-            let bytes = read.await.map_err(|lost| pool.unreachable(member, lost))?;
-            let roots = run.iter().zip(bytes.chunks(ROOT_BYTES as usize)).map(|(&partition, bytes)| {
-                let claim = claim_in(bytes, partition);
-                (
-                    partition,
-                    claim
-                        .map(|claim| Root { epoch: claim.epoch, owner: claim.owner.map(|lease| lease.word) }),
-                )
-            });
-            findings.borrow_mut().extend(roots);
+        if is_complete || reads.is_empty() || now() >= deadline {
+            return (found, answers.is_empty() || !is_complete && answers.len() < majority);
         }
-        home.unanswered_since.set(None);
-        home.reachable.extend(GAP);
-        home.steady.extend(STEADY_GAP);
+        let patience = if unasked.len() > 0 { HEDGE } else { deadline - now() };
+        match select(pin!(reads.next()), sleep(patience)).await {
+            Either::Left((Some(Ok(answer)), _)) => answers.push(answer),
+            Either::Left((Some(Err(error)), _)) => refusals += usize::from(error.is_permanent()),
+            _ => {}
+        }
     }
-    Ok(())
 }

@@ -1,15 +1,15 @@
 //! Workers on threads of their own, over real memory nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use tenure_control::{Control, Holder, Identity, NodeId, Stats, inspect};
-use tenure_host::{Mailbox, Postbox, os, sleep, spawn, timeout};
+use tenure_control::{Control, Holder, Identity, NodeId, PlannerThread, Stats, inspect};
+use tenure_host::{Mailbox, Postbox, os, spawn, timeout};
 use tenure_memory::testing::TestNode;
-use tenure_partition::{Site, claim_in, format_member};
-use tenure_pool::{Lane, Leases, Options, Pool, ROOT_BYTES};
+use tenure_partition::{Site, found_member, read_seats};
+use tenure_pool::{Lane, Leases, Options, Pool};
 use tenure_verbs::Secrets;
 
 use crate::holder::{Loads, Shelf};
@@ -52,22 +52,22 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(memory_nodes: usize, workers: usize) -> Cluster {
-        Cluster::with_cells(None, memory_nodes, workers)
+        Cluster::with_copies(if memory_nodes < 3 { 1 } else { 2 }, memory_nodes, workers)
     }
 
-    pub fn with_cells(cells: Option<u32>, memory_nodes: usize, workers: usize) -> Cluster {
+    pub fn with_copies(copies: u32, memory_nodes: usize, workers: usize) -> Cluster {
         let memory = (0..memory_nodes).map(|_| TestNode::start(16 << 20)).collect();
         let mut cluster = Cluster { workers: BTreeMap::new(), started: 0, memory, loads: Loads::default() };
         let options = Options {
             partitions: Some(PARTITIONS.into()),
             segment_bytes: Some(4096),
-            cells,
+            copies,
             ..Options::default()
         };
         let addresses = cluster.addresses();
-        os::block_on(async move {
-            tenure_pool::init(&addresses, &Secrets::none(), &options, format_member).await
-        })
+        os::block_on(
+            async move { tenure_pool::init(&addresses, &Secrets::none(), &options, found_member).await },
+        )
         .unwrap()
         .unwrap();
         cluster.add(workers);
@@ -113,7 +113,7 @@ impl Cluster {
 
     pub fn homed_on(&self, members: std::ops::Range<u16>) -> Vec<u16> {
         let homed: Vec<_> = self.ask_pool(async move |pool| {
-            (0..PARTITIONS).filter(|&id| members.contains(&pool.home(id).0)).collect()
+            (0..PARTITIONS).filter(|&id| members.contains(&pool.seats(id)[0].0)).collect()
         });
         assert!(homed.len() >= usize::from(PARTITIONS) / 2);
         homed
@@ -123,29 +123,12 @@ impl Cluster {
         self.ask_pool(async |pool| inspect(&pool).await.unwrap().reports.len())
     }
 
-    /// Counts the beats that the three keepers take for a cell, and the beats that it makes, over 40 of those.
-    pub fn beats_on_keepers(&self, cell: u32) -> (usize, u32) {
-        self.ask_pool(async move |pool| {
-            let beat = async || inspect(&pool).await.unwrap().beats[&cell];
-            let (first, mut copies) = (beat().await, BTreeSet::new());
-            while beat().await < first + 40 {
-                for keeper in pool.board_members() {
-                    copies.insert(
-                        pool.read(keeper, Lane::Request, pool.board_address(cell), 16).await.unwrap(),
-                    );
-                }
-                sleep(POLL).await;
-            }
-            (copies.len() - 3, beat().await - first)
-        })
-    }
-
-    pub fn owned_roots(&self) -> usize {
+    pub fn owned_partitions(&self) -> usize {
         self.ask_pool(async |pool| {
             let mut owned = 0;
             for id in 0..PARTITIONS {
-                let root = pool.read(pool.home(id), Lane::Request, pool.root_address(id), ROOT_BYTES).await;
-                owned += usize::from(claim_in(&root.unwrap(), id).unwrap().owner.is_some());
+                let seats = read_seats(&pool, pool.seats(id)[0], &[id], Lane::Request).await.unwrap();
+                owned += usize::from(seats[0].unwrap().holder.is_some());
             }
             owned
         })
@@ -207,7 +190,9 @@ async fn run(
     let shelf = Shelf::new(Site::new(pool.clone(), leases.clone()), loads);
     let node = NodeId(number as u128);
     let identity = Identity { node, address: format!("worker-{number}:7000"), thread: 0, threads: 1 };
-    let control = Control::start(pool, leases, shelf.clone(), identity).unwrap();
+    let planner = PlannerThread::default();
+    let control = Control::start(pool, leases, shelf.clone(), identity, planner.handle()).unwrap();
+    spawn(planner.run(async move || Pool::open(&addresses, &Secrets::none()).await));
     let mut batch = Vec::new();
     loop {
         timeout(POLL, orders.receive(&mut batch)).await;
@@ -228,7 +213,10 @@ async fn run(
                         tenure_host::next_turn().await;
                     }
                 }),
-                Order::Suspect(other) => control.suspect(NodeId(other as u128)),
+                Order::Suspect(other) => {
+                    control.note_break(NodeId(other as u128));
+                    control.suspect(NodeId(other as u128));
+                }
             }
         }
         let view = control.view();

@@ -67,6 +67,14 @@ impl Holder for Shelf {
         Vec::new()
     }
 
+    fn let_go(&self, id: u16) {
+        self.held.borrow_mut().remove(&id);
+    }
+
+    async fn could_serve(&self, id: u16) -> bool {
+        self.site.could_serve(id).await
+    }
+
     async fn take_over(&self, id: u16, seen_epoch: u32) -> Result<(), Error> {
         let partition = self.site.take_over(id, seen_epoch).await?;
         self.held.borrow_mut().insert(id, (partition, now()));

@@ -72,14 +72,14 @@ fn a_fleet_that_crashes_whole_is_replaced() {
 fn a_fleet_that_leaves_whole_releases_everything() {
     let mut cluster = Cluster::start(2, 3);
     cluster.remove(0..3, || Order::Leave);
-    assert_eq!((cluster.occupied_cells(), cluster.owned_roots()), (0, 0));
+    assert_eq!((cluster.occupied_cells(), cluster.owned_partitions()), (0, 0));
     cluster.add(1);
     cluster.wait_until_balanced();
 }
 
 #[test]
 fn one_board_member_is_enough_to_replace_a_planner() {
-    let mut cluster = Cluster::start(4, 3);
+    let mut cluster = Cluster::with_copies(1, 4, 3);
     let (planner, reachable) = (cluster.planner(), cluster.homed_on(2..4));
     cluster.memory[..2].iter_mut().for_each(|node| node.stop());
     cluster.remove([planner], || Order::Crash);
@@ -118,45 +118,15 @@ fn costly_partitions_are_spread_once_any_worker_is_strained() {
     });
 }
 
-/// Blocks of two cells, with outposts on memory nodes 3 and 4.
-fn cluster_with_outposts() -> Cluster {
-    Cluster::with_cells(Some(8), 5, 8)
-}
-
 #[test]
-fn most_workers_of_a_large_fleet_seldom_beat_on_the_keepers() {
-    let cluster = cluster_with_outposts();
-    // The two before the planner watch it on the keepers.
-    let far = [1, 2, 3].map(|after| cluster.statuses()[&((cluster.planner() + after) % 8)].cell.unwrap());
-    let (taken, made) = cluster.beats_on_keepers(far.into_iter().max().unwrap());
-    assert!(taken < made as usize / 2, "{taken} of {made}");
-}
-
-#[test]
-fn workers_outlive_their_outposts_and_the_whole_first_block() {
-    let mut cluster = cluster_with_outposts();
-    let reachable = cluster.homed_on(0..3);
-    cluster.memory[3..].iter_mut().for_each(|node| node.stop());
-    let statuses = cluster.statuses();
-    let first_block = statuses.iter().filter(|(_, it)| it.cell < Some(2) || it.stats.is_planner);
-    let victims: Vec<_> = first_block.map(|(&number, _)| number).collect();
-    cluster.remove(victims, || Order::Crash);
+fn a_lone_survivor_takes_all_that_it_reaches_with_no_keeper_and_no_planner() {
+    let mut cluster = Cluster::with_copies(1, 7, 12);
+    let (survivor, reachable) = ((cluster.planner() + 1) % 12, cluster.homed_on(3..7));
+    cluster.memory[..3].iter_mut().for_each(|node| node.stop());
+    cluster.remove((0..12).filter(|&number| number != survivor), || Order::Crash);
     cluster.wait_for("the partitions of the live homes", |statuses| {
-        reachable.iter().all(|id| statuses.values().any(|it| it.held.contains(id)))
+        reachable.iter().all(|id| statuses[&survivor].routed_here.contains(id))
     });
-    cluster.memory[3..].iter_mut().for_each(|node| node.restart());
-    let after = cluster.wait_until_balanced();
-    assert!(after.iter().all(|(number, status)| status.cell == statuses[number].cell));
-}
-
-/// Their last reports say that all is well, which must not make each planner resign before its verdict.
-#[test]
-fn workers_that_die_with_their_outposts_are_replaced() {
-    let mut cluster = cluster_with_outposts();
-    let (survivor, reachable) = ((cluster.planner() + 1) % 8, cluster.homed_on(0..3));
-    cluster.remove((0..8).filter(|&number| number != survivor), || Order::Crash);
-    cluster.memory[3..].iter_mut().for_each(|node| node.stop());
-    cluster.wait_for("the partitions of the live homes", |statuses| {
-        reachable.iter().all(|id| statuses[&survivor].held.contains(id))
-    });
+    cluster.memory[..3].iter_mut().for_each(|node| node.restart());
+    cluster.wait_until_balanced();
 }

@@ -132,7 +132,6 @@ impl Pool {
         }
         let (boot, boot_before) = (history.greeting.boot, member.seen().map(|seen| seen.boot));
         if boot_before != Some(boot) {
-            member.restarted_at.set(boot_before.map(|_| now()));
             let is_unnoted = kept.iter().flatten().all(|note| note.boot != boot);
             if is_unnoted {
                 self.begin_probation(member);

@@ -23,27 +23,6 @@ async fn accept_with(pool: &Pool, lacks_data: bool) -> Result<(), AdminError> {
 }
 
 #[test]
-fn a_restart_is_noticed_and_a_refused_disks_greetings_are_not() {
-    run(async {
-        let mut nodes = initialised(1).await;
-        let (pool, member) = (open(&nodes).await, MemberId(0));
-        write(&pool, member).await;
-        assert_eq!(pool.restarted_at(member), None);
-        let (first_greeting, old) = (pool.greeted_at(member), copy_disk(&mut nodes[0]));
-        write(&pool, member).await;
-        assert!(pool.greeted_at(member) > first_greeting && pool.restarted_at(member) > first_greeting);
-
-        replace_disk(&mut nodes[0], &old);
-        assert_eq!(verdict(&pool, member).await, Some(Refusal::OldCopy));
-        let last_greeting = pool.greeted_at(member);
-        // Long enough for a refusal to be looked into again.
-        tenure_host::sleep(std::time::Duration::from_millis(600)).await;
-        assert_eq!(verdict(&pool, member).await, Some(Refusal::OldCopy));
-        assert_eq!(pool.greeted_at(member), last_greeting);
-    });
-}
-
-#[test]
 fn a_witness_refuses_an_old_copy_until_the_latest_disk_is_back() {
     run(async {
         let mut nodes = initialised(1).await;

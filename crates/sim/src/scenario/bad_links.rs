@@ -51,6 +51,7 @@ impl Cluster {
         }
         for member in members {
             world.network.spoil(
+                world,
                 node.machine,
                 member,
                 BadLink { outages: outages.clone(), loss_percent: 0, backs_off },
@@ -75,7 +76,7 @@ impl Cluster {
         for member in members {
             for &node in &nodes {
                 let link = BadLink { outages: Vec::new(), loss_percent, backs_off: true };
-                world.network.spoil(node, member, link);
+                world.network.spoil(world, node, member, link);
             }
         }
         self.keeps_serving()
@@ -154,7 +155,7 @@ impl Cluster {
         self.split(sides, splits_the_fleet);
         let mut gateways = Vec::new();
         for group in self.watched_groups().into_iter().filter(|_| dice.one_in(4)) {
-            let home = pool.home(pool.partition_of(key_slot(&self.workload.groups[group].key(0))));
+            let home = pool.seats(pool.partition_of(key_slot(&self.workload.groups[group].key(0))))[0];
             let machine = self.memory_nodes()[usize::from(home.0)].machine;
             if let Some(near) = sides.iter().find(|side| side.members.contains(&machine)) {
                 let far = sides.iter().find(|&side| side != near).expect("a split has two sides");

@@ -182,7 +182,8 @@ impl Cluster {
         let running = Rc::new(Cell::new(config.threads));
         let node = tenure_compute::Node::new(config);
         let handle = node.handle();
-        for seed in node.into_seeds() {
+        let (seeds, planner) = node.into_seeds();
+        for seed in seeds {
             let (world, own, running) = (self.world.clone(), process.clone(), running.clone());
             let workload = self.workload.clone();
             process.spawn_thread(&self.world, async move {
@@ -200,6 +201,7 @@ impl Cluster {
                 world.exit_thread();
             });
         }
+        process.spawn_thread(&self.world, planner.run());
         self.workload.addresses.borrow_mut().push(address(Client::PORT));
         self.compute.borrow_mut().push(Rc::new(ComputeNode { process, handle, leaving: Cell::new(false) }));
     }

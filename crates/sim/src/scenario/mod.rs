@@ -58,6 +58,8 @@ pub struct Report {
     pub operations: usize,
     pub simulated: Duration,
     pub slowest_recovery: Duration,
+    /// From owners that no fault had lately touched.
+    pub takeovers_from_the_healthy: u64,
     pub events: u64,
     /// The dice's next roll, which differs between runs that differed anywhere.
     pub fingerprint: u128,
@@ -113,6 +115,7 @@ impl Run<'_> {
             operations: workload.operations(),
             simulated: world.now(),
             slowest_recovery: cluster.slowest_recovery.get(),
+            takeovers_from_the_healthy: world.health.takeovers_from_the_healthy.get(),
             events: world.events(),
             fingerprint: world.dice.bits(),
         }

@@ -8,8 +8,8 @@ use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use super::drills::Drill;
 use super::faults::Fault::*;
 use super::setup::{MIXED_CACHE, Setup, Theme};
+use crate::world::RIVALS;
 
-const RIVALS: &str = "control: a rival takes a partition";
 const RELAYS: &str = "control: the busiest slot counts as hot";
 const SHARED_READS: &str = "compute: share a read of a cool key";
 const EARLY_CYCLES: &str = "cycle: early";

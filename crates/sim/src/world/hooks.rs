@@ -8,6 +8,7 @@ use tenure_host::hooks::Observer;
 
 use super::{Step, World};
 
+pub const RIVALS: &str = "control: a rival takes a partition";
 const PROVOKED_ODDS: usize = 10;
 
 #[derive(Default)]
@@ -51,7 +52,11 @@ impl Observer for Watcher {
         let mut provocations = self.0.hooks.provocations.borrow_mut();
         let odds =
             provocations.entry(name).or_insert_with(|| dice.one_in(5).then(|| dice.pick(&[10, 30, 100])));
-        !self.0.calm.get() && odds.is_some_and(|odds| dice.one_in(odds))
+        let is_provoked = !self.0.calm.get() && odds.is_some_and(|odds| dice.one_in(odds));
+        if is_provoked && name == RIVALS {
+            self.0.health.harm_all(self.0.now());
+        }
+        is_provoked
     }
 
     fn sabotaged(&self, rule: &'static str) -> bool {

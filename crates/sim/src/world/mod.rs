@@ -4,6 +4,7 @@
 //! order comes from the queue and all chance from the dice, so a seed replays exactly.
 
 mod disk;
+mod health;
 mod hooks;
 mod network;
 mod process;
@@ -19,7 +20,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub use disk::{Drive, Mounted, Platters};
-pub use hooks::Hooks;
+pub use hooks::{Hooks, RIVALS};
 pub use network::{BadLink, Network, Weather};
 pub use process::{Clock, Death, MachineId, Process};
 pub use trap::{Effect, Step, Trap};
@@ -42,6 +43,7 @@ enum Due {
 pub struct World {
     pub dice: Dice,
     pub hooks: Hooks,
+    pub health: health::Health,
     pub network: Network,
     /// True time, in nanoseconds.
     now: Cell<u64>,
@@ -63,6 +65,7 @@ impl World {
         Rc::new(World {
             dice,
             hooks,
+            health: health::Health::default(),
             network: Network::new(weather),
             now: Cell::new(0),
             queue: RefCell::default(),
@@ -101,7 +104,7 @@ impl World {
 
     /// Runs until there is a verdict, then destroys every process.
     pub fn run(self: &Rc<World>) -> Result<(), String> {
-        let _subscriber = self.tracing.then(trace::subscribe);
+        let _subscriber = trace::subscribe(self.tracing);
         hooks::install(Some(self));
         self.run_while(|| true);
         for thread in self.threads.take() {
@@ -119,7 +122,11 @@ impl World {
         if calm {
             self.traps.take();
             self.network.heal(self);
-            self.threads.borrow().iter().for_each(|thread| thread.thaw(self));
+            let threads = self.threads.borrow();
+            let runs_on =
+                |machine| threads.iter().any(|it| it.process.machine == machine && it.process.is_alive());
+            self.health.mend(self.now(), runs_on);
+            threads.iter().for_each(|thread| thread.thaw(self));
         }
     }
 

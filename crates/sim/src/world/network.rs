@@ -116,10 +116,12 @@ impl Network {
 
     /// Nothing passes from `from` to `to` for `span`; then it all arrives.
     pub fn cut(&self, world: &World, from: MachineId, to: MachineId, span: Duration) {
+        [from, to].into_iter().for_each(|machine| world.health.harm(machine, world.now() + span));
         self.state.borrow_mut().cuts.insert((from, to), world.now.get() + span.as_nanos() as u64);
     }
 
-    pub fn spoil(&self, one: MachineId, other: MachineId, link: BadLink) {
+    pub fn spoil(&self, world: &World, one: MachineId, other: MachineId, link: BadLink) {
+        world.health.harm(one, Duration::MAX);
         self.state.borrow_mut().bad_links.insert((one.min(other), one.max(other)), link);
     }
 
@@ -152,6 +154,7 @@ impl Network {
 
     /// Resets each connection that `machine` made, with these odds. What it had sent arrives `late`.
     pub fn reset_connections(&self, world: &World, machine: MachineId, odds: usize, late: Duration) {
+        world.health.harm(machine, world.now() + late);
         let mut state = self.state.borrow_mut();
         for id in (0..state.pipes.len()).step_by(2) {
             if state.pipes[id].from == machine
@@ -252,11 +255,6 @@ impl Network {
             _ => {}
         }
         Ok(count)
-    }
-
-    /// Acknowledgements are not simulated: a packet counts as acknowledged once it has arrived.
-    pub(super) fn oldest_in_flight(&self, id: PipeId) -> Option<u64> {
-        self.state.borrow().pipes[id].in_flight.front().map(|&(due, _)| due)
     }
 
     pub(super) fn close(&self, world: &World, socket: Socket, death: Death) {

@@ -85,6 +85,7 @@ impl Process {
 
     pub fn spawn_thread(self: &Rc<Process>, world: &Rc<World>, main: impl Future<Output = ()> + 'static) {
         let id = world.threads.borrow().len();
+        world.health.mend(world.now(), |machine| machine == self.machine);
         let thread = Rc::new(Thread {
             id,
             name: format!("{}.{}", self.name, self.threads.borrow().len()),
@@ -106,6 +107,7 @@ impl Process {
     }
 
     pub fn freeze(&self, world: &World, span: Duration) {
+        world.health.harm(self.machine, world.now() + span);
         self.threads.borrow().iter().for_each(|&id| world.thread(id).freeze(world, span));
     }
 
@@ -127,6 +129,7 @@ impl Process {
             return;
         }
         self.death.set(Some(death));
+        world.health.harm(self.machine, Duration::MAX);
         world.network.set_power(world, self.machine, death == Death::Kill);
         for thread in self.threads.borrow().iter().map(|&id| world.thread(id)) {
             for (_, socket) in thread.sockets.borrow().iter() {
@@ -321,11 +324,6 @@ impl Host for Machine {
         let steps = if world.is_armed() { world.network.steps_in(&bytes) } else { Vec::new() };
         let effect = steps.into_iter().find_map(|step| world.step(step));
         world.network.write(world, self.pipe(socket)?, bytes.freeze(), effect)
-    }
-
-    fn unacknowledged(&self, id: SocketId) -> Option<u64> {
-        let Ok(Socket::Stream(pipe)) = self.socket(id) else { return None };
-        self.world.network.oldest_in_flight(pipe)
     }
 
     fn close(&self, id: SocketId) {

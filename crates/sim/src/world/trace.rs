@@ -3,7 +3,9 @@
 use std::fmt::{self, Arguments};
 
 use tracing::subscriber::DefaultGuard;
+use tracing::{Event, Subscriber};
 use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use super::{World, hooks};
 
@@ -20,9 +22,20 @@ impl World {
     }
 }
 
-pub fn subscribe() -> DefaultGuard {
+struct Takeovers;
+
+impl<S: Subscriber> Layer<S> for Takeovers {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        if let Some(world) = hooks::installed().filter(|_| event.metadata().fields().field("from").is_some())
+        {
+            world.health.read(event, world.now());
+        }
+    }
+}
+
+pub fn subscribe(prints: bool) -> DefaultGuard {
     let timer: fn(&mut Writer<'_>) -> fmt::Result =
         |writer| writer.write_str(&hooks::installed().map(|world| world.whereabouts()).unwrap_or_default());
-    let subscriber = tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).with_timer(timer);
-    tracing::subscriber::set_default(subscriber.finish())
+    let story = prints.then(|| tracing_subscriber::fmt::layer().with_timer(timer));
+    tracing::subscriber::set_default(tracing_subscriber::registry().with(Takeovers).with(story))
 }

@@ -38,6 +38,16 @@ pub enum Effect {
     Strand(Duration),
 }
 
+impl Effect {
+    fn span(self) -> Duration {
+        match self {
+            Effect::Die(_) => Duration::ZERO,
+            Effect::PauseThread(span) | Effect::PauseProcess(span) => span,
+            Effect::Delay(span) | Effect::DelayReply(span) | Effect::Strand(span) => span,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Trap {
     pub machines: Vec<MachineId>,
@@ -70,6 +80,7 @@ impl World {
         let thread = self.running.borrow().last().cloned().filter(|thread| thread.process.is_alive())?;
         let effect = self.spring(thread.process.machine, step)?;
         self.note(format_args!("FAULT at {step:?}: {effect:?}"));
+        self.health.harm(thread.process.machine, self.now() + effect.span());
         match effect {
             Effect::Delay(_) | Effect::DelayReply(_) | Effect::Strand(_) => return Some(effect),
             Effect::Die(death) => thread.process.kill(self, death),

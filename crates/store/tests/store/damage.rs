@@ -11,7 +11,7 @@ const NEEDLE: &[u8] = b"a value whose record will rot";
 
 /// Spoils the byte that lies `distance` from the start of [`NEEDLE`].
 async fn spoil_near_the_record(pool: &Pool, distance: isize) {
-    let member = pool.home(0);
+    let member = pool.seats(0)[0];
     for index in 0..pool.segment_count(member) {
         let address = pool.segment_address(member, index);
         let bytes = pool.read(member, Lane::Bulk, address, SEGMENT_BYTES).await.unwrap();

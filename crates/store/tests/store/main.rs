@@ -288,7 +288,7 @@ fn a_damaged_partition_is_let_go_once_it_is_taken_or_mended() {
         owner.store.release(0).await.unwrap();
         // The log begins in its home's first segment, just after the header.
         let pool = rig.pool().await;
-        let (home, record) = (pool.home(0), pool.segment_address(pool.home(0), 0) + 48);
+        let (home, record) = (pool.seats(0)[0], pool.segment_address(pool.seats(0)[0], 0) + 48);
         let link = pool.link(home, Lane::Request).await.unwrap();
         let whole = link.read(record, 8).await.unwrap();
         link.write(record, 8, b"scribble"[..].into()).await.unwrap();

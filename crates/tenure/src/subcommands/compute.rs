@@ -92,7 +92,9 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     let (ended, endings) = mpsc::channel();
-    for (index, seed) in node.into_seeds().into_iter().enumerate() {
+    let ((seeds, planner), planner_tls) = (node.into_seeds(), tls.clone());
+    thread::Builder::new().name("planner".into()).spawn(move || planner_tls.block_on(planner.run()))?;
+    for (index, seed) in seeds.into_iter().enumerate() {
         let (ended, tls) = (ended.clone(), tls.clone());
         let work = move || ended.send(tls.block_on(seed.run()));
         thread::Builder::new().name(format!("worker-{index}")).spawn(work)?;

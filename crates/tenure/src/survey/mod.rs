@@ -154,7 +154,7 @@ impl Survey {
                 self.memory_nodes.iter().any(|node| node.id == seat.0 && node.error.is_none())
             };
             let served = !route.failed
-                && board.beats(route.owner.seat.cell)
+                && board.beats(route.owner.occupant.cell)
                 && pool.seats(partition).iter().filter(is_up).count() >= pool.majority();
             self.partitions.served += u32::from(served);
             self.partitions.moving += u32::from(route.target.is_some());
@@ -206,7 +206,7 @@ impl Board {
     }
 
     fn compute_node(&self, node: &Node, partitions: u32) -> ComputeNode {
-        let beating = node.workers.iter().map(|worker| worker.seat.cell).filter(|&cell| self.beats(cell));
+        let beating = node.workers.iter().map(|worker| worker.occupant.cell).filter(|&cell| self.beats(cell));
         let reports: Vec<_> = beating.filter_map(|cell| self.now.reports.get(&cell)).collect();
         let any_is = |state| node.workers.iter().any(|worker| worker.state == state);
         let state = match () {

@@ -3,7 +3,6 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
@@ -133,8 +132,7 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
 }
 
 #[test]
-fn an_heir_that_waits_out_a_lease_is_not_named_and_holds_up_no_other_key() {
-    const LEASE: Duration = Duration::from_secs(4);
+fn a_key_whose_owner_has_died_holds_up_no_other_and_its_heir_is_named_only_once_it_serves() {
     let mut cluster = Cluster::start_with(|config| {
         config.compute_nodes = 2;
         // With one partition each, nothing moves but by the takeover.
@@ -148,27 +146,16 @@ fn an_heir_that_waits_out_a_lease_is_not_named_and_holds_up_no_other_key() {
         key
     });
 
-    let killed_at = Instant::now();
     cluster.fleet.kill(NodeId::Compute(0)).unwrap();
-    let mut refusals = 0;
-    loop {
+    eventually("the heir is named", || {
+        let is_named = observer.named_for(&orphan) == Some(heir);
         wire.stream.write_all(&encode(&[format!("GET {orphan}"), format!("GET {kept}")])).unwrap();
-        // The heir has one thread, so these count its turns, however slow the machine.
-        let is_held = (0..20).all(|_| {
-            thread::sleep(Duration::from_millis(2));
-            observer.counter("held_requests") > 0
-        });
-        let (replies, named) = ([(); 2].map(|()| wire.receive().unwrap()), observer.named_for(&orphan));
-        if killed_at.elapsed() >= LEASE {
-            break;
-        }
-        assert!(!is_held, "a request for the orphan held up the one behind it");
-        assert_ne!(named, Some(heir));
+        let replies = [(); 2].map(|()| wire.receive().unwrap());
         assert_eq!(replies[1], bulk("1"));
-        refusals += usize::from(error_code(&replies[0]) == Some("TRYAGAIN"));
-    }
-    assert!(refusals > 0);
-    eventually("the heir serves the orphan", || wire.call(&format!("GET {orphan}")) == bulk("1"));
+        let is_refused = matches!(error_code(&replies[0]), Some("TRYAGAIN" | "MOVED"));
+        assert!(replies[0] == bulk("1") || is_refused && !is_named, "{replies:?}");
+        is_named
+    });
 }
 
 #[test]

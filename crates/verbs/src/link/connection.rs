@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -26,8 +26,6 @@ const SILENT_TICKS: u32 = 8;
 /// After receiving this much in a row, a link lets the thread's other sockets have their turn.
 const RECEIVE_QUANTUM: usize = 512 << 10;
 
-const LADEN_BYTES: usize = 128 << 10;
-
 pub struct Answer {
     /// False for a `CAS` that found other bytes.
     pub done: bool,
@@ -36,8 +34,8 @@ pub struct Answer {
 
 /// A slot's index is its verb's tag, so it is not reused before the reply has come.
 enum Slot {
-    Waiting { read_bytes: u32, sent_bytes: u32, waker: Option<Waker> },
-    Abandoned { read_bytes: u32, sent_bytes: u32 },
+    Waiting { read_bytes: u32, waker: Option<Waker> },
+    Abandoned { read_bytes: u32 },
     Answered(Result<Answer, LinkLost>),
 }
 
@@ -45,15 +43,12 @@ enum Slot {
 pub struct Connection {
     pub traffic: Rc<Traffic>,
     pub synced_count: Cell<u64>,
-    pub received_bytes: Cell<u64>,
     pub window: Window,
-    pub stream: Weak<Stream>,
     slots: RefCell<Slab<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
     unanswered: Cell<usize>,
-    /// What the unanswered verbs took to send.
-    unanswered_bytes: Cell<usize>,
+    silent_ticks: Cell<u32>,
     heard: Cell<bool>,
     loss: Cell<Option<LinkLost>>,
     /// Notified when an empty outbox gains a verb.
@@ -64,9 +59,9 @@ pub struct Connection {
 impl Connection {
     pub fn start(stream: Stream, traffic: Rc<Traffic>, synced_count: u64) -> Rc<Connection> {
         let sending = Rc::new(stream);
-        let (receiving, stream) = (sending.clone(), Rc::downgrade(&sending));
+        let receiving = sending.clone();
         let connection =
-            Rc::new(Connection { traffic, synced_count: synced_count.into(), stream, ..Default::default() });
+            Rc::new(Connection { traffic, synced_count: synced_count.into(), ..Default::default() });
         connection.spawn(async move |connection| connection.send(&sending).await);
         connection.spawn(async move |connection| connection.receive(&receiving).await);
         connection.spawn(async move |connection| connection.watch().await);
@@ -93,8 +88,8 @@ impl Connection {
         self.unanswered.get() > 0
     }
 
-    pub fn is_laden(&self) -> bool {
-        self.unanswered_bytes.get() >= LADEN_BYTES
+    pub fn is_silent(&self) -> bool {
+        self.silent_ticks.get() >= 2 && !self.heard.get()
     }
 
     pub async fn lost(&self) {
@@ -138,9 +133,7 @@ impl Connection {
             return slots.insert(Slot::Answered(Err(loss))) as u32;
         }
         let read_bytes = if verb == Verb::Read { length } else { 0 };
-        let sent_bytes = request.message_bytes() as u32;
-        slots.insert(Slot::Waiting { read_bytes, sent_bytes, waker: None });
-        self.unanswered_bytes.update(|bytes| bytes + sent_bytes as usize);
+        slots.insert(Slot::Waiting { read_bytes, waker: None });
         self.window.note_asked(read_bytes);
         self.unanswered.update(|count| count + 1);
         self.traffic.verbs.update(|count| count + 1);
@@ -172,9 +165,7 @@ impl Connection {
     pub fn abandon(&self, tag: u32) {
         let mut slots = self.slots.borrow_mut();
         match slots[tag as usize] {
-            Slot::Waiting { read_bytes, sent_bytes, .. } => {
-                slots[tag as usize] = Slot::Abandoned { read_bytes, sent_bytes }
-            }
+            Slot::Waiting { read_bytes, .. } => slots[tag as usize] = Slot::Abandoned { read_bytes },
             _ => drop(slots.remove(tag as usize)),
         }
     }
@@ -201,7 +192,6 @@ impl Connection {
             let received =
                 self.inbox.borrow_mut().fill(stream, message_bytes).map_err(|_| LinkLost::Closed)?;
             self.traffic.bytes_in.update(|count| count + received as u64);
-            self.received_bytes.update(|count| count + received as u64);
             self.heard.update(|heard| heard || received > 0);
             let drained = self.inbox.borrow().has_room();
             message_bytes = self.deliver_all(&mut self.inbox.borrow_mut().bytes)?;
@@ -230,8 +220,7 @@ impl Connection {
             }
             let (tag, payload_bytes) = (reply.tag.get() as usize, reply.payload_bytes.get());
             match slots.get_mut(tag).ok_or(LinkLost::Garbled)? {
-                Slot::Waiting { read_bytes, sent_bytes, waker } if payload_bytes <= *read_bytes => {
-                    self.unanswered_bytes.update(|bytes| bytes - *sent_bytes as usize);
+                Slot::Waiting { read_bytes, waker } if payload_bytes <= *read_bytes => {
                     answered_bytes += *read_bytes as usize;
                     waker.take().into_iter().for_each(Waker::wake);
                     slots[tag] = Slot::Answered(match status {
@@ -242,8 +231,7 @@ impl Connection {
                         }),
                     });
                 }
-                Slot::Abandoned { read_bytes, sent_bytes } => {
-                    self.unanswered_bytes.update(|bytes| bytes - *sent_bytes as usize);
+                Slot::Abandoned { read_bytes } => {
                     answered_bytes += *read_bytes as usize;
                     slots.remove(tag);
                     bytes.advance(payload_bytes as usize);
@@ -260,11 +248,10 @@ impl Connection {
 
     /// A node that waits for its disk sends heartbeats, so silence means a dead node or a cut link.
     async fn watch(&self) -> Result<Infallible, LinkLost> {
-        let mut silent_ticks = 0;
-        while silent_ticks < SILENT_TICKS {
+        while self.silent_ticks.get() < SILENT_TICKS {
             self.queued.until(|| self.unanswered.get() > 0).await;
             tenure_host::sleep(TICK).await;
-            silent_ticks = if self.heard.take() { 0 } else { silent_ticks + 1 };
+            self.silent_ticks.update(|ticks| if self.heard.take() { 0 } else { ticks + 1 });
             self.trim();
         }
         hooks::probe("link: lost to silence");

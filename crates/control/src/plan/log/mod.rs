@@ -3,27 +3,22 @@
 //! A reader polls the tail, so it pays for what has changed and not for the size of the fleet. A writer
 //! appends by CAS on the tail's stamp (S2), which is also how an election is won and a deposed planner
 //! stopped. The copies need no agreement: everyone adopts the greatest version that any of them has.
-//!
-//! But both sides of a split may reach an outpost. Each would adopt the other's election there, miss its winner on the
-//! keepers, and hold another. So a worker that misses a keeper learns of elections only from the other keepers.
 
 #[cfg(test)]
 mod tests;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
-use futures_util::future::join_all;
-use tenure_host::{Instant, Signal, hooks, now, timeout};
+use tenure_host::{Signal, hooks};
 use tenure_pool::{Lane, MemberId, Pool, PoolError, fresh_stamp};
 
 use super::delta::Delta;
 use super::entry::{self, HEAD_BYTES, Head, Stamp};
 use super::{Plan, Version};
-use crate::View;
-use crate::ticker::RESPITE;
+use crate::view::View;
 
 /// Enough for a usual delta and the tail after it.
 const POLL_BYTES: usize = 256;
@@ -43,8 +38,6 @@ pub struct Cursor {
     pub version: Version,
     snapshot_bytes: usize,
     damaged: bool,
-    /// The entry at `offset`, if reading stopped there because its election may be another side's.
-    rival: Option<Version>,
 }
 
 impl Cursor {
@@ -71,7 +64,6 @@ pub struct PlanLog {
     pub changed: Signal,
     recent: RefCell<VecDeque<Delta>>,
     cursors: RefCell<BTreeMap<MemberId, Cursor>>,
-    read_at: Cell<Instant>,
 }
 
 impl PlanLog {
@@ -83,7 +75,6 @@ impl PlanLog {
             changed: Signal::default(),
             recent: RefCell::default(),
             cursors: RefCell::default(),
-            read_at: Cell::default(),
         }
     }
 
@@ -117,47 +108,19 @@ impl PlanLog {
         recent.push_back(delta);
     }
 
-    /// When some copy was last read to its end.
-    pub fn read_at(&self) -> Instant {
-        self.read_at.get()
-    }
-
     pub fn cursor(&self, member: MemberId) -> Cursor {
         self.cursors.borrow().get(&member).copied().unwrap_or_default()
     }
 
-    /// Whether the member is an outpost that was last seen to serve the planner of another side of a split.
-    pub fn is_rivals(&self, member: MemberId) -> bool {
-        self.cursor(member).rival.is_some_and(|rival| self.is_later_election(rival))
-    }
-
-    pub fn rivals_outposts(&self) -> Vec<MemberId> {
-        self.cursors.borrow().keys().copied().filter(|&member| self.is_rivals(member)).collect()
-    }
-
-    fn is_later_election(&self, version: Version) -> bool {
-        version.election() > self.view().plan.version.election()
-    }
-
-    async fn misses_a_keeper(&self) -> bool {
-        let read = |keeper| timeout(RESPITE, self.pool.read(keeper, Lane::Control, 0, 1));
-        let replies = join_all(self.pool.board_members().into_iter().map(read)).await;
-        !replies.iter().all(|reply| matches!(reply, Some(Ok(_))))
-    }
-
-    /// Reads to the tail of one member's copy, and adopts its plan if that is later and not a rival's.
+    /// Reads to the tail of one member's copy, and adopts its plan if that is later.
     pub async fn catch_up(&self, member: MemberId) -> Result<Cursor, PoolError> {
-        self.catch_up_over(member, Lane::Control).await
-    }
-
-    pub async fn catch_up_over(&self, member: MemberId, lane: Lane) -> Result<Cursor, PoolError> {
-        let mut cursor = Cursor { rival: None, ..self.cursor(member) };
-        let mut followed = !cursor.damaged && self.read_on(member, lane, &mut cursor, false).await?;
+        let mut cursor = self.cursor(member);
+        let mut followed = !cursor.damaged && self.read_on(member, &mut cursor, false).await?;
         // The copy was compacted, or holds a rival's history, or is damaged.
         for from_scratch in [false, true] {
             if !followed {
                 cursor = Cursor::default();
-                followed = self.read_on(member, lane, &mut cursor, from_scratch).await?;
+                followed = self.read_on(member, &mut cursor, from_scratch).await?;
             }
         }
         if !followed {
@@ -166,7 +129,6 @@ impl PlanLog {
         }
         // Two tasks may race to note their cursors. Either will do: its stamp is checked when it is used.
         self.cursors.borrow_mut().insert(member, cursor);
-        self.read_at.set(now());
         Ok(cursor)
     }
 
@@ -174,13 +136,12 @@ impl PlanLog {
     async fn read_on(
         &self,
         member: MemberId,
-        lane: Lane,
         cursor: &mut Cursor,
         from_scratch: bool,
     ) -> Result<bool, PoolError> {
         let (layout, (address, area)) = (self.pool.layout(), self.pool.plan_area());
         let empty = || Plan::empty(layout.partitions as usize);
-        let (mut draft, mut has_asked_keepers) = (from_scratch.then(empty), false);
+        let mut draft = from_scratch.then(empty);
         let (mut window, mut wanted, mut read_ahead) = (Bytes::new(), 0, POLL_BYTES);
         loop {
             if window.len() < wanted.max(HEAD_BYTES) {
@@ -188,23 +149,17 @@ impl PlanLog {
                 if length < wanted.max(HEAD_BYTES) {
                     return Ok(false);
                 }
-                window = self.pool.read(member, lane, address + cursor.offset as u64, length as u32).await?;
+                window = self
+                    .pool
+                    .read(member, Lane::Control, address + cursor.offset as u64, length as u32)
+                    .await?;
                 read_ahead = (read_ahead * 8).min(LARGEST_READ_AHEAD);
             }
             let head = Head::at_start_of(&window).expect("the window holds a head");
             if *cursor.stamp.get_or_insert(head.stamp) != head.stamp || !(head.is_tail() || head.is_valid()) {
                 return Ok(false);
             }
-            if !head.is_tail()
-                && self.is_later_election(head.version())
-                && !self.pool.board_members().contains(&member)
-                && !std::mem::replace(&mut has_asked_keepers, true)
-                && self.misses_a_keeper().await
-            {
-                hooks::probe("control: an outpost served another side's planner");
-                cursor.rival = Some(head.version());
-            }
-            if head.is_tail() || cursor.rival.is_some() {
+            if head.is_tail() {
                 draft.into_iter().for_each(|plan| self.adopt(plan));
                 return Ok(true);
             }
@@ -234,9 +189,6 @@ impl PlanLog {
     /// Tries once to bring one member's copy from `cursor` up to `plan`, which is the present plan or one
     /// that follows it. Whatever the outcome, the next [`PlanLog::catch_up`] shows it.
     pub async fn extend(&self, member: MemberId, cursor: Cursor, plan: &Plan) -> Result<bool, PoolError> {
-        if cursor.rival.is_some() {
-            return Ok(false);
-        }
         let deltas = self.deltas_up_to(plan, cursor.version).filter(|_| !cursor.damaged);
         let fits =
             |bytes: &Bytes| cursor.offset + bytes.len() + HEAD_BYTES <= self.pool.plan_area().1 as usize;

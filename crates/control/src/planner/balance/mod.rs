@@ -12,7 +12,7 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-pub use spread::Bin;
+pub use spread::{Bin, Spot};
 use spread::{End, Spread};
 
 // Thresholds, in fair shares. The gaps between where a rule starts and where it stops keep noise from
@@ -34,17 +34,6 @@ const HEIRS: usize = 12;
 /// Runs a worker, on average, above which tidying starts.
 const TIDY_RUNS: usize = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Spot {
-    With(Bin),
-    /// Its owner is dead, or it has none.
-    Orphaned,
-    /// Its owner is leaving.
-    Draining,
-    /// Stays with a worker that is not being balanced.
-    Elsewhere,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mood {
     Content,
@@ -61,7 +50,7 @@ struct Homeless {
     offered_to_neighbours: bool,
 }
 
-/// One pass, in steps short enough to run between requests.
+/// One pass.
 pub struct Balancer {
     spread: Spread,
     share: f64,

@@ -2,7 +2,16 @@
 
 use std::ops::Range;
 
-use super::Spot;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spot {
+    With(Bin),
+    /// It has no owner.
+    Orphaned,
+    /// Its owner is leaving.
+    Draining,
+    /// Stays with a worker that is not being balanced.
+    Elsewhere,
+}
 
 /// A worker that may be given partitions, numbered from zero.
 pub type Bin = usize;

@@ -1,117 +1,75 @@
 //! What the planner knows and wants for each partition. Pure.
-//!
-//! A partition has an owner (what its root last said), a goal (where the balancer wants it) and perhaps a
-//! transfer (what the plan orders now). Goals are private, so they can change freely until ordered.
 
-mod fleet;
-mod moves;
 #[cfg(test)]
 mod tests;
-mod traffic;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
-use tenure_pool::MemberId;
+use tenure_pool::PartitionId;
 
 use super::balance::{Balancer, Spot};
+use super::fleet::Fleet;
+use super::line::{Line, is_within};
+use super::moves::Moves;
+use super::pace::Pace;
 use super::strain::common_scale;
-use crate::plan::{Placement, Plan, Transfer, Workers};
-use crate::{CellId, PartitionId, Report};
-pub use fleet::Fleet;
-use moves::{FLEET_WINDOW, SLOW};
-use traffic::Traffic;
+use super::traffic::{IDLE_LOAD, Traffic};
+use crate::board::report::{Dispute, Report};
+use crate::plan::{Placement, Plan, Workers};
+use crate::worker::CellId;
 
 /// A new owner's measure of a partition's load is not believed for this long.
 const UNMEASURED: Duration = Duration::from_millis(800);
-/// A move is withdrawn after this long. The root of any withdrawn transfer is watched for as long again.
+/// A move is withdrawn after this long. Its seats are watched for as long again.
 const STUCK: Duration = Duration::from_secs(3);
-/// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
-/// balanced by count, and a trickle of requests moves nothing.
-const IDLE_LOAD: f64 = 300.0;
+/// After a takeover others are likely, and goals that were set before they had ended would move partitions twice.
+const TAKEOVERS: Duration = Duration::from_millis(500);
+/// How often the seats of an orphan, or of a partition that a bystander disputes, are read.
+const SECOND_LOOK: Duration = Duration::from_millis(200);
 /// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
 /// several times a second, and must not be misled by this many standard deviations of their difference.
 const DEVIATIONS: f64 = 4.0;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Root {
-    pub epoch: u32,
-    pub owner: Option<CellId>,
-}
-
-struct Line {
-    placement: Placement,
-    home: MemberId,
-    /// `None` until the root has been read in this term.
-    epoch: Option<u32>,
-    goal: Option<CellId>,
-    load: f32,
-    arrived_at: Option<Instant>,
-    /// When its transfer was last ordered or withdrawn, unless that transfer has happened.
-    ordered_at: Option<Instant>,
-}
-
-impl Line {
-    fn arrived_within(&self, span: Duration, now: Instant) -> bool {
-        self.arrived_at.is_some_and(|then| now - then < span)
-    }
-
-    fn ordered_within(&self, span: Duration, now: Instant) -> bool {
-        self.ordered_at.is_some_and(|then| now - then < span)
-    }
-
-    fn order(&mut self, transfer: Option<Transfer>, now: Instant) {
-        if self.placement.transfer != transfer {
-            (self.placement.transfer, self.ordered_at) = (transfer, Some(now));
-        }
-    }
-
-    fn is_orphan(&self, fleet: &Fleet) -> bool {
-        !self.placement.owner.is_some_and(|owner| fleet.serves(owner, self.home))
-    }
-}
-
 pub struct Ledger {
     lines: Vec<Line>,
-    fleet_window: usize,
-    /// No partition had a transfer or needed one, when moves were last ordered.
-    settled: bool,
+    moves: Moves,
     traffic: Traffic,
+    taken_over_at: Option<Instant>,
 }
 
 impl Ledger {
-    pub fn new(plan: &Plan, homes: impl Iterator<Item = MemberId>, now: Instant) -> Ledger {
-        let lines = plan.placements.iter().zip(homes).map(|(&placement, home)| Line {
+    pub fn new(plan: &Plan, now: Instant) -> Ledger {
+        let lines = plan.placements.iter().map(|&placement| Line {
             placement,
-            home,
-            epoch: None,
-            goal: placement.transfer.map(Transfer::target),
+            goal: placement.target,
             load: 0.0,
+            read_at: None,
             arrived_at: None,
-            ordered_at: placement.transfer.map(|_| now),
+            ordered_at: placement.target.map(|_| now),
         });
         Ledger {
             lines: lines.collect(),
-            fleet_window: FLEET_WINDOW.end / 4,
-            settled: false,
+            moves: Moves::new(),
             traffic: Traffic::default(),
+            taken_over_at: None,
         }
     }
 
     pub fn is_settled(&self) -> bool {
-        self.settled
+        self.moves.is_settled
+    }
+
+    pub fn placement(&self, partition: PartitionId) -> Placement {
+        self.lines[usize::from(partition)].placement
     }
 
     pub fn owner(&self, partition: PartitionId) -> Option<CellId> {
-        self.lines[usize::from(partition)].placement.owner
+        self.placement(partition).owner
     }
 
-    pub fn has_heir(&self, partition: PartitionId) -> bool {
-        matches!(self.lines[usize::from(partition)].placement.transfer, Some(Transfer::Takeover { .. }))
-    }
-
-    /// For each cell, whether a root names it.
+    /// For each cell, whether seats name it.
     pub fn owners(&self, cells: u32) -> Vec<bool> {
         let mut named = vec![false; cells as usize];
         for cell in self.lines.iter().filter_map(|line| line.placement.owner).filter(|&cell| cell < cells) {
@@ -124,38 +82,48 @@ impl Ledger {
         self.lines.iter().map(|line| line.placement).collect()
     }
 
-    /// The partitions whose roots should be read, orphans first.
-    pub fn uncertain(&self, fleet: &Fleet, now: Instant) -> impl Iterator<Item = PartitionId> {
-        let doubtful = move |line: &Line| {
-            line.epoch.is_none() || line.placement.transfer.is_some() || line.ordered_within(STUCK, now)
+    /// The partitions whose seats should be read.
+    pub fn uncertain<'a>(
+        &self,
+        fleet: &Fleet,
+        disputes: impl Iterator<Item = (CellId, &'a Dispute)>,
+        now: Instant,
+    ) -> BTreeSet<PartitionId> {
+        let is_stale = |line: &Line| !is_within(SECOND_LOOK, line.read_at, now);
+        let is_doubtful = |line: &Line| {
+            line.read_at.is_none()
+                || line.placement.target.is_some()
+                || is_stale(line) && (line.is_orphan(fleet) || line.ordered_within(STUCK, now))
         };
-        let lines = (0..).zip(&self.lines).filter(|(_, line)| doubtful(line));
-        let (orphans, others): (Vec<_>, Vec<_>) = lines.partition(|(_, line)| line.is_orphan(fleet));
-        orphans.into_iter().chain(others).map(|(partition, _)| partition)
+        let lines = (0..).zip(&self.lines).filter(|(_, line)| is_doubtful(line));
+        let mut uncertain = BTreeSet::from_iter(lines.map(|(partition, _)| partition));
+        for (cell, Dispute { partitions, is_here }) in disputes {
+            let is_news =
+                |line: &Line| if *is_here { line.placement.owner != Some(cell) } else { is_stale(line) };
+            uncertain.extend(
+                partitions.clone().filter(|&at| self.lines.get(usize::from(at)).is_some_and(is_news)),
+            );
+        }
+        uncertain
     }
 
-    /// `root` is `None` if it is damaged. True if the partition has gone somewhere that was not ordered.
-    pub fn note_root(&mut self, partition: PartitionId, root: Option<Root>, now: Instant) -> bool {
+    /// True if the partition has gone somewhere that was not ordered.
+    pub fn note_owner(&mut self, partition: PartitionId, owner: Option<CellId>, now: Instant) -> bool {
         let line = &mut self.lines[usize::from(partition)];
-        // A damaged root never changes, but its clients need a live worker to tell them what is wrong.
-        let stand_in = line.placement.transfer.map(Transfer::target).or(line.placement.owner);
-        let root = root.unwrap_or(Root { epoch: line.epoch.unwrap_or(0), owner: stand_in });
-        line.epoch = Some(root.epoch);
-        if root.owner == line.placement.owner {
+        line.read_at = Some(now);
+        if owner == line.placement.owner {
             return false;
         }
-        let surprise = root.owner.is_none() || root.owner != line.placement.transfer.map(Transfer::target);
-        if let Some(Transfer::Move { .. }) = line.placement.transfer {
-            let window = self.fleet_window;
-            let window = if line.ordered_within(SLOW, now) { window + 1 } else { window - 1 };
-            self.fleet_window = window.clamp(FLEET_WINDOW.start, FLEET_WINDOW.end);
-        }
-        line.placement = Placement { owner: root.owner, transfer: None };
-        (line.arrived_at, line.ordered_at) = (Some(now), None);
-        if surprise {
+        let is_surprise = owner.is_none() || owner != line.placement.target;
+        if is_surprise {
+            self.taken_over_at = line.placement.owner.and(owner).map(|_| now).or(self.taken_over_at);
             line.goal = None;
+        } else if line.placement.owner.is_some() {
+            self.moves.note_arrival(line, now);
         }
-        surprise
+        line.placement = Placement { owner, target: None };
+        (line.arrived_at, line.ordered_at) = (Some(now), None);
+        is_surprise
     }
 
     pub fn note_loads<'a>(
@@ -201,61 +169,76 @@ impl Ledger {
         line.load = line.load.max(rate as f32);
     }
 
-    /// `None` if no worker can be given anything.
-    pub fn balancer(&self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>) -> Option<Balancer> {
+    /// Revises the goals.
+    pub fn balance(&mut self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>, now: Instant) {
         let receivers = fleet.receivers();
+        let must_move = |line: &Line| line.placement.owner.is_none_or(|owner| fleet.is_leaving(owner));
+        if receivers.is_empty()
+            || is_within(TAKEOVERS, self.taken_over_at, now) && !self.lines.iter().any(must_move)
+        {
+            return;
+        }
         let spot = |line: &Line| {
             let bin = |cell: Option<CellId>| fleet.bin(cell?);
-            match bin(line.goal).or(bin(line.placement.owner)) {
-                Some(bin) => Spot::With(bin),
-                None if line.is_orphan(fleet) => Spot::Orphaned,
-                None if line.placement.owner.is_some_and(|owner| fleet.is_leaving(owner)) => Spot::Draining,
-                None => Spot::Elsewhere,
+            match (bin(line.goal).or(bin(line.placement.owner)), line.placement.owner) {
+                (_, Some(owner)) if !fleet.is_alive(owner) => Spot::Elsewhere,
+                (Some(bin), _) => Spot::With(bin),
+                (None, None) => Spot::Orphaned,
+                (None, Some(owner)) if fleet.is_leaving(owner) => Spot::Draining,
+                (None, Some(_)) => Spot::Elsewhere,
             }
         };
         let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
-        (!receivers.is_empty()).then(|| {
-            let mean =
-                self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
-            Balancer::new(
-                self.lines.iter().map(spot).collect(),
-                self.lines.iter().map(|line| f64::from(line.load) + idle).collect(),
-                receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
-            )
-            .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
-        })
-    }
-
-    pub fn set_goals(&mut self, fleet: &Fleet, spots: &[Spot]) {
-        for (line, spot) in self.lines.iter_mut().zip(spots) {
-            line.goal = if let Spot::With(bin) = *spot { Some(fleet.receivers()[bin]) } else { None };
+        let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
+        let mut balancer = Balancer::new(
+            self.lines.iter().map(spot).collect(),
+            self.lines.iter().map(|line| f64::from(line.load) + idle).collect(),
+            receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
+        )
+        .with_noise(DEVIATIONS * (2.0 * mean).sqrt());
+        while balancer.step() {}
+        for (line, spot) in self.lines.iter_mut().zip(balancer.into_spots()) {
+            line.goal = if let Spot::With(bin) = spot { Some(receivers[bin]) } else { None };
         }
     }
 
-    /// Names an heir for every orphan, and withdraws the transfers that no longer make sense. Unless
-    /// `await_roots`, an orphan whose root has not been read gets an heir too, so that the slot map is whole;
-    /// the order then names epoch 0, which can do no harm.
-    pub fn order_takeovers(&mut self, fleet: &Fleet, await_roots: bool, now: Instant) {
-        let can_receive = |cell: &CellId| fleet.bin(*cell).is_some();
-        for line in self.lines.iter_mut().filter(|line| line.epoch.is_some() || !await_roots) {
-            let transfer = line.placement.transfer;
-            if line.is_orphan(fleet) {
-                let heir = match transfer {
-                    // A receiver is busy waiting for the giver, and stops only when the root changes.
-                    Some(Transfer::Move { to }) if can_receive(&to) => Some(fleet.receiver_after(to)),
-                    _ => transfer.map(Transfer::target).filter(can_receive).or(line.goal.filter(can_receive)),
-                };
-                line.order(heir.map(|heir| Transfer::Takeover { heir, epoch: line.epoch.unwrap_or(0) }), now);
-            } else if let Some(transfer) = transfer {
-                if matches!(transfer, Transfer::Move { to } if can_receive(&to))
-                    && line.ordered_within(STUCK, now)
-                {
+    /// Withdraws the moves that no longer make sense, and gives each unowned partition a target. Returns the targets
+    /// that were too slow.
+    pub fn withdraw_and_place(
+        &mut self,
+        fleet: &Fleet,
+        is_reachable: impl Fn(PartitionId) -> bool,
+        now: Instant,
+    ) -> BTreeSet<CellId> {
+        let (can_receive, mut too_slow) = (|cell: &CellId| fleet.bin(*cell).is_some(), BTreeSet::new());
+        for (partition, line) in (0..).zip(&mut self.lines) {
+            let Placement { owner, target } = line.placement;
+            match target {
+                Some(to) if !can_receive(&to) || owner.is_some() && line.is_orphan(fleet) => {}
+                Some(_) if line.ordered_within(STUCK, now) => continue,
+                Some(_) if !is_reachable(partition) && owner.is_none() => continue,
+                Some(to) => too_slow.extend(is_reachable(partition).then_some(to)),
+                None if owner.is_none() => {
+                    line.order(line.goal.filter(can_receive), now);
                     continue;
                 }
-                hooks::probe("control: a transfer was withdrawn");
-                line.order(None, now);
-                line.goal = None;
+                None => continue,
             }
+            hooks::probe("control: a move was withdrawn");
+            line.order(None, now);
+            line.goal = None;
         }
+        too_slow
+    }
+
+    pub fn order_moves(
+        &mut self,
+        fleet: &Fleet,
+        pace: &mut Pace,
+        is_reachable: impl Fn(PartitionId) -> bool,
+        turn: usize,
+        now: Instant,
+    ) {
+        self.moves.order(&mut self.lines, fleet, pace, is_reachable, turn, now);
     }
 }

@@ -3,12 +3,11 @@ use std::rc::Rc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::moves::WINDOW;
-use super::traffic::LONGEST_PAUSE;
 use super::*;
 use crate::Rate;
 use crate::State::{self, Active, Dead, Joining, Leaving};
-use crate::planner::pace::Pace;
+use crate::planner::moves::WINDOW;
+use crate::planner::traffic::LONGEST_PAUSE;
 use crate::worker::tests::worker;
 
 const PARTITIONS: usize = 64;
@@ -17,41 +16,42 @@ struct Bench {
     ledger: Ledger,
     pace: Pace,
     now: Instant,
-    cuts: Vec<(CellId, MemberId)>,
 }
 
 impl Bench {
-    /// Two homes, and `workers` workers with equal shares.
+    /// They have equal shares.
     fn new(workers: usize) -> Bench {
-        let homes = [MemberId(0), MemberId(1)].into_iter().cycle();
-        let mut ledger = Ledger::new(&Plan::empty(PARTITIONS), homes, Instant(0));
+        let mut ledger = Ledger::new(&Plan::empty(PARTITIONS), Instant(0));
         for partition in 0..PARTITIONS {
             let owner = Some((partition * workers / PARTITIONS) as CellId);
-            ledger.note_root(partition as PartitionId, Some(Root { epoch: 5, owner }), Instant(0));
+            ledger.note_owner(partition as PartitionId, owner, Instant(0));
         }
-        Bench { ledger, pace: Pace::new(Instant(0)), now: Instant(0) + UNMEASURED, cuts: Vec::new() }
+        Bench { ledger, pace: Pace::new(Instant(0)), now: Instant(0) + UNMEASURED }
     }
 
-    /// Plans once, a tenth of a second later, and returns the transfers with their partitions' owners.
-    fn plan(&mut self, states: &[State]) -> Vec<(PartitionId, CellId, Transfer)> {
+    /// Plans once, a tenth of a second later, and returns each move's partition, owner and target.
+    fn plan(&mut self, states: &[State]) -> Vec<(PartitionId, CellId, CellId)> {
         self.now = self.now + Duration::from_millis(100);
-        let fleet = Fleet::new(&workers(states), self.cuts.iter().copied().collect());
-        if let Some(mut balancer) = self.ledger.balancer(&fleet, &BTreeMap::new()) {
-            while balancer.step() {}
-            self.ledger.set_goals(&fleet, &balancer.into_spots());
-        }
-        self.ledger.order_takeovers(&fleet, true, self.now);
+        let fleet = Fleet::new(&workers(states), |_| false);
+        self.ledger.balance(&fleet, &BTreeMap::new(), self.now);
+        self.ledger.withdraw_and_place(&fleet, |_| true, self.now);
         self.ledger.order_moves(&fleet, &mut self.pace, |_| true, 0, self.now);
         let placements = (0..).zip(self.ledger.placements());
-        placements.filter_map(|(at, placement)| Some((at, placement.owner?, placement.transfer?))).collect()
+        placements.filter_map(|(at, placement)| Some((at, placement.owner?, placement.target?))).collect()
     }
 
     /// Obeys every order until none comes, and returns how many partitions each worker has.
     fn settle(&mut self, states: &[State]) -> Vec<usize> {
         for _ in 0..100 {
-            for (partition, _, transfer) in self.plan(states) {
-                let root = Root { epoch: 6, owner: Some(transfer.target()) };
-                assert!(!self.ledger.note_root(partition, Some(root), self.now));
+            for (partition, _, target) in self.plan(states) {
+                assert!(!self.ledger.note_owner(partition, Some(target), self.now));
+            }
+            // Heirs take what the dead had.
+            let living = Vec::from_iter((0..).zip(states).filter(|it| *it.1 == Active).map(|it| it.0));
+            for partition in 0..PARTITIONS as PartitionId {
+                if let Some(dead) = self.ledger.owner(partition).filter(|&it| states[it as usize] == Dead) {
+                    self.ledger.note_owner(partition, Some(living[dead as usize % living.len()]), self.now);
+                }
             }
         }
         assert!(self.ledger.is_settled());
@@ -66,10 +66,6 @@ fn workers(states: &[State]) -> Workers {
     (0..).zip(states).map(|(cell, &state)| (cell, Rc::new(worker(cell, state)))).collect()
 }
 
-fn is_takeover(transfer: &Transfer) -> bool {
-    matches!(transfer, Transfer::Takeover { .. })
-}
-
 #[test]
 fn a_joiner_gets_nothing_until_it_is_active_and_then_a_window_at_a_time() {
     let mut bench = Bench::new(1);
@@ -81,45 +77,30 @@ fn a_joiner_gets_nothing_until_it_is_active_and_then_a_window_at_a_time() {
 }
 
 #[test]
-fn takeovers_are_ordered_all_at_once_with_the_epoch_seen_and_before_any_move() {
-    let mut bench = Bench::new(4);
-    let orders = bench.plan(&[Active, Dead, Active, Leaving, Active]);
-    assert_eq!(orders.len(), 16);
-    assert!(
-        orders.iter().all(|order| matches!(order, (_, 1, Transfer::Takeover { heir: 0 | 2 | 4, epoch: 5 })))
-    );
+fn a_dead_workers_partitions_are_left_to_its_heirs_and_their_seats_are_watched() {
+    let (mut bench, states) = (Bench::new(3), [Active, Active, Dead]);
+    assert!(bench.plan(&states).iter().all(|order| order.1 != 2));
+    let fleet = Fleet::new(&workers(&states), |_| false);
+    assert!(bench.ledger.uncertain(&fleet, [].into_iter(), bench.now).is_superset(&(43..64).collect()));
 }
 
 #[test]
-fn load_and_leaving_cause_only_moves() {
+fn a_leaver_is_emptied() {
     let mut bench = Bench::new(4);
     bench.ledger.raise_load(3, 1e6);
-    for _ in 0..50 {
-        assert!(!bench.plan(&[Active, Active, Active, Leaving]).iter().any(|order| is_takeover(&order.2)));
-    }
     assert_eq!(bench.settle(&[Active, Active, Active, Leaving])[3], 0);
 }
 
 #[test]
-fn a_takeover_is_withdrawn_if_the_owner_beats_again_and_its_root_is_still_watched() {
-    let mut bench = Bench::new(2);
-    assert_eq!(bench.plan(&[Active, Dead]).len(), 32);
-    assert!(!bench.plan(&[Active, Active]).iter().any(|order| is_takeover(&order.2)));
-    assert!(bench.ledger.uncertain(&Fleet::default(), bench.now).count() >= 32);
-    assert_eq!(bench.settle(&[Active, Active]), [32, 32]);
-}
-
-#[test]
-fn the_receiver_of_a_move_from_a_dead_worker_is_not_its_heir() {
-    let mut bench = Bench::new(2);
-    let moves = bench.plan(&[Active, Leaving, Active]);
-    let takeovers = bench.plan(&[Active, Dead, Active]);
-    let heir = |partition| takeovers.iter().find(|order| order.0 == partition).unwrap().2;
-    let from_the_dead: Vec<_> = moves.iter().filter(|order| order.1 == 1).collect();
-    assert!(!from_the_dead.is_empty());
-    for &(partition, _, transfer) in from_the_dead {
-        assert!(is_takeover(&heir(partition)) && heir(partition).target() != transfer.target());
+fn a_move_is_withdrawn_when_either_end_dies_or_it_takes_too_long() {
+    for states in [[Dead, Active], [Active, Dead]] {
+        let mut bench = Bench::new(1);
+        assert_ne!(bench.plan(&[Active, Active]), []);
+        assert_eq!(bench.plan(&states), []);
     }
+    let (mut bench, fleet) = (Bench::new(1), Fleet::new(&workers(&[Active; 2]), |_| false));
+    bench.plan(&[Active; 2]);
+    assert_eq!(bench.ledger.withdraw_and_place(&fleet, |_| true, bench.now + STUCK), [1].into());
 }
 
 #[test]
@@ -128,37 +109,15 @@ fn slow_moves_are_not_joined_by_more() {
     for _ in 0..25 {
         assert!(bench.plan(&[Active, Active]).len() <= WINDOW.start);
     }
-    let (before, (partition, ..)) = (bench.ledger.fleet_window, bench.plan(&[Active, Active])[0]);
-    bench.ledger.note_root(partition, Some(Root { epoch: 6, owner: Some(1) }), bench.now);
-    assert!(bench.ledger.fleet_window < before);
+    let (before, (partition, ..)) = (bench.ledger.moves.fleet_window, bench.plan(&[Active, Active])[0]);
+    bench.ledger.note_owner(partition, Some(1), bench.now);
+    assert!(bench.ledger.moves.fleet_window < before);
 }
 
 #[test]
-fn a_dead_heir_is_replaced() {
-    let mut bench = Bench::new(3);
-    bench.plan(&[Active, Active, Dead]);
-    assert!(bench.plan(&[Active, Dead, Dead]).iter().all(|order| order.2.target() == 0));
-    assert_eq!(bench.settle(&[Active, Dead, Dead]), [64, 0, 0]);
-}
-
-#[test]
-fn a_worker_loses_only_the_partitions_of_a_home_that_it_cannot_reach() {
+fn the_seats_overrule_the_plan() {
     let mut bench = Bench::new(2);
-    bench.cuts.push((1, MemberId(0)));
-    let orders = bench.plan(&[Active, Active]);
-    assert!(
-        orders
-            .iter()
-            .all(|(partition, owner, transfer)| partition % 2 == 0 && *owner == 1 && is_takeover(transfer))
-    );
-    assert_eq!(bench.settle(&[Active, Active]), [48, 16]);
-}
-
-#[test]
-fn the_root_overrules_the_plan() {
-    let mut bench = Bench::new(2);
-    assert!(bench.ledger.note_root(31, Some(Root { epoch: 9, owner: Some(1) }), bench.now));
-    assert!(!bench.ledger.note_root(0, None, bench.now), "a damaged root says nothing");
+    assert!(bench.ledger.note_owner(31, Some(1), bench.now));
     assert_eq!(bench.settle(&[Active, Active]), [31, 33]);
 }
 

@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use super::IDLE_LOAD;
-use crate::Report;
+use super::line::is_within;
+use crate::board::report::Report;
 use crate::plan::Workers;
 
+/// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
+/// balanced by count, and a trickle of requests moves nothing.
+pub const IDLE_LOAD: f64 = 300.0;
 /// Below this many requests a second a worker, traffic has paused. It will likely resume as it was, so for
 /// [`LONGEST_PAUSE`] the last loads stand, and then until the workers' running means have caught up.
 const PAUSED_LOAD: f64 = IDLE_LOAD / 3.0;
-pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const RESUMING: Duration = Duration::from_millis(1200);
 /// When one worker in this many has died under load, the rest may be saturated. Their rates then show what they
 /// can serve, not what is asked of them, so balancing would feed the slowest, and never settle. Each move would
@@ -20,7 +23,7 @@ const HEAVY_LOSS: usize = 4;
 const AFTERMATH: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Traffic {
+pub struct Traffic {
     busy_at: Option<Instant>,
     paused_at: Option<Instant>,
     dead_workers: usize,
@@ -49,8 +52,4 @@ impl Traffic {
     pub fn is_misleading(&self, now: Instant) -> bool {
         is_within(RESUMING, self.paused_at, now) || is_within(AFTERMATH, self.heavy_loss_at, now)
     }
-}
-
-fn is_within(span: Duration, since: Option<Instant>, now: Instant) -> bool {
-    since.is_some_and(|then| now - then < span)
 }

@@ -1,0 +1,75 @@
+//! What each worker can do for a partition, indexed by cell.
+
+use tenure_pool::PartitionId;
+
+use super::balance::Bin;
+use crate::plan::Workers;
+use crate::worker::{CellId, State, Worker};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Absent,
+    Receiver(Bin),
+    Leaver,
+    /// Keeps what it has, but is given nothing: it is joining, or benched.
+    Bystander,
+}
+
+#[derive(Default, PartialEq, Eq)]
+pub struct Fleet {
+    roles: Vec<Role>,
+    receivers: Vec<CellId>,
+    alive: usize,
+}
+
+impl Fleet {
+    pub fn new(workers: &Workers, is_benched: impl Fn(&Worker) -> bool) -> Fleet {
+        let mut fleet = Fleet::default();
+        for (&cell, worker) in workers.iter().filter(|(_, worker)| worker.is_alive()) {
+            fleet.roles.resize(cell as usize, Role::Absent);
+            fleet.roles.push(match worker.state {
+                State::Active if !is_benched(worker) => {
+                    fleet.receivers.push(cell);
+                    Role::Receiver(fleet.receivers.len() - 1)
+                }
+                State::Leaving => Role::Leaver,
+                _ => Role::Bystander,
+            });
+            fleet.alive += 1;
+        }
+        fleet
+    }
+
+    fn role(&self, cell: CellId) -> Role {
+        self.roles.get(cell as usize).copied().unwrap_or(Role::Absent)
+    }
+
+    pub fn len(&self) -> usize {
+        self.alive
+    }
+
+    /// The cell of each bin.
+    pub fn receivers(&self) -> &[CellId] {
+        &self.receivers
+    }
+
+    pub fn any_receiver(&self, partition: PartitionId) -> Option<CellId> {
+        self.receivers.get(usize::from(partition).checked_rem(self.receivers.len())?).copied()
+    }
+
+    pub fn bin(&self, cell: CellId) -> Option<Bin> {
+        if let Role::Receiver(bin) = self.role(cell) { Some(bin) } else { None }
+    }
+
+    pub fn is_alive(&self, cell: CellId) -> bool {
+        self.role(cell) != Role::Absent
+    }
+
+    pub fn is_leaving(&self, cell: CellId) -> bool {
+        self.role(cell) == Role::Leaver
+    }
+
+    pub fn stays(&self, cell: CellId) -> bool {
+        self.is_alive(cell) && !self.is_leaving(cell)
+    }
+}

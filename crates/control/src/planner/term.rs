@@ -1,0 +1,272 @@
+//! One spell in office.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{select, try_join_all};
+use tenure_host::{Instant, Signal, hooks, now, random_below, sleep};
+use tenure_pool::{MemberId, PartitionId, Pool, PoolError};
+
+use super::bench::Bench;
+use super::census::Census;
+use super::fleet::Fleet;
+use super::ledger::Ledger;
+use super::pace::Pace;
+use super::publisher::Publisher;
+use super::relays::HotSlots;
+use super::sharer::Sharer;
+use super::strain::Strain;
+use super::survey::{Finding, Survey};
+use crate::board::{self, JOINING_WINDOW};
+use crate::plan::log::PlanLog;
+use crate::plan::{Election, Plan, Version, Workers};
+use crate::rota::Rota;
+use crate::worker::{CellId, Occupant};
+
+/// How often the planner reads the board from one keeper, and how often when the fleet is idle and settled.
+pub const TICK: Duration = Duration::from_millis(25);
+const IDLE_TICK: Duration = Duration::from_millis(100);
+const BALANCE_PERIOD: Duration = Duration::from_millis(200);
+/// The balancer does not wait for its period when the busiest worker's load has grown by this factor, and is
+/// enough to be measured in one report.
+const SURGE: f64 = 1.15;
+const LEAST_SURGING_LOAD: u32 = 5000;
+/// Every worker reads every plan. So plans that only carry moves on are this far apart for each worker, up to a tick.
+const PLAN_GAP: Duration = Duration::from_micros(25);
+/// While no partition has an owner, the planner waits for this long a gap between arrivals, or five times as
+/// long in all, because placing a partition is far cheaper than moving it.
+const GATHERING: Duration = Duration::from_millis(200);
+
+pub struct Term {
+    pool: Pool,
+    log: Rc<PlanLog>,
+    election: Election,
+    /// The elected worker.
+    host: Occupant,
+    elected_at: Instant,
+    /// Notified by the reads of the board and the seats, when they bring something that cannot wait a tick.
+    news: Rc<Signal>,
+    keepers: Rota,
+    census: Rc<RefCell<Census>>,
+    survey: Survey,
+    publisher: Publisher,
+    ledger: Ledger,
+    pace: Pace,
+    hot_slots: HotSlots,
+    sharer: Sharer,
+    strain: Strain,
+    counts_pool_work: bool,
+    bench: Bench,
+    fleet: Fleet,
+    fleet_changed_at: Instant,
+    balanced_at: Option<Instant>,
+    /// The busiest worker's load at that time.
+    balanced_peak: u32,
+    planned_at: Instant,
+}
+
+impl Term {
+    pub fn new(pool: Pool, log: Rc<PlanLog>) -> Term {
+        let (view, news) = (log.view(), Rc::new(Signal::default()));
+        let (plan, host) = (&view.plan, view.plan.planner.expect("an election names its winner"));
+        Term {
+            election: plan.version.election(),
+            host,
+            elected_at: now(),
+            keepers: Rota::new(pool.clone()),
+            census: Rc::new(RefCell::new(Census::new(&plan.workers, host))),
+            survey: Survey::new(pool.clone(), news.clone()),
+            publisher: Publisher::new(pool.clone(), log.clone()),
+            ledger: Ledger::new(plan, now()),
+            pace: Pace::new(now()),
+            hot_slots: HotSlots::new(&plan.relays, now()),
+            sharer: Sharer::new(now()),
+            strain: Strain::default(),
+            counts_pool_work: plan.counts_pool_work,
+            bench: Bench::default(),
+            fleet: Fleet::default(),
+            fleet_changed_at: now(),
+            balanced_at: None,
+            balanced_peak: 0,
+            planned_at: Instant::default(),
+            news,
+            pool,
+            log,
+        }
+    }
+
+    pub async fn serve(mut self) {
+        let (news, mut next_tick) = (self.news.clone(), now());
+        while self.log.view().plan.version.election() == self.election
+            && !self.census.borrow().has_left(self.host)
+        {
+            let news = news.notified();
+            if now() >= next_tick {
+                self.read();
+                let is_idle = self.ledger.is_settled() && !self.census.borrow().is_busy();
+                next_tick = now() + if is_idle { IDLE_TICK } else { TICK };
+            }
+            if self.census.borrow().has_been_read() {
+                self.plan();
+            }
+            select(pin!(news), sleep(next_tick - now())).await;
+        }
+    }
+
+    fn read(&mut self) {
+        let (pool, census, news) = (self.pool.clone(), self.census.clone(), self.news.clone());
+        self.keepers.visit_next(|keeper| read_board(pool, keeper, census, news));
+        self.publisher.serve_all();
+        let census = self.census.borrow();
+        self.survey.read(self.ledger.uncertain(&self.fleet, census.disputes(), now()), |at| {
+            self.ledger.placement(at)
+        });
+    }
+
+    fn plan(&mut self) {
+        let view = self.log.view();
+        let mut urgent = self.note_findings(&view.plan.workers);
+        let due = self.balanced_at.is_none_or(|then| then.elapsed() >= BALANCE_PERIOD);
+        let mut workers = view.plan.workers.clone();
+        if self.census.borrow_mut().take_change() || due || urgent {
+            workers = self.review_fleet(workers, &mut urgent);
+        }
+        let (peak, wants_shares) = {
+            let census = self.census.borrow();
+            let reports = || census.reports().map(|(_, report)| report);
+            (reports().map(|it| it.requests_per_second).max(), reports().any(|it| it.wants_shares))
+        };
+        let peak = peak.unwrap_or(0).max(LEAST_SURGING_LOAD);
+        if urgent || due || f64::from(peak) > SURGE * f64::from(self.balanced_peak) {
+            self.balanced_peak = peak;
+            self.balance(&workers);
+        } else if Rc::ptr_eq(&workers, &view.plan.workers)
+            && !(wants_shares && Sharer::would_open(&view.plan))
+            && (self.ledger.is_settled()
+                || self.planned_at.elapsed() < (PLAN_GAP * workers.len() as u32).min(TICK))
+        {
+            return;
+        }
+        self.planned_at = now();
+
+        let is_unplaced = view.plan.placements.iter().all(|placement| placement.owner.is_none());
+        let is_gathering =
+            self.fleet_changed_at.elapsed() < GATHERING && self.elected_at.elapsed() < 5 * GATHERING;
+        if !(is_gathering && is_unplaced) {
+            let is_reachable = |partition| self.survey.reaches(partition);
+            for cell in self.ledger.withdraw_and_place(&self.fleet, is_reachable, now()) {
+                self.bench.note_failure(&workers, cell, now());
+            }
+            let turn = random_below(1 << 16) as usize;
+            self.ledger.order_moves(&self.fleet, &mut self.pace, is_reachable, turn, now());
+        }
+        let mut plan = Plan {
+            version: view.plan.version,
+            planner: view.plan.planner,
+            workers,
+            placements: self.ledger.placements(),
+            relays: self.hot_slots.relays(),
+            counts_pool_work: self.counts_pool_work,
+            shares: None,
+        };
+        plan.shares = self.sharer.revise(&view.plan, &plan, wants_shares, now());
+        if plan != view.plan {
+            let version = Version { sequence: plan.version.sequence + 1, ..plan.version };
+            self.log.advance(Plan { version, ..plan });
+        }
+    }
+
+    /// True if a partition has gone somewhere that was not ordered.
+    fn note_findings(&mut self, workers: &Workers) -> bool {
+        let (census, mut is_surprised) = (self.census.borrow(), false);
+        for (partition, finding) in self.survey.take_findings() {
+            let (before, claimant) = (self.ledger.owner(partition), || claimant(&census, partition));
+            let owner = match finding {
+                Finding::Holder(holder) => holder,
+                Finding::Unknown => claimant().or(before),
+                // Nobody can take it, but its clients need a live worker to tell them what is wrong.
+                Finding::Broken => claimant()
+                    .or(before.filter(|&cell| self.fleet.stays(cell)))
+                    .or(self.fleet.any_receiver(partition)),
+            };
+            if self.ledger.note_owner(partition, owner, now()) {
+                is_surprised = true;
+                before
+                    .filter(|_| owner.is_some())
+                    .inspect(|&cell| self.bench.note_failure(workers, cell, now()));
+            }
+        }
+        is_surprised
+    }
+
+    /// Returns the workers for the next plan: the same `Rc` if they are unchanged.
+    fn review_fleet(&mut self, published: Rc<Workers>, urgent: &mut bool) -> Rc<Workers> {
+        let (named, mut census) = (self.ledger.owners(self.pool.layout().cells), self.census.borrow_mut());
+        // Those that seem dead may be serving what is out of reach, and their cells are their lease words.
+        if self.survey.reaches_all() {
+            census.evict_unless(|cell| named[cell as usize]);
+        }
+        let workers = census.workers(|cell| named[cell as usize]);
+        self.bench.review(census.reports().map(|(_, report)| report), now());
+        let mut fleet = Fleet::new(&workers, |worker| self.bench.has(worker.identity.node));
+        if fleet.receivers().is_empty() {
+            fleet = Fleet::new(&workers, |_| false);
+        }
+        if fleet != self.fleet {
+            (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
+        }
+        if workers == *published { published } else { Rc::new(workers) }
+    }
+
+    fn balance(&mut self, workers: &Workers) {
+        self.balanced_at = Some(now());
+        let (layout, census) = (*self.pool.layout(), self.census.borrow());
+        self.ledger.note_loads(census.last_reports(), now());
+        self.ledger.note_deaths(workers, now());
+        let reports = census.reports().map(|(_, report)| report);
+        self.counts_pool_work = self.strain.review(self.counts_pool_work, reports.clone(), now());
+        self.pace.note_traffic(reports);
+        let owner = |slot| self.ledger.owner(layout.partition_of(slot));
+        let owns = self.ledger.owners(layout.cells);
+        let may_relay = |&(cell, _): &(CellId, _)| self.fleet.bin(cell).is_some() || owns[cell as usize];
+        self.hot_slots.revise(census.reports().filter(may_relay), workers, owner, now());
+        for (slot, rate) in self.hot_slots.rates() {
+            self.ledger.raise_load(layout.partition_of(slot), rate);
+        }
+        self.ledger.balance(&self.fleet, self.hot_slots.relayed_loads(), now());
+    }
+}
+
+fn claimant(census: &Census, partition: PartitionId) -> Option<CellId> {
+    let mut claims = census.disputes().filter(|(_, it)| it.is_here && it.partitions.contains(&partition));
+    claims.next().map(|(cell, _)| cell)
+}
+
+async fn read_board(
+    pool: Pool,
+    keeper: MemberId,
+    census: Rc<RefCell<Census>>,
+    news: Rc<Signal>,
+) -> Result<(), PoolError> {
+    let (mut start, mut squatters) = (0, Vec::new());
+    loop {
+        let end = pool.layout().cells.min(census.borrow().extent() + JOINING_WINDOW);
+        if end <= start {
+            break;
+        }
+        let (cells, mut census) = (board::read(&pool, keeper, start..end).await?, census.borrow_mut());
+        for (number, cell) in (start..).zip(cells) {
+            census.observe(number, &cell, now());
+            squatters.extend(census.squatter(number, cell.serial()));
+        }
+        start = end;
+    }
+    if census.borrow_mut().conclude() {
+        news.notify();
+    }
+    // A beat can defeat this, or the link fail. The next read of this keeper shows that.
+    let reclaims = squatters.into_iter().map(|occupant| board::reclaim(&pool, keeper, occupant));
+    try_join_all(reclaims.inspect(|_| hooks::probe("control: a cell was reclaimed"))).await.map(drop)
+}

@@ -1,0 +1,230 @@
+//! A worker's control loop. All its periodic work falls on one tick, and so shares wake-ups and frames.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use tenure_host::{Instant, now, sleep_until, spawn};
+use tenure_pool::{Leases, PartitionId};
+
+use crate::board::cell::{Beat, Marks};
+use crate::corrections::Corrections;
+use crate::follower::Follower;
+use crate::holder::Holder;
+use crate::meter::Meter;
+use crate::planner::PlannerHandle;
+use crate::rounds::Rounds;
+use crate::seating::Seating;
+use crate::shared::Shared;
+use crate::steward::Steward;
+use crate::succession::timing::{BEAT, HASTE};
+use crate::succession::{Heir, Lateness, Watch};
+use crate::view::View;
+use crate::worker::State;
+
+/// One plan is usually followed by another, so for this long after one a worker does not idle.
+const ALERT: Duration = Duration::from_millis(500);
+/// In a larger fleet, a worker that is not alert polls the plan only when it reports.
+const SMALL_FLEET: usize = 128;
+
+pub struct Rhythm<H> {
+    shared: Rc<Shared>,
+    holder: Rc<H>,
+    rounds: Rc<Rounds>,
+    steward: Rc<Steward<H>>,
+    follower: Follower,
+    meter: Meter,
+    corrections: Corrections,
+    seating: Rc<Seating>,
+    /// What the watch was last told.
+    followed: Option<(Heir, Rc<View>)>,
+    planned_at: Instant,
+    /// Of this thread's timers.
+    lateness: Lateness,
+    keeper_turn: usize,
+    is_new: bool,
+}
+
+impl<H: Holder> Rhythm<H> {
+    pub fn new(shared: Rc<Shared>, leases: Leases, holder: H, planner: PlannerHandle) -> Rhythm<H> {
+        let (holder, rounds) = (Rc::new(holder), Rounds::new(shared.clone(), leases));
+        Rhythm {
+            steward: Steward::new(shared.clone(), holder.clone()),
+            follower: Follower::new(shared.clone(), planner),
+            meter: Meter::new(&shared.pool),
+            corrections: Corrections::new(shared.clone()),
+            seating: Rc::new(Seating::of(&shared.pool)),
+            followed: None,
+            planned_at: now(),
+            lateness: Lateness::default(),
+            keeper_turn: 0,
+            is_new: true,
+            shared,
+            holder,
+            rounds,
+        }
+    }
+
+    /// A worker that has left goes on redirecting clients for a while, and needs the plan for that.
+    pub async fn run(mut self) {
+        spawn(keep_a_cell(self.shared.clone()));
+        let (shared, mut due) = (self.shared.clone(), now());
+        loop {
+            let (began, mut alarm) = (now(), pin!(shared.alarm.notified()));
+            due = began + self.tick(due);
+            loop {
+                let (news, plan) = (pin!(shared.news.notified()), pin!(shared.log.changed.notified()));
+                match select(select(sleep_until(due), &mut alarm), select(news, plan)).await {
+                    Either::Left(_) => break,
+                    Either::Right(_) => self.review(),
+                }
+                // Whatever the news, an idle worker may have to wake up for it.
+                let period = if shared.has_news.get() { 2 * HASTE } else { self.period() };
+                due = due.min((began + period).max(now()));
+            }
+            due = due.min(now());
+        }
+    }
+
+    /// Returns the time until the next.
+    fn tick(&mut self, due: Instant) -> Duration {
+        let shared = self.shared.clone();
+        self.lateness.note(due, now());
+        let is_reporting = self.meter.sample(&shared, &*self.holder);
+        if is_reporting && !self.seating.is_current(&shared.pool) {
+            (self.seating, self.followed) = (Rc::new(Seating::of(&shared.pool)), None);
+        }
+        if is_reporting || !self.steward.is_content() {
+            self.steward.attend();
+        }
+        self.review();
+        shared.with_watch(|watch| watch.handle_tick(due));
+
+        let period = self.period();
+        let grace = 2 * period.saturating_sub(BEAT) + self.lateness.at(now());
+        shared.heartbeat.beat.set(Beat {
+            grace,
+            is_busy: self.meter.is_busy(),
+            marks: self.marks(),
+            ..Beat::default()
+        });
+        shared.heartbeat.report.borrow_mut().lateness_ms =
+            shared.with_watch(|watch| watch.lateness(now())).as_millis() as u16;
+        self.beat(is_reporting);
+        if self.is_alert() || is_reporting || shared.log.view().plan.workers.len() <= SMALL_FLEET {
+            self.follower.poll();
+        }
+        self.note_unheard();
+        period
+    }
+
+    fn is_alert(&self) -> bool {
+        self.planned_at.elapsed() < ALERT || self.shared.heartbeat.state() != State::Active
+    }
+
+    fn period(&self) -> Duration {
+        let period = self.shared.watch.borrow().as_ref().map_or(BEAT, |watch| watch.poll_period(now()));
+        if self.is_alert() || self.meter.is_busy() { period.min(BEAT) } else { period }
+    }
+
+    /// On the members that the watch names, and on one keeper in turn if there is a report. The planner's beats,
+    /// and news, go to every keeper.
+    fn beat(&mut self, is_reporting: bool) {
+        let (shared, mut keepers) = (&self.shared, self.shared.pool.board_members());
+        let mut members = shared.with_watch(|watch| Vec::from_iter(watch.members()));
+        self.rounds.keep_leases_on(&members);
+        if shared.heartbeat.occupant().is_none() {
+            shared.has_news.set(false);
+            return;
+        }
+        if shared.has_news.take() || shared.is_planner() {
+            members.extend(keepers);
+        } else if is_reporting {
+            self.keeper_turn = (self.keeper_turn + 1) % keepers.len();
+            keepers.rotate_left(self.keeper_turn);
+            // One that is slow or down is tried all the same, and so is the next.
+            for keeper in keepers {
+                members.push(keeper);
+                if !self.rounds.is_beating_on(keeper) && shared.pool.failure(keeper).is_none() {
+                    break;
+                }
+            }
+        }
+        members.sort_unstable();
+        members.dedup();
+        members.into_iter().for_each(|member| self.rounds.start(member));
+    }
+
+    /// Tells the watch of a new plan, does what it asks, and brings the view up to date.
+    fn review(&mut self) {
+        let (shared, plan) = (self.shared.clone(), self.shared.log.view());
+        let is_leaving = shared.heartbeat.state() == State::Leaving;
+        let me = shared.heartbeat.occupant().map(|it| Heir { cell: it.cell, node: shared.node, is_leaving });
+        let Some(me) = me else {
+            (*shared.watch.borrow_mut(), self.followed) = (None, None);
+            return self.corrections.apply(plan, None);
+        };
+        if !self.followed.as_ref().is_some_and(|(heir, view)| *heir == me && Rc::ptr_eq(view, &plan)) {
+            (self.followed, self.planned_at) = (Some((me, plan.clone())), now());
+            match &mut *shared.watch.borrow_mut() {
+                Some(watch) => watch.handle_plan(me, plan.clone(), self.seating.clone(), now()),
+                none => *none = Some(Watch::new(me, plan.clone(), self.seating.clone(), now())),
+            }
+            self.note_predecessors(&plan);
+            self.follower.heed(&plan);
+            self.steward.follow(&plan);
+        }
+        let actions = shared.with_watch(|watch| watch.poll_actions(|at| self.steward.local(at), now()));
+        actions.into_iter().for_each(|(partition, action)| self.steward.act(partition, action));
+        let watch = shared.watch.borrow();
+        watch.iter().for_each(|watch| self.rounds.read_seats(watch));
+        self.corrections.apply(plan, watch.as_ref());
+    }
+
+    /// A node that had this one's address when it started has ended, though connections to it succeed again.
+    fn note_predecessors(&mut self, plan: &View) {
+        if plan.version() > 0 && std::mem::take(&mut self.is_new) {
+            let address = self.shared.heartbeat.report.borrow().identity.address.clone();
+            let earlier =
+                plan.nodes().iter().filter(|node| node.address == address && node.id != self.shared.node);
+            for worker in earlier.flat_map(|node| &node.workers) {
+                self.shared.with_watch(|watch| watch.handle_gone(worker.occupant.cell, now()));
+            }
+        }
+    }
+
+    fn marks(&self) -> Marks {
+        let mut marked: Vec<PartitionId> = self.shared.with_watch(|watch| watch.marks().collect());
+        marked.extend(self.holder.stuck());
+        marked.sort_unstable();
+        Marks::of(marked)
+    }
+
+    /// Those that the plan calls dead. A worker that reaches seats but no keeper hears of nobody's silence.
+    fn note_unheard(&self) {
+        let (shared, mut unheard) = (&self.shared, Vec::new());
+        if shared
+            .with_watch(|watch| watch.members_out_of_reach(now()).any(|it| !self.rounds.is_refused_by(it)))
+        {
+            let plan = shared.log.view();
+            let hears_nobody = shared.heartbeat.has_no_keeper() && !shared.heartbeat.has_stopped_landing();
+            let is_heard = |address: &String| match hears_nobody {
+                true => *address == shared.heartbeat.report.borrow().identity.address,
+                false => plan.nodes().iter().any(|node| node.alive && node.address == *address),
+            };
+            let nodes = plan.nodes().iter().filter(|node| hears_nobody || !node.alive);
+            unheard.extend(nodes.map(|node| &node.address).filter(|address| !is_heard(address)).cloned());
+        }
+        shared.unheard.replace(unheard);
+    }
+}
+
+async fn keep_a_cell(shared: Rc<Shared>) {
+    let heartbeat = &shared.heartbeat;
+    while !heartbeat.is_retired() {
+        heartbeat.join().await;
+        shared.report_now();
+        heartbeat.evicted.until(|| heartbeat.occupant().is_none()).await;
+    }
+}

@@ -1,0 +1,457 @@
+//! Who takes over. Pure: events and time go in through `handle_*`, and work comes out through `poll_*`.
+//!
+//! **An heir takes a partition when the beats of the workers that a majority of its seats name have stood still there,
+//! while the heir's own landed.** Each later heir waits one beat longer. A seat also counts if it names nobody, or
+//! the heir itself, or a worker that has marked it because it cannot serve.
+//!
+//! Seats are too large to poll. So a worker watches the beats of the owners that the plan names for the nearest
+//! [`order::Estate`]s, and opens a [`case::Case`] only for a partition that is overdue or in doubt.
+//!
+//! The caller, at each tick: [`Watch::handle_tick`], [`Watch::poll_actions`], and then a round on each of
+//! [`Watch::members`]. After each round or reading: [`Watch::poll_actions`] and [`Watch::poll_readings`].
+
+mod case;
+mod order;
+mod post;
+#[cfg(test)]
+mod tests;
+pub mod timing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::Instant;
+use tenure_partition::SeatState;
+use tenure_pool::{MemberId, Members, PartitionId};
+
+use crate::board::cell::Beat;
+use crate::seating::Seating;
+use crate::view::View;
+use crate::worker::{CellId, NodeId};
+pub use case::Finding;
+use case::{Case, Reading, Seat};
+use order::{Estate, HEIRS};
+pub use post::Lateness;
+use post::{Overdue, Post};
+use timing::{BEAT, HASTE, IDLE_BEAT, LONGEST};
+
+/// Clients' requests raise no more doubts while this many are unsettled.
+const MOST_DOUBTS: usize = 16;
+/// Each estate whose owner is not heard brings this many more into view, so the order runs through every worker.
+const REACH: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Its outcome must go to [`Watch::handle_takeover`].
+    TakeOver { epoch: u32, from: Option<CellId>, cause: Cause },
+    /// It is held here, and has another owner.
+    LetGo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Unowned,
+    /// The seats name this worker, which does not hold it.
+    Named,
+    Gone,
+    Silent,
+    /// Or this worker has failed to take it. Either way, only a worker that reaches all its data should try.
+    Marked,
+}
+
+/// Where a partition stands in this worker's store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Local {
+    Absent,
+    Changing,
+    Held,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Heir {
+    pub cell: CellId,
+    pub node: NodeId,
+    pub is_leaving: bool,
+}
+
+/// The beats that this worker hears.
+#[derive(Default)]
+struct Ears {
+    posts: BTreeMap<MemberId, Post>,
+    /// Workers whose ports refuse connections, and since when.
+    gone: BTreeMap<CellId, Instant>,
+}
+
+impl Ears {
+    fn overdue(
+        &self,
+        member: MemberId,
+        cell: CellId,
+        of: Range<PartitionId>,
+        now: Instant,
+    ) -> Option<Overdue> {
+        self.posts.get(&member)?.overdue(cell, of, self.gone.contains_key(&cell), now)
+    }
+
+    fn count(&self, seats: impl IntoIterator<Item = MemberId>, test: impl Fn(&Post) -> bool) -> usize {
+        seats.into_iter().filter_map(|member| self.posts.get(&member)).filter(|post| test(post)).count()
+    }
+}
+
+pub struct Watch {
+    me: Heir,
+    plan: Rc<View>,
+    seating: Rc<Seating>,
+    estates: Vec<Estate>,
+    /// How many of them are in view.
+    reach: usize,
+    /// For those in view whose partitions have cases, when these were last renewed.
+    opened: BTreeMap<PartitionId, Instant>,
+    /// The seats of what the plan gives this worker.
+    own_seats: BTreeSet<MemberId>,
+    unowned_since: Option<Instant>,
+    ears: Ears,
+    cases: BTreeMap<PartitionId, Case>,
+    unsettled: usize,
+}
+
+impl Watch {
+    pub fn new(me: Heir, plan: Rc<View>, seating: Rc<Seating>, now: Instant) -> Watch {
+        let (estates, opened, own_seats, ears, cases) = Default::default();
+        let (reach, unowned_since, unsettled) = (0, None, 0);
+        let mut watch = Watch {
+            me,
+            plan,
+            seating,
+            estates,
+            reach,
+            opened,
+            own_seats,
+            unowned_since,
+            ears,
+            cases,
+            unsettled,
+        };
+        watch.handle_plan(me, watch.plan.clone(), watch.seating.clone(), now);
+        watch
+    }
+
+    pub fn handle_plan(&mut self, me: Heir, view: Rc<View>, seating: Rc<Seating>, now: Instant) {
+        let plan = &view.plan;
+        self.estates = match view.version() {
+            0 => Vec::new(),
+            _ => order::estates(plan, &seating, me.cell, me.node),
+        };
+        let has_unowned = self.estates.iter().any(|estate| estate.owner.is_none());
+        self.unowned_since = has_unowned.then(|| self.unowned_since.unwrap_or(now));
+        self.opened.clear();
+        let own = plan.placements().filter(|(_, it)| [it.owner, it.target].contains(&Some(me.cell)));
+        self.own_seats = seating.members_of(own.map(|(partition, _)| partition));
+        let is_reseated = !Rc::ptr_eq(&seating, &self.seating);
+        self.cases.retain(|&at, case| !is_reseated && case.planned == plan.placement(at).owner);
+        (self.me, self.plan, self.seating) = (me, view, seating);
+    }
+
+    /// This worker's store disagrees with the plan.
+    pub fn handle_discrepancy(&mut self, partition: PartitionId, now: Instant) {
+        let open =
+            || Case::new(self.seating.around(partition).1, self.plan.plan.placement(partition).owner, now);
+        self.cases.entry(partition).or_insert_with(open).doubted_at = now;
+    }
+
+    /// A client wants a partition that is not served here. True if that is news.
+    pub fn handle_doubt(&mut self, partition: PartitionId, now: Instant) -> bool {
+        let is_news = !self.cases.contains_key(&partition);
+        if is_news && self.unsettled >= MOST_DOUBTS {
+            return false;
+        }
+        self.unsettled += usize::from(is_news);
+        self.handle_discrepancy(partition, now);
+        is_news
+    }
+
+    /// The worker's port refuses connections.
+    pub fn handle_gone(&mut self, cell: CellId, now: Instant) {
+        if self.ears.gone.insert(cell, now).is_none() {
+            self.ears.posts.values_mut().for_each(|post| post.restart_count(cell, now));
+        }
+    }
+
+    /// A beat fell `due` on every member.
+    pub fn handle_tick(&mut self, due: Instant) {
+        self.ears.gone.retain(|_, since| due - *since < LONGEST);
+        self.ears.posts.values_mut().for_each(|post| post.handle_tick(due));
+    }
+
+    /// This worker's beat has landed on `member`, and its [`Watch::wards`] there were read with it.
+    pub fn handle_round(&mut self, member: MemberId, beats: Vec<(CellId, Beat)>, now: Instant) {
+        if let Some(post) = self.ears.posts.get_mut(&member) {
+            post.handle_round(beats, now);
+        }
+    }
+
+    pub fn handle_reading(
+        &mut self,
+        member: MemberId,
+        at: PartitionId,
+        state: Option<SeatState>,
+        asked_at: Instant,
+    ) {
+        let seats = self.cases.get_mut(&at).into_iter().flat_map(|case| &mut case.seats);
+        seats
+            .filter(|seat| seat.member == member)
+            .for_each(|seat| seat.reading = Some(Reading { asked_at, state }));
+    }
+
+    pub fn handle_takeover(&mut self, partition: PartitionId, has_succeeded: bool, now: Instant) {
+        self.handle_discrepancy(partition, now);
+        let case = self.cases.get_mut(&partition).expect("it was just opened");
+        case.forget_readings();
+        match has_succeeded {
+            true => case.failures = 0,
+            false => case.handle_failure(now),
+        }
+    }
+
+    /// Where this worker must beat.
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.ears.posts.keys().copied()
+    }
+
+    /// Whose beats to read there.
+    pub fn wards(&self, member: MemberId) -> Vec<CellId> {
+        self.ears.posts.get(&member).map_or_else(Vec::new, |post| post.wards().collect())
+    }
+
+    /// The partitions whose seats on `member` should be read.
+    pub fn poll_readings(&self, member: MemberId, now: Instant) -> impl Iterator<Item = PartitionId> {
+        self.cases.iter().filter(move |(_, case)| case.wants_reading(member, now)).map(|(&at, _)| at)
+    }
+
+    /// The time until the next tick, for a worker that has no work of its own.
+    pub fn poll_period(&self, now: Instant) -> Duration {
+        let Ears { posts, gone } = &self.ears;
+        let awaits = |(&cell, &since): (&CellId, &Instant)| {
+            now - since < BEAT && posts.values().any(|post| post.has_just_heard(cell))
+        };
+        match () {
+            () if gone.iter().any(awaits) => HASTE,
+            () if self.unsettled == 0 && posts.values().all(Post::is_quiet) => IDLE_BEAT,
+            () => BEAT,
+        }
+    }
+
+    pub fn poll_actions(
+        &mut self,
+        local: impl Fn(PartitionId) -> Local,
+        now: Instant,
+    ) -> Vec<(PartitionId, Action)> {
+        self.review_estates(now);
+        let (mut cases, mut actions) = (std::mem::take(&mut self.cases), Vec::new());
+        let in_view =
+            BTreeMap::from_iter(self.estates[..self.reach].iter().map(|it| (it.partitions.start, it)));
+        cases.retain(|&partition, case| {
+            let nearest = in_view.range(..=partition).next_back().map(|(_, &estate)| estate);
+            let rank = match nearest.filter(|estate| estate.partitions.contains(&partition)) {
+                _ if case.planned.is_none()
+                    && self.plan.plan.placement(partition).target == Some(self.me.cell) =>
+                {
+                    0
+                }
+                Some(estate) => estate.rank(partition),
+                None => HEIRS as u32,
+            };
+            let local = local(partition);
+            let action = match local {
+                Local::Changing => {
+                    case.forget_readings();
+                    return true;
+                }
+                Local::Held => self.review_held(partition, case, now),
+                Local::Absent => self.review_absent(partition, case, BEAT * rank, now),
+            };
+            actions.extend(action.map(|action| (partition, action)));
+            !self.is_over(case, local, now)
+        });
+        self.unsettled = cases.values().filter(|case| !case.is_settled).count();
+        self.cases = cases;
+        self.assign_wards();
+        actions
+    }
+
+    /// Opens cases for the estates whose owners are overdue: at once for the first heir, and a beat later for the
+    /// others, who may then find it in the seats and send clients there.
+    fn review_estates(&mut self, now: Instant) {
+        let (majority, mut reach, mut due) = (self.seating.majority, HEIRS, Vec::new());
+        self.reach = 0;
+        for estate in self.estates.iter().filter(|_| !self.me.is_leaving) {
+            if self.reach >= reach && estate.distance >= HEIRS {
+                break;
+            }
+            self.reach += 1;
+            let overdue = |member| match estate.owner {
+                Some(cell) => self.ears.overdue(member, cell, estate.partitions.clone(), now).map(|it| it.by),
+                // The planner should have placed it by then.
+                None => (now - self.unowned_since?).checked_sub(LONGEST),
+            };
+            let is_overdue =
+                |by| estate.seats.iter().filter(|&&it| overdue(it) >= Some(by)).count() >= majority;
+            if is_overdue(Duration::ZERO) || self.is_out_of_reach(&estate.seats, now) {
+                reach += REACH;
+            }
+            let renewed_at = self.opened.get(&estate.partitions.start);
+            if is_overdue(Duration::ZERO) && renewed_at.is_none_or(|&then| now - then >= IDLE_BEAT) {
+                let is_late = is_overdue(BEAT);
+                due.extend(estate.partitions.clone().filter(|&at| is_late || estate.rank(at) == 0));
+                self.opened.extend(is_late.then_some((estate.partitions.start, now)));
+            }
+        }
+        due.into_iter().for_each(|partition| self.handle_discrepancy(partition, now));
+    }
+
+    fn review_held(&self, partition: PartitionId, case: &mut Case, now: Instant) -> Option<Action> {
+        let (seats, majority) = (self.seating.around(partition).1, self.seating.majority);
+        let rival = case.holder(majority).filter(|&cell| cell != self.me.cell && self.beats_on(case, cell));
+        let is_cut_off = self.is_out_of_reach(seats, now);
+        let is_planned = case.planned == Some(self.me.cell);
+        let owner = rival.or((!is_cut_off).then_some(self.me.cell));
+        case.finding = Finding { owner, has_failed: false, is_here: owner == Some(self.me.cell) };
+        (case.is_settled, case.is_marked, case.due_since) = (true, false, None);
+        (!is_planned && !case.finding.is_here).then_some(Action::LetGo)
+    }
+
+    /// The rule itself.
+    fn review_absent(
+        &self,
+        at: PartitionId,
+        case: &mut Case,
+        turn: Duration,
+        now: Instant,
+    ) -> Option<Action> {
+        let (me, majority, planned) = (self.me.cell, self.seating.majority, case.planned);
+        let overdue = |seat: &Seat| match seat.names(planned) {
+            _ if self.ears.count([seat.member], |post| post.takes_beats(now)) == 0 => None,
+            None => Some(Overdue { by: now - case.opened_at, is_marked: false }),
+            Some(cell) if cell == me => Some(Overdue { by: Duration::MAX, is_marked: false }),
+            Some(cell) => self.ears.overdue(seat.member, cell, at..at + 1, now),
+        };
+        let votes = || case.seats.iter().filter_map(|seat| Some((seat, overdue(seat)?)));
+        let holder = case.holder(majority);
+        let has_failed = votes().filter(|(seat, _)| seat.names(planned) != Some(me)).count() >= majority;
+        let is_settled = !has_failed && holder.is_some_and(|cell| cell != me && self.beats_on(case, cell));
+        let is_named = case.seats.iter().any(|seat| seat.reading.is_some() && seat.names(None) == Some(me));
+
+        let due = || votes().filter(|(_, overdue)| overdue.by >= turn && !self.me.is_leaving);
+        let due_since = (due().count() >= majority).then(|| case.due_since.unwrap_or(now));
+        let confirmed =
+            || due().filter(|(seat, _)| due_since.is_some_and(|since| seat.was_read_since(since)));
+        let action = (confirmed().count() >= majority).then(|| {
+            let from = holder.or_else(|| confirmed().find_map(|(seat, _)| seat.names(planned)));
+            let cause = match from {
+                _ if case.failures > 0 || confirmed().filter(|it| !it.1.is_marked).count() < majority => {
+                    Cause::Marked
+                }
+                None => Cause::Unowned,
+                Some(cell) if cell == me => Cause::Named,
+                Some(cell) if self.ears.gone.contains_key(&cell) => Cause::Gone,
+                Some(_) => Cause::Silent,
+            };
+            Action::TakeOver { epoch: case.greatest_epoch(), from, cause }
+        });
+
+        let has_readings = case.seats.iter().any(|seat| seat.reading.is_some());
+        if has_readings {
+            case.is_marked = is_named && !is_settled && (action.is_none() || case.failures > 0);
+        }
+        let owner = if has_readings { holder } else { case.finding.owner };
+        case.finding = Finding { owner: owner.filter(|_| owner != planned), has_failed, is_here: false };
+        (case.is_settled, case.due_since) = (is_settled, due_since);
+        action
+    }
+
+    fn is_over(&self, case: &Case, local: Local, now: Instant) -> bool {
+        let is_listed_alive =
+            case.planned.and_then(|cell| self.plan.worker(cell)).is_some_and(|it| it.is_alive());
+        match local {
+            Local::Held => case.planned == Some(self.me.cell),
+            _ if case.finding.owner.is_some() || case.is_marked => false,
+            _ => case.is_settled && is_listed_alive || now - case.doubted_at > LONGEST,
+        }
+    }
+
+    fn assign_wards(&mut self) {
+        let mut wards = BTreeMap::from_iter(self.own_seats.iter().map(|&member| (member, BTreeSet::new())));
+        let of_estates = self.estates[..self.reach]
+            .iter()
+            .flat_map(|it| it.seats.iter().map(|&member| (member, it.owner)));
+        let of_cases = self
+            .cases
+            .values()
+            .flat_map(|it| it.seats.iter().map(|seat| (seat.member, seat.names(it.planned))));
+        for (member, cell) in of_estates.chain(of_cases) {
+            wards.entry(member).or_default().extend(cell.filter(|&cell| cell != self.me.cell));
+        }
+        self.ears.posts.retain(|member, _| wards.contains_key(member));
+        wards
+            .into_iter()
+            .for_each(|(member, cells)| self.ears.posts.entry(member).or_default().set_wards(cells));
+    }
+
+    fn beats_on(&self, case: &Case, cell: CellId) -> bool {
+        let seats = case.seats.iter().map(|seat| seat.member);
+        self.ears.count(seats, |post| post.beating(cell).is_some()) >= self.seating.majority
+    }
+
+    /// Whether too many of the seats are known not to answer. A partition that is not in view needs a doubt first.
+    pub fn is_out_of_reach(&self, seats: &Members, now: Instant) -> bool {
+        let silent = self.ears.count(seats.iter().copied(), |post| post.is_out_of_reach(now));
+        seats.len() - silent < self.seating.majority
+    }
+
+    pub fn members_out_of_reach(&self, now: Instant) -> impl Iterator<Item = MemberId> {
+        self.ears.posts.iter().filter(move |(_, post)| post.is_out_of_reach(now)).map(|(&member, _)| member)
+    }
+
+    /// Whether the planned owner of the partition is overdue, for the first heir at least.
+    pub fn is_overdue(&self, at: PartitionId, now: Instant) -> bool {
+        let Some(cell) = self.plan.plan.placement(at).owner else { return false };
+        let seats = self.seating.around(at).1.iter();
+        seats.filter_map(|&member| self.ears.overdue(member, cell, at..at + 1, now)).count()
+            >= self.seating.majority
+    }
+
+    /// Whether the worker is watched, and silent wherever it is.
+    pub fn is_silent(&self, cell: CellId, now: Instant) -> bool {
+        self.members().any(|member| self.ears.overdue(member, cell, 0..0, now).is_some())
+            && self.ears.posts.values().all(|post| !post.takes_beats(now) || post.beating(cell).is_none())
+    }
+
+    pub fn findings(&self) -> impl Iterator<Item = (PartitionId, Finding)> {
+        self.cases.iter().map(|(&at, case)| (at, case.finding)).filter(|it| it.1 != Finding::default())
+    }
+
+    /// The partitions that this worker must mark, besides those that it holds and cannot serve.
+    pub fn marks(&self) -> impl Iterator<Item = PartitionId> {
+        self.cases.iter().filter(|(_, case)| case.is_marked).map(|(&at, _)| at)
+    }
+
+    /// `(member, cell, generation)` for each ward that beats.
+    pub fn beating(&self, now: Instant) -> impl Iterator<Item = (MemberId, CellId, u64)> {
+        let posts = self.ears.posts.iter().filter(move |(_, post)| post.takes_beats(now));
+        posts.flat_map(|(&member, post)| {
+            post.wards().filter_map(move |cell| Some((member, cell, post.beating(cell)?)))
+        })
+    }
+
+    /// The owners for which this worker is among the first heirs.
+    pub fn nearest_owners(&self) -> impl Iterator<Item = CellId> {
+        self.estates.iter().take_while(|estate| estate.distance < HEIRS).filter_map(|estate| estate.owner)
+    }
+
+    /// The worst of this worker's own beats.
+    pub fn lateness(&self, now: Instant) -> Duration {
+        self.ears.posts.values().map(|post| post.lateness.at(now)).max().unwrap_or_default()
+    }
+}

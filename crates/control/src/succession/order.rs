@@ -1,0 +1,90 @@
+//! The order of heirs, which every worker computes from the plan.
+//!
+//! The workers stand in a ring, each at the start of its longest run of partitions. A partition's heirs are those
+//! that follow it there, except on its owner's own node, which come last. So they mostly share its seats.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tenure_pool::{Members, PartitionId};
+
+use crate::plan::Plan;
+use crate::seating::Seating;
+use crate::worker::{CellId, NodeId, State};
+
+/// This many heirs take turns at being first, so that they share a dead owner's load and recover it in parallel.
+pub const HEIRS: usize = 8;
+
+/// A run of another worker's partitions, or of unowned ones, that have the same seats and the same heirs.
+#[derive(Clone, Debug)]
+pub struct Estate {
+    pub partitions: Range<PartitionId>,
+    pub seats: Members,
+    pub owner: Option<CellId>,
+    /// How many heirs stand between it and this worker.
+    pub distance: usize,
+    sharers: usize,
+    /// This many partitions in a row have the same first heir.
+    lot: usize,
+}
+
+impl Estate {
+    /// How many heirs come before this worker. Beyond a few, the order is left to chance.
+    pub fn rank(&self, partition: PartitionId) -> u32 {
+        match self.distance < self.sharers {
+            true => ((self.distance + usize::from(partition) / self.lot) % self.sharers) as u32,
+            false => self.distance.min(2 * HEIRS) as u32,
+        }
+    }
+}
+
+/// Nearest first. The worker `me` counts itself in, whatever the plan says of it.
+pub fn estates(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeId) -> Vec<Estate> {
+    let ring = ring(plan, me);
+    let node_of =
+        |cell| if cell == me { Some(my_node) } else { Some(plan.workers.get(&cell)?.identity.node) };
+    let mut places = BTreeMap::<_, Vec<usize>>::new();
+    ring.iter().enumerate().for_each(|(place, it)| places.entry(node_of(it.1)).or_default().push(place));
+    let mine = ring.iter().position(|&(_, cell)| cell == me).expect("it was added");
+    let lot = plan.placements.len().div_ceil(ring.len() * HEIRS);
+
+    let mut estates = Vec::new();
+    for (partitions, owner) in plan.owners().filter(|&(_, owner)| owner != Some(me)) {
+        let siblings = places.get(&owner.and_then(node_of)).map_or(&[][..], Vec::as_slice);
+        let mut start = partitions.start;
+        while start < partitions.end {
+            let first = ring.partition_point(|&(position, _)| position <= start);
+            let (alike, seats) = seating.around(start);
+            let end =
+                partitions.end.min(alike.end).min(ring.get(first).map_or(PartitionId::MAX, |next| next.0));
+            let steps_to = |place: usize| (place + ring.len() - first) % ring.len();
+            let passed = siblings.iter().filter(|&&place| steps_to(place) < steps_to(mine)).count();
+            let others = ring.len() - siblings.len();
+            let distance = if siblings.contains(&mine) { others + passed } else { steps_to(mine) - passed };
+            let (seats, sharers) = (seats.clone(), others.min(HEIRS));
+            estates.push(Estate { partitions: start..end, seats, owner, distance, sharers, lot });
+            start = end;
+        }
+    }
+    estates.sort_by_key(|estate| estate.distance);
+    estates
+}
+
+/// `(position, cell)`, in order. Workers that own nothing are scattered.
+fn ring(plan: &Plan, me: CellId) -> Vec<(PartitionId, CellId)> {
+    let stays = |state| matches!(state, State::Joining | State::Active);
+    let cells = plan.workers.iter().filter(|(_, worker)| stays(worker.state)).map(|(&cell, _)| cell);
+    let scatter =
+        |cell: CellId| (cell as usize * 0x9e37 % 0x10000 * plan.placements.len() / 0x10000) as PartitionId;
+    let mut longest = BTreeMap::from_iter(cells.chain([me]).map(|cell| (cell, scatter(cell)..scatter(cell))));
+    for (partitions, owner) in plan.owners() {
+        if let Some(run) = owner.and_then(|cell| longest.get_mut(&cell))
+            && partitions.len() > run.len()
+        {
+            *run = partitions;
+        }
+    }
+    let mut ring = Vec::from_iter(longest.into_iter().map(|(cell, run)| (run.start, cell)));
+    ring.sort_unstable();
+    ring
+}

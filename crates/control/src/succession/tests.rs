@@ -1,0 +1,250 @@
+//! One heir against scripted owners and seats, on a clock that jumps from tick to tick.
+
+use tenure_pool::LeaseId;
+
+use super::timing::SILENCE;
+use super::*;
+use crate::board::cell::{Marks, Serial};
+use crate::plan::Plan;
+use crate::worker::State;
+use crate::worker::tests::worker;
+
+const PARTITIONS: PartitionId = 1024;
+const ALL: [u16; 3] = [0, 1, 2];
+
+fn seating(seats: &[u16], partitions: PartitionId) -> Rc<Seating> {
+    let members = seats.iter().map(|&member| MemberId(member)).collect();
+    Rc::new(Seating { runs: vec![(0..partitions, members)], majority: seats.len() / 2 + 1 })
+}
+
+/// Equal runs, in order of cell.
+fn fleet(workers: u32, partitions: PartitionId) -> Plan {
+    let mut plan = Plan::empty(partitions.into());
+    plan.version.sequence = 1;
+    plan.workers = Rc::new((0..workers).map(|cell| (cell, Rc::new(worker(cell, State::Active)))).collect());
+    (0..)
+        .zip(&mut plan.placements)
+        .for_each(|(at, it)| it.owner = Some(at * workers / u32::from(partitions)));
+    plan
+}
+
+fn heir(cell: CellId) -> Heir {
+    Heir { cell, node: NodeId(cell.into()), is_leaving: false }
+}
+
+struct Rig {
+    watch: Watch,
+    now: Instant,
+    count: u32,
+    /// Whom each seat names for every partition, if not the planned owner.
+    named: BTreeMap<u16, Option<CellId>>,
+    /// `(member, cell)` whose beats have stopped, or carry marks.
+    still: BTreeSet<(u16, CellId)>,
+    marked: BTreeSet<(u16, CellId)>,
+    /// Where the heir's own beats do not land.
+    cut: BTreeSet<u16>,
+    taken: BTreeMap<PartitionId, Cause>,
+}
+
+impl Rig {
+    /// Worker 1 is the heir.
+    fn new(seats: &[u16], workers: u32) -> Rig {
+        let (plan, now) = (Rc::new(View::new(fleet(workers, PARTITIONS))), Instant(1 << 40));
+        let watch = Watch::new(heir(1), plan, seating(seats, PARTITIONS), now);
+        let (named, still, marked, cut, taken) = Default::default();
+        let mut rig = Rig { watch, now, count: 0, named, still, marked, cut, taken };
+        rig.run(BEAT * 3);
+        rig
+    }
+
+    fn review(&mut self) {
+        let plan = self.watch.plan.clone();
+        let is_held = |at| self.taken.contains_key(&at) || plan.plan.placement(at).owner == Some(1);
+        let actions =
+            self.watch.poll_actions(|at| if is_held(at) { Local::Held } else { Local::Absent }, self.now);
+        for (partition, action) in actions {
+            if let Action::TakeOver { cause, .. } = action {
+                self.taken.insert(partition, cause);
+            }
+        }
+    }
+
+    /// The heir's beats take `landing` to land.
+    fn tick(&mut self, landing: Duration) {
+        self.now = self.now + self.watch.poll_period(self.now).min(BEAT);
+        self.review();
+        self.watch.handle_tick(self.now);
+        (self.now, self.count) = (self.now + landing, self.count + 1);
+        let members = Vec::from_iter(self.watch.members().filter(|member| !self.cut.contains(&member.0)));
+        for &member in &members {
+            let beat = |cell| {
+                let count = if self.still.contains(&(member.0, cell)) { 0 } else { self.count };
+                let marks = Marks::of((0..PARTITIONS).filter(|_| self.marked.contains(&(member.0, cell))));
+                (cell, Beat { serial: Serial { generation: 1, count }, marks, ..Beat::default() })
+            };
+            let beats = self.watch.wards(member).into_iter().map(beat).collect();
+            self.watch.handle_round(member, beats, self.now);
+        }
+        self.review();
+        for member in members {
+            for at in Vec::from_iter(self.watch.poll_readings(member, self.now)) {
+                let planned = self.watch.plan.plan.placement(at).owner;
+                let named = self.named.get(&member.0).copied().unwrap_or(planned);
+                let holder = if self.taken.contains_key(&at) { Some(1) } else { named };
+                let holder = holder.map(|word| LeaseId { word, stamp: 0 });
+                self.watch.handle_reading(
+                    member,
+                    at,
+                    Some(SeatState { epoch: 1, holder, is_trusted: true }),
+                    self.now,
+                );
+            }
+        }
+        self.review();
+    }
+
+    fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.tick(Duration::ZERO);
+        }
+    }
+
+    /// How long the first takeover takes to begin.
+    fn wait(&mut self) -> Option<Duration> {
+        let began = self.now;
+        while self.taken.is_empty() && self.now - began < 4 * LONGEST {
+            self.tick(Duration::ZERO);
+        }
+        (!self.taken.is_empty()).then_some(self.now - began)
+    }
+
+    fn silence(&mut self, cell: CellId, members: &[u16]) {
+        self.still.extend(members.iter().map(|&member| (member, cell)));
+    }
+}
+
+#[test]
+fn a_silent_owner_is_replaced_within_five_beats_and_one_that_has_gone_within_one() {
+    for seats in [&ALL[..1], &ALL] {
+        let mut rig = Rig::new(seats, 2);
+        rig.silence(0, seats);
+        assert!((SILENCE..=5 * BEAT).contains(&rig.wait().unwrap()));
+        assert!(rig.taken.len() == 512 && rig.taken[&0] == Cause::Silent);
+
+        let mut rig = Rig::new(seats, 2);
+        rig.silence(0, seats);
+        rig.watch.handle_gone(0, rig.now);
+        assert!(rig.wait().unwrap() <= 2 * HASTE && rig.taken[&0] == Cause::Gone);
+    }
+}
+
+/// Each seat is in one of four states, as far as the heir can tell.
+#[test]
+fn it_takes_two_seats_that_the_heir_reaches_and_that_are_still_or_marked() {
+    for states in (0..64).map(|bits| ALL.map(|seat| bits >> (2 * seat) & 3)) {
+        let mut rig = Rig::new(&ALL, 2);
+        for (member, state) in ALL.into_iter().zip(states) {
+            match state {
+                0 => false,
+                1 => rig.still.insert((member, 0)),
+                2 => rig.marked.insert((member, 0)),
+                _ => rig.cut.insert(member),
+            };
+        }
+        let count = |wanted: &[i32]| states.iter().filter(|state| wanted.contains(state)).count();
+        assert_eq!(rig.wait().is_some(), count(&[1, 2]) >= 2, "{states:?}");
+        assert!(
+            rig.taken.values().all(|&cause| (cause == Cause::Silent) == (count(&[1]) >= 2)),
+            "{states:?}"
+        );
+    }
+}
+
+#[test]
+fn beats_that_are_as_slow_as_the_heirs_own_depose_nobody() {
+    let mut rig = Rig::new(&ALL, 2);
+    for stall_ms in [100, 1000, 60_000] {
+        rig.silence(0, &ALL);
+        (0..3).for_each(|_| rig.tick(Duration::from_millis(stall_ms)));
+        rig.still.clear();
+        rig.run(8 * LONGEST);
+    }
+    assert!(rig.taken.is_empty());
+}
+
+#[test]
+fn an_heir_that_has_been_late_waits_longer_but_not_for_ever() {
+    let mut rig = Rig::new(&ALL, 2);
+    rig.tick(Duration::from_secs(60));
+    rig.silence(0, &ALL);
+    assert!((LONGEST / 2..LONGEST + SILENCE).contains(&rig.wait().unwrap()));
+}
+
+#[test]
+fn an_heir_that_finds_a_quicker_one_in_the_seats_sends_clients_there_and_watches_it() {
+    let mut rig = Rig::new(&ALL, 3);
+    rig.silence(0, &ALL);
+    rig.named.extend(ALL.map(|member| (member, Some(2))));
+    assert_eq!(rig.wait(), None);
+    assert_eq!(
+        rig.watch.findings().next(),
+        Some((0, Finding { owner: Some(2), has_failed: false, is_here: false }))
+    );
+    rig.silence(2, &ALL);
+    assert!(rig.wait().is_some());
+}
+
+#[test]
+fn seats_that_a_giver_left_in_disagreement_are_taken_or_marked() {
+    let outcome = |named: [Option<CellId>; 3]| {
+        let mut rig = Rig::new(&ALL, 4);
+        rig.silence(0, &ALL);
+        rig.named.extend(ALL.into_iter().zip(named));
+        rig.run(LONGEST);
+        (rig.taken.contains_key(&0), rig.watch.marks().any(|at| at == 0))
+    };
+    assert_eq!(outcome([Some(0), None, Some(2)]), (true, false));
+    assert_eq!(outcome([Some(0), Some(1), Some(2)]), (true, false));
+    assert_eq!(outcome([Some(1), Some(2), Some(3)]), (false, true));
+    assert_eq!(outcome([Some(1), Some(2), Some(2)]), (false, false));
+}
+
+#[test]
+fn the_order_runs_through_every_worker() {
+    let mut rig = Rig::new(&ALL, 200);
+    (0..200).for_each(|cell| rig.silence(cell, &ALL));
+    rig.run(2 * LONGEST);
+    assert!(
+        (0..PARTITIONS)
+            .all(|at| rig.taken.contains_key(&at) || rig.watch.plan.plan.placement(at).owner == Some(1))
+    );
+}
+
+#[test]
+fn a_worker_watches_as_many_in_any_fleet() {
+    assert_eq!([24, 1000].map(|workers| Rig::new(&ALL, workers).watch.wards(MemberId(0)).len()), [HEIRS; 2]);
+}
+
+#[test]
+fn the_first_heirs_have_a_turn_each_share_the_estate_and_are_on_other_nodes() {
+    for (workers, threads) in [(2, 1), (5, 1), (24, 1), (24, 12), (32, 4)] {
+        let mut plan = fleet(workers, PARTITIONS);
+        for worker in Rc::make_mut(&mut plan.workers).values_mut().map(Rc::make_mut) {
+            worker.identity.node = NodeId((worker.occupant.cell / threads).into());
+        }
+        let (mut heirs, sharers) =
+            (BTreeMap::<_, BTreeMap<_, _>>::new(), HEIRS.min((workers - threads) as usize));
+        for (&cell, worker) in plan.workers.iter() {
+            for estate in order::estates(&plan, &seating(&ALL, PARTITIONS), cell, worker.identity.node) {
+                for at in estate.partitions.clone().filter(|_| estate.distance < sharers) {
+                    assert_ne!(estate.owner.unwrap() / threads, cell / threads);
+                    assert_eq!(heirs.entry(at).or_default().insert(estate.rank(at), cell), None);
+                }
+            }
+        }
+        assert!(heirs.len() == usize::from(PARTITIONS) && heirs.values().all(|turns| turns.len() == sharers));
+        let firsts = BTreeSet::from_iter(plan.owners().next().unwrap().0.map(|at| heirs[&at][&0]));
+        assert!(firsts.len() + 1 >= sharers, "{workers} workers: {firsts:?}");
+    }
+}

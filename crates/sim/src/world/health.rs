@@ -1,0 +1,69 @@
+//! Counts takeovers from owners that no fault has touched, by reading the nodes' logs.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use tracing::field::{Field, Visit};
+
+use super::MachineId;
+
+/// A fault excuses takeovers for this long after it has ended.
+const AFTERMATH: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Health {
+    harmed_until: RefCell<BTreeMap<MachineId, Duration>>,
+    all_harmed_until: Cell<Option<Duration>>,
+    pub takeovers_from_the_healthy: Cell<u64>,
+}
+
+impl Health {
+    /// Its process is dead or paused, or its own connections are troubled. A memory node's faults harm no other machine.
+    pub fn harm(&self, machine: MachineId, until: Duration) {
+        let mut harmed = self.harmed_until.borrow_mut();
+        harmed.entry(machine).and_modify(|end| *end = until.max(*end)).or_insert(until);
+    }
+
+    pub fn harm_all(&self, now: Duration) {
+        self.all_harmed_until.set(Some(now));
+    }
+
+    pub fn mend(&self, now: Duration, is_mended: impl Fn(MachineId) -> bool) {
+        let mut harmed = self.harmed_until.borrow_mut();
+        harmed
+            .iter_mut()
+            .filter(|(machine, _)| is_mended(**machine))
+            .for_each(|(_, end)| *end = now.min(*end));
+    }
+
+    pub fn read(&self, event: &tracing::Event<'_>, now: Duration) {
+        let mut line = Line::default();
+        event.record(&mut line);
+        let Line { is_takeover: true, from: Some(machine) } = line else { return };
+        let harmed_until = self.harmed_until.borrow().get(&machine).copied().max(self.all_harmed_until.get());
+        if harmed_until.is_none_or(|end| now.saturating_sub(AFTERMATH) > end) {
+            self.takeovers_from_the_healthy.update(|count| count + 1);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Line {
+    is_takeover: bool,
+    from: Option<MachineId>,
+}
+
+impl Visit for Line {
+    fn record_str(&mut self, field: &Field, value: &str) {
+        if let ("from", Ok(address)) = (field.name(), value.parse::<SocketAddrV4>()) {
+            self.from = Some(MachineId(address.ip().to_bits() as u16));
+        }
+    }
+
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
+        self.is_takeover |= field.name() == "message" && format!("{value:?}") == "took over a partition";
+    }
+}
