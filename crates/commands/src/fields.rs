@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::open_hash::OpenHash;
 
-const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 1;
 const LENGTHS_BYTES: usize = 8;
 /// Up to this many names are compared one by one.
 const FEW: usize = 8;
@@ -91,7 +91,10 @@ impl<'a> Fields<'a> {
         names: impl Iterator<Item = &'n [u8]>,
         first_only: bool,
     ) -> Vec<Option<&'a [u8]>> {
-        let mut distinct = Names::default();
+        if let Some(open) = self.open.filter(|_| !first_only) {
+            return names.map(|name| open.get(name)).collect();
+        }
+        let mut distinct = Names::with_capacity(names.size_hint().0);
         let numbers: Few<_> = names.map(|name| distinct.number(name)).collect();
         let mut values = Few::from_elem(None, distinct.names.len());
         if let Some(open) = self.open {
@@ -107,7 +110,7 @@ impl<'a> Fields<'a> {
     }
 
     pub fn change(self, changes: &Changes<'_>) -> Changed {
-        let mut encoded = begin(self.encoded.len() + changes.growth());
+        let mut encoded = begin(self.encoded.len() + growth(changes.last_of_each()));
         let (mut count, mut applied) = (0, Few::from_elem(false, changes.values.len()));
         let mut put = |name: &[u8], value: Option<&[u8]>| {
             if let Some(value) = value {
@@ -154,7 +157,7 @@ pub(crate) struct Changes<'a> {
 
 impl<'a> Changes<'a> {
     pub fn new(changes: impl Iterator<Item = Change<'a>>) -> Changes<'a> {
-        let (mut names, mut values) = (Names::default(), Few::new());
+        let (mut names, mut values) = (Names::with_capacity(changes.size_hint().0), Few::new());
         for (name, value) in changes {
             match values.get_mut(names.number(name)) {
                 Some(earlier) => *earlier = value,
@@ -164,23 +167,23 @@ impl<'a> Changes<'a> {
         Changes { names, values }
     }
 
-    pub fn last_of_each(&self) -> impl Iterator<Item = Change<'a>> {
+    fn last_of_each(&self) -> impl Iterator<Item = Change<'a>> {
         self.names.names.iter().copied().zip(self.values.iter().copied())
     }
 
     /// Of the stored form.
     pub fn length_after(&self, hash: &OpenHash) -> usize {
         let replaced = self.names.names.iter().filter_map(|name| Some(pair_bytes((name, hash.get(name)?))));
-        size_of_val(&VERSION) + hash.live_bytes() + self.growth() - replaced.sum::<usize>()
-    }
-
-    pub fn growth(&self) -> usize {
-        self.last_of_each().filter_map(|(name, value)| Some(pair_bytes((name, value?)))).sum()
+        hash.length() + growth(self.last_of_each()) - replaced.sum::<usize>()
     }
 }
 
+/// The most that they can add to a hash.
+pub(crate) fn growth<'a>(changes: impl Iterator<Item = Change<'a>>) -> usize {
+    changes.filter_map(|(name, value)| Some(pair_bytes((name, value?)))).sum()
+}
+
 /// The distinct names in a request, numbered in the order of their first occurrence.
-#[derive(Default)]
 struct Names<'a> {
     names: Few<&'a [u8]>,
     /// Empty while there are [`FEW`].
@@ -188,6 +191,10 @@ struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
+    fn with_capacity(count: usize) -> Names<'a> {
+        Names { names: Few::new(), numbers: HashMap::with_capacity(if count > FEW { count } else { 0 }) }
+    }
+
     #[inline]
     fn find(&self, name: &[u8]) -> Option<usize> {
         match self.names.len() {

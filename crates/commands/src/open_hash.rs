@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use bytes::Bytes;
 use hashbrown::HashTable;
 
-use crate::fields::{Change, Fields, Pair, encode, pair_bytes, put_pair, take_pair};
+use crate::fields::{Change, Fields, Pair, VERSION, encode, pair_bytes, put_pair, take_pair};
 
 const REMOVED: u32 = u32::MAX;
 const FIELDS_AT_ONCE: usize = 4096;
@@ -16,14 +16,27 @@ pub(crate) struct OpenHash {
     pairs: Vec<u8>,
     /// Where each field's present pair starts, oldest field first.
     starts: Vec<u32>,
-    /// Indices into `starts`. Keyed, because clients choose the names.
-    by_name: HashTable<u32>,
+    by_name: HashTable<Filed>,
+    /// Keyed, because clients choose the names.
     hasher: RandomState,
     /// The stored pairs that are not indexed yet.
     unindexed: std::ops::Range<usize>,
     /// Of the pairs that count.
     live_bytes: usize,
     pub is_changed: bool,
+}
+
+/// With its hash, so that the table grows without reading a name.
+#[derive(Clone, Copy)]
+struct Filed {
+    hash: u32,
+    /// An index into `starts`.
+    field: u32,
+}
+
+/// The table uses both ends of a hash.
+fn doubled(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 fn pair_at(pairs: &[u8], start: u32) -> Pair<'_> {
@@ -52,8 +65,9 @@ impl OpenHash {
                 return true;
             }
             let start = self.unindexed.start as u32;
-            self.unindexed.start += pair_bytes(pair_at(&self.pairs, start));
-            self.add(start);
+            let pair = pair_at(&self.pairs, start);
+            self.unindexed.start += pair_bytes(pair);
+            self.add(self.hash(pair.0), start);
         }
         false
     }
@@ -62,8 +76,9 @@ impl OpenHash {
         self.by_name.len()
     }
 
-    pub fn live_bytes(&self) -> usize {
-        self.live_bytes
+    /// Of the stored form.
+    pub fn length(&self) -> usize {
+        size_of_val(&VERSION) + self.live_bytes
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -75,27 +90,27 @@ impl OpenHash {
     }
 
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
-        let pair = |&field: &u32| pair_at(&self.pairs, self.starts[field as usize]);
-        Some(pair(self.by_name.find(self.hasher.hash_one(name), |field| pair(field).0 == name)?).1)
+        let pair = |filed: &Filed| pair_at(&self.pairs, self.starts[filed.field as usize]);
+        Some(pair(self.by_name.find(doubled(self.hash(name)), |filed| pair(filed).0 == name)?).1)
     }
 
     pub fn change(&mut self, (name, value): Change<'_>) {
-        let start = self.pairs.len() as u32;
+        let (hash, start) = (self.hash(name), self.pairs.len() as u32);
         if let Some(value) = value {
             put_pair(&mut self.pairs, (name, value));
             self.live_bytes += pair_bytes((name, value));
         }
-        let is_it = |&field: &u32| pair_at(&self.pairs, self.starts[field as usize]).0 == name;
-        match self.by_name.find_entry(self.hasher.hash_one(name), is_it) {
+        let is_it = |filed: &Filed| pair_at(&self.pairs, self.starts[filed.field as usize]).0 == name;
+        match self.by_name.find_entry(doubled(hash), is_it) {
             Ok(entry) => {
-                let old = &mut self.starts[*entry.get() as usize];
+                let old = &mut self.starts[entry.get().field as usize];
                 self.live_bytes -= pair_bytes(pair_at(&self.pairs, *old));
                 *old = if value.is_some() { start } else { REMOVED };
                 if value.is_none() {
                     entry.remove();
                 }
             }
-            Err(_) if value.is_some() => self.add(start),
+            Err(_) if value.is_some() => self.add(hash, start),
             Err(_) => return,
         }
         self.is_changed = true;
@@ -105,10 +120,13 @@ impl OpenHash {
         encode(self.pairs(), self.live_bytes)
     }
 
-    fn add(&mut self, start: u32) {
+    fn hash(&self, name: &[u8]) -> u32 {
+        self.hasher.hash_one(name) as u32
+    }
+
+    fn add(&mut self, hash: u32, start: u32) {
+        let filed = Filed { hash, field: self.starts.len() as u32 };
         self.starts.push(start);
-        let hash = |&field: &u32| self.hasher.hash_one(pair_at(&self.pairs, self.starts[field as usize]).0);
-        let field = self.starts.len() as u32 - 1;
-        self.by_name.insert_unique(hash(&field), field, hash);
+        self.by_name.insert_unique(doubled(hash), filed, |filed| doubled(filed.hash));
     }
 }

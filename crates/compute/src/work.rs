@@ -11,6 +11,7 @@ use tenure_store::Keys;
 pub const VERSION_BYTES: usize = 16;
 /// Replies of a transaction that come after this many bytes are replaced by errors.
 const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
+const BYTES_PER_KEY: usize = 256;
 const REPLY_LEFT_OUT: &[u8] =
     b"-ERR the command ran, but the transaction's reply is over the limit of 64 MiB\r\n";
 
@@ -155,6 +156,12 @@ impl Work {
             Work::Chore(_) => unreachable!("a chore has no keys"),
         };
         call.key(key)
+    }
+
+    /// What a store keeps about its keys, beyond what it keeps for any request.
+    #[inline]
+    pub fn bookkeeping_bytes(&self) -> usize {
+        self.key_count().saturating_sub(1) * BYTES_PER_KEY
     }
 
     pub fn needs_value(&self, key: usize) -> bool {

@@ -27,6 +27,7 @@ use crate::routing::{self, Lanes, Placement};
 const REPLY_ARENA_BYTES: usize = 2 << 20;
 /// Most replies fit in this, and so never have to be moved while they are encoded.
 const USUAL_REPLY_BYTES: usize = 2 << 10;
+const MANY_KEYS: usize = 1000;
 const LETTERS_PER_TURN: usize = 1024;
 const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -35,6 +36,14 @@ type Errand = Box<dyn FnOnce(&Rc<Worker>) + Send>;
 pub enum Letter {
     Forwarded { from: u16, message: Message },
     Errand(Errand),
+}
+
+impl Letter {
+    /// Then even taking it on is slow.
+    #[inline]
+    fn names_many_keys(&self) -> bool {
+        matches!(self, Letter::Forwarded { message: Message::Order(order), .. } if order.work.key_count() > MANY_KEYS)
+    }
 }
 
 pub struct Worker {
@@ -143,7 +152,7 @@ impl Worker {
         loop {
             mailbox.receive(&mut letters).await;
             for letter in letters.drain(..) {
-                if stint.seems_over() {
+                if stint.seems_over() || letter.names_many_keys() && stint.is_over() {
                     stint.next().await;
                 }
                 match letter {

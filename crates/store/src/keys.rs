@@ -153,7 +153,11 @@ impl Keys<'_> {
         let identity = self.stored[first]
             .identity
             .filter(|_| matches!(self.changes[first], Change::None | Change::Expired));
-        self.versions.borrow_mut().of(identity)
+        let mut versions = self.versions.borrow_mut();
+        if key == 0 {
+            versions.age();
+        }
+        versions.of(identity)
     }
 
     #[inline]

@@ -256,6 +256,8 @@ impl<O: Operation> Tenancy<O> {
     ) {
         if job.is_wide() {
             let position = book.lines.join(job);
+            // Whoever is resuming held jobs looks at the clock only now and then, unless made to.
+            self.shared.resuming.is_over();
             return self.advance(partition, book, book.lines.waiting[position].lines[0], finished);
         }
         let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;

@@ -24,12 +24,16 @@ impl Versions {
         }
     }
 
-    /// With no identity, a version that is never given again.
-    pub fn of(&mut self, identity: Option<u64>) -> u128 {
-        self.issued += 1;
+    /// Called only before an operation's first key, so that one of many keys does not forget its own.
+    pub fn age(&mut self) {
         if self.young.len() >= GENERATION {
             self.old = std::mem::take(&mut self.young);
         }
+    }
+
+    /// With no identity, a version that is never given again.
+    pub fn of(&mut self, identity: Option<u64>) -> u128 {
+        self.issued += 1;
         let number = identity.map_or(self.issued, |identity| {
             *self.young.entry(identity).or_insert_with(|| self.old.remove(&identity).unwrap_or(self.issued))
         });

@@ -5,7 +5,7 @@ use tenure_resp::{Reply, Request};
 use super::hash_read::{hash_fields, reply_fields};
 use super::{check_size, integer, is, update, whole_pairs};
 use crate::failure::{Failure, Outcome};
-use crate::fields::{Change, Changes};
+use crate::fields::{Change, Changes, growth};
 use crate::{HASH, Scope};
 
 pub(crate) fn hset(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -48,7 +48,7 @@ pub(crate) fn hgetdel(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply
 fn pairs<'a>(
     request: &'a Request,
     command: &'static str,
-) -> Outcome<impl Iterator<Item = (&'a [u8], &'a [u8])>> {
+) -> Outcome<impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
     Ok(whole_pairs(request, 2, command)?
         .step_by(2)
         .map(|name| (request.argument(name), request.argument(name + 1))))
@@ -57,14 +57,14 @@ fn pairs<'a>(
 /// Returns how many of the fields are new.
 pub(super) fn set_fields<'a>(
     keys: &mut Scope<'_>,
-    pairs: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
+    pairs: impl IntoIterator<Item = (&'a [u8], &'a [u8]), IntoIter: Clone>,
 ) -> Outcome<usize> {
     let (before, after) = change_fields(keys, pairs.into_iter().map(|(name, value)| (name, Some(value))))?;
     Ok(after - before)
 }
 
 /// Returns how many of the fields existed.
-fn remove_fields<'a>(keys: &mut Scope<'_>, names: impl Iterator<Item = &'a [u8]>) -> Outcome<usize> {
+fn remove_fields<'a>(keys: &mut Scope<'_>, names: impl Iterator<Item = &'a [u8]> + Clone) -> Outcome<usize> {
     let (before, after) = change_fields(keys, names.map(|name| (name, None)))?;
     Ok(before - after)
 }
@@ -72,20 +72,21 @@ fn remove_fields<'a>(keys: &mut Scope<'_>, names: impl Iterator<Item = &'a [u8]>
 /// Returns the number of fields before and after.
 fn change_fields<'a>(
     keys: &mut Scope<'_>,
-    changes: impl Iterator<Item = Change<'a>>,
+    changes: impl Iterator<Item = Change<'a>> + Clone,
 ) -> Outcome<(usize, usize)> {
-    let changes = Changes::new(changes);
-    if let Some(open) = keys.hash.as_deref().filter(|_| changes.growth() > 0) {
-        check_size(keys, changes.length_after(open))?;
-    }
-    let (before, after) = if let Some(open) = &mut keys.hash {
+    let (before, after) = if let Some(open) = keys.hash.as_deref() {
         let before = open.count();
-        changes.last_of_each().for_each(|change| open.change(change));
+        // The exact length takes much longer to find, and matters only near the limit.
+        if check_size(keys, open.length() + growth(changes.clone())).is_err() {
+            check_size(keys, Changes::new(changes.clone()).length_after(open))?;
+        }
+        let open = keys.hash.as_deref_mut().expect("it was there");
+        changes.for_each(|change| open.change(change));
         (before, open.count())
     } else {
-        let old = hash_fields(keys)?;
-        let (before, new) = (old.count(), old.change(&changes));
-        if changes.growth() > 0 || (1..before).contains(&new.count) {
+        let (old, sets_any) = (hash_fields(keys)?, growth(changes.clone()) > 0);
+        let (before, new) = (old.count(), old.change(&Changes::new(changes)));
+        if sets_any || (1..before).contains(&new.count) {
             update(keys, HASH, new.value)?;
         }
         (before, new.count)

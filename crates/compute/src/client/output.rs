@@ -17,6 +17,8 @@ const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UNSIZED_REPLIES: usize = 192;
 /// Until replies show otherwise, they are expected to be large.
 const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
+/// A socket whose reader keeps up would take any amount, however long that held up the turn.
+const BYTES_PER_WRITE: usize = 2 << 20;
 const PIECES_PER_WRITE: usize = 256;
 /// A write of this much gains little from being larger.
 const AMPLE_WRITE_BYTES: usize = 64 << 10;
@@ -110,6 +112,10 @@ impl Output {
         self.sent_bytes
     }
 
+    pub fn has_ready_bytes(&self) -> bool {
+        self.ready_bytes > 0
+    }
+
     pub fn socket_is_full(&self) -> bool {
         self.socket_is_full
     }
@@ -172,23 +178,28 @@ impl Output {
             && self.burst_ends.front().is_some_and(|&end| end > self.ready_until)
     }
 
-    /// Writes the replies that are next in order, until they run out or the socket is full.
+    /// Writes the replies that are next in order, until they run out, the socket is full, or enough is written for now.
     pub fn write_to(&mut self, stream: &Stream) -> io::Result<()> {
         self.socket_is_full = false;
         while self.burst_ends.pop_front_if(|end| *end <= self.ready_until).is_some() {}
-        while let Some(Place::Ready(_)) = self.places.front() {
+        let mut room = BYTES_PER_WRITE;
+        while room > 0
+            && let Some(Place::Ready(_)) = self.places.front()
+        {
             // Filled in place: collecting would move all its 4 KiB, even for one reply.
             let written = {
                 let mut ready = SmallVec::<[_; PIECES_PER_WRITE]>::new();
+                let mut left = room;
+                let mut fitting = |piece| fit(piece, &mut left);
                 for place in &self.places {
                     match place {
                         Place::Ready(Encoded::Whole(reply)) if ready.len() < PIECES_PER_WRITE => {
-                            ready.push(IoSlice::new(reply));
+                            ready.push(fitting(reply));
                         }
                         Place::Ready(Encoded::Parts(parts))
                             if ready.len() + parts.len() <= PIECES_PER_WRITE =>
                         {
-                            ready.extend(parts.iter().map(|part| IoSlice::new(part)));
+                            ready.extend(parts.iter().map(&mut fitting));
                         }
                         _ => break,
                     }
@@ -196,7 +207,10 @@ impl Output {
                 stream.try_write(&ready)?
             };
             match written {
-                Some(count) => self.discard(count),
+                Some(count) => {
+                    room -= count;
+                    self.discard(count);
+                }
                 None => {
                     self.socket_is_full = true;
                     self.copy_out_of_arena();
@@ -238,6 +252,14 @@ impl Output {
             self.copied_until += 1;
         }
     }
+}
+
+/// As much of `piece` as there is `room` left for.
+#[inline]
+fn fit<'a>(piece: &'a Bytes, room: &mut usize) -> IoSlice<'a> {
+    let length = piece.len().min(*room);
+    *room -= length;
+    IoSlice::new(&piece[..length])
 }
 
 #[cfg(test)]

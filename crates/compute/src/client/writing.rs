@@ -67,7 +67,8 @@ fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     backlog::tend(worker, connection);
     charge(worker, connection, connection.bytes());
     let output = connection.output.borrow();
-    if output.socket_is_full() && (connection.is_writable() || output.has_more_to_copy()) {
+    let can_go_on = || !output.socket_is_full() || connection.is_writable() || output.has_more_to_copy();
+    if output.has_ready_bytes() && can_go_on() {
         clients.want_write(connection);
     }
     drop(output);

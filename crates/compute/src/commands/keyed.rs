@@ -34,7 +34,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         connection.session_id
     };
     let access = work.access();
-    let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
+    let ticket = connection.reserve(request_bytes + work.bookkeeping_bytes(), access != Access::Overwrite);
     if let Some(refusal) = refusal(worker, connection, slot, ticket, &work) {
         let reply = refuse(worker, connection, slot, ticket, &work, refusal);
         return client::answer(worker, connection, ticket, reply);

@@ -67,17 +67,17 @@ impl<'a> Query<'a> {
         mut other: impl FnMut(&[u8], &[u8]) -> Result<(), Bytes>,
     ) -> Result<Query<'a>, Bytes> {
         let mut query = Query { count: 10, pattern: None, kind: None };
-        let mut words = request.arguments_from(2);
+        let (mut words, mut last_pattern) = (request.arguments_from(2), None);
         while let Some(option) = words.next() {
             match (&option.to_ascii_lowercase()[..], words.next().ok_or(SYNTAX_ERROR)?) {
-                (b"match", text) => {
-                    query.pattern =
-                        Some((Pattern::new(text).map_err(|error| worker.encode_error(error))?, text))
-                }
+                (b"match", text) => last_pattern = Some(text),
                 (b"count", text) => query.count = page_size(text)?,
                 (b"type", name) => query.kind = Some(kind_named(worker, name)?),
                 (option, value) => other(option, value)?,
             }
+        }
+        if let Some(text) = last_pattern {
+            query.pattern = Some((Pattern::new(text).map_err(|error| worker.encode_error(error))?, text));
         }
         Ok(query)
     }

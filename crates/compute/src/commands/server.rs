@@ -38,6 +38,8 @@ pub fn answer_stateless(worker: &Worker, command: ServerCommand, request: &Reque
     }
 }
 
+const MOST_PATTERNS: usize = 128;
+
 pub fn config(worker: &Worker, request: &Request, reply: &mut Reply<'_>) {
     if is(request, 1, "set") {
         return reply
@@ -62,6 +64,9 @@ pub fn config(worker: &Worker, request: &Request, reply: &mut Reply<'_>) {
     .map(|setting| (false, setting));
     if patterns.len() == 0 {
         return reply.error(Rejection::WrongArity("config|get"));
+    }
+    if patterns.len() > MOST_PATTERNS {
+        return reply.error(format_args!("ERR at most {MOST_PATTERNS} patterns can be given"));
     }
     for pattern in patterns.flatten() {
         settings.iter_mut().for_each(|(wanted, (name, _))| *wanted |= pattern.matches(name.as_bytes()));

@@ -26,6 +26,7 @@ const REDIAL_AFTER_BREAK: Duration = Duration::from_millis(20);
 const REDIAL_AFTER_WRONG_NODE: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 64 << 10;
+const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
 /// No more orders are read while this much waits to be sent.
 const BACKLOG_BYTES: usize = 4 << 20;
 
@@ -119,9 +120,10 @@ async fn send(channel: &Channel, stream: &Stream) -> Result<Never, Failure> {
     loop {
         channel.next_batch(&mut batch).await;
         for message in batch.drain(..) {
-            wire::encode(&message, &mut output);
-            if output.len() >= READ_BYTES {
+            let rest = wire::encode(&message, &mut output);
+            if output.len() >= READ_BYTES || !rest.is_empty() {
                 write(stream, &mut output).await?;
+                write_in_pieces(stream, rest).await?;
             }
         }
         write(stream, &mut output).await?;
@@ -129,7 +131,7 @@ async fn send(channel: &Channel, stream: &Stream) -> Result<Never, Failure> {
 }
 
 async fn write(stream: &Stream, output: &mut BytesMut) -> Result<(), Failure> {
-    timeout(SILENCE_PATIENCE, stream.write_all(output)).await.ok_or(Failure::NotReading)??;
+    write_in_pieces(stream, output).await?;
     output.clear();
     if output.capacity() > 4 * READ_BYTES {
         *output = BytesMut::new();
@@ -137,10 +139,21 @@ async fn write(stream: &Stream, output: &mut BytesMut) -> Result<(), Failure> {
     Ok(())
 }
 
+/// A socket whose reader keeps up takes any amount at once.
+async fn write_in_pieces(stream: &Stream, bytes: &[u8]) -> Result<(), Failure> {
+    for (number, piece) in bytes.chunks(WRITTEN_BYTES_PER_TURN).enumerate() {
+        if number > 0 {
+            next_turn().await;
+        }
+        timeout(SILENCE_PATIENCE, stream.write_all(piece)).await.ok_or(Failure::NotReading)??;
+    }
+    Ok(())
+}
+
 async fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
     let (mut input, mut since_yield, stint) = (BytesMut::new(), 0, &worker.channels.receiving);
     loop {
-        if input.capacity() - input.len() < READ_BYTES / 8 {
+        if input.capacity() - input.len() < wire::ROOM_TO_READ_BYTES {
             input.reserve(READ_BYTES);
         }
         since_yield += stream.read(&mut input).await?;

@@ -26,6 +26,10 @@ use crate::work::{Chore, Question, Step, Transaction, Work};
 pub const VERSION: u32 = 2;
 /// Room for the largest reply to a transaction.
 const MAX_MESSAGE_BYTES: usize = 160 << 20;
+/// A message this long is sent from where it is, and received into a buffer of its own.
+const LONG_BYTES: usize = 1 << 20;
+/// The reader makes its buffer larger when less than this is free.
+pub const ROOM_TO_READ_BYTES: usize = 8 << 10;
 
 const CALL: u8 = 0;
 const QUESTION: u8 = 1;
@@ -50,8 +54,10 @@ impl From<TryGetError> for Malformed {
     }
 }
 
-pub fn encode(message: &Message, output: &mut BytesMut) {
-    let start = output.len();
+/// Returns the rest of the message, which is a reply that is too long to copy, or nothing.
+#[must_use]
+pub fn encode<'a>(message: &'a Message, output: &mut BytesMut) -> &'a [u8] {
+    let (start, mut rest) = (output.len(), &[][..]);
     output.put_bytes(0, 5);
     let kind = match message {
         Message::Order(order) => {
@@ -74,13 +80,18 @@ pub fn encode(message: &Message, output: &mut BytesMut) {
                 Answer::Unknown => (UNKNOWN, &[][..]),
             };
             output.put_u32_le(*id);
-            output.put_slice(reply);
+            if reply.len() < LONG_BYTES {
+                output.put_slice(reply)
+            } else {
+                rest = reply
+            }
             kind
         }
     };
-    let length = (output.len() - start - 4) as u32;
+    let length = (output.len() + rest.len() - start - 4) as u32;
     output[start..start + 4].copy_from_slice(&length.to_le_bytes());
     output[start + 4] = kind;
+    rest
 }
 
 fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
@@ -141,9 +152,15 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
         return Err(Malformed);
     }
     if input.len() < 4 + length {
+        if length >= LONG_BYTES {
+            input.reserve(4 + length + ROOM_TO_READ_BYTES - input.len());
+        }
         return Ok(None);
     }
     let mut body = take_piece(input)?;
+    if length >= LONG_BYTES {
+        *input = BytesMut::from(&input[..]);
+    }
     let kind = body.try_get_u8()?;
     if kind == REPLACED {
         return Ok(Some(Message::Replaced { plan_version: body.try_get_u64_le()? }));
@@ -257,7 +274,8 @@ mod tests {
 
     fn encoded(message: &Message) -> BytesMut {
         let mut bytes = BytesMut::new();
-        encode(message, &mut bytes);
+        let rest = encode(message, &mut bytes);
+        bytes.extend_from_slice(rest);
         bytes
     }
 
@@ -269,6 +287,19 @@ mod tests {
                 assert!(decode(&mut BytesMut::from(&bytes[..length])).unwrap().is_none());
             }
         }
+    }
+
+    #[test]
+    fn a_long_reply_is_neither_copied_nor_moved_as_it_arrives() {
+        let message = Message::Answer { id: 1, answer: Answer::Reply(vec![7; 3 * LONG_BYTES].into()) };
+        let mut input = BytesMut::new();
+        let rest = encode(&message, &mut input);
+        assert!(rest.len() == 3 * LONG_BYTES && decode(&mut input).unwrap().is_none());
+        let address = input.as_ptr();
+        input.extend_from_slice(rest);
+        assert_eq!(input.as_ptr(), address);
+        assert!(encoded(&decode(&mut input).unwrap().unwrap()) == encoded(&message));
+        assert_eq!(input.capacity(), 0);
     }
 
     #[test]

@@ -18,7 +18,7 @@ const MIB: usize = 1 << 20;
 const LARGEST: usize = 4 * MIB;
 
 fn roomy_cluster() -> Cluster {
-    Cluster::start_with(|config| (config.compute_nodes, config.memory_bytes) = (1, 320 << 20))
+    Cluster::start_with(|config| (config.compute_nodes, config.memory_bytes) = (1, 192 << 20))
 }
 
 /// The reply to `EXEC`.
@@ -81,12 +81,14 @@ fn large_requests_within_the_budget_are_answered() {
     assert!(
         wire.call(&naming("MGET", 64_000, |key| format!("{{u}}{key}"))) == Value::Array(expected.collect())
     );
+    assert_eq!(wire.call(&naming("WATCH", 60_000, |key| format!("{{u}}{key}"))), ok());
+    assert_eq!(transact(&mut wire, ["GET {u}7".into()]), Value::Array(vec![bulk("7")]));
 }
 
 /// Each would be refused as too slow if every command passed over the whole value.
 #[test]
 fn many_changes_to_one_value_take_time_in_proportion() {
-    let cluster = roomy_cluster();
+    let cluster = Cluster::start(1, 1);
     let (mut wire, count, piece) = (cluster.connect(0), 30_000, "x".repeat(100));
     let mut check = |commands: &dyn Fn(usize) -> Vec<String>, last: usize| {
         let replies = transact(&mut wire, (0..count).flat_map(commands));
@@ -100,12 +102,55 @@ fn many_changes_to_one_value_take_time_in_proportion() {
 
 #[test]
 fn a_transaction_that_takes_too_long_changes_nothing() {
-    let cluster = roomy_cluster();
+    let cluster = Cluster::start(1, 1);
     let mut wire = cluster.connect(0);
     assert_eq!(wire.call(&format!("HSET {{t}}hash {} 1", "a".repeat(LARGEST - 100))), Value::Integer(1));
     let searches = (0..30_000).flat_map(|_| ["INCR {t}count", "HSCAN {t}hash 0 MATCH *b"].map(String::from));
     assert!(is_over_budget(&transact(&mut wire, searches)));
     assert_eq!(wire.call("GET {t}count"), Value::Null);
+}
+
+#[test]
+fn a_hash_that_is_changed_often_keeps_to_the_limit_on_values() {
+    let cluster = Cluster::start(1, 1);
+    // With the version, and the lengths and names of two fields, it leaves room for one byte.
+    let fill = format!("HSET hash a {}", "x".repeat(LARGEST - 20));
+    let changes =
+        ["HSET hash b 12", "HSET hash b 12 b 1", "HSET hash b 2 c 1", "HMGET hash b c"].map(String::from);
+    let reads = vec!["HLEN hash".to_owned(); 20];
+    let replies = transact(&mut cluster.connect(0), [fill].into_iter().chain(reads).chain(changes));
+    let [.., too_long, fitting, too_many, fields] = replies.as_array().unwrap() else {
+        panic!("{replies:?}")
+    };
+    assert_eq!([too_long, too_many].map(error_code), [Some("ERR"); 2]);
+    assert_eq!((fitting, fields), (&Value::Integer(1), &Value::Array(vec![bulk("1"), Value::Null])));
+}
+
+/// Its index is merged in several steps, from the owner's own log and then from one that it has inherited.
+#[test]
+fn a_hash_tag_with_many_keys_loses_none_to_checkpoints() {
+    const EACH: usize = 2000;
+    let mut cluster = Cluster::start(1, 1);
+    let key = |batch: usize, number| format!("{{t}}{}", batch * EACH + number);
+    let set = |batch, value| naming("MSET", EACH, |number| format!("{} {value}", key(batch, number)));
+    let name = |command, batch| naming(command, EACH, |number| key(batch, number));
+    let mut wire = cluster.connect(0);
+    (0..60).for_each(|batch| assert_eq!(wire.call(&set(batch, "old")), ok()));
+    for batch in 0..10 {
+        assert_eq!(wire.call(&set(batch, "new")), ok());
+        assert_eq!(wire.call(&name("DEL", 10 + batch)), Value::Integer(EACH as i64));
+        if batch == 4 {
+            cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+            cluster.fleet.restart(NodeId::Compute(0)).unwrap();
+            cluster.wait_until_all_have_slots();
+            wire = cluster.connect(0);
+        }
+    }
+    assert_eq!(wire.call("DBSIZE"), Value::Integer(50 * EACH as i64));
+    for batch in 0..60 {
+        let expected = [bulk("new"), Value::Null, bulk("old")][(batch / 10).min(2)].clone();
+        assert!(wire.call(&name("MGET", batch)) == Value::Array(vec![expected; EACH]), "{batch}");
+    }
 }
 
 /// The model runs each command alone, and so never in slices, in place or on an open hash.
