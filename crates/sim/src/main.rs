@@ -111,6 +111,7 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::R
         hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
     let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
     let (mut recoveries, mut needless) = (BinaryHeap::new(), BinaryHeap::new());
+    let mut interrupted = BTreeMap::<&str, u64>::new();
     let run = |seed| Run { recipe, copies, ..Run::new(seed) }.simulate();
     seeds.run(run, |report| {
         recoveries.push((report.slowest_recovery, report.seed));
@@ -118,6 +119,7 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::R
         (runs, operations, simulated) =
             (runs + 1, operations + report.operations, simulated + report.simulated);
         report.probes.keys().for_each(|name| *reached.entry((*name).to_owned()).or_default() += 1);
+        report.interrupted.iter().for_each(|name| *interrupted.entry(name).or_default() += 1);
         if let Err(failure) = report.verdict {
             failures += 1;
             let Report { seed, recipe, copies, .. } = report;
@@ -126,7 +128,15 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::R
         ControlFlow::Continue(())
     });
     for (name, count) in &reached {
-        println!("{:>11}  {name}", if *count == 0 { "NOT REACHED".into() } else { format!("{count} seeds") });
+        let struck = match interrupted.get(name.as_str()) {
+            Some(count) => format!(" (interrupted in {count})"),
+            None if hook_names::is_milestone(name) => " (NOT INTERRUPTED)".into(),
+            None => String::new(),
+        };
+        println!(
+            "{:>11}  {name}{struck}",
+            if *count == 0 { "NOT REACHED".into() } else { format!("{count} seeds") }
+        );
     }
     for (span, seed) in std::iter::from_fn(|| recoveries.pop()).take(SLOWEST_SHOWN) {
         println!("seed {seed} took {span:.2?} to serve again");

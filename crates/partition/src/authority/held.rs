@@ -164,6 +164,7 @@ impl Authority {
 
     pub fn close_run(&self) {
         if self.has_open_run() {
+            hooks::probe("cut: a run was closed");
             self.segments.counters.cuts.update(|cuts| cuts + 1);
             self.amend(|root| root.run.end = Some(self.saved.get()));
         }

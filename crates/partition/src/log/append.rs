@@ -129,7 +129,7 @@ impl Partition {
         if let Some((open, spare)) = open.zip(spare)
             && !open.shares_boots_with(spare)
         {
-            hooks::probe("log: it moved to the pair that its next segment is on");
+            hooks::probe("cut: the next segment was on another pair");
             authority.close_run();
             return Box::pin(self.try_append(writes, attempt, deadline)).await;
         }
@@ -179,7 +179,7 @@ impl Partition {
             self.authority.depose();
             return Err(Error::Deposed);
         }
-        hooks::probe("log: a batch in flight was cut off");
+        hooks::probe("cut: a batch in flight was unanswered");
         self.authority.close_run();
         attempt.abandoned.append(linked);
         Ok(false)
@@ -194,19 +194,22 @@ impl Partition {
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
         let writing = self.segments().write(self.id, &encoded.pieces, links);
+        hooks::probe("cut: a new run's first record was sent");
         let is_saved = hooks::sabotaged("C7.early") || writing.await == Written::Saved;
         // C13: a copy that has restarted since it answered may have been checked already.
         if !is_saved || self.segments().has_restarted(encoded.end) {
-            hooks::probe("log: a new run was cut off before any root named it");
+            hooks::probe("cut: a new run failed before any root named it");
             return Ok(false);
         }
         fresh.iter_mut().for_each(Claimed::keep);
         attempt.is_in_doubt = true;
+        hooks::probe("cut: both copies had a new run");
         let Cursor { segment: start, boots, .. } = encoded.pieces[0].at;
         let rank = self.authority.open_run(Run { start, boots, end: None }, encoded.end_in(start.generation));
         if !hooks::sabotaged("C6.unnamed") {
             self.authority.counted(rank).await?;
         }
+        hooks::probe("cut: two seats named a new run");
         Ok(true)
     }
 
@@ -233,7 +236,7 @@ impl Partition {
                 || space.has_fitter_pair(self.id, &cursor.segment.members())
         };
         if self.open_cursor().is_some_and(is_unfit) {
-            hooks::probe("log: it left a copy that had failed");
+            hooks::probe("cut: a copy had failed");
             self.authority.close_run();
         }
         self.log.borrow_mut().spares.retain(|spare| !is_unfit(spare.cursor()));

@@ -1,7 +1,7 @@
 //! The nodes of a run, and the supervisor that restarts those that die.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tenure_host::{Listener, sleep};
@@ -10,7 +10,8 @@ use tenure_pool::Pool;
 use tenure_verbs::Secrets;
 
 use super::bad_node::Ailment;
-use super::setup::Setup;
+use super::drills::Cues;
+use super::setup::{Setup, Theme};
 use crate::workload::{Client, Workload};
 use crate::world::{Clock, Death, Drive, MachineId, Mounted, Platters, Process, World};
 
@@ -33,11 +34,13 @@ pub struct MemoryNode {
 
 pub struct ComputeNode {
     pub process: Rc<Process>,
-    handle: tenure_compute::Handle,
+    /// A contender has none.
+    handle: Option<tenure_compute::Handle>,
     leaving: Cell<bool>,
 }
 
 pub struct Cluster {
+    own: Weak<Cluster>,
     pub world: Rc<World>,
     pub setup: Setup,
     pub workload: Rc<Workload>,
@@ -64,14 +67,15 @@ impl MemoryNode {
 
 impl ComputeNode {
     pub fn leave(&self) {
-        self.leaving.set(true);
-        self.handle.leave();
+        self.leaving.set(self.handle.is_some());
+        self.handle.iter().for_each(tenure_compute::Handle::leave);
     }
 }
 
 impl Cluster {
     pub fn new(workload: Rc<Workload>, setup: Setup) -> Rc<Cluster> {
-        Rc::new(Cluster {
+        Rc::new_cyclic(|own| Cluster {
+            own: own.clone(),
             world: workload.world.clone(),
             setup,
             workload,
@@ -173,6 +177,27 @@ impl Cluster {
             return;
         }
         let process = self.new_process("compute", machine.unwrap_or_else(|| self.new_machine()));
+        let handle = match self.setup.theme {
+            Theme::Contest => self.run_contender(&process),
+            _ => self.run_compute_node(&process),
+        };
+        self.compute.borrow_mut().push(Rc::new(ComputeNode { process, handle, leaving: Cell::new(false) }));
+    }
+
+    fn run_contender(&self, process: &Rc<Process>) -> Option<tenure_compute::Handle> {
+        let (cluster, own) = (self.own.upgrade()?, process.clone());
+        process.spawn_thread(&self.world, async move {
+            loop {
+                match cluster.clone().actor(Cues::default(), own.clone()).await {
+                    Ok(actor) => return actor.contend().await,
+                    Err(_) => sleep(SUPERVISION_INTERVAL).await,
+                }
+            }
+        });
+        None
+    }
+
+    fn run_compute_node(&self, process: &Rc<Process>) -> Option<tenure_compute::Handle> {
         let address = |port| format!("{}{port}", process.machine.ip());
         let mut config = tenure_compute::Config::new(address(Client::PORT), self.founders());
         config.threads = self.world.dice.between(1..=self.setup.most_threads) as usize;
@@ -203,7 +228,7 @@ impl Cluster {
         }
         process.spawn_thread(&self.world, planner.run());
         self.workload.addresses.borrow_mut().push(address(Client::PORT));
-        self.compute.borrow_mut().push(Rc::new(ComputeNode { process, handle, leaving: Cell::new(false) }));
+        Some(handle)
     }
 
     pub async fn supervise_forever(self: Rc<Self>) {

@@ -41,7 +41,11 @@ pub enum Fault {
     AddMember,
     /// Only with two copies, and always the same node.
     RollBack,
+    /// A worker dies or pauses at a step of settling, cutting or repairing.
+    Interrupt,
 }
+
+pub const TWO_COPY_FAULTS: [Fault; 3] = [Fault::RollBack, Fault::RollBack, Fault::Interrupt];
 
 /// With repeats for weight.
 pub const FAULTS: [Fault; 31] = {
@@ -175,6 +179,10 @@ impl Cluster {
                 }
             }
             Fault::AddMember => {}
+            Fault::Interrupt => {
+                let effect = dice.pick(&[Effect::Die(death), Effect::PauseProcess(span)]);
+                self.arm(fleet_machines(), Step::Milestone, effect);
+            }
             Fault::RollBack => self.roll_back_soon(),
         }
     }
@@ -187,6 +195,7 @@ impl Cluster {
     fn arm(&self, machines: Vec<MachineId>, step: Step, effect: Effect) {
         let most_spared = match step {
             Step::SendWipe | Step::SendLeaseSwap | Step::SendRootSwap | Step::RareBranch => 4,
+            Step::Milestone => 1,
             _ => 200,
         };
         self.world.arm(Trap { machines, step, spared: self.world.dice.magnitude(0..=most_spared), effect });

@@ -3,6 +3,7 @@
 mod bad_links;
 mod bad_node;
 mod cluster;
+mod contest;
 mod damage;
 mod drills;
 mod faults;
@@ -12,7 +13,7 @@ mod recipe;
 mod setup;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,8 +29,6 @@ pub use recipe::Recipe;
 use setup::{Setup, Theme};
 
 const OPERATOR_MACHINE: MachineId = MachineId(u16::MAX);
-/// Segments that an owner may hold ready for its log.
-const SPARES_PER_PARTITION: u32 = 2;
 /// By then a log has recorded that its last batch is saved, and no heir appends that again (C6).
 const QUIET_LOG: Duration = Duration::from_millis(300);
 /// No run that is making progress lasts this long.
@@ -55,6 +54,8 @@ pub struct Report {
     pub copies: u32,
     pub verdict: Result<(), String>,
     pub probes: BTreeMap<&'static str, u64>,
+    /// The probes at which a fault struck.
+    pub interrupted: BTreeSet<&'static str>,
     pub operations: usize,
     pub simulated: Duration,
     pub slowest_recovery: Duration,
@@ -112,6 +113,7 @@ impl Run<'_> {
             copies,
             verdict,
             probes: world.hooks.probes(),
+            interrupted: world.hooks.interrupted.take(),
             operations: workload.operations(),
             simulated: world.now(),
             slowest_recovery: cluster.slowest_recovery.get(),
@@ -141,6 +143,9 @@ impl Cluster {
         self.start().await?;
         if let Some(drill) = self.setup.drill {
             return drill.play(self).await;
+        }
+        if self.setup.theme == Theme::Contest {
+            return self.hold_a_contest().await;
         }
         self.load().await?;
         if self.setup.has_two_copies() {
@@ -190,8 +195,7 @@ impl Cluster {
                 return Ok(());
             }
         }
-        let most_spares = SPARES_PER_PARTITION * self.setup.pool.partitions.unwrap_or(1);
-        self.accounts_for_its_space(|space| space.pending.saturating_sub(most_spares)).await?;
+        self.leaks_no_space().await?;
         self.survives_a_blackout().await?;
         // Every memory node has restarted, so not even S9's stranded frees may remain.
         self.accounts_for_its_space(|space| space.orphaned + space.stranded).await

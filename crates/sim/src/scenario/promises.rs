@@ -19,6 +19,8 @@ pub const SERVICE_DEADLINE: Duration = Duration::from_secs(5);
 const GENEROUS_DEADLINE: Duration = Duration::from_secs(20);
 /// An idle worker reads few segment headers a second.
 const SWEEP_DEADLINE: Duration = Duration::from_secs(60);
+/// Segments that an owner may hold ready for its log.
+const SPARES_PER_PARTITION: u32 = 2;
 const ERRAND_CLIENTS: usize = 8;
 
 impl Cluster {
@@ -127,6 +129,11 @@ impl Cluster {
             self.on_each(&groups, GENEROUS_DEADLINE, |group| self.workload.read(group, 0)).await
         };
         stored.await.map_err(|failure| format!("no service after the loss was accepted: {failure}"))
+    }
+
+    pub async fn leaks_no_space(&self) -> Result<(), String> {
+        let most_spares = SPARES_PER_PARTITION * self.setup.pool.partitions.unwrap_or(1);
+        self.accounts_for_its_space(|space| space.pending.saturating_sub(most_spares)).await
     }
 
     /// Waits until the pool is sound and `leaked` counts no segments.

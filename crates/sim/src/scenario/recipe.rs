@@ -67,6 +67,8 @@ pub enum Recipe {
     BadNode,
     /// Two copies: each memory node fails in turn, and no request may wait over 250 ms
     NodesInTurn,
+    /// Workers with no control plane take partitions from each other at whim, under any faults
+    Contest,
     FullPool,
     FlippedBits,
     OldDisk,
@@ -226,6 +228,12 @@ impl Recipe {
             Recipe::BadNode => setup.theme = Theme::BadNode,
             Recipe::NodesInTurn => {
                 (setup.theme, setup.clients, setup.pause_ms) = (Theme::NodesInTurn, 2, 20..=200);
+            }
+            Recipe::Contest => {
+                setup.faults.extend([CutOneWay, KillMemory, DelayRootSwap, Interrupt]);
+                (setup.theme, setup.mean_gap) = (Theme::Contest, setup.mean_gap / 5);
+                setup.pool.partitions = setup.pool.partitions.min(Some(2));
+                (setup.busy_groups, setup.outage_ms) = (setup.busy_groups.min(40), 1..=1000);
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
             Recipe::FlippedBits => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_store::Policy::{self, Adaptive, ShortcutsOnly, ValuesOnly};
 
 use super::drills::Drill;
-use super::faults::{FAULTS, Fault};
+use super::faults::{FAULTS, Fault, TWO_COPY_FAULTS};
 use crate::dice::Dice;
 use crate::workload::{Family, Group, STILL_PREFIX};
 use crate::world::Weather;
@@ -40,6 +40,8 @@ pub enum Theme {
     BadNode,
     /// Each memory node fails in turn, in place of the other faults.
     NodesInTurn,
+    /// Rival workers in place of the compute nodes and the clients.
+    Contest,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +55,8 @@ pub struct Setup {
     pub provoked: Vec<&'static str>,
     /// Of a memory node that has died.
     pub outage_ms: RangeInclusive<u64>,
+    /// Between a contender's tries for a partition.
+    pub restraint_ms: RangeInclusive<u64>,
     pub stubborn_odds: usize,
     pub any_key_odds: usize,
     /// Between a client's requests.
@@ -97,12 +101,13 @@ impl Setup {
             drill: None,
             faults: FAULTS
                 .into_iter()
-                .chain([Fault::RollBack; 2].into_iter().filter(|_| copies > 1))
+                .chain(TWO_COPY_FAULTS.into_iter().filter(|_| copies > 1))
                 .filter(|_| dice.one_in(fault_odds))
                 .chain([dice.pick(&FAULTS)])
                 .collect(),
             provoked: Vec::new(),
             outage_ms: 1..=2500,
+            restraint_ms: 100..=2000,
             stubborn_odds: 3,
             any_key_odds: 6,
             pause_ms: 4..=40,
@@ -168,6 +173,7 @@ impl Setup {
                 return strings(tag, segment_bytes * 3);
             }
             let family = dice.pick(&[Strings, Strings, Strings, Strings, Strings, Fields, Counters, Lists]);
+            let family = if self.theme == Theme::Contest { Strings } else { family };
             Group { tag, family, cells: dice.between(1..=3) as usize, longest_value: share }
         });
         let still = (0..STILL_GROUPS).map(|index| strings(format!("{STILL_PREFIX}{index:02}"), 64));

@@ -202,7 +202,7 @@ impl Workload {
         self.action(index, command)
     }
 
-    fn fresh_value(&self, group: &Group) -> (Token, Option<Vec<u8>>) {
+    pub(super) fn fresh_value(&self, group: &Group) -> (Token, Option<Vec<u8>>) {
         let (token, longest) = (self.fresh_token(), group.longest_value as u64);
         (token, Some(value::encode(token, self.world.dice.between(longest / 8..=longest) as usize)))
     }

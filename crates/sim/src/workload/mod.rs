@@ -2,6 +2,7 @@
 
 mod action;
 mod client;
+mod direct;
 mod history;
 mod journals;
 mod linearizability;

@@ -1,12 +1,13 @@
 //! The simulator's side of [`tenure_host::hooks`].
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tenure_host::hooks::Observer;
 
 use super::{Step, World};
+use crate::hook_names::is_milestone;
 
 pub const RIVALS: &str = "control: a rival takes a partition";
 const PROVOKED_ODDS: usize = 10;
@@ -15,6 +16,7 @@ const PROVOKED_ODDS: usize = 10;
 pub struct Hooks {
     sabotage: Option<String>,
     probes: RefCell<BTreeMap<&'static str, u64>>,
+    pub interrupted: RefCell<BTreeSet<&'static str>>,
     /// Each site's odds, drawn when it is first asked. Most sites are off in most runs.
     provocations: RefCell<BTreeMap<&'static str, Option<usize>>>,
 }
@@ -44,6 +46,9 @@ impl Observer for Watcher {
         // A fault is most telling just after a rare branch, so common ones seldom count as steps.
         if world.dice.one_in(count as usize) {
             world.step(Step::RareBranch);
+            if is_milestone(name) {
+                world.pass_milestone(name);
+            }
         }
     }
 

@@ -16,6 +16,8 @@ pub enum Step {
     Random,
     Receive,
     RareBranch,
+    /// A probe that marks a step of settling, cutting or repairing.
+    Milestone,
     /// Any write to a socket. The kinds below say what the bytes hold.
     Send,
     SendWipe,
@@ -95,6 +97,19 @@ impl World {
             }
         }
         None
+    }
+
+    /// A fault strikes there, or once only some of the verbs that follow have been sent.
+    pub(super) fn pass_milestone(self: &Rc<World>, name: &'static str) {
+        let Some(machine) = self.running.borrow().last().map(|thread| thread.process.machine) else { return };
+        if let Some(effect) = self.spring(machine, Step::Milestone) {
+            self.hooks.interrupted.borrow_mut().insert(name);
+            let (step, spared) = self.dice.pick(&[(Step::Milestone, 0), (Step::Send, 1), (Step::Send, 2)]);
+            self.traps.borrow_mut().insert(0, Trap { machines: vec![machine], step, spared, effect });
+            if step == Step::Milestone {
+                self.step(step);
+            }
+        }
     }
 
     fn spring(&self, machine: MachineId, step: Step) -> Option<Effect> {

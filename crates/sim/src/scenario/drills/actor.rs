@@ -49,8 +49,16 @@ pub struct Actor {
 }
 
 impl Cluster {
-    /// Runs `script` on a machine of its own, whose number is also its lease word.
-    pub(super) async fn cast(
+    /// Its machine's number is also its lease word.
+    pub async fn actor(self: Rc<Self>, cues: Cues, process: Rc<Process>) -> Result<Actor, String> {
+        let (pool, machine) = (self.open_pool().await?, process.machine);
+        let leases = Leases::new(pool.clone());
+        leases.set_cell(u32::from(machine.0) % pool.layout().cells);
+        Ok(Actor { cluster: self, cues, machine, process, site: Site::new(pool, leases) })
+    }
+
+    /// Runs `script` on a machine of its own.
+    pub async fn cast(
         self: &Rc<Self>,
         cues: &Cues,
         script: impl AsyncFnOnce(Actor) -> Outcome + 'static,
@@ -58,12 +66,7 @@ impl Cluster {
         let (cluster, cues, machine) = (self.clone(), cues.clone(), self.new_machine());
         let process = self.new_process("actor", machine);
         let own = process.clone();
-        let play = async move {
-            let pool = cluster.open_pool().await?;
-            let leases = Leases::new(pool.clone());
-            leases.set_cell(machine.0.into());
-            script(Actor { cluster, cues, machine, process: own, site: Site::new(pool, leases) }).await
-        };
+        let play = async move { script(cluster.actor(cues, own).await?).await };
         let verdict = Rc::new(RefCell::new(None));
         let reported = verdict.clone();
         process.spawn_thread(&self.world, async move { drop(reported.replace(Some(play.await))) });

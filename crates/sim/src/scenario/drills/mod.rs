@@ -17,7 +17,7 @@ use futures_util::future::try_join;
 
 use super::cluster::Cluster;
 use super::setup::{FIXED_BYTES, Setup};
-use actor::{Actor, Cues, Outcome};
+pub use actor::{Actor, Cues, Outcome};
 
 const SEGMENT_BYTES: u32 = 4 << 10;
 const SEGMENTS: u32 = 48;
