@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::rc::Rc;
 
 use futures_util::future::join_all;
+use tenure_host::hooks;
 
 use crate::disk::Disk;
 use crate::init::prepare;
@@ -61,9 +62,11 @@ async fn replace<Failure: Display>(
     disk.claim_exactly(layout, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     prepare(&excusing(pool, id, &disk)?, id, &format_member).await?;
+    hooks::probe("repair: a replacement was formatted");
     copy_directory(pool, &disk).await?;
     let entry = Entry { incarnation: entry.incarnation + 1, disk: disk.identity(), ..revised(entry, &disk) };
     announce(pool, &disk, id, entry).await?;
+    hooks::probe("repair: a replacement was announced");
     disk.mark_ready().await.map(drop)
 }
 
@@ -98,6 +101,7 @@ async fn depart(pool: &Pool, member: &Rc<Member>, stage: Stage) -> Result<(), Ad
     if reached.iter().flatten().count() < 2 {
         return Err(too_few());
     }
+    hooks::probe("repair: a departure was about to be recorded");
     if publish_all(pool, member.id, entry).await < 2 { Err(too_few()) } else { Ok(()) }
 }
 

@@ -161,7 +161,7 @@ impl Authority {
             return;
         };
         if pool.majority() > 1 && !self.is_deposed() {
-            hooks::probe("authority: a seat was replaced");
+            hooks::probe("repair: a seat was replaced");
             self.amend(|root| {
                 root.seats = root.seats.iter().filter(|&name| name != old).chain([new]).collect()
             });

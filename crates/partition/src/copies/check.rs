@@ -99,7 +99,7 @@ impl Partition {
             boots.filter(|(member, boot)| self.cleaner.borrow().checks.0.get(member) != Some(boot)).collect();
         let outcome = async {
             if !boots.is_empty() {
-                hooks::probe("copies: a restarted node's copies were checked");
+                hooks::probe("repair: a restarted node's copies were checked");
                 self.leave_earlier_boots()?;
                 let ends = self.ends().await?;
                 for (member, boot) in boots {

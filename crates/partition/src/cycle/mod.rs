@@ -20,7 +20,7 @@ mod victims;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_host::{Instant, now};
+use tenure_host::{Instant, hooks, now};
 
 use self::allowance::Allowance;
 pub use self::urgency::Urgency;
@@ -113,6 +113,9 @@ impl Partition {
     /// Runs one cycle. It must not be dropped before it ends.
     pub async fn cycle(&self) -> Result<(), Error> {
         let (began, is_repair) = (now(), self.is_repair_due());
+        if is_repair {
+            hooks::probe("repair: a cycle began");
+        }
         if is_repair && self.open_cursor().is_some_and(|open| self.needs_repair(open.segment)) {
             self.authority.close_run();
         }

@@ -72,6 +72,9 @@ impl Partition {
         if hooks::sabotaged("S8.early") {
             self.site.space.free(dead.clone(), self.epoch());
         }
+        if dead.iter().any(|&segment| self.needs_repair(segment)) {
+            hooks::probe("repair: new copies were written, and no root named them yet");
+        }
         let written = claimed.len();
         // S3: until this root counts, both checkpoints are kept.
         claimed.iter_mut().for_each(Claimed::keep);
@@ -97,6 +100,9 @@ impl Partition {
         // S8: only now is the checkpoint that does without them committed.
         if dead.len() > written {
             self.site.space.note_gain(dead.len() - written);
+        }
+        if dead.iter().any(|&segment| self.needs_repair(segment)) {
+            hooks::probe("repair: two seats named the new copies");
         }
         if let Some(bad_copies) = self.segments().bad_copies.borrow_mut().get_mut(&self.id) {
             dead.iter().for_each(|segment| _ = bad_copies.remove(segment));

@@ -170,12 +170,14 @@ impl Cluster {
         Ok(())
     }
 
+    pub fn needs_repair(&self) -> bool {
+        self.memory_nodes().iter().any(|node| node.is_spoilt.get())
+    }
+
     /// Every acknowledged write is on two machines, so it is read back without any one, and without its owner.
     pub async fn survives_losing_a_node(&self) -> Result<(), String> {
-        let nodes = self.memory_nodes();
-        let spoilt = nodes.iter().find(|node| node.is_spoilt.get());
-        let node = spoilt.cloned().unwrap_or_else(|| self.world.dice.pick(&nodes));
-        if spoilt.is_none() {
+        let node = if self.needs_repair() { self.bad_node() } else { self.world.dice.pick(&self.members()) };
+        if !self.needs_repair() {
             self.trusts_every_seat().await?;
         }
         let ailment = node.ailment.get();

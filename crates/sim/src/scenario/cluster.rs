@@ -27,8 +27,12 @@ pub struct MemoryNode {
     /// It found its disk damaged, said so, and stays down.
     pub has_given_up: Cell<bool>,
     pub ailment: Cell<Option<Ailment>>,
-    /// Its disk has lost something, which has not been repaired.
+    /// Its disk has lost something, at some time.
+    pub has_forgotten: Cell<bool>,
+    /// It lacks something that has not been repaired.
     pub is_spoilt: Cell<bool>,
+    /// It has been declared lost, or drained.
+    pub is_retired: Cell<bool>,
     pub old_copies: RefCell<Vec<Platters>>,
 }
 
@@ -52,6 +56,8 @@ pub struct Cluster {
     pub unlisted: Cell<Option<MachineId>>,
     /// The longest that service has taken to return after a last fault.
     pub slowest_recovery: Cell<Duration>,
+    /// An operator is declaring the bad node lost.
+    pub is_declaring: Cell<bool>,
     machines: Cell<u16>,
 }
 
@@ -84,12 +90,23 @@ impl Cluster {
             replacements: RefCell::default(),
             unlisted: Cell::new(None),
             slowest_recovery: Cell::default(),
+            is_declaring: Cell::new(false),
             machines: Cell::new(0),
         })
     }
 
     pub fn memory_nodes(&self) -> Vec<Rc<MemoryNode>> {
         self.memory.borrow().clone()
+    }
+
+    pub fn members(&self) -> Vec<Rc<MemoryNode>> {
+        self.memory_nodes().into_iter().filter(|node| !node.is_retired.get()).collect()
+    }
+
+    pub fn swap_places(&self, one: &MemoryNode, other: &MemoryNode) {
+        let nodes = &mut *self.memory.borrow_mut();
+        let [one, other] = [one, other].map(|node| nodes.iter().position(|own| own.machine == node.machine));
+        one.zip(other).into_iter().for_each(|(one, other)| nodes.swap(one, other));
     }
 
     pub fn compute_nodes(&self) -> Vec<Rc<ComputeNode>> {
@@ -146,7 +163,9 @@ impl Cluster {
             restart_at: Cell::default(),
             has_given_up: Cell::new(false),
             ailment: Cell::new(None),
+            has_forgotten: Cell::new(false),
             is_spoilt: Cell::new(false),
+            is_retired: Cell::new(false),
             old_copies: RefCell::default(),
         });
         self.memory.borrow_mut().push(node.clone());
@@ -163,7 +182,7 @@ impl Cluster {
             let Err(error) = tenure_memory::serve(listener, disk, options).await;
             workload.world.note(format_args!("exits: {error}"));
             supervised.has_given_up.set(!matches!(error, Error::Disk(_)));
-            if supervised.has_given_up.get() && !supervised.is_spoilt.get() {
+            if supervised.has_given_up.get() && !supervised.has_forgotten.get() {
                 workload.world.fail(format_args!("a memory node stopped with no cause: {error}"));
             }
             own.kill(&workload.world, Death::Kill);

@@ -3,10 +3,12 @@
 //! No answer may depend on the control plane, and its good sense hides most races between owners.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join5};
+use futures_util::TryFutureExt;
+use futures_util::future::{join, join_all, join5, select, try_join_all};
 use tenure_host::{now, sleep, timeout};
 use tenure_partition::{Error, Partition, Value, Write};
 use tenure_pool::PartitionId;
@@ -25,13 +27,19 @@ impl Cluster {
         self.make_trouble(self.setup.trouble).await;
         self.calm();
         self.cast(&Cues::default(), Actor::inherit_everything).await?;
-        let nodes = self.memory_nodes();
-        let spoilt = nodes.iter().find(|node| node.is_spoilt.get());
         if self.setup.has_two_copies() {
-            self.afflict(spoilt.unwrap_or(&self.world.dice.pick(&nodes)), Ailment::Dead(Death::PowerLoss));
+            let node = self.world.dice.pick(&self.members());
+            self.afflict(&node, Ailment::Dead(Death::PowerLoss));
         }
         self.cast(&Cues::default(), Actor::read_everything).await
     }
+}
+
+async fn clean(partition: &Partition, is_early: bool) -> Result<(), Error> {
+    if partition.is_check_due() {
+        partition.check_copies().await?;
+    }
+    if is_early || partition.urgency().is_due() { partition.cycle().await } else { Ok(()) }
 }
 
 impl Actor {
@@ -90,8 +98,7 @@ impl Actor {
         };
         let clean = async {
             while goes_on_after(dice.millis(5..=50)).await {
-                if (partition.urgency().is_due() || dice.one_in(30))
-                    && let Err(error) = partition.cycle().await
+                if let Err(error) = clean(partition, dice.one_in(30)).await
                     && timeout(PATIENCE, partition.confirm_now()).await == Some(Ok(()))
                 {
                     _ = self.undamaged::<()>(Err(error));
@@ -203,9 +210,25 @@ impl Actor {
             .iter()
             .for_each(|rival| rival.process.kill(&self.cluster.world, Death::Kill));
         let owned = join_all(self.partitions().map(|id| self.inherit(id, true))).await;
-        let _owned = owned.into_iter().collect::<Result<Vec<_>, _>>()?;
-        self.cluster.trusts_every_seat().await?;
-        Ok(self.cluster.leaks_no_space().await?)
+        let owned = owned.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let keep = async |(id, mut partition): (PartitionId, Rc<Partition>)| loop {
+            sleep(TENDING_INTERVAL).await;
+            partition.tend();
+            _ = clean(&partition, false).await;
+            if partition.is_deposed() {
+                partition = self.inherit(id, false).await?;
+            }
+        };
+        let mend = async {
+            self.cluster.ends_its_declaration().await;
+            if self.cluster.needs_repair() {
+                self.cluster.repairs().await?;
+            }
+            self.cluster.trusts_every_seat().await?;
+            self.cluster.leaks_no_space().await
+        };
+        let keeping = try_join_all(self.partitions().zip(owned).map(keep)).map_ok(|_: Vec<()>| ());
+        Ok(select(pin!(keeping), pin!(mend)).await.factor_first().0?)
     }
 
     async fn read_everything(self) -> Outcome {

@@ -74,6 +74,7 @@ impl Cluster {
     fn stop_for_damage(&self, node: &MemoryNode) {
         node.kill(&self.world, Death::Kill);
         node.drive.lose_power();
+        node.has_forgotten.set(true);
         node.is_spoilt.set(true);
         self.workload.damaged.set(!self.setup.has_two_copies());
     }

@@ -43,9 +43,12 @@ pub enum Fault {
     RollBack,
     /// A worker dies or pauses at a step of settling, cutting or repairing.
     Interrupt,
+    /// That node again, although it may be running.
+    DeclareLost,
 }
 
-pub const TWO_COPY_FAULTS: [Fault; 3] = [Fault::RollBack, Fault::RollBack, Fault::Interrupt];
+pub const TWO_COPY_FAULTS: [Fault; 4] =
+    [Fault::RollBack, Fault::RollBack, Fault::Interrupt, Fault::DeclareLost];
 
 /// With repeats for weight.
 pub const FAULTS: [Fault; 31] = {
@@ -181,8 +184,9 @@ impl Cluster {
             Fault::AddMember => {}
             Fault::Interrupt => {
                 let effect = dice.pick(&[Effect::Die(death), Effect::PauseProcess(span)]);
-                self.arm(fleet_machines(), Step::Milestone, effect);
+                self.arm(vec![MachineId::ANY], Step::Milestone, effect);
             }
+            Fault::DeclareLost => self.give_up_on_the_bad_node(),
             Fault::RollBack => self.roll_back_soon(),
         }
     }

@@ -10,6 +10,7 @@ mod faults;
 mod promises;
 mod raw_verbs;
 mod recipe;
+mod repair;
 mod setup;
 
 use std::cell::Cell;
@@ -164,10 +165,12 @@ impl Cluster {
             Theme::LoneHome => self.serves_while_a_side_has_no_keeper().await?,
             Theme::BadNode => self.serves_without_the_bad_node().await?,
             Theme::NodesInTurn => self.serves_while_nodes_fail_in_turn().await?,
+            Theme::Losses => self.repairs_losses_in_turn().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }
         self.calm();
         self.serves_again().await?;
+        self.ends_its_declaration().await;
         if self.setup.theme == Theme::Plain && self.world.dice.one_in(self.setup.lasting_fault_odds) {
             self.inflict_lasting_fault();
             self.serves_again().await?;
@@ -189,11 +192,15 @@ impl Cluster {
         self.takes_writes_again().await?;
         if self.setup.has_two_copies() {
             self.survives_losing_a_node().await?;
-            if self.setup.theme == Theme::FlippedBits
-                || self.memory_nodes().iter().any(|node| node.ailment.get().is_some())
-            {
-                return Ok(());
+        }
+        if self.needs_repair() {
+            if self.setup.theme == Theme::FlippedBits {
+                // A check of copies looks only at their ends, so a disk that rots is replaced.
+                self.bad_node().has_given_up.set(false);
+                self.afflict(&self.bad_node(), bad_node::Ailment::Emptied);
             }
+            self.repairs().await?;
+            self.survives_losing_a_node().await?;
         }
         self.leaks_no_space().await?;
         self.survives_a_blackout().await?;

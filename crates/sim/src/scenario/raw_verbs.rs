@@ -16,25 +16,24 @@ const WORD_BYTES: u32 = 8;
 
 impl Cluster {
     pub async fn race_on_a_spare_word(self: Rc<Self>) {
-        let (revealed, secrets, address) = (Cell::new(0), Secrets::none(), self.founders().remove(0));
-        while !self.may_forget() {
+        let (revealed, secrets, node) = (Cell::new(0), Secrets::none(), self.memory_nodes().remove(0));
+        let address = node.address();
+        while !node.has_forgotten.get() {
             let connect = || Link::connect(&address, &secrets, Rc::default());
-            if let (Ok(first), Ok(second)) = join(connect(), connect()).await {
+            if let (Ok(first), Ok(second)) = join(connect(), connect()).await
+                && !node.has_forgotten.get()
+            {
                 let Err(_) = self.race(&first, &second, &revealed).await;
             }
             sleep(self.world.dice.millis(10..=100)).await;
         }
     }
 
-    fn may_forget(&self) -> bool {
-        self.memory_nodes()[0].is_spoilt.get()
-    }
-
     async fn race(&self, first: &Link, second: &Link, revealed: &Cell<u64>) -> Result<Infallible, LinkLost> {
         let word = self.setup.member_bytes - u64::from(WORD_BYTES);
         loop {
             let count = first.read(word, WORD_BYTES).await?.get_u64_le();
-            if count < revealed.get() && !self.may_forget() {
+            if count < revealed.get() {
                 self.world
                     .fail(format_args!("a memory node revealed {} and went back to {count}", revealed.get()));
             }

@@ -67,6 +67,8 @@ pub enum Recipe {
     BadNode,
     /// Two copies: each memory node fails in turn, and no request may wait over 250 ms
     NodesInTurn,
+    /// Two copies: three memory nodes are lost in turn, each repaired while compute nodes fail
+    Losses,
     /// Workers with no control plane take partitions from each other at whim, under any faults
     Contest,
     FullPool,
@@ -88,7 +90,7 @@ impl Recipe {
 
     pub(super) fn only_copies(self) -> Option<u32> {
         match self {
-            Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn => Some(2),
+            Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn | Recipe::Losses => Some(2),
             Recipe::Split | Recipe::SharedHome | Recipe::SharedOutpost | Recipe::LoneHome => Some(1),
             Recipe::Drill(drill) => drill.only_copies(),
             _ => None,
@@ -228,6 +230,10 @@ impl Recipe {
             Recipe::BadNode => setup.theme = Theme::BadNode,
             Recipe::NodesInTurn => {
                 (setup.theme, setup.clients, setup.pause_ms) = (Theme::NodesInTurn, 2, 20..=200);
+            }
+            Recipe::Losses => {
+                press(&[Interrupt, Interrupt, Interrupt, KillCompute, Join, Leave, DelayRootSwap], 300, &[]);
+                setup.theme = Theme::Losses;
             }
             Recipe::Contest => {
                 setup.faults.extend([CutOneWay, KillMemory, DelayRootSwap, Interrupt]);

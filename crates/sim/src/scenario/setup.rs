@@ -40,6 +40,8 @@ pub enum Theme {
     BadNode,
     /// Each memory node fails in turn, in place of the other faults.
     NodesInTurn,
+    /// Memory nodes are lost and repaired in turn, while compute nodes fail.
+    Losses,
     /// Rival workers in place of the compute nodes and the clients.
     Contest,
 }

@@ -23,7 +23,7 @@ const MILLION: i128 = 1_000_000;
 pub struct MachineId(pub u16);
 
 impl MachineId {
-    /// Stands for every machine, at one end of a cut.
+    /// Stands for every machine, in a cut or a trap.
     pub const ANY: MachineId = MachineId(0);
 
     pub fn ip(self) -> Ipv4Addr {

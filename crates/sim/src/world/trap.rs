@@ -114,7 +114,8 @@ impl World {
 
     fn spring(&self, machine: MachineId, step: Step) -> Option<Effect> {
         let mut traps = self.traps.borrow_mut();
-        let index = traps.iter().position(|trap| trap.step == step && trap.machines.contains(&machine))?;
+        let is_for = |trap: &Trap| trap.machines.iter().any(|own| [machine, MachineId::ANY].contains(own));
+        let index = traps.iter().position(|trap| trap.step == step && is_for(trap))?;
         match traps[index].spared.checked_sub(1) {
             Some(spared) => traps[index].spared = spared,
             None => return Some(traps.remove(index).effect),

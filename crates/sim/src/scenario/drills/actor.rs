@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_host::sleep;
 use tenure_partition::{Partition, Site, Value, Write};
-use tenure_pool::{Leases, PartitionId};
+use tenure_pool::{Leases, PartitionId, Pool};
 
 use super::{KEY, SEGMENT_BYTES, SEGMENTS};
 use crate::scenario::cluster::Cluster;
@@ -45,6 +45,7 @@ pub struct Actor {
     pub cues: Cues,
     pub machine: MachineId,
     pub process: Rc<Process>,
+    pub pool: Pool,
     pub site: Rc<Site>,
 }
 
@@ -54,7 +55,7 @@ impl Cluster {
         let (pool, machine) = (self.open_pool().await?, process.machine);
         let leases = Leases::new(pool.clone());
         leases.set_cell(u32::from(machine.0) % pool.layout().cells);
-        Ok(Actor { cluster: self, cues, machine, process, site: Site::new(pool, leases) })
+        Ok(Actor { cluster: self, cues, machine, process, site: Site::new(pool.clone(), leases), pool })
     }
 
     /// Runs `script` on a machine of its own.
@@ -73,6 +74,7 @@ impl Cluster {
         loop {
             match verdict.take() {
                 Some(verdict) => return verdict.map_err(|failure| failure.to_string()),
+                None if !process.is_alive() => return Err("it died".into()),
                 None => sleep(POLL).await,
             }
         }
