@@ -28,12 +28,15 @@ pub async fn declare_lost<Failure: Display>(
     // An earlier run may have begun to format it.
     let is_unused = |disk: &Disk| {
         disk.is_blank()
-            || disk.identity() != entry.disk
-                && disk.superblock().is_ok_and(|superblock| {
-                    !superblock.ready && (superblock.layout, superblock.member) == (*pool.layout(), id)
-                })
+            || disk.superblock().is_ok_and(|superblock| {
+                !superblock.ready && (superblock.layout, superblock.member) == (*pool.layout(), id)
+            })
     };
+    let has_replaced = |disk: &Disk| disk.identity() == entry.disk && entry.incarnation > 0;
     match found {
+        Ok(disk) if has_replaced(&disk) && (address.is_some() || is_unused(&disk)) && !member.is_lost() => {
+            finish_replacing(pool, id, &disk, entry).await.map(|()| true)
+        }
         Ok(disk) if is_unused(&disk) && entry.departure.is_none() => {
             replace(pool, &member, disk, format_member).await.map(|()| true)
         }
@@ -65,7 +68,13 @@ async fn replace<Failure: Display>(
     hooks::probe("repair: a replacement was formatted");
     copy_directory(pool, &disk).await?;
     let entry = Entry { incarnation: entry.incarnation + 1, disk: disk.identity(), ..revised(entry, &disk) };
-    announce(pool, &disk, id, entry).await?;
+    finish_replacing(pool, id, &disk, entry).await
+}
+
+async fn finish_replacing(pool: &Pool, id: MemberId, disk: &Disk, entry: Entry) -> Result<(), AdminError> {
+    if announce(pool, disk, id, entry).await? < 2 {
+        return Err(too_few());
+    }
     hooks::probe("repair: a replacement was announced");
     disk.mark_ready().await.map(drop)
 }
@@ -94,15 +103,18 @@ async fn depart(pool: &Pool, member: &Rc<Member>, stage: Stage) -> Result<(), Ad
     let members = entries.iter().take_while(|entry| entry.stage != Stage::Joining).count() as u16;
     let departure = entry.departure.or(Some(Departure { order, members }));
     let entry = Entry { revision: entry.revision + 1, stage: stage.max(entry.stage), departure, ..entry };
-    // With one old disk at a time, a declaration that two members have is never forgotten.
     let others = pool.members().into_iter().filter(|&other| other != member.id);
     let reached = join_all(others.map(|other| pool.read(other, crate::Lane::Request, 0, 1))).await;
-    let too_few = || AdminError::Invalid("two other memory nodes must be up to record that".into());
     if reached.iter().flatten().count() < 2 {
         return Err(too_few());
     }
     hooks::probe("repair: a departure was about to be recorded");
     if publish_all(pool, member.id, entry).await < 2 { Err(too_few()) } else { Ok(()) }
+}
+
+/// With one old disk at a time, a declaration that two members have is never forgotten.
+fn too_few() -> AdminError {
+    AdminError::Invalid("two other memory nodes must be up to record that".into())
 }
 
 /// Brings every copy of the directory that is in reach up to date, as for a member that was away or has become a keeper.

@@ -1,5 +1,6 @@
 //! Following the directory: which members there are, and where.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -90,8 +91,8 @@ impl Pool {
 }
 
 pub(crate) async fn follow_directory(weak: WeakPool) {
-    let mut notice = None;
-    for turn in tenure_host::random_below(1 << 16) as usize.. {
+    let mut notices = BTreeMap::new();
+    loop {
         let Some(pool) = weak.upgrade() else { return };
         let unsettled = pool.unsettled_ids();
         let look_up = async {
@@ -99,7 +100,7 @@ pub(crate) async fn follow_directory(weak: WeakPool) {
                 pool.look_up(&unsettled).await;
             }
         };
-        join(pool.heed_notice(turn, &mut notice), look_up).await;
+        join(pool.heed_notices(&mut notices), look_up).await;
         drop(pool);
         sleep(FOLLOW_INTERVAL).await;
     }

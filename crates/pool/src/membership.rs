@@ -101,11 +101,16 @@ pub(crate) async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), Admin
     copies.into_iter().collect::<Result<(), LinkLost>>().map_err(|lost| disk.unreachable(lost))
 }
 
-/// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
-pub(crate) async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
+/// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach. Returns how many
+/// of those have it.
+pub(crate) async fn announce(
+    pool: &Pool,
+    disk: &Disk,
+    id: MemberId,
+    entry: Entry,
+) -> Result<usize, AdminError> {
     publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
-    publish_all(pool, id, entry).await;
-    Ok(())
+    Ok(publish_all(pool, id, entry).await)
 }
 
 /// Puts a new entry on every other member in reach, and tells running workers. Returns how many have it.

@@ -1,5 +1,7 @@
 //! The word by which operators' commands speak to running workers. Each keeper has one, and it is only advice.
 
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +10,7 @@ use tenure_host::{now, sleep, timeout};
 use zerocopy::little_endian::{U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::member::Member;
 use crate::{MemberId, Pool};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -57,18 +60,13 @@ impl Pool {
         timeout(PATIENCE, join_all(self.keepers().iter().map(post_on))).await;
     }
 
-    /// Reads the notice on one keeper, and acts on what has changed since it `last` read that one. Goes on to the next
-    /// keeper if that does not answer.
-    pub(crate) async fn heed_notice(&self, turn: usize, last: &mut Option<(MemberId, Notice)>) {
-        let keepers = self.keepers();
-        let known = keepers.iter().find(|keeper| last.is_some_and(|(id, _)| id == keeper.id));
-        let keeper = known.unwrap_or(&keepers[turn % keepers.len()]);
-        let before = last.take().filter(|_| known.is_some()).map(|(_, notice)| notice);
-        let heed = async {
-            let link = self.side_link(keeper).await.ok()?;
-            let notice =
-                Notice::read_from_bytes(&link.read(self.layout().notice_address(), NOTICE_BYTES).await.ok()?)
-                    .ok()?;
+    /// Acts on what has changed in the notices since they were `last` read. It reads them all, because nobody tells a
+    /// keeper that it has been declared lost.
+    pub(crate) async fn heed_notices(&self, last: &mut BTreeMap<MemberId, Notice>) {
+        let heed = async |keeper: &Rc<Member>| {
+            let (link, before) = (self.side_link(keeper).await.ok()?, last.get(&keeper.id));
+            let bytes = link.read(self.layout().notice_address(), NOTICE_BYTES).await.ok()?;
+            let notice = Notice::read_from_bytes(&bytes).ok()?;
             if before.is_none_or(|before| before.directory_change != notice.directory_change) {
                 self.read_directory(&link).await.ok()?;
             }
@@ -77,6 +75,7 @@ impl Pool {
             }
             Some((keeper.id, notice))
         };
-        *last = timeout(PATIENCE, heed).await.flatten();
+        let read = join_all(self.keepers().iter().map(|keeper| timeout(PATIENCE, heed(keeper)))).await;
+        *last = read.into_iter().flatten().flatten().collect();
     }
 }

@@ -72,10 +72,12 @@ impl Pool {
         Ok(pool)
     }
 
-    /// An address that this worker was given is known to work from here, which the directory's may not.
+    /// An address that this worker was given is known to work from here, which the directory's may not. The disk
+    /// there may have been replaced, and be running still.
     fn prefer_address(&self, disk: &Disk) -> bool {
         let superblock = disk.superblock().ok().filter(|superblock| superblock.layout == *self.layout());
         let member = superblock.and_then(|superblock| self.member(superblock.member).ok());
+        let member = member.filter(|member| member.entry.borrow().disk == disk.identity());
         member.map(|member| member.address.replace(disk.address.as_str().into())).is_some()
     }
 }

@@ -82,10 +82,7 @@ impl Cluster {
         self.workload.journals.values_may_move.set(true);
         node.is_spoilt.set(true);
         self.operate("declare a loss", async move |pool| {
-            if address.is_none() || pool.address(member).as_deref() != address.as_deref() {
-                declare_lost(pool, member, address.as_deref()).await?;
-            }
-            Ok(())
+            Ok(declare_lost(pool, member, address.as_deref()).await.map(drop)?)
         })
         .await?;
         node.is_retired.set(true);
