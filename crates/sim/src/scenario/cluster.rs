@@ -58,6 +58,8 @@ pub struct Cluster {
     pub slowest_recovery: Cell<Duration>,
     /// An operator is declaring the bad node lost.
     pub is_declaring: Cell<bool>,
+    /// Deadlines, and nothing else, may be wrong by this much more.
+    pub clocks_stopped: Cell<Duration>,
     machines: Cell<u16>,
 }
 
@@ -91,6 +93,7 @@ impl Cluster {
             unlisted: Cell::new(None),
             slowest_recovery: Cell::default(),
             is_declaring: Cell::new(false),
+            clocks_stopped: Cell::default(),
             machines: Cell::new(0),
         })
     }

@@ -45,10 +45,12 @@ pub enum Fault {
     Interrupt,
     /// That node again, although it may be running.
     DeclareLost,
+    /// A compute node is frozen, and its monotonic clock does not count the pause.
+    StopClock,
 }
 
-pub const TWO_COPY_FAULTS: [Fault; 4] =
-    [Fault::RollBack, Fault::RollBack, Fault::Interrupt, Fault::DeclareLost];
+pub const TWO_COPY_FAULTS: [Fault; 5] =
+    [Fault::RollBack, Fault::RollBack, Fault::Interrupt, Fault::DeclareLost, Fault::StopClock];
 
 /// With repeats for weight.
 pub const FAULTS: [Fault; 31] = {
@@ -187,6 +189,10 @@ impl Cluster {
                 self.arm(vec![MachineId::ANY], Step::Milestone, effect);
             }
             Fault::DeclareLost => self.give_up_on_the_bad_node(),
+            Fault::StopClock => {
+                self.clocks_stopped.update(|total| total + span);
+                process.stop_clock(world, span);
+            }
             Fault::RollBack => self.roll_back_soon(),
         }
     }

@@ -106,6 +106,7 @@ impl Run<'_> {
             },
         );
         let verdict = world.run();
+        let skew_ms = skew_ms + cluster.clocks_stopped.get().as_millis() as u64;
         // A run that was cut short has requests outstanding, so its history is incomplete.
         let verdict = verdict.and_then(|()| workload.check(skew_ms, self.sabotage.is_none()));
         Report {

@@ -23,9 +23,11 @@ pub enum Recipe {
     CrashLoop,
     /// Joins and leaves, between clocks that disagree
     Moves,
-    /// Owners with long leases lose the pool and keep their clients
+    /// Owners lose the pool and keep their clients
     Isolation,
-    /// A lasting fault strikes a small fleet with long leases, which has only just recovered
+    /// Owners are paused with their clocks stopped, and keep their clients
+    StoppedClocks,
+    /// A lasting fault strikes a small fleet, which has only just recovered
     Aftershock,
     /// Workers take partitions from live owners, while verbs are late
     Rivals,
@@ -137,6 +139,10 @@ impl Recipe {
                 press(&[CutFromPool], 1200, &[]);
                 setup.stubborn_odds = 2;
                 (setup.busy_groups, setup.clients) = (setup.busy_groups.min(8), 7);
+            }
+            Recipe::StoppedClocks => {
+                Recipe::Isolation.apply(setup);
+                setup.faults = vec![StopClock];
             }
             Recipe::Aftershock => {
                 press(&[CutFromPool, CutOneWay, FreezeCompute, KillFleet, KillMemory, Join, Leave], 700, &[]);

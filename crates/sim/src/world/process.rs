@@ -46,9 +46,15 @@ pub struct Clock {
     pub wall_skew_ms: Cell<i64>,
     /// True time that it has not counted.
     pub stopped_ns: Cell<u64>,
+    pub stopped_until: Cell<u64>,
 }
 
 impl Clock {
+    fn stop_until(&self, now: u64, until: u64) {
+        let unspent = self.stopped_until.replace(until).saturating_sub(now);
+        self.stopped_ns.update(|stopped| stopped - unspent + (until - now));
+    }
+
     fn reading(&self, time: u64) -> Instant {
         let time = time - self.stopped_ns.get();
         Instant(self.origin_ns + (i128::from(time) * (MILLION + i128::from(self.drift_ppm)) / MILLION) as u64)
@@ -113,9 +119,14 @@ impl Process {
 
     /// Freezes it as a virtual machine is frozen: none of its clocks counts the pause.
     pub fn suspend(&self, world: &World, span: Duration) {
-        self.freeze(world, span);
-        self.clock.stopped_ns.update(|stopped| stopped + span.as_nanos() as u64);
+        self.stop_clock(world, span);
         self.clock.wall_skew_ms.update(|skew| skew - span.as_millis() as i64);
+    }
+
+    /// The same, but its wall clock is set right as it wakes.
+    pub fn stop_clock(&self, world: &World, span: Duration) {
+        self.freeze(world, span);
+        self.clock.stop_until(world.now.get(), world.now.get() + span.as_nanos() as u64);
     }
 
     /// At the end of a run, when nobody is left to tell.
@@ -184,6 +195,7 @@ impl Thread {
 
     pub fn thaw(&self, world: &World) {
         self.frozen_until.set(0);
+        self.process.clock.stop_until(world.now.get(), world.now.get());
         self.turn_by(world, 0);
     }
 
