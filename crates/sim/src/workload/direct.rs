@@ -6,6 +6,9 @@ use std::time::Duration;
 use super::history::{Content, Operation, Step};
 use super::{Workload, value};
 
+/// `None` deletes.
+type NewValue = Option<Vec<u8>>;
+
 /// Some writes to one group, in one batch. Unless it is told otherwise, they may take effect at any later time.
 pub struct Pending {
     workload: Rc<Workload>,
@@ -34,7 +37,7 @@ impl Drop for Pending {
 
 impl Workload {
     /// Also returns each cell's new value.
-    pub fn begin_writes(self: &Rc<Self>, group: usize) -> (Pending, Vec<(usize, Option<Vec<u8>>)>) {
+    pub fn begin_writes(self: &Rc<Self>, group: usize) -> (Pending, Vec<(usize, NewValue)>) {
         let (dice, cells) = (&self.world.dice, self.groups[group].cells);
         let (mut steps, mut values) = (Vec::new(), Vec::new());
         for cell in dice.below(cells)..cells {
