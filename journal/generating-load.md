@@ -29,7 +29,7 @@ A run therefore reports that delay, and says when the generator itself was late.
 Real-time priority is no general cure: at 1 million a second p99.9 of the delay rose from 8 ms to 31 ms, probably
 because the kernel throttles real-time threads that never sleep.
 
-## Batching
+## Batching, which was a mistake
 
 A generator with cores to spare sends each request alone, even when it may pipeline, and the servers then pay a system
 call for each. Holding requests for up to 200 µs, counted as latency, trades one for the other. At 1 million a second:
@@ -37,9 +37,44 @@ call for each. Holding requests for up to 200 µs, counted as latency, trades on
 | Window | GET p50 | Requests a server CPU second |
 |---|---|---|
 | None | 0.34 ms | 95,000 |
-| 200 µs (the default) | 0.59 ms | 115,000 |
+| 200 µs | 0.59 ms | 115,000 |
 
-`--batch-window` sets it, for every server alike.
+Up to 0.2.2 the generator did that by default. It also gave writes connections of their own, and used as few threads as the rate
+allowed, "because small batches cost the servers more". We thought that fair since every server got the same client. But no real client
+does any of the three, and together they hid the main cost on a multiplexed connection: a `GET` behind a `SET` waits for the sync.
+An independent generator showed it. At 400,000 a second it found a `GET` p99 of 2.0 to 4.0 ms where ours found 0.85, and it saturated 0.2.2
+at 2.7 to 3.2 million where we had published 3.5.
+
+We deleted the window and the write connections. As options they would only have made figures that no user can get.
+
+### The figures that we withdrew
+
+Saturated, at de6b2a3, with a number of generator threads chosen for each system (6 for Tenure and 16 for Valkey), and with cores set apart for
+the memory nodes. Medians and ranges of three runs:
+
+| Requests a second | Pipelined | For each CPU second | Unpipelined | For each CPU second |
+|---|---|---|---|---|
+| Tenure | 3.51 million (3.45 to 3.81) | 220,000 | 682,000 (681,000 to 702,000) | 43,000 |
+| Valkey 9.1, `appendfsync always` | 2.36 million (2.05 to 2.68) | 237,000 | 473,000 (472,000 to 494,000) | 52,000 |
+| Ratio | 1.49 | 0.9 | 1.44 | 0.8 |
+| Tenure at `baseline` (e19b724) | 2.63 million (2.62 to 2.70) | 165,000 | 694,000 (665,000 to 736,000) | 44,000 |
+| Valkey with no persistence | 4.07 million (3.90 to 4.31) | 255,000 | 681,000 (633,000 to 691,000) | 58,000 |
+
+The evening, one run a figure, with two or four threads and a window of 300 µs:
+
+| Peak | Commit | Late seconds of 45 | With doubled limits |
+|---|---|---|---|
+| 400,000 | `5973526` | 0, 1, 6 | 0, 0, 4 |
+| 600,000 | `705425c` | 1, 0, 2 | 0, 0, 2 |
+| 800,000 | `705425c` | 1, 2, 2 | 1, 0, 0 |
+| 1 million | `5973526` | 11, 2, 14, 10, 6, 11, 1 | 1, 0, 9, 1, 1, 1, 1 |
+| 1.5 million | `705425c` | 11, 11, 18 | 4, 5, 3 |
+| 100,000, unpipelined | `3b95897` | 0 | 0 |
+| 200,000, unpipelined | `3b95897` | 1 | 1 |
+| Durable Valkey at 50,000, with no faults | `3b95897` | 29 | 10 |
+| The same at 200,000 | `3b95897` | 41 | 18 |
+
+The runs of `3b95897` have `--threads 4 --batch-window 400us` or `--pipeline 1`.
 
 ## Frozen nodes
 

@@ -39,12 +39,12 @@ class Row:
 
 
 ROWS = {
-    "saturated": Row("Saturated, pipelined", "steady --duration 10s --closed 32k", False),
-    "saturated-unpipelined": Row("Saturated, unpipelined", "steady --duration 10s --closed 2k --pipeline 1", False),
-    "steady": Row("Steady within the limits, pipelined", "steady --duration 15s", True),
-    "steady-unpipelined": Row("Steady within the limits, unpipelined", "steady --duration 15s --pipeline 1", True),
-    "evening": Row("Evening's peak, pipelined", "evening", True),
-    "evening-unpipelined": Row("Evening's peak, unpipelined", "evening --pipeline 1", True),
+    "saturated": Row("Saturated, multiplexed", "steady --duration 10s --closed 32k", False),
+    "saturated-pooled": Row("Saturated, pooled", "steady --duration 10s --closed 2k --pooled", False),
+    "steady": Row("Steady within the limits, multiplexed", "steady --duration 15s", True),
+    "steady-pooled": Row("Steady within the limits, pooled", "steady --duration 15s --pooled", True),
+    "evening": Row("Evening's peak, multiplexed", "evening", True),
+    "evening-pooled": Row("Evening's peak, pooled", "evening --pooled", True),
 }
 
 
@@ -61,6 +61,8 @@ class Comparison:
             "VALKEY_DIR": str(self.options.out / "valkey"),
             "VALKEY_PORT": str(self.options.valkey_port),
             "VALKEY_CPUS": ",".join(map(str, self.cpus[: self.server_cores])),
+            # With no persistence it is a ceiling and not a peer, so it gets no replicas.
+            "VALKEY_REPLICAS": str(self.options.copies - 1 if mode == "durable" else 0),
         }
         try:
             subprocess.run([VALKEY, "start", str(nodes), mode], env=environment, check=True)
@@ -78,11 +80,12 @@ class Comparison:
         with (out / "summary.txt").open("w") as summary:
             if system in ("tenure", "baseline"):
                 command += ["--server-cores", str(self.server_cores), *shlex.split(self.options.tenure_flags)]
+                command += ["--copies", str(self.options.copies)]
                 command += [] if is_evening else ["--compute", str(self.options.compute or self.server_cores * 3 // 4)]
                 command += ["--binary", self.options.baseline] if system == "baseline" else []
                 status = subprocess.call(command, stdout=summary, stderr=summary)
             else:
-                # With no replicas Valkey cannot survive a crash, so its evening has none.
+                # Valkey takes seconds to fail over, and may lose writes, so its evening has no faults.
                 command += ["--address", f"127.0.0.1:{self.options.valkey_port}", "--no-faults"]
                 pinned = ["taskset", "-c", ",".join(map(str, self.cpus[self.server_cores :])), *command]
                 with self.valkey(4 if is_evening else self.server_cores, system) as environment:
@@ -121,9 +124,10 @@ class Comparison:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tenure", type=Path, default=SCRIPTS.parent / "target/release/tenure")
-    parser.add_argument("--baseline", type=Path, help="an older build of tenure, for a column of its own")
+    parser.add_argument("--baseline", type=Path, help="another build of tenure that has --copies, for a column of its own")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, help="default: all")
     parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS), help="default: all")
+    parser.add_argument("--copies", type=int, choices=[1, 2], default=2, help="with two, durable Valkey has replicas")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--doubled-limits", action="store_true", help="for a noisy machine")
     parser.add_argument("--server-cores", type=int, help="default: half")

@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # Runs a local Valkey Cluster, tuned in its favour, as the peer for `tenure bench`.
 #
-#   valkey-cluster.sh start NODES durable|volatile
-#   valkey-cluster.sh join COUNT     add empty nodes and rebalance
-#   valkey-cluster.sh leave COUNT    drain and remove the newest nodes
+#   valkey-cluster.sh start SHARDS durable|volatile
+#   valkey-cluster.sh join COUNT     add empty shards and rebalance
+#   valkey-cluster.sh leave COUNT    drain and remove the newest shards
 #   valkey-cluster.sh stop           and delete the data
 #
 # `join` and `leave` fit `tenure bench --event-command`. Settings come from the environment:
 #   VALKEY_DIR (bench-results/valkey), VALKEY_PORT (the first; 7400), VALKEY_CPUS (as for taskset; all),
-#   VALKEY_FLAGS (more flags for every node).
+#   VALKEY_REPLICAS (for each shard, given to `start`; 1), VALKEY_FLAGS (more flags for every node).
 set -euo pipefail
 
 directory=$(realpath -m "${VALKEY_DIR:-bench-results/valkey}")
@@ -22,6 +22,15 @@ fail() {
 
 ports() {
     find "$directory" -mindepth 1 -maxdepth 1 -type d -name '[0-9]*' -printf '%f\n' | sort -n
+}
+
+# A shard has consecutive ports, and its primary has the first.
+shard_size() {
+    echo $(($(cat "$directory/replicas") + 1))
+}
+
+shard_count() {
+    echo $(($(ports | wc -l) / $(shard_size)))
 }
 
 wait_until() {
@@ -43,6 +52,14 @@ knows_cluster() {
     [[ $info == *cluster_state:ok*cluster_slots_ok:16384* && $info == *"cluster_known_nodes:$2"$'\r'* ]]
 }
 
+is_in_sync() {
+    valkey-cli -p "$1" info replication | grep -q master_link_status:up
+}
+
+knows_replicas() {
+    [[ $(valkey-cli -p "$1" cluster nodes | grep -c slave) == "$2" ]]
+}
+
 is_gone() {
     ! is_ours "$1"
 }
@@ -59,7 +76,8 @@ start_node() {
     taskset -c "$cpus" valkey-server --bind 127.0.0.1 --port "$port" --dir "$directory/$port" --logfile log \
         --daemonize yes --pidfile "$directory/$port/pid" --save '' --cluster-enabled yes \
         --cluster-require-full-coverage no --cluster-allow-replica-migration no --latency-tracking no \
-        --activerehashing no --tcp-backlog 4096 "${persistence[@]}" "${extra[@]}"
+        --activerehashing no --tcp-backlog 4096 --repl-diskless-sync-delay 0 \
+        --client-output-buffer-limit replica 0 0 0 "${persistence[@]}" "${extra[@]}"
     wait_until is_ours "$port"
 }
 
@@ -77,13 +95,25 @@ wait_for_agreement() {
     for port in $(ports); do wait_until knows_cluster "$port" "$count"; done
 }
 
+# Makes replicas of the nodes from port $1 on that are not the first of their shards.
+replicate() {
+    local place
+    for port in $(ports); do
+        place=$(((port - first_port) % $(shard_size)))
+        ((port >= $1 && place > 0)) || continue
+        valkey-cli -e -p "$port" cluster replicate "$(valkey-cli -p $((port - place)) cluster myid)" >/dev/null
+        wait_until is_in_sync "$port"
+    done
+    for port in $(ports); do wait_until knows_replicas "$port" $(($(ports | wc -l) - $(shard_count))); done
+}
+
 is_migrating() {
     valkey-cli -p "$1" cluster getslotmigrations | grep -A1 -x state | grep -qvxE 'state|success|failed|cancelled|--'
 }
 
-# Shares the slots equally among the first $1 nodes, by atomic slot migration, from all givers at once.
+# Shares the slots equally among the first $1 shards, by atomic slot migration, from all givers at once.
 rebalance() {
-    valkey-cli -p "$first_port" cluster nodes | sort -k2,2V | awk -v keep="$1" '
+    valkey-cli -p "$first_port" cluster nodes | grep master | sort -k2,2V | awk -v keep="$1" '
         function quota(node) { return node > keep ? 0 : int(16384 * node / keep) - int(16384 * (node - 1) / keep) }
         {
             id[NR] = $1; split($2, address, /[:@]/); port[NR] = address[2]
@@ -112,42 +142,49 @@ rebalance() {
 }
 
 start() {
-    local count=$1 mode=$2
+    local count=$1 mode=$2 replicas=${VALKEY_REPLICAS:-1} shard
+    [[ $replicas == [0-9] ]] || fail "VALKEY_REPLICAS is from 0 to 9"
     [[ $mode == durable || $mode == volatile ]] || fail "the mode is durable or volatile"
     [[ ! -e $directory ]] || fail "$directory exists; stop that cluster first"
     mkdir -p "$directory"
     echo "$mode" >"$directory/mode"
-    for ((index = 0; index < count; index++)); do
+    echo "$replicas" >"$directory/replicas"
+    for ((index = 0; index < count * (replicas + 1); index++)); do
         local port=$((first_port + index))
         start_node "$port"
         valkey-cli -p "$port" cluster set-config-epoch $((index + 1))
-        valkey-cli -p "$port" cluster addslotsrange $((16384 * index / count)) $((16384 * (index + 1) / count - 1))
+        if ((index % (replicas + 1) == 0)); then
+            shard=$((index / (replicas + 1)))
+            valkey-cli -p "$port" cluster addslotsrange $((16384 * shard / count)) $((16384 * (shard + 1) / count - 1))
+        fi
         valkey-cli -p "$port" cluster meet 127.0.0.1 "$first_port"
     done >/dev/null
     wait_for_agreement
+    replicate "$first_port"
 }
 
 join() {
     local last
     last=$(ports | tail -1)
-    for port in $(seq $((last + 1)) $((last + $1))); do
+    for port in $(seq $((last + 1)) $((last + $1 * $(shard_size)))); do
         start_node "$port"
         for other in $(ports); do valkey-cli -p "$port" cluster meet 127.0.0.1 "$other"; done >/dev/null
     done
     wait_for_agreement
-    rebalance "$(ports | wc -l)"
+    replicate $((last + 1))
+    rebalance "$(shard_count)"
 }
 
 leave() {
-    rebalance $(($(ports | wc -l) - $1))
-    for port in $(ports | tail -"$1"); do
+    rebalance $(($(shard_count) - $1))
+    for port in $(ports | tail -n $(($1 * $(shard_size))) | tac); do
         valkey-cli -p "$first_port" cluster forget "$(valkey-cli -p "$port" cluster myid)" >/dev/null
         stop_node "$port"
     done
 }
 
 case ${1:-} in
-    start) start "${2:?how many nodes?}" "${3:?durable or volatile?}" ;;
+    start) start "${2:?how many shards?}" "${3:?durable or volatile?}" ;;
     join | leave)
         [[ -e $directory/mode ]] || fail "there is no cluster in $directory"
         # Valkey rebalances once at a time, so a change waits for the one before.

@@ -4,21 +4,22 @@
 #   workloads.sh [PATTERN]    only the rows whose names match
 #
 # Settings come from the environment: TENURE (target/release/tenure), SCALE (multiplies the keys; 1),
-# SYSTEMS ("tenure valkey"), OUT (bench-results/workloads). The servers get the first four of this script's
-# cores, and the generator the rest.
+# SYSTEMS ("tenure valkey"), COPIES (2, which gives Valkey a replica a shard; or 1), OUT (bench-results/workloads).
+# The servers get the first four of this script's cores, and the generator the rest.
 set -euo pipefail
 
 tenure=${TENURE:-target/release/tenure}
 out=${OUT:-bench-results/workloads}
+copies=${COPIES:-2}
 valkey=$(dirname "$0")/valkey-cluster.sh
 mapfile -t cpus < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
-export VALKEY_DIR=$out/valkey VALKEY_PORT=${VALKEY_PORT:-7400}
+export VALKEY_DIR=$out/valkey VALKEY_PORT=${VALKEY_PORT:-7400} VALKEY_REPLICAS=$((copies - 1))
 VALKEY_CPUS=$(IFS=,; echo "${cpus[*]:0:4}")
 generator_cpus=$(IFS=,; echo "${cpus[*]:4}")
 export VALKEY_CPUS
 trap '"$valkey" stop' EXIT
 
-# The name, keys, requests in flight, the pool's size over the data's, and other flags.
+# The name, keys, requests in flight, the pool's size over the data's for each copy, and other flags.
 rows() {
     cat <<'ROWS'
 steady 250000 4k 1.5
@@ -39,7 +40,7 @@ measure() {
     local system=$1 ratio=$2
     shift 2
     if [[ $system == tenure ]]; then
-        "$tenure" bench steady "$@" --server-cores 4 --compute 3 --memory 2 --pool-ratio "$ratio"
+        "$tenure" bench steady "$@" --server-cores 4 --compute 3 --copies "$copies" --pool-ratio "$ratio"
     else
         "$valkey" start 4 durable
         taskset -c "$generator_cpus" "$tenure" bench steady "$@" --address "127.0.0.1:$VALKEY_PORT"

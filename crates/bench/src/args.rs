@@ -161,19 +161,16 @@ pub struct TrafficArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client")]
 pub struct ClientArgs {
-    /// Requests in flight on one connection; 1 is unpipelined
-    #[arg(long, default_value = "512", value_parser = clap::value_parser!(u16).range(1..), value_name = "DEPTH")]
+    /// Keep one request in flight on each of many connections, instead of multiplexing a few
+    #[arg(long, conflicts_with = "pipeline")]
+    pub pooled: bool,
+    /// The most requests in flight on one connection; 1 is the same as --pooled
+    #[arg(long, default_value = "512", default_value_if("pooled", "true", "1"), value_parser = clap::value_parser!(u16).range(1..), value_name = "DEPTH")]
     pub pipeline: u16,
-    /// The most that a thread opens to a node [default: 1 for reads and 1 for writes; 64 if unpipelined]
+    /// The most that a thread opens to a node [default: 1; if pooled, its share of 224]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub connections: Option<u16>,
-    /// Pipeline reads and writes on the same connections
-    #[arg(long)]
-    pub mixed_connections: bool,
-    /// Send the requests due within this time together; the wait counts [default: 200us; 0s if unpipelined]
-    #[arg(long, value_parser = time, value_name = "TIME")]
-    pub batch_window: Option<Micros>,
-    /// Generator threads [default: as the rate needs]
+    /// Generator threads, each like one client process [default: one for 10k requests a second, as the cores allow]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// Connect from this many loopback addresses, 127.0.0.2 and up, one to a thread
@@ -203,7 +200,10 @@ pub struct FleetArgs {
     /// Memory nodes
     #[arg(long, default_value = "4", value_parser = clap::value_parser!(u16).range(1..), value_name = "NODES")]
     pub memory: u16,
-    /// The pool's size over the data's; a memory node has at least 16MiB
+    /// Copies of the data; two need at least three memory nodes
+    #[arg(long, default_value = "2", value_parser = clap::value_parser!(u32).range(1..=2))]
+    pub copies: u32,
+    /// The pool's size over the data's, for each copy; a memory node has at least 16MiB
     #[arg(long, default_value = "1.5", value_name = "RATIO")]
     pub pool_ratio: f64,
     /// The largest fleet's caches together, as a share of the data

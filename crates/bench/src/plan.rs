@@ -19,6 +19,10 @@ const LONGEST_RUN: Micros = 3600 * SECOND;
 const KEY_NAME_BYTES: u64 = 14;
 const SMALLEST_MEMORY_NODE: u64 = 16 << 20;
 const SMALLEST_CACHE: u64 = 64 << 10;
+/// To each node, from all threads together.
+const POOLED_CONNECTIONS: usize = 224;
+/// Far less than a thread can make. One that made more would send batches that no application's process does.
+const RATE_PER_THREAD: f64 = 10_000.0;
 
 /// All times are on the run's clock, which starts with the warm-up.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +54,7 @@ pub struct FleetPlan {
     pub compute_nodes: usize,
     pub compute_threads: usize,
     pub memory_nodes: usize,
+    pub copies: u32,
     /// Of each node.
     pub memory_bytes: u64,
     pub cache_bytes: u64,
@@ -59,6 +64,12 @@ pub struct FleetPlan {
     pub memory_flags: Vec<String>,
     pub init_flags: Vec<String>,
     pub compute_flags: Vec<String>,
+}
+
+impl FleetPlan {
+    fn bytes_for_each_copy(&self) -> u64 {
+        self.memory_bytes * self.memory_nodes as u64 / u64::from(self.copies)
+    }
 }
 
 impl Plan {
@@ -82,7 +93,7 @@ impl Plan {
             args.given.address.is_empty().then(|| fleet(args, &preset, &events, data_bytes, server_cpus));
         let fleet = fleet.transpose()?;
         // A third more than the pool holds cannot have been written without cleaning.
-        let pool_bytes = fleet.as_ref().map_or(0, |fleet| fleet.memory_bytes * fleet.memory_nodes as u64);
+        let pool_bytes = fleet.as_ref().map_or(0, FleetPlan::bytes_for_each_copy);
         let overwrite = args
             .traffic
             .overwrite
@@ -115,7 +126,7 @@ impl Plan {
             warmup,
             end,
             events,
-            tuning: tuning(args)?,
+            tuning: tuning(args, threads)?,
             threads,
             sources,
             generator_cpus,
@@ -216,16 +227,13 @@ fn keys(args: &Args, preset: &Preset, mix: &Mix) -> Result<Keys> {
     Ok(keys)
 }
 
-fn tuning(args: &Args) -> Result<Tuning> {
+fn tuning(args: &Args, threads: usize) -> Result<Tuning> {
     let client = &args.client;
-    let pipelined = client.pipeline > 1;
+    let connections = if client.pipeline > 1 { 1 } else { POOLED_CONNECTIONS.div_ceil(threads) };
     ensure!(args.traffic.expiry >= MILLISECOND, "--expiry must be at least 1ms");
-    let batch_window = client.batch_window.unwrap_or(if pipelined { 200 } else { 0 });
     Ok(Tuning {
         depth: client.pipeline.into(),
-        connections: client.connections.unwrap_or(if pipelined { 1 } else { 64 }).into(),
-        separate_writes: pipelined && !client.mixed_connections,
-        batch_window: if args.schedule.closed.is_some() { 0 } else { batch_window },
+        connections: client.connections.map_or(connections, usize::from),
         reply_timeout: client.reply_timeout,
         give_up: client.give_up,
         expiry_milliseconds: args.traffic.expiry / MILLISECOND,
@@ -240,12 +248,12 @@ fn sources(args: &Args, mix: &Mix) -> Vec<IpAddr> {
     loopback.chain(args.client.source_addresses.iter().copied()).collect()
 }
 
-/// Too many threads make small batches, which cost the servers more.
 fn threads(args: &Args, rate: f64, part: Part, cpus: usize, sources: usize) -> usize {
-    let rate_per_thread = if args.client.pipeline > 1 { 125_000.0 } else { 30_000.0 };
-    let needed = (rate / f64::from(part.count) / rate_per_thread).ceil() as usize;
-    let needed = args.schedule.closed.map_or(needed.max(sources), |outstanding| outstanding as usize);
-    args.client.threads.map_or(needed.min(cpus).min(WriteId::MAX_THREADS), usize::from)
+    let by_rate = (rate / f64::from(part.count) / RATE_PER_THREAD).ceil() as usize;
+    let wanted = args.schedule.closed.map_or(by_rate, |outstanding| outstanding as usize);
+    // The threads poll, so some cores are left for the one that fetches maps, and for interrupts.
+    let threads = wanted.min(cpus - cpus / 8).max(sources.min(cpus));
+    args.client.threads.map_or(threads.min(WriteId::MAX_THREADS), usize::from)
 }
 
 /// The servers' CPUs, which are none if they are not pinned, and the generator's.
@@ -276,6 +284,7 @@ fn fleet(
         "load needs an --address: a cluster that it starts does not last"
     );
     ensure!((1.0..=1000.0).contains(&fleet.pool_ratio), "--pool-ratio must be from 1 to 1000");
+    ensure!(fleet.copies == 1 || fleet.memory >= 3, "two copies need --memory 3 or more; or give --copies 1");
     ensure!(fleet.memory_cores < cpus.len().max(1), "--memory-cores must be less than --server-cores");
     let (mut nodes, mut most_nodes) = (usize::from(fleet.compute), usize::from(fleet.compute));
     for event in events {
@@ -283,7 +292,8 @@ fn fleet(
         most_nodes = most_nodes.max(nodes);
     }
     ensure!(nodes > 0, "the events leave no compute node to read the keys back from");
-    let memory_bytes = (data_bytes as f64 * fleet.pool_ratio) as u64 / u64::from(fleet.memory);
+    let pool_bytes = (data_bytes as f64 * fleet.pool_ratio) as u64 * u64::from(fleet.copies);
+    let memory_bytes = pool_bytes / u64::from(fleet.memory);
     let cache_bytes = (data_bytes as f64 * fleet.cache_share) as u64 / most_nodes as u64;
     let partitions = fleet.partitions.or(preset.partitions);
     let partitions = partitions.into_iter().flat_map(|count| ["--partitions".to_owned(), count.to_string()]);
@@ -291,6 +301,7 @@ fn fleet(
         compute_nodes: fleet.compute.into(),
         compute_threads: fleet.compute_threads,
         memory_nodes: fleet.memory.into(),
+        copies: fleet.copies,
         memory_bytes: (memory_bytes >> 20 << 20).max(SMALLEST_MEMORY_NODE),
         cache_bytes: fleet.cache.unwrap_or(cache_bytes.max(SMALLEST_CACHE * fleet.compute_threads as u64)),
         server_cpus: cpus,

@@ -196,14 +196,7 @@ impl Run<'_> {
         let in_flight = SWEEP_BYTES_IN_FLIGHT / (self.plan.value_size * self.plan.keys.group as usize);
         let window = in_flight.clamp(threads, SWEEP_REQUESTS_IN_FLIGHT) / threads;
         let (reply_timeout, give_up) = (10 * SECOND, 30 * SECOND);
-        let tuning = Tuning {
-            depth: window,
-            connections: 1,
-            batch_window: 0,
-            reply_timeout,
-            give_up,
-            ..self.plan.tuning
-        };
+        let tuning = Tuning { depth: window, connections: 1, reply_timeout, give_up, ..self.plan.tuning };
         let ended = AtomicU64::new(0);
         let sources = (0..threads).map(|thread| source(thread, threads, window));
         drive(self.context(tuning, clock, &ended), sources, |count| {

@@ -45,8 +45,9 @@ fn correct_run(flags: &str) -> Value {
 #[test]
 fn steady_traffic_of_every_kind_is_answered_rightly() {
     let mix = "--keys 20k --deletes 2% --expiring 20% --absent 5% --mget 3";
-    let timeline = correct_run(&format!("steady --duration 3s --rate 2k --pipeline 1 --compute 2 {mix}"));
+    let timeline = correct_run(&format!("steady --duration 3s --rate 2k --pooled --compute 2 {mix}"));
     assert_eq!(timeline["totals"]["failed"], 0);
+    assert_eq!(timeline["plan"]["tuning"]["depth"], 1);
     assert!(timeline["totals"]["pool_verbs_per_read"].as_f64() > Some(0.0));
 }
 
@@ -187,6 +188,7 @@ fn bad_flags_are_refused_before_anything_starts() {
         ("--rate fast", "expected a count"),
         ("--duration 1500ms", "whole number of seconds"),
         ("--rate 10000M --duration 50m", "of memory"),
+        ("--memory 2", "--copies 1"),
         ("load", "needs an --address"),
         ("--skip-load", "--address"),
     ];

@@ -1,6 +1,7 @@
 //! One thread's event loop.
 //!
 //! Each node has its own queues and connections, so a node that is slow or frozen delays only its own keys.
+//! As in real clients, reads and writes share those in arrival order, and nothing is held back to make a batch.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -31,12 +32,11 @@ const POLLING: Micros = 100;
 /// A generator that has fallen behind still reads its replies this often.
 const REQUESTS_PER_TURN: usize = 1024;
 
-const LANES_PER_NODE: usize = 3;
-const READ_LANE: usize = 0;
-const WRITE_LANE: usize = 1;
-const STRAY_LANE: usize = 2;
+const LANES_PER_NODE: usize = 2;
+const TIMED_LANE: usize = 0;
+const STRAY_LANE: usize = 1;
 
-/// The requests of one kind for one node.
+/// One node's timed requests, or its stray reads.
 #[derive(Default)]
 struct Lane {
     unsent: VecDeque<Request>,
@@ -92,7 +92,7 @@ pub fn run<S: Source>(context: Context<'_>, thread: usize, source: S) -> io::Res
 impl<S: Source> Engine<'_, S> {
     fn run(&mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
-        let (mut next_chores, mut next_batch) = (0, 0);
+        let mut next_chores = 0;
         let mut next_due = Some(0);
         while (next_due.is_some() || self.exchange.outstanding > 0) && !self.context.topology.is_stopped() {
             let now = self.context.clock.now();
@@ -101,18 +101,15 @@ impl<S: Source> Engine<'_, S> {
                 next_chores = now + CHORE_INTERVAL;
             }
             self.route_retries(now);
-            if next_due.is_some() && now >= next_batch {
+            if next_due.is_some() {
                 next_due = self.take_requests(now);
-                if next_due > Some(now) {
-                    next_batch = now + self.context.tuning.batch_window;
-                }
             }
             while let Some(lane) = self.ready.pop() {
                 self.send(lane)?;
             }
 
             let next_retry = self.exchange.retries.peek().map_or(Micros::MAX, |retry| retry.0.0);
-            let next_request = next_due.map_or(Micros::MAX, |due| due.max(next_batch));
+            let next_request = next_due.unwrap_or(Micros::MAX);
             self.wait(&mut events, next_request.min(next_retry).min(next_chores))?;
             for event in events.iter().filter(|event| event.token() != TIMER) {
                 self.handle(event);
@@ -139,7 +136,7 @@ impl<S: Source> Engine<'_, S> {
             }
             self.taken += 1;
             self.exchange.outstanding += 1;
-            let late = now > due + self.context.tuning.batch_window + MILLISECOND;
+            let late = now > due + MILLISECOND;
             self.exchange.incidents.generated_late += u64::from(late);
             self.route(request, None, now);
         }
@@ -165,11 +162,7 @@ impl<S: Source> Engine<'_, S> {
     }
 
     fn enqueue(&mut self, request: Request, node: NodeIndex) {
-        let lane = match request.kind {
-            Kind::StrayRead => STRAY_LANE,
-            kind if kind.is_read() || !self.context.tuning.separate_writes => READ_LANE,
-            _ => WRITE_LANE,
-        };
+        let lane = if request.kind == Kind::StrayRead { STRAY_LANE } else { TIMED_LANE };
         let lane = usize::from(node) * LANES_PER_NODE + lane;
         if lane >= self.lanes.len() {
             self.lanes.resize_with(lane + 1, Lane::default);

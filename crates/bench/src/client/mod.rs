@@ -39,12 +39,8 @@ pub trait Source {
 pub struct Tuning {
     /// Requests in flight on one connection.
     pub depth: usize,
-    /// The most that one thread opens to one node for one kind of request. They are opened as needed.
+    /// The most that one thread opens to one node. They are opened as needed.
     pub connections: usize,
-    /// Replies come in order, so a read behind a write waits for the disk unless they travel apart.
-    pub separate_writes: bool,
-    /// Requests that fall due within this time are sent together. The wait counts as latency.
-    pub batch_window: Micros,
     pub reply_timeout: Micros,
     pub give_up: Micros,
     pub expiry_milliseconds: u64,
@@ -68,7 +64,7 @@ pub struct Incidents {
     pub redirects: u64,
     pub refusals: u64,
     pub connections_lost: u64,
-    /// Requests that the generator itself took up over a millisecond late, beyond its batch window.
+    /// Requests that the generator itself took up over a millisecond late.
     pub generated_late: u64,
     /// Why requests failed, and how often.
     pub errors: BTreeMap<String, u64>,

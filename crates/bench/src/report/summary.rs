@@ -38,19 +38,20 @@ pub fn describe(plan: &Plan) -> String {
     } else {
         String::new()
     };
-    let pipelining = if plan.tuning.depth > 1 { "pipelined" } else { "unpipelined" };
+    let shape = if plan.tuning.depth > 1 { "multiplexed" } else { "pooled" };
     let (keys, size) = (grouped(plan.keys.ordinary.into()), grouped(plan.value_size as f64));
-    format!("{}: {pace}{hot}, {pipelining}, {keys} keys of {size} B, seed {}", workload.get_name(), plan.seed)
+    format!("{}: {pace}{hot}, {shape}, {keys} keys of {size} B, seed {}", workload.get_name(), plan.seed)
 }
 
 pub fn summarise(timeline: &Timeline<'_>) -> Result<String, fmt::Error> {
     let mut text = format!("{}\n", describe(timeline.plan));
     if let Some(fleet) = &timeline.plan.fleet {
         let (cache, memory) = (ByteSize(fleet.cache_bytes), ByteSize(fleet.memory_bytes));
+        let copies = if fleet.copies == 1 { "one copy" } else { "two copies" };
         let (compute_nodes, memory_nodes) = (fleet.compute_nodes, fleet.memory_nodes);
         writeln!(
             text,
-            "{compute_nodes} compute nodes with {cache} of cache, {memory_nodes} memory nodes of {memory}"
+            "{compute_nodes} compute nodes with {cache} of cache, {memory_nodes} memory nodes of {memory}, {copies}"
         )?;
     }
     write_latencies(timeline, &mut text)?;

@@ -48,6 +48,7 @@ impl Cluster {
         let binary = args.fleet.binary.clone().map_or_else(env::current_exe, Ok)?;
         let config = Config {
             memory_nodes: fleet.memory_nodes,
+            copies: Some(fleet.copies),
             compute_nodes: fleet.compute_nodes,
             memory_bytes: fleet.memory_bytes,
             cache_bytes: fleet.cache_bytes,
