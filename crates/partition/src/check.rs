@@ -160,11 +160,6 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     Ok(report)
 }
 
-/// Whether the member has damage, or lacks something that a partition points at.
-pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
-    Ok(check(pool).await?.damaged_members.contains(&member.0))
-}
-
 async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
     let mut suspects = Vec::new();
     for attempt in 0..ATTEMPTS {

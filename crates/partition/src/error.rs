@@ -46,10 +46,11 @@ impl Error {
     }
 }
 
-/// `Ok(None)` for damage.
+/// `Ok(None)` for damage, or for what lay only on memory nodes that have been declared lost.
 pub(crate) fn if_readable<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     match outcome {
         Err(Error::Damaged { .. }) => Ok(None),
+        Err(Error::Pool(error)) if error.is_final() => Ok(None),
         outcome => outcome.map(Some),
     }
 }

@@ -13,6 +13,7 @@
 //! - `segments` reads and writes a segment's two copies.
 //! - `copies` checks and repairs those.
 //! - `authority` holds the seats, and changes owners.
+//! - `salvage` gives up what no copy holds any more.
 //!
 //! This crate does not order requests or cache values; `tenure-store` does. Its caller runs at most one
 //! append at a time on a partition, and at most one cycle or handover.
@@ -29,11 +30,12 @@ mod index;
 mod log;
 mod partition;
 mod prepare;
+mod salvage;
 mod segments;
 mod space;
 
 pub use authority::{Offer, Offering, SeatState, read_seats};
-pub use check::{Report, SpaceReport, check, lacks_data};
+pub use check::{Report, SpaceReport, check};
 pub use copies::{
     Progress, RepairError, Wholeness, declare_lost, drain, repair, replace_empty_disks, survey,
 };
@@ -45,7 +47,6 @@ pub use index::{Footprint, Found, Glance, Listed, MOST_KEYS, Nominee, PinnedPage
 pub use log::{Key, Write};
 pub use partition::{Partition, Site, Value};
 pub use prepare::{format_member, found_member};
+pub use salvage::{accept_loss, lacks_data};
 pub use segments::Counters;
 pub use space::used_segments;
-mod transitional;
-pub use transitional::accept_loss;

@@ -9,7 +9,8 @@ use crate::format::header::{Header, State};
 use crate::format::reserve::encode_list;
 use crate::format::root::{Root, SeatName};
 use crate::format::seat::{OFFER_AT, Promise, Seat, encode_offer};
-use crate::space::quota;
+use crate::segments::Segments;
+use crate::space::{all_headers, quota};
 
 const VERBS_AT_ONCE: usize = 4096;
 
@@ -26,7 +27,21 @@ pub async fn found_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
 
 /// For a member that joins a pool, or replaces a lost disk: its seats are untrusted, and hold no root.
 pub async fn format_member(pool: &Pool, member: MemberId) -> Result<(), Error> {
+    pool.link(member, Lane::Bulk).await?;
+    if pool.seat_pages(member).is_empty() {
+        restore_seat_index(pool, member).await?;
+    }
     format_with(pool, member, |_| None).await
+}
+
+/// Pages are always listed in the order of their segments, so their headers are enough to find them again.
+async fn restore_seat_index(pool: &Pool, member: MemberId) -> Result<(), Error> {
+    let headers = all_headers(&Segments::new(pool.clone()), member).await?;
+    let in_state = |state| (0..).zip(&headers).filter(move |(_, it)| it.map(|header| header.state) == state);
+    let likely = in_state(Some(State::Seats)).chain(in_state(None)).map(|(index, _)| index);
+    let mut pages: Vec<u32> = likely.take(pool.layout().seat_pages() as usize).collect();
+    pages.sort_unstable();
+    Ok(pool.replace_seat_index(member, pages).await?)
 }
 
 /// Every change is a CAS from zeros, so running this again, or twice at once, harms nothing.

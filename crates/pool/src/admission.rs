@@ -92,6 +92,7 @@ impl Pool {
                 return Err(member.refused(Refusal::OldCopy));
             }
         }
+        let pages = pages.or(member.excused.get().then(Vec::new));
         member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);
         member.boot.set(Some(link.greeting().boot));
         Ok(())

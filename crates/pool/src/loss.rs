@@ -1,4 +1,4 @@
-//! S15's way forward: an operator accepts that a member has lost data. It can be run again if it is interrupted.
+//! The way forward when a member has lost data that has no other copy. It can be run again if it is interrupted.
 
 use std::fmt::Display;
 
@@ -10,7 +10,7 @@ use crate::init::prepare;
 use crate::line::REFUSAL_LIFE;
 use crate::member::Member;
 use crate::membership::{announce, copy_directory, revised};
-use crate::records::{Entry, NOTE_BYTES, Point};
+use crate::records::{Entry, NOTE_BYTES, Point, Stage};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
 /// Takes a refused member's old or empty disk as the truth, and begins a new history.
@@ -31,7 +31,14 @@ pub async fn accept_loss<Failure: Display>(
     let layout = *pool.layout();
     pool.look_up(&[id]).await;
     let member = pool.member(id)?;
-    insist_on_loss(pool, &member, address, &lacks_data).await?;
+    if member.is_lost() {
+        return Err(member.refused(Refusal::Lost).into());
+    }
+    let is_refused = insist_on_loss(pool, &member, address, &lacks_data).await?;
+    // With two copies an old disk needs no new history: only what points at its losses must go.
+    if !is_refused && !pool.needs_witnesses() {
+        return prepare(pool, id, &restamp).await;
+    }
     let mut disk = Disk::require(&member.address(), &pool.0.secrets).await?;
     let entry = member.entry.borrow().clone();
     if disk.size() < entry.size {
@@ -48,27 +55,33 @@ pub async fn accept_loss<Failure: Display>(
     disk.stamp_blank_words(&layout).await?;
     object(pool, &disk, id, entry.incarnation).await.map_err(|lost| disk.unreachable(lost))?;
     disk.restamp_leases_and_board(&layout).await?;
-    let excusing = excusing(pool, id, &disk)?;
-    prepare(&excusing, id, &format_member).await?;
-    prepare(&excusing, id, &restamp).await?;
+    prepare(&excusing(pool, id, &disk)?, id, &format_member).await?;
+    if pool.needs_witnesses() {
+        prepare(&excusing(pool, id, &disk)?, id, &restamp).await?;
+    }
 
     copy_directory(pool, &disk).await?;
     let incarnation = entry.incarnation.max(member.greatest_noted_incarnation().unwrap_or(0)) + 1;
-    // The announcement comes last, since this command will not run again after it.
+    // With one copy the announcement comes last, since this command will not run again after it.
     disk.mark_ready().await?;
     announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
+    // With two it comes first, because the mended roots name the new disk's seats.
+    if !pool.needs_witnesses() {
+        prepare(&excusing(pool, id, &disk)?, id, &restamp).await?;
+    }
     // Success should mean that no worker refuses the member any more.
     sleep(REFUSAL_LIFE).await;
     Ok(())
 }
 
-/// Fails unless the member has lost something. Leaves this worker looking for it at `address`.
+/// Fails unless the member has lost something. Says whether it is refused, and leaves this worker looking for it at
+/// `address`.
 async fn insist_on_loss<Failure: Display>(
     pool: &Pool,
     member: &Member,
     address: Option<&str>,
     lacks_data: &impl AsyncFn(&Pool, MemberId) -> Result<bool, Failure>,
-) -> Result<(), AdminError> {
+) -> Result<bool, AdminError> {
     let id = member.id;
     let nothing_lost =
         |why| AdminError::Invalid(format!("memory node {id} {why}, so there is no loss to accept"));
@@ -82,7 +95,7 @@ async fn insist_on_loss<Failure: Display>(
             if address != wanted {
                 return Err(nothing_lost(format!("is not refused at {address}")));
             }
-            if !prepare(pool, id, lacks_data).await? {
+            if pool.needs_witnesses() && !prepare(pool, id, lacks_data).await? {
                 return Err(nothing_lost("is not refused, and lacks nothing that is in use".into()));
             }
         }
@@ -90,7 +103,23 @@ async fn insist_on_loss<Failure: Display>(
     if let Some(error @ PoolError::Unreachable { .. }) = pool.failure(id) {
         return Err(error.into());
     }
-    Ok(())
+    if !pool.needs_witnesses() && !prepare(&without_refused(pool).await?, id, lacks_data).await? {
+        return Err(AdminError::Invalid(format!(
+            "all that memory node {id} held has another copy, so there is no loss to accept; run `tenure repair`"
+        )));
+    }
+    Ok(pool.failure(id).is_some())
+}
+
+/// A private handle on the pool as it would be if every member that is refused were declared lost.
+async fn without_refused(pool: &Pool) -> Result<Pool, PoolError> {
+    let private = private_copy(pool)?;
+    for id in pool.members() {
+        if let Err(PoolError::Refused { .. }) = pool.link(id, Lane::Request).await {
+            private.member(id)?.entry.borrow_mut().stage = Stage::Lost;
+        }
+    }
+    Ok(private)
 }
 
 /// Leaves an objection that only a later incarnation meets. A worker that had admitted the disk then admits it
@@ -106,15 +135,21 @@ async fn object(pool: &Pool, disk: &Disk, id: MemberId, incarnation: u32) -> Res
     Ok(())
 }
 
-/// A private handle on the pool that admits `disk` as `id`, and writes no notes.
+/// A private handle on the pool that admits `disk` as `id`.
 pub(crate) fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, PoolError> {
+    let private = private_copy(pool)?;
+    let member = private.member(id)?;
+    member.address.replace(disk.address.as_str().into());
+    member.excused.set(true);
+    Ok(private)
+}
+
+/// It writes no notes, and does not follow the directory.
+fn private_copy(pool: &Pool) -> Result<Pool, PoolError> {
     let private = Pool::new(*pool.layout(), &pool.0.secrets);
     for member in pool.0.members.borrow().values() {
         private.learn(member.id, member.entry.borrow().clone());
         private.member(member.id)?.address.replace(member.address());
     }
-    let member = private.member(id)?;
-    member.address.replace(disk.address.as_str().into());
-    member.excused.set(true);
     Ok(private)
 }

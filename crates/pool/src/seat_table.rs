@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tenure_verbs::{Link, LinkLost};
 
 use crate::records::{checksum, fresh_stamp};
-use crate::{Layout, MemberId, PartitionId, Pool, STAMP_BYTES};
+use crate::{Lane, Layout, MemberId, PartitionId, Pool, PoolError, Refusal, STAMP_BYTES};
 
 pub const SEAT_BYTES: u32 = 384;
 /// A page leaves this much for the segment's header.
@@ -50,7 +50,19 @@ pub(crate) fn encode_index(pages: impl Iterator<Item = u32>) -> Bytes {
 }
 
 impl Pool {
-    /// The member must have been linked to.
+    /// For a member whose index is damaged.
+    pub async fn replace_seat_index(&self, member: MemberId, pages: Vec<u32>) -> Result<(), PoolError> {
+        let (address, length) = (self.layout().seat_index_address(), self.layout().seat_index_bytes());
+        if pages.len() != self.layout().seat_pages() as usize {
+            return Err(self.member(member)?.refused(Refusal::Damaged));
+        }
+        let old = self.read(member, Lane::Bulk, address, length).await?;
+        self.swap(member, Lane::Bulk, address, length, &old, encode_index(pages.iter().copied())).await?;
+        self.member(member)?.seat_pages.replace(pages);
+        Ok(())
+    }
+
+    /// The member must have been linked to. Empty if its index is damaged, which only `accept_loss` gets to see.
     pub fn seat_pages(&self, member: MemberId) -> Vec<u32> {
         self.0.members.borrow()[&member].seat_pages.borrow().clone()
     }

@@ -4,10 +4,12 @@
 //! - `quorum` reads seats, and chooses the root that they stand for.
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
 //! - `held` is what the owner then has, and `tending` keeps each seat up to date with it.
+//! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
 mod handover;
 mod held;
 mod inspect;
+mod mending;
 mod quorum;
 mod recovery;
 mod takeover;
@@ -17,5 +19,6 @@ mod witnesses;
 pub use self::handover::{Offer, Offering};
 pub(crate) use self::held::Authority;
 pub use self::inspect::{SeatState, read_seats};
+pub(crate) use self::mending::Seizure;
 pub(crate) use self::quorum::{Sighting, greatest_root, read_root};
 pub(crate) use self::recovery::Recovery;

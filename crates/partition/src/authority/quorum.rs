@@ -150,7 +150,11 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
     Err(failures.into_iter().min_by_key(order).unwrap_or_else(|| match &visited[..] {
         // Never an empty partition.
         [only] => Error::damaged_on(only.as_ref().name.member, id, "its root is invalid"),
-        _ => Error::damaged(id, "too few of its seats have a root"),
+        seats => Error::Damaged {
+            partition: id,
+            what: "too few of its seats have a root".into(),
+            members: seats.iter().map(|seat| seat.as_ref().name.member).collect(),
+        },
     }))
 }
 

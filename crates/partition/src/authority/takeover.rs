@@ -8,6 +8,7 @@ use tenure_host::hooks;
 use tenure_pool::{MemberId, PartitionId};
 
 use super::Recovery;
+use super::mending::yield_to_mender;
 use super::quorum::{Held, Sighting, gather, greatest_epoch, look_again, read_root};
 use crate::format::seat::{Bid, Promise, Seat};
 use crate::{Error, Partition, Site};
@@ -26,6 +27,7 @@ impl Site {
         if found_epoch > seen_epoch {
             return Err(Error::Deposed);
         }
+        yield_to_mender(pool, id, &sightings).await?;
         // The caller may have seen a seat that has yet to answer here.
         let bid = Bid::new(seen_epoch.checked_add(1).unwrap_or(found_epoch + 1));
         let promise = async |member| {

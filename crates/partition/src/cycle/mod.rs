@@ -9,6 +9,7 @@
 //! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7).
 
 mod allowance;
+mod losses;
 mod packing;
 mod publish;
 mod resolve;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 use tenure_host::{Instant, hooks, now};
 
 use self::allowance::Allowance;
+pub(crate) use self::losses::Losses;
 pub use self::urgency::Urgency;
 use crate::copies::Checks;
 use crate::format::manifest::Holding;
@@ -112,6 +114,11 @@ struct Snapshot {
 impl Partition {
     /// Runs one cycle. It must not be dropped before it ends.
     pub async fn cycle(&self) -> Result<(), Error> {
+        self.cycle_after_loss(None).await
+    }
+
+    /// After `losses`, only the values that can be read whole are kept.
+    pub(crate) async fn cycle_after_loss(&self, losses: Option<&Losses>) -> Result<(), Error> {
         let (began, is_repair) = (now(), self.is_repair_due());
         if is_repair {
             hooks::probe("repair: a cycle began");
@@ -123,6 +130,9 @@ impl Partition {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
             self.cleaner.borrow_mut().met_unreadable |= draft.unreadable;
+            if let Some(losses) = losses {
+                Box::pin(self.drop_losses(&mut draft, losses)).await?;
+            }
             let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
             self.publish_checkpoint(&snapshot, draft, survivors).await
         };

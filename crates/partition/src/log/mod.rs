@@ -6,6 +6,7 @@
 mod append;
 mod encode;
 mod layout;
+mod remains;
 mod replay;
 mod settle;
 

@@ -93,7 +93,7 @@ impl Replay {
         Ok(())
     }
 
-    async fn read_opening(&self, segments: &Segments, start: Segment) -> Result<Opening, Error> {
+    pub(super) async fn read_opening(&self, segments: &Segments, start: Segment) -> Result<Opening, Error> {
         let location = start.at(HEADER_BYTES, OPENING_BYTES);
         let invalid = || Error::damaged_at(self.partition, location, "the first record of a run");
         if start == Segment::NONE {
@@ -112,7 +112,7 @@ impl Replay {
 
     /// C8: a run that has been ended is read exactly to that end, whatever a marker or a footer says. A copy that
     /// stops short is a failed read, and never the end of the log (S5).
-    async fn read_until(&mut self, segments: &Segments, end: LogPosition) -> Result<(), Error> {
+    pub(super) async fn read_until(&mut self, segments: &Segments, end: LogPosition) -> Result<(), Error> {
         while self.position.without_copies() != end.without_copies() {
             let limit =
                 (self.position.segment.generation == end.segment.generation).then_some(end.offset as usize);

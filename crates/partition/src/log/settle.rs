@@ -34,7 +34,7 @@ pub(crate) struct Walk {
     pub replay: Replay,
     /// `None` until it has been read.
     ending: Option<Ending>,
-    is_restamped: bool,
+    pub(super) is_restamped: bool,
 }
 
 pub(crate) struct Settled {
@@ -73,7 +73,12 @@ impl Walk {
     }
 
     /// Reads to the end. If the copy is trusted, puts a marker there, so that no earlier epoch's append can follow.
-    async fn fence(&mut self, segments: &Segments, partition: PartitionId, new: Marker) -> Result<(), Error> {
+    pub(super) async fn fence(
+        &mut self,
+        segments: &Segments,
+        partition: PartitionId,
+        new: Marker,
+    ) -> Result<(), Error> {
         let pool = &segments.pool;
         loop {
             let link = if pool.is_lost(self.member) {

@@ -2,6 +2,7 @@
 
 mod damage;
 mod floods;
+mod losses;
 mod pins;
 mod rig;
 

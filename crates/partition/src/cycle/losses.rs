@@ -1,0 +1,68 @@
+//! Taking out of a draft what a memory node has lost. Only `accept_loss` does this.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_pool::{Lane, MemberId};
+
+use super::resolve::Draft;
+use crate::format::page::Entry;
+use crate::format::place::Segment;
+use crate::format::record::{Kind, Record};
+use crate::{Error, Partition};
+
+const RECORDS_AT_ONCE: usize = 1024;
+
+pub(crate) struct Losses {
+    pub member: MemberId,
+    /// Segments that are no longer the partition's, whatever can still be read in them.
+    pub gone: FxHashSet<Segment>,
+}
+
+impl Partition {
+    /// Also counts the keys and live bytes afresh, since pages may have been dropped.
+    pub(super) async fn drop_losses(&self, draft: &mut Draft, losses: &Losses) -> Result<(), Error> {
+        // Each readable entry, with its fragment if it is one.
+        let mut readable: Vec<(Entry, _)> = Vec::new();
+        let mut bytes_by_version = FxHashMap::<u64, usize>::default();
+        let mut held = draft.entries.clone();
+        held.retain(|entry| !losses.gone.contains(&draft.locate(entry.pointer).segment));
+        for entries in held.chunks(RECORDS_AT_ONCE) {
+            let locations: Vec<_> = entries.iter().map(|entry| draft.locate(entry.pointer)).collect();
+            let (records, _) = self.segments().read_many(self.id, &locations, Lane::Bulk).await?;
+            for ((&entry, location), bytes) in entries.iter().zip(locations).zip(records) {
+                let record = Record::decode(&bytes, location.place(self.id))
+                    .filter(|record| record.head.kind == Kind::Value);
+                let Some((fragment, value)) =
+                    record.and_then(|record| Some((record.head.fragment, record.value()?)))
+                else {
+                    continue;
+                };
+                fragment.into_iter().for_each(|fragment| {
+                    *bytes_by_version.entry(fragment.version).or_default() += value.len()
+                });
+                readable.push((entry, fragment));
+            }
+        }
+        readable.retain(|(_, fragment)| {
+            fragment.is_none_or(|fragment| bytes_by_version[&fragment.version] == fragment.total as usize)
+        });
+
+        if readable.len() < draft.entries.len() {
+            tracing::warn!(
+                partition = self.id,
+                records = draft.entries.len() - readable.len(),
+                "forgot what memory node {} lost",
+                losses.member
+            );
+        }
+        draft.keys = readable
+            .iter()
+            .filter(|(_, fragment)| fragment.is_none_or(|fragment| fragment.offset == 0))
+            .count() as u64;
+        draft.entries = readable.into_iter().map(|(entry, _)| entry).collect();
+        draft.table.iter_mut().for_each(|holding| holding.live_bytes = 0);
+        for Entry { pointer, .. } in &draft.entries {
+            draft.table[pointer.slot as usize].live_bytes += pointer.length() as u32;
+        }
+        Ok(())
+    }
+}

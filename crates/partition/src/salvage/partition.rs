@@ -1,0 +1,64 @@
+//! Salvaging one partition: all that can be read goes into a new checkpoint, and its log begins again.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use tenure_host::{now, sleep};
+use tenure_pool::{MemberId, PartitionId};
+
+use super::headers;
+use crate::authority::Seizure;
+use crate::cycle::Losses;
+use crate::error::if_readable;
+use crate::format::manifest::Manifest;
+use crate::format::place::Segment;
+use crate::format::root::Root;
+use crate::index::Checkpoint;
+use crate::log::{Log, Replay};
+use crate::segments::RETRY_PAUSE;
+use crate::space::Claimant;
+use crate::{Error, Partition, Site};
+
+const SPACE_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Site {
+    pub(super) async fn keep_what_is_left(
+        self: &Rc<Self>,
+        id: PartitionId,
+        seizure: Seizure,
+        lost: MemberId,
+    ) -> Result<(), Error> {
+        let (segments, root, epoch) = (&self.segments, seizure.root, seizure.bid.epoch);
+        let loaded = Checkpoint::load(segments, id, &root).await;
+        let has_lost_manifest =
+            matches!(&loaded, Err(Error::Damaged { members, .. }) if members.contains(&lost));
+        let empty = || Checkpoint::new(id, Manifest::default(), Vec::new(), Vec::new());
+        let checkpoint = if_readable(loaded)?.unwrap_or_else(empty);
+        let replay = Replay::new(id, root.replay, checkpoint.manifest.clock);
+        let replay = replay.read_remains(segments, (id, epoch), &root).await?;
+        let needed: FxHashSet<Segment> = checkpoint.segments().chain(replay.chain.segments()).collect();
+        let has_lost_copy = needed.iter().any(|segment| segment.copy_on(lost).is_some());
+        if !(seizure.may_be_old || has_lost_manifest || has_lost_copy) {
+            return Ok(());
+        }
+
+        let gone = headers::adopt(segments, Claimant { partition: id, epoch }, needed).await?;
+        let checkpoint = checkpoint.without_unreadable_pages(segments).await?;
+        let (bid, root, held) = seizure.make_trusted(&segments.pool).await?;
+        // No seat learns that the runs are gone before the checkpoint that replaces them.
+        let root = Root { run: Root::first(root.seats).run, ..root };
+        // If the damage was only a rival's cleaning, this cycle's root never counts. For that reason
+        // the partition must not be swept: what it seems to do without may be in use (S8).
+        let partition =
+            Partition::assemble(self, id, (bid, root, held), checkpoint, &replay, Log::new(&replay, None));
+        let (losses, deadline) = (Losses { member: lost, gone }, now() + SPACE_PATIENCE);
+        loop {
+            match partition.cycle_after_loss(Some(&losses)).await {
+                // S10: in a full pool, the partitions' cycles take turns at the reserve.
+                Err(Error::Full) if now() < deadline => sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! `accept_loss` in a pool of two copies.
+
+use std::fs;
+use std::process::Command;
+
+use tempfile::TempDir;
+use tenure_memory::testing::TestNode;
+use tenure_partition::{accept_loss, format_member, lacks_data};
+use tenure_pool::{AdminError, MemberId};
+
+use crate::rig::{Rig, Worker, eventually, with_members};
+
+const KEYS: std::ops::Range<u32> = 0..400;
+/// One for each member, so partition `n` has its segments on members `n` and `n + 1`.
+const PARTITIONS: u16 = 4;
+
+fn value(key: u32, version: u8) -> Vec<u8> {
+    [&key.to_le_bytes()[..], &[version; 900]].concat()
+}
+
+async fn write(worker: &Worker, version: u8) {
+    let puts = KEYS.map(|key| worker.set(key, Some(value(key, version))));
+    futures_util::future::try_join_all(puts).await.unwrap();
+}
+
+/// Leaves checkpoints and logs, with no owner.
+async fn write_and_leave(rig: &Rig, cell: u32, version: u8) {
+    let owner = rig.owner(cell, 1 << 20).await;
+    while owner.store.stats().checkpoints < u64::from(PARTITIONS) {
+        write(&owner, version).await;
+    }
+    for partition in 0..PARTITIONS {
+        owner.store.release(partition).await.unwrap();
+    }
+}
+
+async fn accept(rig: &Rig, member: u16) -> Result<(), AdminError> {
+    let pool = rig.pool().await;
+    tenure_pool::accept_loss(&pool, MemberId(member), None, lacks_data, format_member, accept_loss).await
+}
+
+fn copy_disk(node: &mut TestNode) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    node.stop();
+    assert!(Command::new("cp").arg("-rT").args([node.dir(), copy.path()]).status().unwrap().success());
+    node.restart();
+    copy
+}
+
+fn replace_disk(node: &mut TestNode, disk: TempDir) {
+    node.stop();
+    fs::remove_dir_all(node.dir()).unwrap();
+    fs::rename(disk.keep(), node.dir()).unwrap();
+    node.restart();
+}
+
+/// The pool is sound, and takes every key again. Each partition had one of the versions that `may_have` allows.
+async fn expect(rig: &Rig, may_have: impl Fn(u32) -> Vec<Option<u8>>) {
+    rig.check().await;
+    let owner = rig.owner(5, 1 << 20).await;
+    for key in KEYS {
+        let found = owner.get(key).await.unwrap().remove(0);
+        let allowed = may_have(key % u32::from(PARTITIONS));
+        assert!(allowed.iter().any(|version| version.map(|it| value(key, it)) == found), "key {key}");
+    }
+    write(&owner, 9).await;
+    eventually("the last write", async || owner.get(0).await == Ok(vec![Some(value(0, 9))])).await;
+    rig.check().await;
+}
+
+#[test]
+fn one_lost_disk_is_for_repair_and_two_cost_only_what_both_held() {
+    with_members(4, 128, PARTITIONS, async |mut rig| {
+        write_and_leave(&rig, 0, 1).await;
+        replace_disk(&mut rig.nodes[1], TempDir::new().unwrap());
+        for member in [0, 1] {
+            assert!(accept(&rig, member).await.unwrap_err().to_string().contains("tenure repair"));
+        }
+        replace_disk(&mut rig.nodes[2], TempDir::new().unwrap());
+        accept(&rig, 1).await.unwrap();
+        accept(&rig, 2).await.unwrap();
+        expect(&rig, |partition| vec![(partition != 1).then_some(1)]).await;
+        assert!(accept(&rig, 2).await.unwrap_err().to_string().contains("tenure repair"));
+    });
+}
+
+#[test]
+fn a_partition_that_loses_every_seat_begins_again() {
+    with_members(4, 128, PARTITIONS, async |mut rig| {
+        write_and_leave(&rig, 0, 1).await;
+        rig.nodes[1..].iter_mut().for_each(|node| replace_disk(node, TempDir::new().unwrap()));
+        for member in 1..4 {
+            accept(&rig, member).await.unwrap();
+        }
+        expect(&rig, |partition| vec![[0, 3].contains(&partition).then_some(1)]).await;
+    });
+}
+
+#[test]
+fn two_old_disks_cost_only_what_both_lack() {
+    with_members(4, 128, PARTITIONS, async |mut rig| {
+        write_and_leave(&rig, 0, 1).await;
+        let old = [1, 2].map(|member| (member, copy_disk(&mut rig.nodes[member])));
+        write_and_leave(&rig, 1, 2).await;
+        old.into_iter().for_each(|(member, disk)| replace_disk(&mut rig.nodes[member], disk));
+        accept(&rig, 1).await.unwrap();
+        expect(&rig, |partition| if partition == 1 { vec![None, Some(1)] } else { vec![Some(2)] }).await;
+    });
+}
