@@ -12,7 +12,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 pub const MAX_VERB_BYTES: u32 = 4 << 20;
 
 /// A memory node that owes a connection replies says something at least this often.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {

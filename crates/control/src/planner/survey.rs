@@ -13,6 +13,7 @@ use tenure_host::{Instant, Signal, now, random_below, sleep, spawn};
 use tenure_partition::{SeatState, read_seats};
 use tenure_pool::{Lane, Members, PartitionId, Pool};
 
+use super::line::is_within;
 use crate::plan::Placement;
 use crate::seating::Seating;
 use crate::worker::CellId;
@@ -39,6 +40,8 @@ pub enum Finding {
 struct Run {
     is_busy: Cell<bool>,
     is_out_of_reach: Cell<bool>,
+    /// When a majority of them last answered.
+    reached_at: Cell<Option<Instant>>,
 }
 
 pub struct Survey {
@@ -79,7 +82,7 @@ impl Survey {
             if !self.seating.is_current(&self.pool) {
                 (self.seating, self.runs) = (Seating::of(&self.pool), BTreeMap::new());
             }
-            wanted.extend(self.seating.runs.iter().map(|(run, _)| run.start).filter(|&at| !self.reaches(at)));
+            wanted.extend(self.seating.runs.iter().map(|(run, _)| run.start));
         }
         let wanted = Vec::from_iter(wanted);
         for partitions in wanted.chunk_by(|&a, &b| self.seating.around(a).0.contains(&b)) {
@@ -93,9 +96,16 @@ impl Survey {
             let (pool, findings, news) = (self.pool.clone(), self.findings.clone(), self.news.clone());
             spawn(async move {
                 for batch in expected.chunks(SEATS_A_READ) {
-                    let (found, is_out_of_reach) = read_batch(&pool, seats.clone(), majority, batch).await;
+                    let one_will_do = is_within(SWEEP_PERIOD / 2, run.reached_at.get(), now());
+                    let (found, answers) =
+                        read_batch(&pool, seats.clone(), majority, one_will_do, batch).await;
+                    let has_failed =
+                        answers < majority && !found.iter().all(|it| matches!(it, Finding::Holder(_)));
+                    if has_failed || answers >= majority {
+                        run.is_out_of_reach.set(has_failed);
+                        run.reached_at.set((!has_failed).then(now));
+                    }
                     findings.borrow_mut().extend(batch.iter().map(|&(partition, _)| partition).zip(found));
-                    run.is_out_of_reach.set(is_out_of_reach);
                     news.notify();
                 }
                 run.is_busy.set(false);
@@ -104,13 +114,14 @@ impl Survey {
     }
 }
 
-/// One seat is enough if it says what is expected. Also returns whether too few answered.
+/// If `one_will_do`, a seat that says what is expected needs no second. Also returns how many answered.
 async fn read_batch(
     pool: &Pool,
     mut seats: Members,
     majority: usize,
+    one_will_do: bool,
     batch: &[(PartitionId, Placement)],
-) -> (Vec<Finding>, bool) {
+) -> (Vec<Finding>, usize) {
     let partitions = Vec::from_iter(batch.iter().map(|&(partition, _)| partition));
     let (count, first) = (seats.len(), random_below(seats.len() as u64) as usize);
     seats.rotate_left(first);
@@ -122,7 +133,8 @@ async fn read_batch(
             let holders = || states().flatten().map(|state| state.holder.map(|lease| lease.word));
             let is_decided = |&holder: &Option<CellId>| {
                 holders().filter(|&other| other == holder).count() >= majority
-                    || answers.len() == 1
+                    || one_will_do
+                        && answers.len() == 1
                         && holder.is_some()
                         && [expected.owner, expected.target].contains(&holder)
             };
@@ -140,7 +152,7 @@ async fn read_batch(
             reads.extend(unasked.next().map(|member| read_seats(pool, member, &partitions, Lane::Control)));
         }
         if is_complete || reads.is_empty() || now() >= deadline {
-            return (found, answers.is_empty() || !is_complete && answers.len() < majority);
+            return (found, answers.len());
         }
         let patience = if unasked.len() > 0 { HEDGE } else { deadline - now() };
         match select(pin!(reads.next()), sleep(patience)).await {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all};
 use tenure_host::sleep;
-use tenure_pool::MemberId;
+use tenure_pool::{MemberId, Members};
 use tenure_resp::key_slot;
 
 use super::cluster::Cluster;
@@ -57,7 +57,7 @@ impl Cluster {
                 BadLink { outages: outages.clone(), loss_percent: 0, backs_off },
             );
         }
-        self.keeps_serving()
+        self.keeps_serving(self.watched_groups())
             .await
             .map_err(|failure| format!("no service for 5 s while links flapped: {failure}"))
     }
@@ -79,7 +79,7 @@ impl Cluster {
                 world.network.spoil(world, node, member, link);
             }
         }
-        self.keeps_serving()
+        self.keeps_serving(self.watched_groups())
             .await
             .map_err(|failure| format!("no service for 5 s while packets were lost: {failure}"))
     }
@@ -149,27 +149,37 @@ impl Cluster {
         (self.memory_nodes().iter().map(|member| member.machine).collect(), fleet)
     }
 
+    /// Every partition with a majority of its seats in reach of one side must be served.
     async fn serves_across(&self, sides: &[Side]) -> Result<(), String> {
         let dice = &self.world.dice;
         let (splits_the_fleet, pool) = (!dice.one_in(4), self.open_pool().await?);
         self.split(sides, splits_the_fleet);
-        let mut gateways = Vec::new();
-        for group in self.watched_groups().into_iter().filter(|_| dice.one_in(4)) {
-            let home = pool.seats(pool.partition_of(key_slot(&self.workload.groups[group].key(0))))[0];
-            let machine = self.memory_nodes()[usize::from(home.0)].machine;
-            if let Some(near) = sides.iter().find(|side| side.members.contains(&machine)) {
+        let (mut servable, mut gateways) = (Vec::new(), Vec::new());
+        for group in self.watched_groups() {
+            let seats = pool.seats(pool.partition_of(key_slot(&self.workload.groups[group].key(0))));
+            let has_enough = |near: &&Side| {
+                let is_beyond = |seat: &&MemberId| {
+                    let machine = self.memory_nodes()[usize::from(seat.0)].machine;
+                    sides.iter().any(|far| far != *near && far.members.contains(&machine))
+                };
+                seats.len() - seats.iter().filter(is_beyond).count() >= pool.majority()
+            };
+            let serving = Vec::from_iter(sides.iter().filter(has_enough));
+            servable.extend((!serving.is_empty()).then_some(group));
+            if let (true, &[near]) = (dice.one_in(4), &serving[..]) {
                 let far = sides.iter().find(|&side| side != near).expect("a split has two sides");
-                gateways.push(self.serves_any_key(group, home, near, far));
+                gateways.push(self.serves_any_key(group, seats, near, far));
             }
         }
-        try_join(self.keeps_serving(), try_join_all(gateways)).await.map(drop)
+        sleep(SPAN * u32::from(servable.is_empty())).await;
+        try_join(self.keeps_serving(servable), try_join_all(gateways)).await.map(drop)
     }
 
-    /// The any-key port serves a key on its home's side, and elsewhere says which memory node is missing.
+    /// The any-key port serves a key on its seats' side, and elsewhere says which memory node is missing.
     async fn serves_any_key(
         &self,
         group: usize,
-        home: MemberId,
+        seats: Members,
         near: &Side,
         far: &Side,
     ) -> Result<(), String> {
@@ -187,10 +197,10 @@ impl Cluster {
             // A node that has no memory node to serve may turn all its clients away instead.
             let is_turned_away = far.members.is_empty()
                 && TURNED_AWAY.iter().any(|notice| client.last_failure.contains(notice));
-            match is_served || is_turned_away || client.last_failure.contains(&format!("memory node {home} "))
-            {
+            let is_named = |seat: &MemberId| client.last_failure.contains(&format!("memory node {seat} "));
+            match is_served || is_turned_away || seats.iter().any(is_named) {
                 true => Ok(()),
-                false => Err(format!("the error did not name memory node {home}: {}", client.last_failure)),
+                false => Err(format!("the error named none of {seats:?}: {}", client.last_failure)),
             }
         };
         let served = try_join(self.keeps_answering(client(near, Habits::default().patience), group), is_told);
@@ -217,7 +227,7 @@ impl Cluster {
     }
 
     /// Each partition has a cluster client of its own.
-    async fn keeps_serving(&self) -> Result<(), String> {
+    async fn keeps_serving(&self, groups: Vec<usize>) -> Result<(), String> {
         let client = || {
             let trusts_only_maps = self.world.dice.one_in(2);
             Client::new(
@@ -225,7 +235,7 @@ impl Cluster {
                 Habits { asks_in_turn: true, trusts_only_maps, ..Habits::default() },
             )
         };
-        let watches = self.watched_groups().into_iter().map(|group| self.keeps_answering(client(), group));
+        let watches = groups.into_iter().map(|group| self.keeps_answering(client(), group));
         try_join_all(watches).await.map(drop)
     }
 

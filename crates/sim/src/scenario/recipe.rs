@@ -93,7 +93,6 @@ impl Recipe {
     pub(super) fn only_copies(self) -> Option<u32> {
         match self {
             Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn | Recipe::Losses => Some(2),
-            Recipe::Split | Recipe::SharedHome | Recipe::SharedOutpost | Recipe::LoneHome => Some(1),
             Recipe::Drill(drill) => drill.only_copies(),
             _ => None,
         }

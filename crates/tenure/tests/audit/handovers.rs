@@ -10,8 +10,7 @@ const RECEIVER: NodeId = Compute(1);
 
 /// How often a node has been judged dead for its silence alone, as happens on a starved machine.
 fn convictions(trial: &Trial) -> usize {
-    let logs = trial.compute_logs();
-    logs.matches("connection_broke=false").count() + logs.matches("cause=Silent").count()
+    trial.compute_logs().matches("cause=Silent").count()
 }
 
 fn restart_stopped(trial: &mut Trial) {

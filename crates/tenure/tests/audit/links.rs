@@ -55,7 +55,7 @@ fn a_memory_node_that_keeps_freezing_is_held_against_no_owner() {
     }
     await_service(&recording);
     let record = trial.judge(recording);
-    if trial.compute_logs().contains("keep stalling") {
+    if trial.compute_logs().contains("took over a partition") {
         trial.fail(&record, "a node was blamed for a memory node's pauses");
     }
 }
