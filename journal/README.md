@@ -64,6 +64,7 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [commands](commands.md) | A parser of our own, and Valkey as the specification |
+| [request-budget](request-budget.md) | What one request may cost a worker, and running large ones in slices |
 | [clients](clients.md) | Who is slow after a crash |
 | [scanning-each-node](scanning-each-node.md) | Fixed shares, or holding balancing still |
 | [tls](tls.md) | Where TLS goes |
