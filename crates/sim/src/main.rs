@@ -93,7 +93,8 @@ fn main() -> io::Result<ExitCode> {
         Command::Run { seeds, recipe, pool } => campaign(&seeds, recipe, pool.copies)?,
         Command::Sabotage { seeds, rules } => sabotage(&seeds, rules)?,
         Command::Replay { seed, recipe, pool: Pool { copies }, sabotage } => {
-            let recipe = recipe.or(sabotage.as_deref().map(Recipe::exposing));
+            let usual = sabotage.as_deref().map_or(Run::new(seed), |rule| Run::exposing(seed, rule));
+            let (recipe, copies) = (recipe.or(usual.recipe), copies.or(usual.copies));
             let report = Run { seed, recipe, copies, sabotage: sabotage.as_deref(), trace: true }.simulate();
             println!("{}", report.verdict.as_ref().err().map_or("passed", String::as_str));
             report.verdict.is_ok()

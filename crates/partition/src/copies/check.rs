@@ -5,8 +5,9 @@
 //! the log has left the node's earlier boot. So all that was written before the restart is in the index by then.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
 use tenure_pool::{Health, Lane, MemberId, Pool};
@@ -89,32 +90,41 @@ impl Partition {
     pub async fn check_copies(&self) -> Result<(), Error> {
         let pool = &self.segments().pool;
         let members: Vec<_> = self.unchecked_members().collect();
-        let links = join_all(members.iter().map(|&member| pool.link(member, Lane::Bulk))).await;
-        self.adopt_check();
-        let boots = members
-            .into_iter()
-            .zip(links)
-            .filter_map(|(member, link)| Some((member, link.ok()?.greeting().boot)));
-        let boots: Vec<_> =
-            boots.filter(|(member, boot)| self.cleaner.borrow().checks.0.get(member) != Some(boot)).collect();
-        let outcome = async {
-            if !boots.is_empty() {
-                hooks::probe("repair: a restarted node's copies were checked");
-                self.leave_earlier_boots()?;
-                let ends = self.ends().await?;
-                for (member, boot) in boots {
-                    self.check_member(member, &ends).await?;
-                    self.cleaner.borrow_mut().checks.0.insert(member, boot);
-                }
-            }
-            Ok(())
+        let in_use = Vec::from_iter(self.members_in_use());
+        // Cycles wait for a check, and puts for cycles.
+        let straggler = pin!(pool.straggler(&in_use, |member| members.contains(&member)));
+        let outcome = match select(pin!(self.check_members(&members)), straggler).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right((member, _)) => Err(pool.why_unsound(member).into()),
         };
-        let outcome = outcome.await;
         let check = self.copy_check();
         if check != self.authority.root().check {
             self.authority.amend(|root| root.check = check);
         }
         outcome
+    }
+
+    async fn check_members(&self, members: &[MemberId]) -> Result<(), Error> {
+        let pool = &self.segments().pool;
+        let links = join_all(members.iter().map(|&member| pool.link(member, Lane::Bulk))).await;
+        self.adopt_check();
+        let boots = members
+            .iter()
+            .copied()
+            .zip(links)
+            .filter_map(|(member, link)| Some((member, link.ok()?.greeting().boot)));
+        let boots: Vec<_> =
+            boots.filter(|(member, boot)| self.cleaner.borrow().checks.0.get(member) != Some(boot)).collect();
+        if !boots.is_empty() {
+            hooks::probe("repair: a restarted node's copies were checked");
+            self.leave_earlier_boots()?;
+            let ends = self.ends().await?;
+            for (member, boot) in boots {
+                self.check_member(member, &ends).await?;
+                self.cleaner.borrow_mut().checks.0.insert(member, boot);
+            }
+        }
+        Ok(())
     }
 
     fn members_in_use(&self) -> BTreeSet<MemberId> {

@@ -116,6 +116,7 @@ impl Partition {
     async fn write_pieces(&self, pieces: Vec<Piece>) -> Result<(), Error> {
         let segments = self.segments();
         let write = async |piece: &Piece| {
+            self.site.space.check_choice(self.id, &piece.at.segment.members())?;
             let mut links = segments.links(piece.at, Lane::Bulk).await?;
             links.truncate(if hooks::sabotaged("C10.one") { 1 } else { 2 });
             let writing = segments.write(self.id, std::slice::from_ref(piece), &links);
@@ -161,6 +162,7 @@ impl Partition {
         };
         let pair =
             survivors.pair.clone().or_else(best_paid).ok_or(Error::TimedOut("memory nodes to write to"))?;
+        space.check_choice(self.id, &pair)?;
         // S10: only a cycle that will give back what it takes may have the last bundle.
         let leave = |member: MemberId, taken| match dead_on(member) >= taken {
             _ if hooks::sabotaged("S10") => usize::MAX,

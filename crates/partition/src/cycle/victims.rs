@@ -151,8 +151,9 @@ impl Partition {
             pair.iter().copied().filter(|&member| pool.health(member) != Health::Down).collect();
         let (free, starved) =
             (space.least_free_share(&in_reach), in_reach.iter().any(|&member| space.is_starved(member)));
-        // C11: a failure alone copies nothing.
-        if in_reach.len() < pair.len() && !hooks::sabotaged("C11.waits") {
+        // C11: a failure alone copies nothing. Nor may a cycle wait for a node that lags, or puts would too.
+        let is_ailing = pair.iter().any(|&member| pool.health(member) != Health::Sound);
+        if is_ailing && !hooks::sabotaged("C11.waits") {
             if free >= LOW_FREE_SHARE && !starved {
                 return None;
             }

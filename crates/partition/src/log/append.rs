@@ -124,6 +124,10 @@ impl Partition {
             || attempt.purpose == Purpose::Puts && self.tail_is_at_limit()
         {
             Box::pin(self.make_room(needed, attempt.purpose, deadline)).await?;
+            self.close_run_if_unfit();
+            if self.log.borrow().spares.len() < needed || self.open_cursor().is_some() != open.is_some() {
+                return Ok(None);
+            }
         }
         let spare = self.log.borrow().spares.first().map(Claimed::cursor).filter(|_| needed > 0);
         if let Some((open, spare)) = open.zip(spare)

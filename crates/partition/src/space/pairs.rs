@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_pool::{Health, MemberId, Members, PartitionId};
+use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError};
 
 use super::{Claimant, Claimed, Space};
 use crate::Partition;
@@ -105,11 +105,24 @@ impl Space {
         self.pair_among(&others).is_some_and(|pair| worst(&pair) < worst(members))
     }
 
+    /// Work waits for a member that lags only if it began knowing that. So a choice of pair is checked again after
+    /// any wait.
+    pub fn check_choice(&self, partition: PartitionId, members: &[MemberId]) -> Result<(), PoolError> {
+        let pool = &self.segments.pool;
+        match members.iter().find(|&&member| pool.health(member) != Health::Sound) {
+            Some(&member) if self.has_fitter_pair(partition, members) => Err(pool.why_unsound(member)),
+            _ => Ok(()),
+        }
+    }
+
     /// C11: where the survivors of a victim on `members` go. That is its own pair, unless part of that is missing or unfit.
     pub fn pair_for_survivors(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
         let pool = &self.segments.pool;
         let is_usable = |&member: &MemberId| pool.is_active(member) && pool.health(member) != Health::Down;
-        if members.len() == self.copies() && members.iter().all(is_usable) {
+        if members.len() == self.copies()
+            && members.iter().all(is_usable)
+            && !self.has_fitter_pair(partition, members)
+        {
             return Some(members.into());
         }
         let mut preferred = self.preferred_members(partition);
@@ -174,7 +187,7 @@ impl Space {
     pub(super) fn lack_of_pair(&self, partition: PartitionId) -> Option<crate::Error> {
         let pool = &self.segments.pool;
         let failures = || pool.members().into_iter().filter_map(|member| pool.failure(member));
-        let failure = || failures().min_by_key(tenure_pool::PoolError::is_permanent);
+        let failure = || failures().min_by_key(PoolError::is_permanent);
         self.best_pair(partition).is_none().then(failure)?.map(Into::into)
     }
 }

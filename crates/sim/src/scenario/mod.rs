@@ -72,10 +72,19 @@ impl Run<'_> {
         Run { seed, recipe: None, copies: None, sabotage: None, trace: false }
     }
 
+    /// One that presses on the rule, and has yet to break it.
+    pub fn exposing(seed: u64, rule: &str) -> Self {
+        let copies = match rule {
+            "S15" | "S5.absent" => Some(1),
+            _ => rule.starts_with('C').then_some(2),
+        };
+        Run { recipe: Some(Recipe::exposing(rule)), copies, ..Run::new(seed) }
+    }
+
     /// The failure that the sabotage causes, if any. A seed that fails anyway shows nothing about the rule.
     pub fn expose(seed: u64, rule: &str) -> Option<String> {
         let (cover, broken) = (cover_of(rule), with_cover(rule));
-        let run = Run { recipe: Some(Recipe::exposing(rule)), sabotage: cover, ..Run::new(seed) };
+        let run = Run { sabotage: cover, ..Run::exposing(seed, rule) };
         Run { sabotage: Some(&broken), ..run }
             .simulate()
             .verdict

@@ -273,16 +273,17 @@ impl Recipe {
             "S15.afresh" | "S15.keepers" | "S15.probation" | "S15.prompt" | "S15.twice" => {
                 Recipe::Drill(Drill::CutWitness)
             }
-            "S13.from_reply" => Recipe::Drill(Drill::LateRenewal),
             "S5.place" | "S5.root" => Recipe::Drill(Drill::SweptCheckpoint),
-            "S14.handed" => Recipe::Drill(Drill::LateTakeover),
             "S4.lease" => Recipe::Drill(Drill::DeposedWriter),
-            "S3.word" | "S14.giver" => Recipe::Readers,
+            "C5.giver" | "C12" => Recipe::Readers,
             "S4.half" => Recipe::HotKey,
             "S5.absent" => Recipe::FlippedBits,
             "S11" | "S6.checkpoint" => Recipe::Moves,
-            "S12.final" | "S13" | "S14.revoke" | "S14.wait" => Recipe::Isolation,
+            "S12.final" => Recipe::Isolation,
             "S3.append" | "S7.order" | "S9.boot" => Recipe::LateVerbs,
+            "C11.waits" => Recipe::LongOutage,
+            "C13.check" | "C13.heir" => Recipe::Rollbacks,
+            _ if rule.starts_with('C') => Recipe::Contest,
             _ if rule.starts_with("S16") => Recipe::HotKey,
             _ if ["S5.", "S6.", "S7."].iter().any(|family| rule.starts_with(family)) => Recipe::ColdReads,
             _ => Recipe::Rivals,
