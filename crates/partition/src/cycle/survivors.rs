@@ -92,7 +92,9 @@ impl Partition {
                     survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
                     let (counters, length) = (&self.segments().counters, bytes.len() as u64);
                     counters.survivor_bytes.update(|total| total + length);
-                    if survivors.pair.as_ref().is_some_and(|pair| !location.segment.is_on(pair)) {
+                    if survivors.pair.as_ref().is_some_and(|pair| !location.segment.is_on(pair))
+                        || self.needs_repair(location.segment)
+                    {
                         counters.relocated_bytes.update(|total| total + length);
                     }
                 }

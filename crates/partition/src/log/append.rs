@@ -256,15 +256,21 @@ impl Partition {
             }
             sleep(Duration::from_millis(1)).await;
         }
+        let (space, mut most_held) = (&self.site.space, self.log.borrow().spares.len());
         loop {
             let missing = needed.saturating_sub(self.log.borrow().spares.len());
             if missing == 0 {
                 return Ok(());
             }
-            let claimed = self.site.space.claim_for_log(self.claimant(), purpose, missing, deadline).await?;
+            let claimed = space.claim_for_log(self.claimant(), purpose, missing, deadline).await?;
             let spares = &mut self.log.borrow_mut().spares;
             spares.retain(|spare| spare.cursor().shares_boots_with(claimed[0].cursor()));
             spares.extend(claimed);
+            if purpose == Purpose::Puts {
+                // Trading the last segments of one pair for those of another is no progress.
+                space.note_claim(needed.saturating_sub(most_held), spares.len().saturating_sub(most_held))?;
+                most_held = most_held.max(spares.len());
+            }
         }
     }
 

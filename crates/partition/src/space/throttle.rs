@@ -90,6 +90,19 @@ impl Space {
         throttle.gained.notify();
     }
 
+    /// A batch of puts has `gained` some of the segments that it `wanted`. Fails if it should give up.
+    pub fn note_claim(&self, wanted: usize, gained: usize) -> Result<(), Error> {
+        self.throttle.note_claim(wanted, gained);
+        let is_any_starved =
+            || self.segments.pool.members().into_iter().any(|member| self.is_starved(member));
+        if gained == 0 && self.throttle.is_hopeless() && is_any_starved() {
+            hooks::probe("space: the pool was full");
+            self.full.set(true);
+            return Err(Error::Full);
+        }
+        Ok(())
+    }
+
     fn cleaning_pays(&self) -> bool {
         self.throttle.gained_at.get().is_some_and(|then| then.elapsed() < STALE_GAIN)
     }
@@ -176,16 +189,10 @@ impl Space {
                     turn = None;
                 }
                 let claimed = self.try_claim_for_puts(claimant, count, deadline < now() + LAST_RESORT).await;
-                throttle.note_claim(count, claimed.len());
                 if !claimed.is_empty() {
                     return Ok(claimed);
                 }
-                let mut members = self.segments.pool.members().into_iter();
-                if throttle.is_hopeless() && members.any(|member| self.is_starved(member)) {
-                    hooks::probe("space: the pool was full");
-                    self.full.set(true);
-                    return Err(Error::Full);
-                }
+                self.note_claim(count, 0)?;
             }
             hooks::probe("space: puts waited for the cleaner");
             match turn {

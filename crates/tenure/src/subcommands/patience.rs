@@ -1,9 +1,10 @@
 //! Waiting for memory nodes that are still starting.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use tenure_host::{now, sleep};
-use tenure_pool::AdminError;
+use tenure_pool::{AdminError, Lane, MemberId, Pool};
 
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -17,10 +18,24 @@ pub struct Patience {
 impl Patience {
     /// Repeats `attempt` while it finds a memory node unreachable.
     pub async fn retry<T>(self, attempt: impl AsyncFn() -> Result<T, AdminError>) -> Result<T, AdminError> {
+        self.repeat(attempt, |error| matches!(error, AdminError::Unreachable { .. })).await
+    }
+
+    /// Whether the member is in service, once something answers at its address or the time is up.
+    pub async fn finds_in_service(self, pool: &Pool, member: MemberId) -> bool {
+        let link = async || pool.link(member, Lane::Request).await;
+        self.repeat(link, |failure| !failure.is_permanent() && !failure.is_empty_disk()).await.is_ok()
+    }
+
+    async fn repeat<T, E: Display>(
+        self,
+        attempt: impl AsyncFn() -> Result<T, E>,
+        may_pass: impl Fn(&E) -> bool,
+    ) -> Result<T, E> {
         let (deadline, mut told) = (now() + self.wait, false);
         loop {
             match attempt().await {
-                Err(error @ AdminError::Unreachable { .. }) if now() < deadline => {
+                Err(error) if may_pass(&error) && now() < deadline => {
                     if !std::mem::replace(&mut told, true) {
                         tracing::info!("waiting: {error}");
                     }

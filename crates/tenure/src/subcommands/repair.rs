@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use futures_util::future::join_all;
 use tenure_host::{Instant, now, sleep};
 use tenure_partition::{Wholeness, declare_lost, drain, repair, replace_empty_disks, survey};
-use tenure_pool::{Lane, MemberId, Pool};
+use tenure_pool::{MemberId, Pool};
 
+use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,22 +33,19 @@ pub struct Args {
     /// Keep running, and restore copies whenever some are missing. It declares nothing lost by itself
     #[arg(long)]
     watch: bool,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 pub fn run(args: Args) -> Result<()> {
     args.pool.with_pool(async move |pool| {
-        if let Some(name) = args.lost.as_ref().or(args.drain.as_ref()) {
-            let member = find_member(&pool, name)?;
-            if args.drain.is_some()
-                || args.address.is_none() && pool.link(member, Lane::Request).await.is_ok()
-            {
-                drain(&pool, member).await?;
-                say(format_args!("Memory node {member} is being drained."))?;
-            } else if declare_lost(&pool, member, args.address.as_deref()).await? {
-                say(format_args!("Memory node {member} has a new disk."))?;
-            } else {
-                say(format_args!("Memory node {member} is lost. Its share goes to the others."))?;
-            }
+        if let Some(name) = &args.drain {
+            start_draining(&pool, find_member(&pool, name)?).await?;
+        } else if let Some(name) = &args.lost {
+            give_up(&pool, find_member(&pool, name)?, args.address.as_deref(), args.patience).await?;
+        } else if !args.watch {
+            join_all(pool.members().into_iter().map(|member| args.patience.finds_in_service(&pool, member)))
+                .await;
         }
         if args.watch {
             return watch(&pool).await;
@@ -56,6 +55,23 @@ pub fn run(args: Args) -> Result<()> {
         }
         repair_once(&pool).await
     })
+}
+
+async fn start_draining(pool: &Pool, member: MemberId) -> Result<()> {
+    drain(pool, member).await?;
+    say(format_args!("Memory node {member} is being drained."))
+}
+
+/// A declaration is final, so a node that is only starting gets time to show its disk.
+async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience: Patience) -> Result<()> {
+    if address.is_none() && !pool.is_lost(member) && patience.finds_in_service(pool, member).await {
+        // It may be the replacement that an interrupted run admitted.
+        return if survey(pool).await.is_whole() { start_draining(pool, member).await } else { Ok(()) };
+    }
+    match declare_lost(pool, member, address).await? {
+        true => say(format_args!("Memory node {member} has a new disk.")),
+        false => say(format_args!("Memory node {member} is lost. Its share goes to the others.")),
+    }
 }
 
 async fn watch(pool: &Pool) -> Result<()> {
