@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{env, fmt, fs, thread};
 
@@ -15,7 +15,7 @@ use crate::client::{Client, ClientOptions, SLOTS};
 use crate::config::Config;
 use crate::port::Port;
 use crate::process::{Process, State, Usage};
-use crate::proxy::Proxy;
+use crate::proxy::{Proxy, Reach};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -47,7 +47,7 @@ struct Node {
     arguments: Vec<String>,
     /// Spent by the processes that this node ran before its last restart.
     earlier_cpu_seconds: f64,
-    cut: Arc<AtomicBool>,
+    reach: Arc<Reach>,
     _proxies: Vec<Proxy>,
 }
 
@@ -96,11 +96,12 @@ impl Fleet {
     pub fn add_compute_with(&mut self, flags: &[&str]) -> Result<NodeId> {
         let number = self.ids().filter(|id| id.is_compute()).count();
         let port = numbered_port(self.config.first_compute_port, number)?;
-        let (cut, mut proxies) = (Arc::<AtomicBool>::default(), Vec::new());
+        let (reach, mut proxies) = (Arc::<Reach>::default(), Vec::new());
         let mut pool = self.memory_addresses();
         if self.config.cuttable_links {
-            for address in &mut pool {
-                let proxy = Proxy::start(*address, cut.clone())?;
+            for (number, address) in pool.iter_mut().enumerate() {
+                let ends = [reach.clone(), self.node(NodeId::Memory(number))?.reach.clone()];
+                let proxy = Proxy::start(*address, ends)?;
                 *address = proxy.address;
                 proxies.push(proxy);
             }
@@ -110,7 +111,7 @@ impl Fleet {
             words(&[&"compute", &"--pool", &pool, &"--cache", &cache, &"--threads", &threads]);
         arguments.extend_from_slice(&self.config.compute_flags);
         arguments.extend(flags.iter().map(ToString::to_string));
-        self.add(NodeId::Compute(number), port, arguments, cut, proxies)
+        self.add(NodeId::Compute(number), port, arguments, reach, proxies)
     }
 
     /// Sends SIGTERM and returns at once.
@@ -141,16 +142,23 @@ impl Fleet {
         Ok(())
     }
 
-    /// Silences a compute node's links to the pool until [`Self::heal`]. Clients and peers still reach it.
+    /// Silences a node's links to those of the other kind until [`Self::heal`]. Clients, tools and peers still reach it.
     pub fn cut(&mut self, id: NodeId) -> Result<()> {
-        ensure!(self.config.cuttable_links && id.is_compute(), "{id} has no links that can be cut");
-        self.node(id)?.cut.store(true, Ordering::SeqCst);
+        self.reach(id)?.is_cut.store(true, Ordering::SeqCst);
         Ok(())
     }
 
-    /// Ends a cut. Whatever was sent during it now arrives.
+    /// Holds up each piece that passes over those links, either way, until [`Self::heal`].
+    pub fn slow(&mut self, id: NodeId, delay: Duration) -> Result<()> {
+        self.reach(id)?.delay_micros.store(delay.as_micros().try_into()?, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Ends a cut or a delay. Whatever was sent during a cut now arrives.
     pub fn heal(&mut self, id: NodeId) -> Result<()> {
-        self.node(id)?.cut.store(false, Ordering::SeqCst);
+        let reach = &self.node(id)?.reach;
+        reach.is_cut.store(false, Ordering::SeqCst);
+        reach.delay_micros.store(0, Ordering::SeqCst);
         Ok(())
     }
 
@@ -241,6 +249,11 @@ impl Fleet {
         self.nodes.get(&id).with_context(|| format!("there is no {id}"))
     }
 
+    fn reach(&self, id: NodeId) -> Result<&Reach> {
+        ensure!(self.config.cuttable_links, "{id} has no links that can be cut");
+        Ok(&self.node(id)?.reach)
+    }
+
     fn node_mut(&mut self, id: NodeId) -> Result<&mut Node> {
         self.nodes.get_mut(&id).with_context(|| format!("there is no {id}"))
     }
@@ -250,13 +263,15 @@ impl Fleet {
         id: NodeId,
         port: Port,
         mut arguments: Vec<String>,
-        cut: Arc<AtomicBool>,
+        reach: Arc<Reach>,
         proxies: Vec<Proxy>,
     ) -> Result<NodeId> {
         arguments.extend(words(&[&"--listen", &port.address]));
         let process = self.spawn(&id.to_string(), &arguments)?;
-        self.nodes
-            .insert(id, Node { process, port, arguments, earlier_cpu_seconds: 0.0, cut, _proxies: proxies });
+        self.nodes.insert(
+            id,
+            Node { process, port, arguments, earlier_cpu_seconds: 0.0, reach, _proxies: proxies },
+        );
         Ok(id)
     }
 
@@ -296,7 +311,7 @@ impl Fleet {
         let node = self.node(id)?;
         if !id.is_compute() {
             TcpStream::connect(node.port.address)?;
-        } else if !node.cut.load(Ordering::SeqCst) {
+        } else if !node.reach.is_cut.load(Ordering::SeqCst) {
             let options = ClientOptions { timeout: Duration::from_secs(2), ..self.config.client.clone() };
             let mut client = Client::connect_with(node.port.address, &options)?;
             let state = client.fields(&["CLUSTER", "INFO"])?.remove("cluster_state").unwrap_or_default();

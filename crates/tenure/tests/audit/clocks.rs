@@ -1,12 +1,13 @@
-//! Deadlines, while wall clocks are wrong or jump. All these nodes are on one machine; the simulator has many.
+//! Deadlines, while wall clocks are wrong or jump, and an owner whose clocks stop.
+//! All these nodes are on one machine; the simulator has many.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use tenure_audit::Reply;
+use tenure_audit::{Reply, Role};
 use tenure_fleet::NodeId::{self, Compute, Memory};
 
 use crate::trial::*;
@@ -15,16 +16,16 @@ const SKEW_SECONDS: i64 = 3600;
 const LIFETIME_SECONDS: i64 = SKEW_SECONDS / 4;
 
 /// A program that runs `tenure`. Each process has a skew of its own, which starts as that in the file `skew`.
-fn skewed_tenure(directory: &Path) -> PathBuf {
+fn skewed_tenure(directory: &Path, variables: &str) -> PathBuf {
     let (library, script) = (directory.join("skewed_clock.so"), directory.join("skewed-tenure"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/audit/skewed_clock.c");
     assert!(
         Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
     );
     let skew = directory.join("skew");
-    fs::write(&skew, 0i64.to_ne_bytes()).unwrap();
+    fs::write(&skew, [0; 16]).unwrap();
     let text = format!(
-        "#!/bin/sh\ncp {skew:?} {skew:?}-$$\nCLOCK_SKEW_FILE={skew:?}-$$ LD_PRELOAD={library:?} exec {TENURE:?} \"$@\"\n"
+        "#!/bin/sh\ncp {skew:?} {skew:?}-$$\n{variables} CLOCK_SKEW_FILE={skew:?}-$$ LD_PRELOAD={library:?} exec {TENURE:?} \"$@\"\n"
     );
     fs::write(&script, text).unwrap();
     fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
@@ -33,7 +34,7 @@ fn skewed_tenure(directory: &Path) -> PathBuf {
 
 fn start(compute_nodes: usize, memory_nodes: usize) -> Trial {
     let mut trial = Trial::start(compute_nodes, |config| {
-        (config.binary, config.memory_nodes) = (skewed_tenure(&config.directory), memory_nodes);
+        (config.binary, config.memory_nodes) = (skewed_tenure(&config.directory, ""), memory_nodes);
         config.copies = (memory_nodes == 1).then_some(1);
     });
     trial.settle();
@@ -41,12 +42,21 @@ fn start(compute_nodes: usize, memory_nodes: usize) -> Trial {
 }
 
 fn skew_new_processes(trial: &Trial, seconds: i64) {
-    fs::write(trial.path().join("skew"), seconds.to_ne_bytes()).unwrap();
+    fs::write(trial.path().join("skew"), [seconds, 0].map(i64::to_ne_bytes).concat()).unwrap();
 }
 
 fn jump(trial: &Trial, node: NodeId, seconds: i64) {
+    set_skew(trial, node, 0, seconds);
+}
+
+fn set_skew(trial: &Trial, node: NodeId, field: u64, seconds: i64) {
     let path = trial.path().join(format!("skew-{}", trial.fleet.pid(node).unwrap()));
-    fs::File::options().write(true).open(path).unwrap().write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .write_all_at(&seconds.to_ne_bytes(), 8 * field)
+        .unwrap();
 }
 
 fn unix_seconds() -> i64 {
@@ -199,6 +209,55 @@ fn a_key_that_has_expired_does_not_return_when_every_clock_goes_back() {
         trial.settle();
         await_service(&recording);
     }
+    trial.judge(recording);
+}
+
+/// As when its virtual machine is paused. It wakes cut off from the pool, to requests for keys that it has cached
+/// and that others have overwritten, and none of its clocks shows that time has passed.
+#[test]
+fn an_owner_whose_clocks_stop_gives_no_old_value() {
+    let mut trial = Trial::start(3, |config| {
+        config.binary = skewed_tenure(&config.directory, "CLOCKS_MAY_STOP=1");
+        config.cuttable_links = true;
+    });
+    let (sleeper, address) = (Compute(0), trial.address(Compute(0)));
+    let recording = trial.record(|options| {
+        options.roles.extend([Role::Loyal(address); 4]);
+        options.largest_value = 2000;
+    });
+    let mut stood_still = 0;
+    for round in rounds(2) {
+        trial.settle();
+        let map = trial.map();
+        let keys = (0..1000).map(|key| format!("{round}:{key}"));
+        let keys: Vec<String> = keys.filter(|key| map.node_for(key) == Some(address)).take(20).collect();
+        let mut patient = trial.connect(sleeper);
+        for key in &keys {
+            assert_eq!(trial.call(&["SET", key, "old"]), ok());
+            patient.call(&["GET", key]).unwrap();
+        }
+        let stopped = Instant::now();
+        trial.fleet.freeze(sleeper).unwrap();
+        trial.fleet.cut(sleeper).unwrap();
+        for key in &keys {
+            assert_eq!(trial.call(&["SET", key, "new"]), ok());
+            patient.queue(&["GET", key]);
+        }
+        patient.flush().unwrap();
+        // A pause of whole seconds, and a little more so that no clock goes back.
+        let seconds = stopped.elapsed().as_secs() + 1;
+        stood_still += seconds as i64;
+        set_skew(&trial, sleeper, 1, stood_still);
+        std::thread::sleep(Duration::from_millis(seconds * 1000 + 20).saturating_sub(stopped.elapsed()));
+        trial.fleet.thaw(sleeper).unwrap();
+        sleep_up_to(1000);
+        trial.fleet.heal(sleeper).unwrap();
+        for reply in keys.iter().map_while(|_| patient.receive().ok()) {
+            assert!(matches!(reply, Reply::Error(_)) || reply == Reply::Bulk("new".into()), "{reply:?}");
+        }
+        await_service(&recording);
+    }
+    trial.settle();
     trial.judge(recording);
 }
 

@@ -1,7 +1,6 @@
 //! Disks that are lost, rolled back or full.
 
 use std::fs;
-use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -10,15 +9,12 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tenure_audit::{Options, Outcome, Record, Reply, slot, tag};
 use tenure_fleet::NodeId::{Compute, Memory};
 
+use crate::memory_faults::copy_disk;
 use crate::trial::*;
 
 fn has_refusal(record: &Record, words: &str) -> bool {
     let says = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.contains(words));
     record.operations.iter().any(|operation| says(&operation.outcome))
-}
-
-fn copy_disk(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 fn return_with_wrong_disk(is_empty: bool) {

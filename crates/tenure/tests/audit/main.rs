@@ -4,6 +4,7 @@
 //! for every test that suits both; without it, about a third of them keep one copy. A test that fails keeps its
 //! record and its nodes' logs, and says where.
 
+mod ballast;
 mod clocks;
 mod disks;
 mod faults;
@@ -12,11 +13,14 @@ mod gateways;
 mod handovers;
 mod links;
 mod members;
+mod memory_faults;
+mod outages;
 mod overload;
 mod owners;
 mod placement;
 mod readers;
 mod relays;
+mod repairs;
 mod restarts;
 mod sizes;
 mod trial;

@@ -4,7 +4,7 @@ use std::fs;
 use std::thread;
 use std::time::Duration;
 
-use tenure_audit::{Outcome, Reply, Role, slot, tag};
+use tenure_audit::{Reply, Role, slot, tag};
 use tenure_fleet::NodeId::{self, Compute, Memory};
 
 use crate::faults::Fault;
@@ -12,7 +12,7 @@ use crate::trial::*;
 
 fn announce(trial: &Trial, action: &str, node: NodeId) {
     let address = trial.address(node).to_string();
-    until("the node listens", || std::net::TcpStream::connect(&address).is_ok());
+    trial.await_listening(node);
     let output = trial.operate(&[action, "--address", &address]);
     assert!(output.status.success(), "{output:?}");
 }
@@ -95,11 +95,7 @@ fn partitions_are_served_while_memory_nodes_that_they_do_not_use_are_down() {
                 outage.contains(&operation.sent)
                     && slot(&tag(record.seed, operation.group)) / 1024 == partition
             });
-            let harmed = operations.clone().find(|operation| match &operation.outcome {
-                Outcome::Answered(_) => false,
-                Outcome::Refused(error) => !error.starts_with("MOVED"),
-                Outcome::Unknown(_) => true,
-            });
+            let harmed = operations.clone().find(|operation| is_error(&operation.outcome));
             if harmed.is_some() || operations.next().is_none() {
                 trial.fail(&record, &format!("partition {partition} needed one of {members:?}: {harmed:?}"));
             }
@@ -123,7 +119,7 @@ fn eighty_workers_on_seven_members_survive_faults_of_both_kinds() {
         trial.fleet.kill(member).unwrap();
         sleep_up_to(1500);
         trial.fleet.restart(member).unwrap();
-        until("it listens", || std::net::TcpStream::connect(trial.address(member)).is_ok());
+        trial.await_listening(member);
         trial.note_return(&mut recording, began);
         fault.strike(&mut trial, Compute(7 - turn % 8), &recording);
         await_service(&recording);

@@ -19,9 +19,7 @@ fn restart_in_random_order(include: fn(&NodeId) -> bool, longest_gap_ms: u64) {
             trial.fleet.restart(node).unwrap();
         }
         // How long a memory node takes to read its disk is no part of the promise.
-        for &node in &nodes {
-            until("a node listens", || std::net::TcpStream::connect(trial.address(node)).is_ok());
-        }
+        nodes.iter().for_each(|&node| trial.await_listening(node));
         recording.note_outage(began);
         await_service(&recording);
         sleep_up_to(1500);

@@ -1,6 +1,6 @@
 //! A cluster, and what the tests do to it and ask of it.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -8,7 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tenure_audit::{Connection, Options, Record, Recording, Reply, SlotMap, is_retry_hint, slot};
+use tenure_audit::{
+    Connection, Options, Outcome, Record, Recording, Reply, Role, SlotMap, is_retry_hint, slot,
+};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 
 pub const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
@@ -55,6 +57,17 @@ impl Trial {
         Self { copies: config.copies(), fleet: Fleet::start(config).unwrap(), directory }
     }
 
+    /// Two copies of 16 partitions, and links that can be cut.
+    pub fn with_two_copies(compute_nodes: usize, memory_nodes: usize) -> Self {
+        let mut trial = Self::start(compute_nodes, |config| {
+            (config.memory_nodes, config.copies, config.cuttable_links) = (memory_nodes, Some(2), true);
+            config.init_flags = vec!["--partitions".into(), "16".into()];
+        });
+        trial.settle();
+        trial.await_safety();
+        trial
+    }
+
     pub fn path(&self) -> &Path {
         self.directory.0.path()
     }
@@ -81,6 +94,14 @@ impl Trial {
         let recording = Recording::start(options);
         await_service(&recording);
         recording
+    }
+
+    /// Also times each of 16 partitions. No client hangs up within the promised time, so a wait is the cluster's own.
+    pub fn record_every_partition(&self) -> Recording {
+        self.record(|options| {
+            options.roles.extend(Role::sentries(16));
+            (options.largest_value, options.timeout) = (40_000, Duration::from_secs(5));
+        })
     }
 
     /// One memory node, down since `began`, is back. That excuses waits only with one copy. With two, the next
@@ -117,6 +138,13 @@ impl Trial {
         }
     }
 
+    /// Every request must have been answered, or sent on to its owner.
+    pub fn forbid_errors(&self, record: &Record) {
+        if let Some(operation) = record.operations.iter().find(|operation| is_error(&operation.outcome)) {
+            self.fail(record, &format!("a client met an error: {operation:?}"));
+        }
+    }
+
     pub fn fail(&self, record: &Record, reason: &str) -> ! {
         record.save(&self.path().join("record.json")).unwrap();
         panic!("{reason}");
@@ -124,6 +152,18 @@ impl Trial {
 
     pub fn operate(&self, arguments: &[&str]) -> Output {
         Command::new(TENURE).args(arguments).args(["--pool", &self.fleet.pool()]).output().unwrap()
+    }
+
+    /// Runs `tenure repair`, which must leave two copies of everything.
+    pub fn repair(&self, flags: &[&str]) {
+        let output = self.operate(&[&["repair"], flags].concat());
+        assert!(output.status.success(), "repair {flags:?}: {output:?}");
+        assert_eq!(self.status()["single_copy_bytes"], 0);
+        self.await_safety();
+    }
+
+    pub fn await_listening(&self, node: NodeId) {
+        until("a node listens", || TcpStream::connect(self.address(node)).is_ok());
     }
 
     pub fn status(&self) -> serde_json::Value {
@@ -205,6 +245,14 @@ pub fn ok() -> Reply {
     Reply::Status("OK".into())
 }
 
+pub fn is_error(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Answered(_) => false,
+        Outcome::Refused(error) => !error.starts_with("MOVED"),
+        Outcome::Unknown(_) => true,
+    }
+}
+
 pub fn test_name() -> String {
     thread::current().name().unwrap().into()
 }
@@ -220,6 +268,11 @@ pub fn rounds(usual: usize) -> std::ops::Range<usize> {
 
 pub fn await_service(recording: &Recording) {
     assert!(recording.await_progress(60, PATIENCE), "clients are not being served");
+}
+
+/// Takes about half a second where there are sentries.
+pub fn await_brief_service(recording: &Recording) {
+    assert!(recording.await_progress(10, PATIENCE), "clients are not being served");
 }
 
 pub fn sleep_up_to(milliseconds: u64) {
