@@ -12,7 +12,7 @@ if [ $$ != 1 ]; then
     # As the first process of its own namespaces, this script takes every node and mount with it when it ends.
     exec unshare --net --mount --pid --fork --kill-child "$0" "$@"
 fi
-binaries=$1 faults=${2:-12} options=${3:-defaults} work=$(mktemp -d)
+binaries=$1 faults=${2:-12} options=${3:-defaults} copies=${AUDIT_COPIES:-2} work=$(mktemp -d)
 disks=$work/disks memory=(0 1 2) compute=(0 1 2 3) seconds_a_fault=6
 pool=127.0.0.1:7100,127.0.0.1:7101,127.0.0.1:7102
 memory_pids=() compute_pids=()
@@ -75,12 +75,12 @@ for node in "${memory[@]}"; do
     umount "$disks/cache$node"
     power_on "$node"
 done
-"$binaries/tenure" init --pool "$pool" --copies "${AUDIT_COPIES:-2}"
+"$binaries/tenure" init --pool "$pool" --copies "$copies"
 for node in "${compute[@]}"; do start_compute "$node"; done
 sleep 3
 
 nodes=127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003
-"$binaries/tenure-audit" run --nodes "$nodes" --any-key "${nodes//:700/:701}" --memory "$pool" \
+"$binaries/tenure-audit" run --nodes "$nodes" --any-key "${nodes//:700/:701}" --memory "$pool" --copies "$copies" \
     --sentries 32 --out "$work/record.json" --duration $((faults * seconds_a_fault + 10))s &
 audit=$!
 for ((fault = 0; fault < faults; fault++)); do

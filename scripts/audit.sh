@@ -5,7 +5,7 @@
 #   scripts/audit.sh [ROUNDS]     each test repeats its faults this many times; 3 by default
 set -euo pipefail
 cd "$(dirname "$0")/.."
-export AUDIT_ROUNDS=${1:-3}
+export AUDIT_ROUNDS=${1:-3} AUDIT_DOWN_SECONDS=60
 
 cargo test --release -p tenure-audit
 cargo build --release -p tenure -p tenure-audit

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use clap::{Args, Parser};
+use clap::{Args, Parser, Subcommand};
 use tenure_audit::{Options, Record, Recording, Role, check};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -14,6 +14,15 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Check a cluster's promises from outside. Exits with 1 if one was broken
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    /// List the waits that are longer than this
+    #[arg(long, global = true, default_value = "2s", value_parser = humantime::parse_duration)]
+    list_over: Duration,
+}
+
+#[derive(Subcommand)]
 enum Action {
     /// Run clients, read every key back, and check what they saw. Leaves keys named {audit:*
     Run(Run),
@@ -29,10 +38,13 @@ struct Run {
     /// Any-key ports, which get a client each
     #[arg(long, value_delimiter = ',', value_parser = resolve)]
     any_key: Vec<SocketAddr>,
-    /// The memory nodes. Time in which one of them, or every compute node, takes no connection is not
-    /// counted against the 5 s
+    /// The memory nodes. Time in which as many of them as there are copies, or every compute node, take no
+    /// connection is not counted against the 5 s
     #[arg(long, value_delimiter = ',', value_parser = resolve)]
     memory: Vec<SocketAddr>,
+    /// How many copies the pool keeps
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=2))]
+    copies: u8,
     /// Clients that hammer one key
     #[arg(long, default_value_t = 0)]
     hot_clients: usize,
@@ -82,8 +94,8 @@ fn record(run: Run) -> Result<Record> {
     let mut recording = Recording::start(options);
     let is_up = |node: &SocketAddr| TcpStream::connect_timeout(node, PROBE_TIMEOUT).is_ok();
     let is_watched = !run.memory.is_empty();
-    let is_out =
-        || run.outages || is_watched && !(run.memory.iter().all(is_up) && run.nodes.iter().any(is_up));
+    let has_a_copy = || run.memory.iter().filter(|node| !is_up(node)).count() < run.copies.into();
+    let is_out = || run.outages || is_watched && !(has_a_copy() && run.nodes.iter().any(is_up));
     let deadline = Instant::now() + run.duration;
     while Instant::now() < deadline {
         let (began, mut was_out) = (recording.now(), false);
@@ -102,7 +114,8 @@ fn record(run: Run) -> Result<Record> {
 }
 
 fn main() -> Result<ExitCode> {
-    let record = match Action::parse() {
+    let Arguments { action, list_over } = Arguments::parse();
+    let record = match action {
         Action::Run(run) => record(run)?,
         Action::Check { record } => Record::load(&record)?,
     };
@@ -111,12 +124,12 @@ fn main() -> Result<ExitCode> {
         println!("outage of {:.1} s from {:.1}", seconds(outage.end - outage.start), seconds(outage.start));
     }
     let mut long_waits: Vec<_> =
-        record.waits.iter().filter(|wait| wait.end - wait.start > 2_000_000).collect();
+        record.waits.iter().filter(|wait| Duration::from_micros(wait.end - wait.start) > list_over).collect();
     long_waits.sort_by_key(|wait| wait.start);
     for waits in long_waits.chunk_by(|a, b| b.start - a.start < 500_000) {
         let longest = waits.iter().map(|wait| wait.end - wait.start).max().unwrap_or(0);
         let (clients, start) = (waits.len(), seconds(waits[0].start));
-        println!("{clients} waited up to {:.1} s from {start:.1}", seconds(longest));
+        println!("{clients} waited up to {:.3} s from {start:.1}", seconds(longest));
     }
     let verdict = check(&record);
     println!("seed {}: {verdict}", record.seed);

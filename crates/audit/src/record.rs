@@ -43,7 +43,7 @@ pub struct Record {
     pub operations: Vec<Operation>,
     /// From when a timed client sent a pipeline, until it was answered or its keys could be read and written.
     pub waits: Vec<Range<u64>>,
-    /// When a memory node, or every compute node, was down. Waiting then breaks no promise.
+    /// When more was down than the promises allow. Waiting then breaks no promise.
     pub outages: Vec<Range<u64>>,
     /// The groups that could not be read back at the end.
     pub unreadable: Vec<u32>,

@@ -106,7 +106,7 @@ impl Recording {
         self.shared.now()
     }
 
-    /// Notes that a memory node, or every compute node, has been down from `since` until now.
+    /// Notes that more has been down than the promises allow, from `since` until now.
     pub fn note_outage(&mut self, since: u64) {
         self.outages.push(since..self.now());
     }

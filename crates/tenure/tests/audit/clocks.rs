@@ -223,7 +223,8 @@ fn an_owner_whose_clocks_stop_gives_no_old_value() {
     let (sleeper, address) = (Compute(0), trial.address(Compute(0)));
     let recording = trial.record(|options| {
         options.roles.extend([Role::Loyal(address); 4]);
-        options.largest_value = 2000;
+        // Until it next reads the cluster's time, it may serve a key that expired during its pause.
+        (options.largest_value, options.clock_error) = (2000, Duration::from_secs(7));
     });
     let mut stood_still = 0;
     for round in rounds(2) {

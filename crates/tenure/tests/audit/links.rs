@@ -38,8 +38,7 @@ fn an_owner_whose_links_flap_loses_its_keys_until_they_are_steady() {
     trial.judge(recording);
 }
 
-/// It stalls every node's links alike, and a takeover would mend nothing. The last keeps no board, so the planner
-/// may have no link to it.
+/// It stalls every node's links alike, and a takeover would mend nothing.
 #[test]
 fn a_memory_node_that_keeps_freezing_is_held_against_no_owner() {
     let mut trial = Trial::start(3, |config| config.memory_nodes = 4);

@@ -103,7 +103,7 @@ fn partitions_are_served_while_memory_nodes_that_they_do_not_use_are_down() {
     }
 }
 
-/// Workers after the 64th beat on memory nodes after the third, and 128 partitions do not divide by seven.
+/// Most workers have no seat on a given member, and 128 partitions do not divide by seven.
 #[test]
 #[ignore = "needs eight cores; scripts/audit.sh runs it"]
 fn eighty_workers_on_seven_members_survive_faults_of_both_kinds() {

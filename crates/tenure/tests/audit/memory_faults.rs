@@ -45,7 +45,7 @@ impl MemoryFault {
             Self::Crash | Self::Rollback | Self::Empty => trial.fleet.kill(victim),
             Self::Freeze => trial.fleet.freeze(victim),
             Self::Cut => trial.fleet.cut(victim),
-            Self::Slow => trial.fleet.slow(victim, Duration::from_millis(rand::random_range(20..400))),
+            Self::Slow => trial.fleet.slow(victim, Duration::from_millis(1 << rand::random_range(4..9))),
         }
         .unwrap();
         beside.iter().for_each(|&node| trial.fleet.kill(node).unwrap());

@@ -22,10 +22,7 @@ fn overload_leaves_memory_bounded_and_others_served_and_causes_no_takeover() {
     let keys = (0..).map(|key: u32| key.to_string());
     let keys: Vec<String> = keys.filter(|key| map.node_for(key) == Some(address)).take(200).collect();
     assert_eq!(trial.call(&["SET", &keys[0], &"x".repeat(MIB as usize)]), ok());
-    let takeovers = |trial: &Trial| {
-        trial.compute_nodes().iter().map(|&node| trial.reading(node, "takeovers")).sum::<u64>()
-    };
-    let takeovers_before = takeovers(&trial);
+    let takeovers_before = trial.takeovers();
     let mut crowd: Vec<_> = (0..10_000).map(|_| trial.connect(victim)).collect();
     let recording = trial.record(|_| ());
 
@@ -63,7 +60,7 @@ fn overload_leaves_memory_bounded_and_others_served_and_causes_no_takeover() {
     await_service(&recording);
     trial.judge(recording);
     until("the buffers are freed", || trial.reading(victim, "client_buffer_bytes") < MIB);
-    assert_eq!(takeovers(&trial), takeovers_before);
+    assert_eq!(trial.takeovers(), takeovers_before);
 }
 
 /// The flood's reads queue for about a second, so the audit's clients are served within the promised time.

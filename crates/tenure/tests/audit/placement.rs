@@ -93,7 +93,7 @@ fn with_no_write_in_flight_only_a_repair_copies_values() {
     assert_nothing_copied(&mut trial, "the loss of a disk");
     // The same evidence does show copying, when there is some.
     trial.repair(&[]);
-    assert!(counters(&mut trial)[0] > ballast.bytes() / 20);
+    assert!(counters(&mut trial)[2] > ballast.bytes() / 4);
     let after = placement(&trial);
     assert!(ballast.keys.clone().all(|key| holders(&after, key).len() >= 2));
 }

@@ -141,7 +141,7 @@ fn a_watch_restores_copies_but_declares_nothing_lost() {
 
 #[test]
 fn a_loss_is_reported_until_it_is_repaired_and_no_second_one_can_be_declared() {
-    let (mut trial, _, recording, members) = start(3);
+    let (mut trial, _, mut recording, members) = start(3);
     let [rolled_back, other, _] = [0, 1, 2].map(|place| Memory(members[place]));
     let (disk, old_disk) = (trial.fleet.data_directory(rolled_back), trial.path().join("old-disk"));
     trial.fleet.kill(rolled_back).unwrap();
@@ -171,7 +171,6 @@ fn a_loss_is_reported_until_it_is_repaired_and_no_second_one_can_be_declared() {
     trial.fleet.freeze(other).unwrap();
     let refusal = trial.operate(&["repair", "--lost", &members[1].to_string()]);
     trial.fleet.thaw(other).unwrap();
-    let mut recording = recording;
     recording.note_outage(began);
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("another loss"), "{refusal:?}");
     trial.repair(&[]);
@@ -181,7 +180,8 @@ fn a_loss_is_reported_until_it_is_repaired_and_no_second_one_can_be_declared() {
 /// Its disk has all that it ever had, but the pool has moved on.
 #[test]
 fn a_node_that_wakes_after_it_was_declared_lost_does_no_harm() {
-    let (mut trial, ballast, recording, members) = start(4);
+    let (mut trial, ballast, _, members) = start(4);
+    let recording = trial.record(|options| options.largest_value = 40_000);
     let sleepers = [Memory(members[0]), Compute(0)];
     sleepers.iter().for_each(|&node| trial.fleet.freeze(node).unwrap());
     trial.repair(&["--lost", &members[0].to_string()]);

@@ -97,6 +97,7 @@ impl Trial {
     }
 
     /// Also times each of 16 partitions. No client hangs up within the promised time, so a wait is the cluster's own.
+    /// That does not suit a compute node that freezes.
     pub fn record_every_partition(&self) -> Recording {
         self.record(|options| {
             options.roles.extend(Role::sentries(16));
@@ -158,7 +159,8 @@ impl Trial {
     pub fn repair(&self, flags: &[&str]) {
         let output = self.operate(&[&["repair"], flags].concat());
         assert!(output.status.success(), "repair {flags:?}: {output:?}");
-        assert_eq!(self.status()["single_copy_bytes"], 0);
+        let status = self.status();
+        assert!(status["single_copy_bytes"] == 0 && status["partitions"]["short_of_seats"] == 0, "{status}");
         self.await_safety();
     }
 
@@ -174,6 +176,10 @@ impl Trial {
     pub fn reading(&self, node: NodeId, name: &str) -> u64 {
         let fields = Client::connect(self.address(node)).and_then(|mut client| client.fields(&["INFO"]));
         fields.ok().and_then(|fields| fields.get(name)?.parse().ok()).unwrap_or(0)
+    }
+
+    pub fn takeovers(&self) -> u64 {
+        self.compute_nodes().iter().map(|&node| self.reading(node, "takeovers")).sum()
     }
 
     pub fn compute_logs(&self) -> String {
