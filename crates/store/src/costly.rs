@@ -208,6 +208,9 @@ impl<O: Operation> Run<O> {
         if bytes > BUDGET_BYTES {
             return Err(Stop::Refused(Refusal::TooCostly));
         }
+        if self.charge.borrow().is_none() && hooks::provoke("store: find no room") {
+            return Err(Stop::NoRoom(bytes));
+        }
         let rooms = &self.tenancy.shared.rooms;
         let is_covered =
             bytes <= self.allowed_bytes() || rooms.try_cover(&mut self.charge.borrow_mut(), bytes);

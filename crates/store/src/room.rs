@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use tenure_host::{Signal, hooks};
+use tenure_host::Signal;
 
 use crate::meter::BUDGET_BYTES;
 
@@ -32,7 +32,7 @@ impl Rooms {
         let (room, bytes) = self.fitting(bytes);
         let here = charge.as_mut().filter(|charge| Rc::ptr_eq(&charge.room, room));
         let more = bytes.saturating_sub(here.as_ref().map_or(0, |charge| charge.bytes));
-        if room.free.get() < more || !room.waiting.borrow().is_empty() || hooks::provoke("store: no room") {
+        if room.free.get() < more || !room.waiting.borrow().is_empty() {
             return false;
         }
         let mut taken = room.take(more);
