@@ -33,9 +33,6 @@ impl Pool {
         {
             return Ok(if applied { Swapped::Applied } else { Swapped::NotApplied });
         }
-        if hooks::sabotaged("S3.word") {
-            return Ok(Swapped::NotApplied);
-        }
         loop {
             // Whether the second copy succeeds or fails, the old stamp is gone, so the first cannot land.
             let Ok(link) = self.link(member, lane).await else { continue };

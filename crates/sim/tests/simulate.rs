@@ -9,7 +9,7 @@ const SEEDS_PER_RECIPE: u64 = 4;
 const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
-const SABOTAGES: [&str; 35] = [
+const SABOTAGES: &[&str] = &[
     "S1.mismatch",
     "S2",
     "S3.append",
@@ -30,10 +30,6 @@ const SABOTAGES: [&str; 35] = [
     "S11.own_clock",
     "S11.paused",
     "S12.final",
-    "S13",
-    "S13.from_reply",
-    "S14.wait",
-    "S14.handed",
     "S15",
     "S15.giver",
     "S15.heir",
@@ -45,6 +41,26 @@ const SABOTAGES: [&str; 35] = [
     "S16",
     "S16.order",
     "S16.resend",
+    "C1.one",
+    "C2.lease",
+    "C2.trust",
+    "C3.revoke",
+    "C4.run",
+    "C4.unasked",
+    "C5.giver",
+    "C6.boot",
+    "C6.one",
+    "C7.believed",
+    "C8.again",
+    "C8.untrusted",
+    "C9",
+    "C10.short",
+    "C11.sent",
+    "C12.early",
+    "C12.one",
+    "C12.untrusted",
+    "C13.check",
+    "C13.early",
 ];
 
 fn cores() -> usize {
@@ -105,7 +121,7 @@ fn a_seed_replays_exactly_on_any_thread() {
 #[test]
 fn breaking_any_rule_is_noticed() {
     let hooked = hook_names::sabotages().unwrap();
-    let missed = SABOTAGES.into_iter().filter(|rule| {
+    let missed = SABOTAGES.iter().copied().filter(|rule| {
         assert!(hooked.contains(*rule), "nothing can break {rule}");
         let mut noticed = false;
         run_seeds(

@@ -139,9 +139,7 @@ impl<O: Operation> Store<O> {
         }
         tenancy.serving().ok_or(MoveError::NotServing)?;
         // C5: nobody revokes this worker, so it stops answering before it changes the seats.
-        if !hooks::sabotaged("C5.giver") {
-            tenancy.pause();
-        }
+        tenancy.pause();
         if !tenancy.reaches(deadline, || !tenancy.committing.get()).await {
             hooks::probe("store: a handover was called off");
             tenancy.set_standing(Standing::Serving);

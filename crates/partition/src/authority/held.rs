@@ -251,14 +251,17 @@ impl Authority {
 
     /// Ends all work on the seats, and all confirming.
     pub fn depose(&self) {
-        self.give_up();
+        self.is_deposed.set(true);
+        self.places.take();
+        self.note_places_changed();
     }
 
     /// The same. Returns the seats that were held.
     pub(super) fn give_up(&self) -> Vec<Held> {
-        self.is_deposed.set(true);
-        let held = self.places.take().into_iter().filter_map(|place| place.held).collect();
-        self.note_places_changed();
+        let held = self.places.borrow().iter().filter_map(|place| place.held.clone()).collect();
+        if !hooks::sabotaged("C5.giver") {
+            self.depose();
+        }
         held
     }
 }

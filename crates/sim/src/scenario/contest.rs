@@ -126,7 +126,7 @@ impl Actor {
         }
     }
 
-    fn undamaged<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
+    pub fn undamaged<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
         if let Err(damage @ Error::Damaged { .. }) = &outcome {
             self.cluster.world.fail(format_args!("an error with no cause: {damage}"));
         }
@@ -134,7 +134,7 @@ impl Actor {
     }
 
     /// One batch.
-    async fn write_some(&self, partition: &Rc<Partition>, groups: &[usize]) -> Result<(), Error> {
+    pub async fn write_some(&self, partition: &Rc<Partition>, groups: &[usize]) -> Result<(), Error> {
         let (workload, dice) = (&self.cluster.workload, &self.cluster.world.dice);
         let (mut pending, mut writes) = (Vec::new(), Vec::new());
         for &group in groups.iter().skip(dice.below(groups.len())).take(dice.pick(&[1, 1, 3])) {
@@ -157,7 +157,7 @@ impl Actor {
         outcome
     }
 
-    async fn read(
+    pub async fn read(
         &self,
         partition: &Partition,
         group: usize,

@@ -275,7 +275,18 @@ impl Recipe {
             }
             "S5.place" | "S5.root" => Recipe::Drill(Drill::SweptCheckpoint),
             "S4.lease" => Recipe::Drill(Drill::DeposedWriter),
-            "C5.giver" | "C12" => Recipe::Readers,
+            "C12" => Recipe::Readers,
+            "C12.early" => Recipe::Drill(Drill::LateConfirmation),
+            "C5.giver" => Recipe::Drill(Drill::TalkativeGiver),
+            "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {
+                Recipe::Drill(Drill::ForgottenHeir)
+            }
+            "C13.early" => Recipe::Drill(Drill::TwoMajorities),
+            "C4.run" => Recipe::Drill(Drill::RestartThenLoss),
+            "C10.short" | "C10.either" => Recipe::Drill(Drill::ShortCopy),
+            "C8.untrusted" => Recipe::Drill(Drill::OldCopyAlone),
+            "C7.believed" => Recipe::Drill(Drill::AnswerAfterTheCut),
+            "C9" => Recipe::Drill(Drill::RefusedByOne),
             "S4.half" => Recipe::HotKey,
             "S5.absent" => Recipe::FlippedBits,
             "S11" | "S6.checkpoint" => Recipe::Moves,

@@ -175,7 +175,7 @@ impl Setup {
                 return strings(tag, segment_bytes * 3);
             }
             let family = dice.pick(&[Strings, Strings, Strings, Strings, Strings, Fields, Counters, Lists]);
-            let family = if self.theme == Theme::Contest { Strings } else { family };
+            let family = if self.theme == Theme::Contest || self.drill.is_some() { Strings } else { family };
             Group { tag, family, cells: dice.between(1..=3) as usize, longest_value: share }
         });
         let still = (0..STILL_GROUPS).map(|index| strings(format!("{STILL_PREFIX}{index:02}"), 64));

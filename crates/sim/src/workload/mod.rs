@@ -9,6 +9,7 @@ mod linearizability;
 mod value;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub struct Workload {
     pub damaged: Cell<bool>,
     pub journals: Journals,
     histories: RefCell<Vec<Vec<Operation>>>,
+    /// Writes that were in only one journal when they were acknowledged, each with its group.
+    seen_once: RefCell<Vec<(usize, Operation)>>,
     serial: Cell<u64>,
 }
 
@@ -44,6 +47,7 @@ impl Workload {
             addresses: RefCell::default(),
             damaged: Cell::new(false),
             journals: Journals::new(copies),
+            seen_once: RefCell::default(),
             serial: Cell::new(0),
         }
     }
@@ -57,7 +61,7 @@ impl Workload {
     fn record(&self, group: usize, operation: Operation) {
         let mut written = operation.steps.iter().filter_map(|(_, step)| step.token());
         if operation.returned.is_some() && written.any(|token| self.journals.has_one_copy(token)) {
-            self.world.fail(format_args!("a write was acknowledged with one copy: {operation}"));
+            self.seen_once.borrow_mut().push((group, operation.clone()));
         }
         let history = &mut self.histories.borrow_mut()[group];
         history.insert(history.partition_point(|earlier| earlier.called <= operation.called), operation);
@@ -78,7 +82,26 @@ impl Workload {
         self.histories.borrow().iter().map(Vec::len).sum()
     }
 
+    /// An attempt that was given up may have reached one journal. That is all that is seen of a write which another
+    /// then replaced in its batch.
+    fn check_copies(&self) -> Result<(), String> {
+        for (group, suspect) in self.seen_once.borrow().iter() {
+            let overlaps = |other: &&Operation| {
+                Some(other.called) <= suspect.returned
+                    && other.returned.is_none_or(|end| end >= suspect.called)
+            };
+            let history = &self.histories.borrow()[*group];
+            let steps = history.iter().filter(overlaps).flat_map(|other| &other.steps);
+            let written: Vec<_> = steps.filter(|(_, step)| !step.is_read()).map(|&(cell, _)| cell).collect();
+            if written.len() == BTreeSet::from_iter(&written).len() {
+                return Err(format!("a write was acknowledged with one copy: {suspect}"));
+            }
+        }
+        Ok(())
+    }
+
     pub fn check(&self, skew_ms: u64, is_thorough: bool) -> Result<(), String> {
+        self.check_copies()?;
         self.histories.borrow().iter().zip(self.groups.iter().cycle()).try_for_each(|(history, group)| {
             let is_one_key = group.family == Family::Fields;
             linearizability::check(history, Terms { skew_ms, is_one_key, is_thorough })

@@ -43,6 +43,7 @@ impl Observer for Watcher {
         let world = &self.0;
         world.note(format_args!("probe: {name}"));
         let count = *world.hooks.probes.borrow_mut().entry(name).and_modify(|count| *count += 1).or_insert(1);
+        world.step(Step::Probe(name));
         // A fault is most telling just after a rare branch, so common ones seldom count as steps.
         if world.dice.one_in(count as usize) {
             world.step(Step::RareBranch);

@@ -16,6 +16,7 @@ pub enum Step {
     Random,
     Receive,
     RareBranch,
+    Probe(&'static str),
     /// A probe that marks a step of settling, cutting or repairing.
     Milestone,
     /// Any write to a socket. The kinds below say what the bytes hold.

@@ -5,7 +5,10 @@ mod actor;
 mod clocks;
 mod losses;
 mod owners;
+mod puppet;
 mod rot;
+mod runs;
+mod seats;
 mod stranding;
 mod witnesses;
 
@@ -32,8 +35,24 @@ pub enum Drill {
     SweptCheckpoint,
     /// A drill: a receiver's own takeover lands late
     LateTakeover,
-    /// A drill: a renewal's reply arrives long after the lease was revoked
-    LateRenewal,
+    /// A drill: a confirmation arrives long after the lease was revoked
+    LateConfirmation,
+    /// A drill: a giver is asked for a key after its handover
+    TalkativeGiver,
+    /// A drill: an old disk forgets an heir, and meets the owner that it deposed
+    ForgottenHeir,
+    /// A drill: a seat that is declared lost is taken by an heir, while the owner replaces it
+    TwoMajorities,
+    /// A drill: one copy restarts, and then the other dies with the owner
+    RestartThenLoss,
+    /// A drill: one copy of a closed run is old
+    ShortCopy,
+    /// A drill: an heir reaches only an old copy of the open run
+    OldCopyAlone,
+    /// A drill: the second copy's answer arrives after the run was closed
+    AnswerAfterTheCut,
+    /// A drill: one copy refuses a write, and an heir finds it on the other
+    RefusedByOne,
     /// A drill: a busy owner is deposed, and not yet fenced
     DeposedWriter,
     /// A drill: a log is handed over just after a rollback
@@ -62,17 +81,25 @@ pub enum Drill {
 
 impl Drill {
     pub(super) fn only_copies(self) -> Option<u32> {
-        Some(1)
+        use Drill::*;
+        match self {
+            LateTakeover | LateConfirmation | TalkativeGiver | DeposedWriter | RottenRecords => None,
+            WrongClock | StoppedClock => None,
+            ForgottenHeir | TwoMajorities | RestartThenLoss | ShortCopy | OldCopyAlone => Some(2),
+            AnswerAfterTheCut | RefusedByOne => Some(2),
+            _ => Some(1),
+        }
     }
 
     pub(super) fn apply(self, setup: &mut Setup) {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
         setup.members = match self {
             Drill::TwoLosses => 3,
+            Drill::TwoMajorities | Drill::OldCopyAlone => 4,
             Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
             Drill::FewClocks => 2,
             Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness | Drill::LateFree => 2,
-            _ => 1,
+            _ => 2 * setup.pool.copies as usize - 1,
         };
         let segments = if self == Drill::CutFrees { stranding::SEGMENTS } else { SEGMENTS };
         setup.member_bytes = FIXED_BYTES + u64::from(segments * SEGMENT_BYTES);
@@ -84,12 +111,21 @@ impl Drill {
     }
 
     pub(super) async fn play(self, cluster: &Rc<Cluster>) -> Result<(), String> {
+        let told = |outcome: Outcome| outcome.map_err(|failure| failure.to_string());
         match self {
             Drill::SweptCheckpoint => duet(cluster, owners::commit_unawares, owners::sweep_and_reuse).await,
             Drill::LateTakeover => {
                 duet(cluster, owners::own_quietly, owners::receive_from_own_takeover).await
             }
-            Drill::LateRenewal => duet(cluster, owners::hear_late, owners::take_over_at_once).await,
+            Drill::LateConfirmation => told(seats::late_confirmation(cluster).await),
+            Drill::TalkativeGiver => told(seats::talkative_giver(cluster).await),
+            Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
+            Drill::TwoMajorities => told(seats::two_majorities(cluster).await),
+            Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
+            Drill::ShortCopy => told(runs::short_copy(cluster).await),
+            Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),
+            Drill::AnswerAfterTheCut => told(runs::answer_after_the_cut(cluster).await),
+            Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await
             }

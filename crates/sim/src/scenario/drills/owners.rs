@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tenure_host::{now, sleep, timeout};
-use tenure_partition::{Error, Partition};
+use tenure_partition::Error;
 
 use super::actor::{Actor, Outcome};
 use super::{KEY, LATE, LEASE};
-use crate::world::{Effect, Step};
+use crate::world::{Effect, MachineId, Step};
 
 /// S5: an owner never learns that its checkpoint was committed, and so follows a pointer into space that its
 /// successor has swept. What it finds there is neither damage nor the key's absence.
@@ -54,16 +54,12 @@ pub async fn sweep_and_reuse(successor: Actor) -> Outcome {
     Ok(())
 }
 
-/// S14: a takeover that was given up lands while the same worker waits for a handover. The root is then the
-/// one that it asked for, but the owner has not stopped answering.
+/// C5: a takeover that was given up lands while the same worker waits for a handover. The seat then has the
+/// epoch and lease that it asked for, but the owner has not stopped answering.
 pub async fn own_quietly(owner: Actor) -> Outcome {
     let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
-    world.network.cut(world, owner.machine, owner.memory_machine(0), LATE);
+    world.network.cut(world, owner.machine, MachineId::ANY, LATE);
     owner.cues.give("owned");
-    yields_in_time(&owner, &partition).await
-}
-
-async fn yields_in_time(owner: &Actor, partition: &Partition) -> Outcome {
     match timeout(LATE, owner.cues.wait("serving")).await {
         Some(()) if partition.confirm_now().await.is_ok() => {
             Err("two workers may answer for one partition".into())
@@ -85,23 +81,6 @@ pub async fn receive_from_own_takeover(successor: Actor) -> Outcome {
     Ok(())
 }
 
-/// S13: a renewal is served just before the revocation, and its reply arrives long after.
-pub async fn hear_late(owner: Actor) -> Outcome {
-    let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
-    world.network.cut(world, owner.memory_machine(0), owner.machine, LEASE);
-    sleep(LEASE / 3).await;
-    world.network.cut(world, owner.machine, owner.memory_machine(0), LATE);
-    owner.cues.give("renewing");
-    yields_in_time(&owner, &partition).await
-}
-
-pub async fn take_over_at_once(successor: Actor) -> Outcome {
-    successor.cues.wait("renewing").await;
-    successor.take_over(0).await?;
-    successor.cues.give("serving");
-    Ok(())
-}
-
 /// S4: an owner that is deposed while it is busy stops by itself, so its successor need not win a race.
 pub async fn write_until_refused(owner: Actor) -> Outcome {
     let (world, partition) = (&owner.cluster.world, owner.take_over(0).await?);
@@ -110,7 +89,7 @@ pub async fn write_until_refused(owner: Actor) -> Outcome {
     let deadline = world.now() + LATE;
     while owner.put(&partition, [KEY], b"busy").await.is_ok() {
         if world.now() > deadline {
-            return Err("a deposed owner went on appending after its lease had ended".into());
+            return Err("a deposed owner went on appending after its lease was revoked".into());
         }
         sleep(LEASE / 20).await;
     }
@@ -119,7 +98,9 @@ pub async fn write_until_refused(owner: Actor) -> Outcome {
 
 pub async fn take_over_slowly(successor: Actor) -> Outcome {
     successor.cues.wait("owned").await;
-    successor.arm(Step::SendSegmentSwap, 0, Effect::Delay(2 * LATE));
+    for _ in 0..successor.cluster.setup.pool.copies {
+        successor.arm(Step::SendSegmentSwap, 0, Effect::Delay(2 * LATE));
+    }
     successor.cues.give("taking");
     successor.take_over(0).await.map(drop)
 }

@@ -26,7 +26,9 @@ pub async fn own_rotten_records(owner: Actor) -> Outcome {
             owner.put(&partition, [KEY], &BULKY_VALUE).await?;
         }
     }
-    spoil_the_doomed(&pool).await?;
+    for member in pool.members() {
+        spoil_the_doomed(&pool, member).await?;
+    }
     for _ in 0..3 {
         partition.cycle().await?;
         sleep(REST).await;
@@ -53,9 +55,9 @@ pub async fn own_rotten_records(owner: Actor) -> Outcome {
     }
 }
 
-async fn spoil_the_doomed(pool: &Pool) -> Outcome {
-    let link = pool.link(HOME, Lane::Bulk).await?;
-    for address in (0..pool.segment_count(HOME)).map(|index| pool.segment_address(HOME, index)) {
+async fn spoil_the_doomed(pool: &Pool, member: MemberId) -> Outcome {
+    let link = pool.link(member, Lane::Bulk).await?;
+    for address in (0..pool.segment_count(member)).map(|index| pool.segment_address(member, index)) {
         let bytes = link.read(address, SEGMENT_BYTES).await?;
         if let Some(at) = bytes.windows(DOOMED_VALUE.len()).position(|window| window == DOOMED_VALUE) {
             // The byte before the value belongs to the record's head.

@@ -1,0 +1,78 @@
+//! Drills of cutting and settling runs. The first two members hold the log until they are full.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::sleep;
+use tenure_partition::Error;
+
+use super::actor::Outcome;
+use super::puppet::Puppet;
+use super::seats::read_afresh;
+use crate::scenario::bad_node::Ailment;
+use crate::scenario::cluster::Cluster;
+use crate::world::Death;
+
+/// C4: once a restarted node's seat is trusted, its partner may die with the owner.
+pub async fn restart_then_loss(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, nodes) = (Puppet::owner(cluster).await?, cluster.memory_nodes());
+    nodes[0].kill(&cluster.world, Death::Kill);
+    cluster.trusts_every_seat().await?;
+    cluster.afflict(&nodes[1], Ailment::Dead(Death::Kill));
+    read_afresh(cluster, &[&owner]).await
+}
+
+/// C10: the preferred copy of a closed run is old, and ends in a valid marker.
+pub async fn short_copy(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, node) = (Puppet::owner(cluster).await?, cluster.memory_nodes().swap_remove(0));
+    let old_copy = node.drive.platters.borrow().clone();
+    owner.write().await?;
+    cluster.replace_disk(&node, old_copy);
+    cluster.trusts_every_seat().await?;
+    read_afresh(cluster, &[&owner]).await
+}
+
+/// C8: the log has left the seats' usual pair, so an heir can hold two trusted seats and reach only an old copy.
+pub async fn old_copy_alone(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, nodes) = (Puppet::owner(cluster).await?, cluster.memory_nodes());
+    let spill = owner.order(async |stage| {
+        stage.actor.spill(&stage.partition()?).await.map_err(|_| Error::TimedOut("room to spill"))
+    });
+    _ = spill.await;
+    owner.write().await?;
+    let old_copy = nodes[3].drive.platters.borrow().clone();
+    owner.write().await?;
+    owner.kill();
+    cluster.replace_disk(&nodes[3], old_copy);
+    let heir = Puppet::start(cluster).await?;
+    heir.cut_from(&[2]);
+    _ = (heir.take_over().await, heir.read().await);
+    read_afresh(cluster, &[&heir]).await
+}
+
+/// C7: one copy answers and restarts, which closes the run before the other's answer arrives.
+pub async fn answer_after_the_cut(cluster: &Rc<Cluster>) -> Outcome {
+    let (world, nodes) = (&cluster.world, cluster.memory_nodes());
+    let owner = Puppet::owner(cluster).await?;
+    nodes[1].drive.stalled_until.set(world.now() + Duration::from_millis(60));
+    let written = owner.write();
+    sleep(world.dice.millis(3..=12)).await;
+    nodes[0].kill(world, Death::Kill);
+    cluster.supervise();
+    written.await?;
+    read_afresh(cluster, &[&owner]).await
+}
+
+/// C9: one copy refuses a write, because an heir has fenced it and died. The next heir has only the other.
+pub async fn refused_by_one(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, first) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    first.cut_from(&[0]);
+    first.die_at("settle: cut by one trusted copy");
+    drop(first.take_over());
+    cluster.world.until_sprung().await;
+    _ = owner.write().await;
+    let second = Puppet::start(cluster).await?;
+    second.cut_from(&[1]);
+    second.take_over().await?;
+    Ok(second.read().await?)
+}

@@ -1,0 +1,85 @@
+//! Drills of seats and confirmations. The first two members hold the log, and the first three the seats.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::sleep;
+use tenure_partition::declare_lost;
+use tenure_pool::MemberId;
+
+use super::LATE;
+use super::actor::Outcome;
+use super::puppet::Puppet;
+use crate::scenario::cluster::Cluster;
+
+/// Longer than a worker takes to hear an operator's notice.
+const NOTICE: Duration = Duration::from_millis(600);
+
+/// C2, C4, C6 and C12: an old disk has forgotten an heir, and shows the deposed owner its own promise, lease and marker.
+pub async fn forgotten_heir(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    let [forgetful, other] = cluster.world.dice.pick(&[[0, 1], [1, 0]]);
+    let node = cluster.memory_nodes().swap_remove(forgetful);
+    let old_copy = node.drive.platters.borrow().clone();
+    owner.cut_from(&[forgetful, 2]);
+    heir.cut_from(&[other]);
+    heir.take_over().await?;
+    heir.write().await?;
+    heir.kill();
+    cluster.replace_disk(&node, old_copy);
+    owner.reach(forgetful);
+    sleep(cluster.world.dice.millis(10..=300)).await;
+    let (read, written) = (owner.read(), owner.write());
+    _ = (read.await, written.await);
+    read_afresh(cluster, &[&owner]).await
+}
+
+/// C12: a confirmation is served just before the revocation, and its reply arrives after a later request.
+pub async fn late_confirmation(cluster: &Rc<Cluster>) -> Outcome {
+    let (world, owner) = (&cluster.world, Puppet::owner(cluster).await?);
+    for node in cluster.memory_nodes() {
+        world.network.cut(world, node.machine, owner.process.machine, LATE);
+    }
+    let early = owner.read();
+    let heir = Puppet::owner(cluster).await?;
+    _ = (owner.read().await, early.await);
+    Ok(heir.read().await?)
+}
+
+/// C5: nobody revokes a giver, so it must stop answering by itself.
+pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
+    let (giver, receiver) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    receiver.receive_from(&giver).await?;
+    receiver.write().await?;
+    _ = (giver.read().await, giver.write().await);
+    Ok(receiver.read().await?)
+}
+
+/// C13: a seat is declared lost while it runs. An heir that has not heard takes it and the third, while the owner has
+/// the second and the replacement.
+pub async fn two_majorities(cluster: &Rc<Cluster>) -> Outcome {
+    let world = &cluster.world;
+    let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    // It has just looked for notices.
+    sleep(NOTICE / 12).await;
+    heir.process.stop_clock(world, 100 * LATE);
+    declare_lost(&cluster.open_pool().await?, MemberId(0), None).await?;
+    sleep(NOTICE).await;
+    world.set_calm(true);
+    heir.cut_from(&[1]);
+    cluster.memory_nodes()[2].drive.stalled_until.set(world.now() + world.dice.millis(100..=300));
+    let taken = heir.take_over();
+    sleep(Duration::from_millis(30)).await;
+    owner.order(async |stage| stage.partition().map(|partition| partition.tend())).await?;
+    _ = (owner.write().await, taken.await, heir.read().await);
+    read_afresh(cluster, &[&owner, &heir]).await
+}
+
+/// A new owner that reaches everything must serve.
+pub async fn read_afresh(cluster: &Rc<Cluster>, earlier: &[&Puppet]) -> Outcome {
+    earlier.iter().for_each(|puppet| puppet.kill());
+    cluster.world.set_calm(true);
+    let heir = Puppet::start(cluster).await?;
+    heir.take_over().await?;
+    Ok(heir.read().await?)
+}
