@@ -1,11 +1,15 @@
 #!/usr/bin/env python3
-"""Times the control plane's reactions on real processes, as an otherwise idle client sees them.
+"""Times takeovers, joins and leaves on real processes, and measures what an idle worker costs.
 
-Usage: control_times.py PATH_TO_TENURE [--nodes 16] [--memory 4] [--partitions 256]
+Usage: control_times.py PATH_TO_TENURE [--nodes 8] [--memory 4] [--partitions 256] [--trials 100] [--rate 20000]
+
+`tenure bench` offers RATE requests a second throughout. A takeover has two times from the signal: until the last of the
+victim's partitions is served, by its heir's log; and until a client that polls one node's slot map gets answers.
 """
 
 import argparse
 import binascii
+import math
 import os
 import random
 import re
@@ -16,6 +20,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -50,7 +55,7 @@ def seconds_until(reached: Callable[[], bool], began: float) -> float:
                 return time.monotonic() - began
         except OSError:
             pass
-        time.sleep(0.005)
+        time.sleep(0.002)
     raise TimeoutError("the cluster did not get there in 30 s")
 
 
@@ -61,6 +66,7 @@ class Cluster:
         self.memory: dict[int, subprocess.Popen[bytes]] = {}
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.started: list[subprocess.Popen[bytes]] = []
+        self.needless, self.counted_to = 0, time.time()
         self.keys = {
             binascii.crc_hqx(f"k{n}".encode(), 0) % SLOTS: f"k{n}"
             for n in range(400_000)
@@ -99,9 +105,11 @@ class Cluster:
             "--partitions",
             str(self.options.partitions),
             "--segment-size",
-            "4KiB",
+            "16KiB",
             "--cells",
             "2048",
+            "--copies",
+            str(self.options.copies),
         ]
         init = [self.options.tenure, "init", "--pool", self.pool(), *flags]
         seconds_until(
@@ -167,11 +175,36 @@ class Cluster:
         self.add(count)
         return seconds_until(self.is_balanced, began)
 
-    def fault(self, victims: list[int], cause: signal.Signals) -> float:
-        time.sleep(1 + random.random() / 10)
+    def start_load(self) -> None:
+        bench = [self.options.tenure, "bench", "--out", f"{self.directory}/bench"]
+        bench += ["--address", ",".join(f"127.0.0.1:{port}" for port in self.nodes)]
+        bench += ["--keys", "50k", "--skew", "0", "--overwrite", "0"]
+        subprocess.run([*bench, "load"], capture_output=True, check=True)
+        bench += ["--skip-load", "--duration", "1h", "--rate", str(self.options.rate)]
+        with (self.directory / "bench.txt").open("wb") as log:
+            self.started.append(subprocess.Popen(bench, stdout=log, stderr=log))
+        time.sleep(2)
+
+    def takeovers(self, since: float) -> list[tuple[float, int]]:
+        """When each was logged by a node that still runs, and the former owner's port."""
+        logs = "".join(
+            (self.directory / f"{port}.log").read_text() for port in self.nodes
+        )
+        lines = re.findall(
+            r'^(\S+) .*took over a partition .* from="[\d.]+:(\d+)"', logs, re.MULTILINE
+        )
+        found = [
+            (datetime.fromisoformat(at).timestamp(), int(port)) for at, port in lines
+        ]
+        return [takeover for takeover in found if takeover[0] >= since]
+
+    def fault(self, victims: list[int], cause: signal.Signals) -> tuple[float, float]:
+        """Seconds until the heirs serve, and until a client knows."""
+        time.sleep(self.options.pause_ms / 1000 + random.random() / 10)
         lost = [entry for entry in self.ranges() if entry[2] in victims]
+        self.needless += len(self.takeovers(self.counted_to))
         processes = [self.nodes.pop(port) for port in victims]
-        began = time.monotonic()
+        began, began_at = time.monotonic(), time.time()
         for process in processes:
             process.send_signal(cause)
         if not self.nodes:
@@ -183,7 +216,11 @@ class Cluster:
         took = seconds_until(lambda: self.serves(lost), began)
         for process in processes:
             process.kill()
-        return took
+        time.sleep(0.1)
+        takeovers, self.counted_to = self.takeovers(began_at), time.time()
+        self.needless += sum(port in self.nodes for _, port in takeovers)
+        times = [at - began_at for at, port in takeovers if port in victims]
+        return max(times, default=math.nan), took
 
     def idle_costs(self, port: int) -> str:
         def sample() -> list[float]:
@@ -207,49 +244,68 @@ class Cluster:
         frames, traffic, cpu = (
             (new - old) / 2 for old, new in zip(before, sample(), strict=True)
         )
-        return f"{frames:.0f} frames/s, {traffic / 1e3:.0f} kB/s, {cpu:.1f}% of a core"
+        return f"{frames:.0f} frames/s, {traffic / 1e3:.0f} kB/s, {cpu:.2f}% of a core"
 
 
-def measure(cluster: Cluster, nodes: int, rounds: int) -> None:
-    def show(name: str, *seconds: float) -> None:
-        print(f"{name:28}", " ".join(f"{each:.2f}" for each in seconds), flush=True)
+def percentiles(seconds: list[float]) -> str:
+    ordered = sorted(seconds)
+    median, p99 = (
+        ordered[math.ceil(share * len(ordered)) - 1] for share in (0.5, 0.99)
+    )
+    return f"median {median * 1000:.0f} ms, p99 {p99 * 1000:.0f}, most {ordered[-1] * 1000:.0f}"
 
-    def follower() -> int:
-        return random.choice(sorted(cluster.nodes.keys() - {cluster.planner()}))
+
+def measure(cluster: Cluster, nodes: int) -> None:
+    def show(name: str, text: str) -> None:
+        print(f"{name:28} {text} (load average {os.getloadavg()[0]:.0f})", flush=True)
+
+    def any_nodes(count: int) -> list[int]:
+        """The oldest node is spared, so that the load generator always knows one."""
+        return random.sample(sorted(cluster.nodes)[1:], count)
+
+    def trials(name: str, rounds: int, count: int, cause: signal.Signals) -> None:
+        times = []
+        for _ in range(rounds):
+            times.append(cluster.fault(any_nodes(count), cause))
+            cluster.join(count)
+        show(
+            f"{rounds} times, {name}",
+            "heirs: " + percentiles([heirs for heirs, _ in times]),
+        )
+        show("", "client: " + percentiles([client for _, client in times]))
 
     cluster.start_pool()
-    show("cold start, balanced", cluster.join(nodes // 2))
-    show("half join, balanced", cluster.join(nodes - nodes // 2))
-    time.sleep(2)
-    print(f"{'idle worker':28}", cluster.idle_costs(follower()))
-    print(f"{'idle planner':28}", cluster.idle_costs(cluster.planner()))
-    for cause, verb in [(signal.SIGKILL, "killed"), (signal.SIGSTOP, "frozen")]:
-        for choose, name in [(follower, "a node"), (cluster.planner, "the planner")]:
-            times = []
-            for _ in range(rounds):
-                times.append(cluster.fault([choose()], cause))
-                cluster.join(1)
-            show(f"{name} {verb}", *times)
+    show("cold start, balanced", f"{cluster.join(nodes // 2):.2f} s")
+    show("half join, balanced", f"{cluster.join(nodes - nodes // 2):.2f} s")
+    time.sleep(4)
     show(
-        "half killed",
-        cluster.fault(random.sample(sorted(cluster.nodes), nodes // 2), signal.SIGKILL),
+        "idle worker",
+        cluster.idle_costs(max(cluster.nodes.keys() - {cluster.planner()})),
     )
-    cluster.join(nodes // 2)
+    show("idle planner's node", cluster.idle_costs(cluster.planner()))
+    if not cluster.options.trials:
+        return
+    cluster.start_load()
+    trials("a kill", cluster.options.trials, 1, signal.SIGKILL)
+    trials("a freeze", cluster.options.trials, 1, signal.SIGSTOP)
+    trials("half killed", cluster.options.trials // 10 + 1, nodes // 2, signal.SIGKILL)
+    show("taken from live nodes", f"{cluster.needless} partitions")
     show(
         "three quarters leave",
-        cluster.fault(
-            random.sample(sorted(cluster.nodes), nodes * 3 // 4), signal.SIGTERM
-        ),
+        f"{cluster.fault(any_nodes(nodes * 3 // 4), signal.SIGTERM)[1]:.2f} s",
     )
-    print(f"{'slot ranges a node':28} {len(cluster.ranges()) / len(cluster.nodes):.1f}")
-    show("all killed and replaced", cluster.fault(list(cluster.nodes), signal.SIGKILL))
+    show(
+        "all killed and replaced",
+        f"{cluster.fault(list(cluster.nodes), signal.SIGKILL)[1]:.2f} s",
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tenure")
-    defaults = {"nodes": 16, "threads": 1, "memory": 4, "partitions": 256, "rounds": 3}
-    for name, default in (defaults | {"port": 12000}).items():
+    defaults = {"nodes": 8, "threads": 1, "memory": 4, "copies": 2, "partitions": 256}
+    defaults |= {"trials": 100, "rate": 20_000, "pause-ms": 600, "port": 12000}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument(
         "--keep-logs", type=Path, help="a directory to move the nodes' logs to"
@@ -259,7 +315,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(options, Path(directory))
         try:
-            measure(cluster, options.nodes, options.rounds)
+            measure(cluster, options.nodes)
         finally:
             for process in reversed(cluster.started):
                 process.kill()
