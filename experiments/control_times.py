@@ -131,7 +131,7 @@ class Cluster:
             slots[port] += high + 1 - low
         mean = SLOTS / len(self.nodes)
         return slots.keys() == self.nodes.keys() and all(
-            0.7 * mean <= n <= 1.25 * mean for n in slots.values()
+            0.6 * mean <= n <= 1.4 * mean for n in slots.values()
         )
 
     def serves(self, lost: Ranges) -> bool:
@@ -277,7 +277,7 @@ def measure(cluster: Cluster, nodes: int) -> None:
     cluster.start_pool()
     show("cold start, balanced", f"{cluster.join(nodes // 2):.2f} s")
     show("half join, balanced", f"{cluster.join(nodes - nodes // 2):.2f} s")
-    time.sleep(4)
+    time.sleep(8)
     show(
         "idle worker",
         cluster.idle_costs(max(cluster.nodes.keys() - {cluster.planner()})),

@@ -14,7 +14,7 @@ use crate::holder::Holder;
 use crate::planner::PlannerHandle;
 use crate::rhythm::Rhythm;
 use crate::share::Share;
-use crate::shared::{Shared, Stats};
+use crate::shared::{Pause, Shared, Stats};
 use crate::shares::NoShares;
 use crate::succession::timing::{BEAT, LONGEST};
 use crate::view::View;
@@ -74,6 +74,12 @@ impl Control {
     /// Whether this worker has joined, but no beat has landed lately.
     pub fn has_fallen_silent(&self) -> bool {
         self.shared.heartbeat.has_stopped_landing()
+    }
+
+    /// It is known from the moment that the worker wakes, whichever task runs first.
+    #[inline]
+    pub fn last_pause(&self, now: Instant) -> Option<Pause> {
+        self.shared.last_pause(now)
     }
 
     pub fn stats(&self) -> Stats {

@@ -43,7 +43,7 @@ pub use holder::Holder;
 pub use inspect::{Overview, inspect};
 pub use planner::{PlannerHandle, PlannerThread};
 pub use share::Share;
-pub use shared::Stats;
+pub use shared::{Pause, Stats};
 pub use shares::{LONGEST_PAUSE, NoShares, Shares};
 pub use view::{Node, Route, View};
 pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, State, Worker};

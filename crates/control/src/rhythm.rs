@@ -69,21 +69,21 @@ impl<H: Holder> Rhythm<H> {
     /// A worker that has left goes on redirecting clients for a while, and needs the plan for that.
     pub async fn run(mut self) {
         spawn(keep_a_cell(self.shared.clone()));
-        let (shared, mut due) = (self.shared.clone(), now());
+        let shared = self.shared.clone();
         loop {
             let (began, mut alarm) = (now(), pin!(shared.alarm.notified()));
-            due = began + self.tick(due);
+            shared.last_pause.set(shared.last_pause(began));
+            shared.due.set(began + self.tick(shared.due.get().min(began)));
             loop {
                 let (news, plan) = (pin!(shared.news.notified()), pin!(shared.log.changed.notified()));
-                match select(select(sleep_until(due), &mut alarm), select(news, plan)).await {
+                match select(select(sleep_until(shared.due.get()), &mut alarm), select(news, plan)).await {
                     Either::Left(_) => break,
                     Either::Right(_) => self.review(),
                 }
                 // Whatever the news, an idle worker may have to wake up for it.
                 let period = if shared.has_news.get() { 2 * HASTE } else { self.period() };
-                due = due.min((began + period).max(now()));
+                shared.due.update(|due| due.min((began + period).max(now())));
             }
-            due = due.min(now());
         }
     }
 

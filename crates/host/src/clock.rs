@@ -60,6 +60,13 @@ pub fn sleep(span: Duration) -> impl Future<Output = ()> + Unpin {
     sleep_until(now() + span)
 }
 
+/// Sleeps for up to `period`. Periodic tasks that use this share a thread's wake-ups, and their verbs share frames.
+pub fn next_tick(period: Duration) -> impl Future<Output = ()> + Unpin {
+    let now = now();
+    let first = runtime::with(|core| *core.first_tick.get_or_init(|| now));
+    sleep_until(Instant(first.0 + (now.0 - first.0 + 1).next_multiple_of(period.as_nanos() as u64)))
+}
+
 pub fn sleep_until(deadline: Instant) -> impl Future<Output = ()> + Unpin {
     Sleep { deadline, timer: None }
 }

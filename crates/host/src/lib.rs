@@ -26,7 +26,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 
 pub use address::host_and_port;
-pub use clock::{Instant, machine, now, sleep, sleep_until, timeout, wall_ms};
+pub use clock::{Instant, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
 pub use descriptors::Room;
 pub use lobby::Lobby;
 pub use mailbox::{Mailbox, Postbox};

@@ -4,7 +4,7 @@
 //! asked for [`end_of_turn`]. Senders flush there, so one system call carries all that the turn produced
 //! and a lone request waits for nothing.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -36,6 +36,8 @@ pub(crate) struct Core {
     pub sockets: RefCell<Vec<Readiness>>,
     pub doorbell: Rc<Signal>,
     pub turns: Cell<u64>,
+    /// When a task first waited for a tick.
+    pub first_tick: OnceCell<Instant>,
     serial: Cell<u64>,
 }
 
@@ -71,6 +73,7 @@ impl Runtime {
             sockets: RefCell::default(),
             doorbell: Rc::default(),
             turns: Cell::new(0),
+            first_tick: OnceCell::new(),
             serial: Cell::new(0),
         };
         Runtime { core: Rc::new(core) }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
 use tenure_cache::{Demand, Served, Shares, Split, Values, affordable};
-use tenure_host::{next_turn, sleep};
+use tenure_host::{next_tick, next_turn};
 use tenure_partition::{Footprint, KeyHash, Partition};
 
 use crate::upkeep::TICK;
@@ -106,7 +106,7 @@ impl<O: Operation> Store<O> {
                 _ = partition.load_pages_up_to(bytes).await
             };
             stream::iter(loads).for_each_concurrent(LOADS_AT_ONCE, load).await;
-            sleep(TICK).await;
+            next_tick(TICK).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{now, sleep, spawn, timeout};
+use tenure_host::{next_tick, now, spawn, timeout};
 use tenure_partition::{Error, Urgency};
 
 use crate::tenancy::Tenancy;
@@ -23,7 +23,7 @@ const SOONEST_WEIGHING: Duration = Duration::from_millis(5);
 impl<O: Operation> Store<O> {
     pub(crate) async fn keep_up(self) {
         loop {
-            sleep(TICK).await;
+            next_tick(TICK).await;
             self.0.shared.tick.update(|tick| tick.wrapping_add(1));
             self.0.tenancies.borrow_mut().retain(|_, tenancy| tenancy.standing.get() != Standing::Absent);
             for tenancy in self.tenancies() {

@@ -71,7 +71,7 @@ impl Clients {
             arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
             bytes: Cell::new(0),
             most_bytes,
-            pauses: Pauses::new(),
+            pauses: Pauses::default(),
         }
     }
 
@@ -256,8 +256,6 @@ async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
 pub fn start(worker: &Rc<Worker>) {
     spawn(read_requests(worker.clone()));
     spawn(writing::write_replies(worker.clone()));
-    let worker = worker.clone();
-    spawn(async move { worker.clients.pauses.keep_ticking().await });
 }
 
 async fn read_requests(worker: Rc<Worker>) {
@@ -293,7 +291,7 @@ async fn read_requests(worker: Rc<Worker>) {
 /// when there is a reason. Returns how many it took.
 fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usize {
     let clients = &worker.clients;
-    if connection.has_hung_up() && clients.pauses.has_just_woken() {
+    if connection.has_hung_up() && clients.pauses.has_just_woken(&worker.control) {
         hooks::probe("compute: dropped the requests of a client that gave up during a pause");
         clients.close(connection);
         return 0;
@@ -338,7 +336,7 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usi
             clients.close(connection);
             return taken;
         }
-        if clients.pauses.events_are_stale() {
+        if clients.pauses.events_are_stale(&worker.control) {
             break;
         }
     }

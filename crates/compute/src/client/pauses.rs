@@ -6,53 +6,39 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tenure_host::{Instant, next_turn, now, sleep};
+use tenure_control::Control;
+use tenure_host::{Instant, next_turn, now};
 
-const TICK: Duration = Duration::from_millis(100);
-/// Shorter than any takeover.
-const PAUSE: Duration = Duration::from_millis(250);
 /// Time enough to have looked at every socket.
 const AFTERMATH: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub struct Pauses {
-    last_tick: Cell<Instant>,
-    wary_until: Cell<Instant>,
+    /// When the last pause began that this has noticed.
+    noticed: Cell<Instant>,
     events_are_stale: Cell<bool>,
 }
 
 impl Pauses {
-    pub fn new() -> Pauses {
-        Pauses {
-            last_tick: Cell::new(now()),
-            wary_until: Cell::default(),
-            events_are_stale: Cell::new(false),
-        }
-    }
-
-    pub fn has_just_woken(&self) -> bool {
+    pub fn has_just_woken(&self, control: &Control) -> bool {
         let now = now();
-        if now - self.last_tick.replace(now) > PAUSE {
-            self.wary_until.set(now + AFTERMATH);
+        let Some(pause) = control.last_pause(now).filter(|pause| now < pause.ended + AFTERMATH) else {
+            return false;
+        };
+        if self.noticed.replace(pause.began) != pause.began {
             self.events_are_stale.set(true);
         }
-        now < self.wary_until.get()
+        true
     }
 
     /// A pause in the middle of a turn leaves the worker with what it knew of its sockets before.
-    pub fn events_are_stale(&self) -> bool {
-        self.has_just_woken() && self.events_are_stale.get()
+    pub fn events_are_stale(&self, control: &Control) -> bool {
+        self.has_just_woken(control) && self.events_are_stale.get()
     }
 
     pub async fn refresh_events(&self) {
         if self.events_are_stale.take() {
             next_turn().await;
-        }
-    }
-
-    pub async fn keep_ticking(&self) {
-        loop {
-            sleep(TICK).await;
-            self.has_just_woken();
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use super::timing::{BEAT, HASTE, LONGEST, OUT_OF_REACH, SILENCE};
+use super::timing::{BEAT, HASTE, IDLE_BEAT, LONGEST, OUT_OF_REACH, SILENCE};
 use crate::board::cell::Beat;
 use crate::worker::CellId;
 use tenure_pool::PartitionId;
@@ -82,7 +82,8 @@ impl Post {
             let (still, marked) = Default::default();
             let first = || Hearing { beat, has_moved: false, counted_to: now, still, marked };
             let hearing = ward.get_or_insert_with(first);
-            let step = (now - hearing.counted_to).min((due - hearing.counted_to).max(BEAT) + HASTE);
+            let one_beat = (due - hearing.counted_to).clamp(BEAT, BEAT + hearing.beat.grace / 2);
+            let step = (now - hearing.counted_to).min(one_beat + HASTE);
             let has_moved = beat.serial != hearing.beat.serial;
             hearing.has_moved |= has_moved;
             hearing.still = if has_moved { still } else { hearing.still + step };
@@ -132,7 +133,7 @@ impl Post {
 
     /// Whether every ward is idle, and on time.
     pub fn is_quiet(&self) -> bool {
-        let is_quiet = |it: &Hearing| it.still.is_zero() && !it.beat.is_busy && it.beat.marks.is_empty();
+        let is_quiet = |it: &Hearing| it.still < IDLE_BEAT && !it.beat.is_busy && it.beat.marks.is_empty();
         self.wards.values().flatten().all(is_quiet)
     }
 

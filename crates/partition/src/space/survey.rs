@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::lock::Mutex;
-use tenure_host::{Instant, Signal, hooks, random_below, sleep, spawn};
+use tenure_host::{Instant, Signal, hooks, next_tick, random_below, spawn};
 use tenure_pool::{Lane, MemberId};
 
 use super::Space;
@@ -229,7 +229,7 @@ pub(super) struct Sample {
 /// Surveys even when nothing is being claimed. Sweeps must repeat, because claims arrive late (S8).
 pub(super) async fn patrol(space: Weak<Space>) {
     for tick in 0u32.. {
-        sleep(PATROL_INTERVAL).await;
+        next_tick(PATROL_INTERVAL).await;
         let Some(space) = space.upgrade() else { return };
         let pool = &space.segments.pool;
         if space.is_full() {

@@ -7,12 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tenure_fleet::NodeId;
-use tenure_resp::Value;
+use tenure_resp::{SLOT_COUNT, Value, key_slot};
 
 use crate::support::*;
 
-/// Two nodes of one partition each, of which the first is killed.
+/// Two nodes of one partition each, of which the first is killed while its partition's memory node is frozen.
 pub struct Takeover {
     pub cluster: Cluster,
     /// The survivor's cluster port and any-key port.
@@ -20,13 +21,14 @@ pub struct Takeover {
     /// A hash tag of the survivor's, and one of the other's.
     pub kept: String,
     pub orphan: String,
+    length: Duration,
 }
 
 impl Takeover {
-    pub fn prepare(lease: &str) -> Takeover {
+    pub fn prepare(length: Duration) -> Takeover {
         let mut cluster = Cluster::start_with(|config| {
-            (config.compute_nodes, config.threads) = (1, 1);
-            config.init_flags = ["--partitions", "2", "--lease", lease].map(String::from).to_vec();
+            (config.compute_nodes, config.threads, config.memory_nodes) = (1, 1, 2);
+            config.init_flags = ["--partitions", "2"].map(String::from).to_vec();
         });
         let any_key = cluster.add_with_port("--any-key-listen").1;
         let mut tags = (0..).map(|tag| format!("{{{tag}}}"));
@@ -39,11 +41,19 @@ impl Takeover {
             eventually("the key is written", || wire.call(&format!("SET {tag} 0")) == ok());
             tag
         });
-        Takeover { ports: [cluster.address(1), any_key], cluster, kept, orphan }
+        Takeover { ports: [cluster.address(1), any_key], cluster, kept, orphan, length }
     }
 
     pub fn begin(&mut self) {
-        self.cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+        let (fleet, length) = (&mut self.cluster.fleet, self.length);
+        let seat = NodeId::Memory(usize::from(key_slot(self.orphan.as_bytes()) / (SLOT_COUNT / 2)));
+        let pid = Pid::from_raw(fleet.pid(seat).unwrap().cast_signed()).unwrap();
+        fleet.freeze(seat).unwrap();
+        fleet.kill(NodeId::Compute(0)).unwrap();
+        thread::spawn(move || {
+            thread::sleep(length);
+            kill_process(pid, Signal::CONT)
+        });
         let (mut wire, reads) =
             (Wire::connect(self.ports[0]), [&self.orphan; 2].map(|key| format!("GET {key}")));
         eventually("the death is known", || {
@@ -54,7 +64,7 @@ impl Takeover {
 
 #[test]
 fn nothing_overtakes_a_refused_write_however_long_the_pipeline() {
-    let mut takeover = Takeover::prepare("2s");
+    let mut takeover = Takeover::prepare(Duration::from_secs(2));
     takeover.begin();
     let Takeover { ports, kept, orphan, .. } = &takeover;
     let (first, filler) = (format!("SET {orphan} 1"), format!("GET {kept}"));
@@ -83,7 +93,7 @@ fn nothing_overtakes_a_refused_write_however_long_the_pipeline() {
 
 #[test]
 fn a_client_that_never_pauses_and_never_resends_gets_its_slot_back() {
-    let mut takeover = Takeover::prepare("1s");
+    let mut takeover = Takeover::prepare(Duration::from_secs(1));
     takeover.begin();
     let (mut wire, value) = (Wire::connect(takeover.ports[0]), "x".repeat(1000));
     let mut writes = (0..).map(|key| format!("SET {}{} {value}{key}", takeover.orphan, key % 64));

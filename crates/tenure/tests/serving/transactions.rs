@@ -91,7 +91,7 @@ fn a_watch_whose_slot_moves_is_never_redirected_and_ends_in_null() {
 #[test]
 fn a_watch_whose_owner_dies_gets_no_retry_hint_and_ends_in_null() {
     // Longer than a request is held.
-    let mut takeover = Takeover::prepare("4s");
+    let mut takeover = Takeover::prepare(Duration::from_secs(4));
     let orphan = takeover.orphan.clone();
     let (read, write) = (format!("GET {orphan}"), format!("SET {orphan} stale"));
     let watchers = [vec![], vec![&read[..]], vec![&format!("WATCH {orphan}more")[..]]].map(|before| {
