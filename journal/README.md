@@ -30,6 +30,7 @@ Read these first, in order.
 | [two-copies](two-copies.md) | Seats, runs and cuts: where the rules left a choice, and what a second copy costs |
 | [confirmed-reads](confirmed-reads.md) | Reads that ask, or leases that expire |
 | [repair](repair.md) | Knowing what lacks a copy, and restoring it behind traffic |
+| [migration](migration.md) | Finding room for seats in an old pool, and a migration that can be raced or repeated |
 
 ## A compute node
 

@@ -3,21 +3,14 @@
 # open. Run it once for each release. Needs valkey-cli.
 # Usage: scripts/write-release-fixture.sh PATH_TO_TENURE
 set -euo pipefail
-tenure=$(realpath "$1")
-fixture="$(realpath "$(dirname "$0")/..")/crates/tenure/tests/releases/$("$tenure" --version | cut -d' ' -f2).tar.gz"
-[ ! -e "$fixture" ] || { echo "$fixture exists, and a released fixture never changes" >&2; exit 1; }
-work=$(mktemp -d)
-trap 'jobs -p | xargs -r kill -9; rm -rf "$work"' EXIT
-cd "$work"
-export TENURE_ALLOW_VOLATILE=true
+# shellcheck source=scripts/fixture.sh
+source "$(dirname "$0")/fixture.sh" releases "$1"
 
-# The pool remembers these addresses, so they are ones at which nothing else will listen.
-host=127.77.0.1
 pool=$host:15401,$host:15402
 for node in 0 1; do
     "$tenure" memory --listen "$host:$((15401 + node))" --dir "memory-$node" --size 2MiB --log warn &
 done
-"$tenure" init --pool $pool --partitions 4 --segment-size 8KiB --cells 32
+"$tenure" init --pool $pool --copies 1 --partitions 4 --segment-size 8KiB --cells 32
 "$tenure" compute --listen $host:15400 --pool $pool --cache 64KiB --log warn &
 cli() { valkey-cli -e -h $host -p 15400 "$@"; }
 counter() { cli INFO | tr -d '\r' | sed -n "s/^$1://p"; }
@@ -52,10 +45,4 @@ cli SET empty '' && expect 'GET empty' ''
 "$tenure" backup backup --cluster $host:15400
 cli SET fleeting value PX 500 && expect 'EXISTS fleeting' 0
 
-# A crash, so that opening it needs the journals replayed and the partitions taken over.
-jobs -p | xargs kill -9
-wait 2>/dev/null
-touch initialised
-mkdir -p "$(dirname "$fixture")"
-tar --owner=0 --group=0 --sort=name -c -- * | gzip -9n >"$fixture"
-du -h "$fixture"
+crash_and_pack

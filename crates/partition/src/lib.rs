@@ -14,6 +14,7 @@
 //! - `copies` checks and repairs those.
 //! - `authority` holds the seats, and changes owners.
 //! - `salvage` gives up what no copy holds any more.
+//! - `migrate` brings earlier formats to the present one.
 //!
 //! This crate does not order requests or cache values; `tenure-store` does. Its caller runs at most one
 //! append at a time on a partition, and at most one cycle or handover.
@@ -28,6 +29,7 @@ mod format;
 mod geometry;
 mod index;
 mod log;
+mod migrate;
 mod partition;
 mod prepare;
 mod salvage;
@@ -45,6 +47,7 @@ pub use expiry::Review;
 pub use geometry::{KeyHash, Limits};
 pub use index::{Footprint, Found, Glance, Listed, MOST_KEYS, Nominee, PinnedPage};
 pub use log::{Key, Write};
+pub use migrate::{Migrated, migrate};
 pub use partition::{Partition, Site, Value};
 pub use prepare::{format_member, found_member};
 pub use salvage::{accept_loss, lacks_data};

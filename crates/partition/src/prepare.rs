@@ -66,13 +66,23 @@ async fn format_with(
     };
     let list =
         (pool.reserve_address(member), encode_list(&Vec::from_iter(reserved.clone()), quota, member).into());
+    fill_if_zero(&link, (0..pool.segment_count(member)).map(header).chain([list])).await?;
+    format_seats(pool, member, root).await
+}
+
+pub(crate) async fn format_seats(
+    pool: &Pool,
+    member: MemberId,
+    root: impl Fn(PartitionId) -> Option<Root>,
+) -> Result<(), Error> {
+    let link = pool.link(member, Lane::Bulk).await?;
     let seat = |id| {
         let (address, root) = (pool.seat_address(member, id), root(id));
         let seat = Seat { root, boot: link.greeting().boot, ..Seat::default() }.restamped();
         [(address, seat.encode(id)), (address + u64::from(OFFER_AT), encode_offer(Promise::default(), id))]
     };
     let seats = (0..pool.layout().partitions as PartitionId).flat_map(seat);
-    fill_if_zero(&link, (0..pool.segment_count(member)).map(header).chain([list]).chain(seats)).await
+    fill_if_zero(&link, seats).await
 }
 
 async fn fill_if_zero(link: &Link, mut words: impl Iterator<Item = (u64, Bytes)>) -> Result<(), Error> {

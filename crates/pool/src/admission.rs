@@ -60,7 +60,14 @@ impl Pool {
 
     async fn check_superblock(&self, member: &Member, link: &Link) -> Result<(), PoolError> {
         let record = link.read(0, SUPERBLOCK_BYTES).await.map_err(|lost| member.unreachable(lost))?;
-        let superblock = Superblock::decode(&record).map_err(|refusal| member.refused(refusal))?;
+        let superblock = match Superblock::decode_any_format(&record) {
+            Ok((found, _))
+                if self.0.takes_any_format.get() && found.layout.pool_id == self.layout().pool_id =>
+            {
+                Superblock { layout: *self.layout(), ..found }
+            }
+            _ => Superblock::decode(&record).map_err(|refusal| member.refused(refusal))?,
+        };
         let expected = Superblock {
             layout: *self.layout(),
             member: member.id,
@@ -92,7 +99,8 @@ impl Pool {
                 return Err(member.refused(Refusal::OldCopy));
             }
         }
-        let pages = pages.or(member.excused.get().then(Vec::new));
+        let needs_no_index = member.excused.get() || self.0.takes_any_format.get();
+        let pages = pages.or_else(|| needs_no_index.then(|| member.seat_pages.take()));
         member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);
         member.boot.set(Some(link.greeting().boot));
         Ok(())

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tenure_verbs::{ConnectError, Link, Secrets};
 
 use crate::layout::Words;
-use crate::records::{ADDRESS_LIMIT, Entry, SUPERBLOCK_BYTES, Stage, Superblock, domain_of};
+use crate::records::{ADDRESS_LIMIT, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of};
 use crate::seat_table::encode_index;
 use crate::{AdminError, Layout, MemberId, Refusal, STAMP_BYTES, fresh_stamp};
 
@@ -57,6 +57,14 @@ impl Disk {
         Superblock::decode(&self.record)
     }
 
+    pub fn superblock_of_any_format(&self) -> Result<(Superblock, Origin), Refusal> {
+        Superblock::decode_any_format(&self.record)
+    }
+
+    pub fn record(&self) -> &[u8] {
+        &self.record
+    }
+
     pub fn is_blank(&self) -> bool {
         self.superblock() == Err(Refusal::Empty)
     }
@@ -79,14 +87,30 @@ impl Disk {
     }
 
     pub fn holds_data(&self) -> AdminError {
-        AdminError::HoldsData(self.address.clone())
+        let address = self.address.clone();
+        match self.superblock() {
+            Err(old @ (Refusal::Unmigrated(_) | Refusal::Migrating)) => {
+                AdminError::Incompatible { address, cause: old.to_string() }
+            }
+            _ => AdminError::HoldsData(address),
+        }
     }
 
-    async fn cas(&self, address: u64, expected: &[u8], new: Bytes) -> Result<bool, AdminError> {
+    pub async fn cas(&self, address: u64, expected: &[u8], new: Bytes) -> Result<bool, AdminError> {
         self.link.cas(address, new.len() as u32, expected, new).await.map_err(|lost| self.unreachable(lost))
     }
 
-    async fn read(&self, address: u64, length: u32) -> Result<Bytes, AdminError> {
+    pub async fn read_words(&self, words: Words) -> Result<Vec<u8>, AdminError> {
+        let reads = runs_of(words).map(|run| self.read(run.address, run.count * run.bytes_each));
+        Ok(futures_util::future::try_join_all(reads).await?.concat())
+    }
+
+    /// Whether its superblock is still the one that was found.
+    pub async fn is_unchanged(&self) -> Result<bool, AdminError> {
+        Ok(self.read(0, SUPERBLOCK_BYTES).await? == self.record)
+    }
+
+    pub async fn read(&self, address: u64, length: u32) -> Result<Bytes, AdminError> {
         self.link.read(address, length).await.map_err(|lost| self.unreachable(lost))
     }
 
@@ -139,11 +163,17 @@ impl Disk {
         self.cas(layout.seat_index_address(), &[], encode_index(0..layout.seat_pages())).await.map(drop)
     }
 
-    /// S15: replaces the stamps that a rollback may have brought back, which revokes every lease.
+    /// S15: replaces the stamps that a rollback may have brought back, which revokes every lease. It stops if the
+    /// superblock changes: a rival has then finished the same work, and the words may be in use again.
     pub async fn restamp_leases_and_board(&self, layout: &Layout) -> Result<(), AdminError> {
         for run in [layout.lease_words(), layout.board()].into_iter().flat_map(runs_of) {
             let length = run.count * run.bytes_each;
-            while !self.cas(run.address, &self.read(run.address, length).await?, stamped(run)).await? {}
+            loop {
+                let old = self.read(run.address, length).await?;
+                if !self.is_unchanged().await? || self.cas(run.address, &old, stamped(run)).await? {
+                    break;
+                }
+            }
         }
         Ok(())
     }

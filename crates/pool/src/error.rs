@@ -52,8 +52,12 @@ pub enum Refusal {
     Damaged,
     #[error("it has been declared lost")]
     Lost,
-    #[error("its format is version {0}; stop the compute nodes and run `tenure migrate`")]
+    #[error(
+        "an earlier release wrote its pool, in format {0}; stop the compute nodes and run `tenure migrate`"
+    )]
     Unmigrated(u32),
+    #[error("its pool's migration has not finished; run `tenure migrate` again")]
+    Migrating,
     #[error("its format is version {0}, and this release reads up to version {FORMAT_VERSION}")]
     OtherVersion(u32),
 }
@@ -61,7 +65,9 @@ pub enum Refusal {
 impl Refusal {
     fn advice(self, member: MemberId) -> String {
         match self {
-            Refusal::Lost | Refusal::OtherVersion(_) => String::new(),
+            Refusal::Lost | Refusal::Unmigrated(_) | Refusal::Migrating | Refusal::OtherVersion(_) => {
+                String::new()
+            }
             _ => format!(
                 ". Bring its latest disk back, or run `tenure repair`; if its data has no other copy, run \
                  `tenure accept-loss --member {member}`"

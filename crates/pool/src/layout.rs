@@ -12,8 +12,8 @@ use crate::records::{ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, SUPERBLOCK_BYTES};
 pub const SLOTS: u32 = 16384;
 pub const STAMP_BYTES: u32 = 16;
 /// Formats 1 and 2 kept roots of this size where the notice and the seat index are. No segment has moved since.
-const ROOT_BYTES: u32 = 192;
-const NOTICE_BYTES: u32 = 64;
+pub(crate) const ROOT_BYTES: u32 = 192;
+pub(crate) const NOTICE_BYTES: u32 = 64;
 pub const RESERVE_BYTES: u32 = 8192;
 pub const CELL_BYTES: u32 = 256;
 const PLANNER_BYTES: u32 = 256;

@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     pub seats: RefCell<Option<Vec<Members>>>,
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
     pub secrets: Secrets,
+    /// Only a migration uses disks whatever their superblocks say, and before they have seats.
+    pub takes_any_format: Cell<bool>,
     pub traffic: Rc<Traffic>,
     /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
     pub urgent_news: Rc<Signal>,
@@ -63,11 +65,18 @@ impl Pool {
             seats: RefCell::default(),
             members: RefCell::default(),
             secrets: secrets.clone(),
+            takes_any_format: Cell::default(),
             traffic: Rc::default(),
             urgent_news: Rc::default(),
             found_lagging: Signal::default(),
             repair_wanted_until: Cell::default(),
         }))
+    }
+
+    pub(crate) fn of_any_format(layout: Layout, secrets: &Secrets) -> Pool {
+        let pool = Pool::new(layout, secrets);
+        pool.0.takes_any_format.set(true);
+        pool
     }
 
     pub(crate) fn downgrade(&self) -> WeakPool {

@@ -1,6 +1,8 @@
 //! The pool's own stored records. Each is `stamp | body | zeros | checksum`, and a vacant one is a stamp
 //! and zeros. The superblock's version covers them all.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use zerocopy::little_endian::{U16, U32, U64, U128};
@@ -40,6 +42,10 @@ fn seal(body: &(impl IntoBytes + Immutable), length: u32) -> Bytes {
     record.into()
 }
 
+pub(crate) fn is_sealed(record: &[u8]) -> bool {
+    unseal::<()>(record).is_some()
+}
+
 fn unseal<Body: FromBytes>(record: &[u8]) -> Option<Body> {
     let (sealed, sum) = record.split_last_chunk()?;
     let (body, _) = Body::read_from_prefix(sealed.get(STAMP..)?).ok()?;
@@ -66,8 +72,8 @@ struct StoredSuperblock {
     pool_id: U128,
     disk: U128,
     hash_key: [u8; 16],
-    /// Formats 1 and 2 had a lease's length here.
-    unused: U64,
+    /// Of formats 1 and 2, until their migration has finished.
+    lease_ns: U64,
     partitions: U32,
     segment_bytes: U32,
     cells: U32,
@@ -77,10 +83,29 @@ struct StoredSuperblock {
     member_limit: U32,
     copies: U32,
     ring: U32,
+    /// Zero unless a migration is under way.
+    migrating_from: U32,
+}
+
+/// Which format a disk's contents are in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Origin {
+    pub version: u32,
+    pub lease: Duration,
+    /// A migration from that format has begun, and the superblock has the layout that it leads to.
+    pub is_raised: bool,
+}
+
+impl Origin {
+    pub const PRESENT: Origin = Origin { version: FORMAT_VERSION, lease: Duration::ZERO, is_raised: false };
 }
 
 impl Superblock {
     pub fn encode(&self) -> Bytes {
+        self.encode_from(Origin::PRESENT)
+    }
+
+    pub fn encode_from(&self, origin: Origin) -> Bytes {
         let layout = &self.layout;
         let stored = StoredSuperblock {
             magic: MAGIC,
@@ -90,7 +115,7 @@ impl Superblock {
             pool_id: layout.pool_id.into(),
             disk: self.disk.into(),
             hash_key: layout.hash_key,
-            unused: U64::ZERO,
+            lease_ns: (origin.lease.as_nanos() as u64).into(),
             partitions: layout.partitions.into(),
             segment_bytes: layout.segment_bytes.into(),
             cells: layout.cells.into(),
@@ -100,11 +125,21 @@ impl Superblock {
             member_limit: layout.member_limit.into(),
             copies: layout.copies.into(),
             ring: layout.ring.into(),
+            migrating_from: if origin.is_raised { origin.version } else { 0 }.into(),
         };
         seal(&stored, SUPERBLOCK_BYTES)
     }
 
     pub fn decode(record: &[u8]) -> Result<Superblock, Refusal> {
+        match Superblock::decode_any_format(record)? {
+            (superblock, Origin::PRESENT) => Ok(superblock),
+            (_, Origin { is_raised: true, .. }) => Err(Refusal::Migrating),
+            (_, Origin { version, .. }) => Err(Refusal::Unmigrated(version)),
+        }
+    }
+
+    /// Earlier formats have no `copies` and no `ring`, which read as zero.
+    pub fn decode_any_format(record: &[u8]) -> Result<(Superblock, Origin), Refusal> {
         if record.iter().all(|&byte| byte == 0) {
             return Err(Refusal::Empty);
         }
@@ -112,11 +147,11 @@ impl Superblock {
         if stored.magic != MAGIC {
             return Err(Refusal::Damaged);
         }
-        match stored.version.get() {
-            FORMAT_VERSION => {}
-            earlier @ 1..FORMAT_VERSION => return Err(Refusal::Unmigrated(earlier)),
-            other => return Err(Refusal::OtherVersion(other)),
-        }
+        let (version, is_raised) = match (stored.version.get(), stored.migrating_from.get()) {
+            (version @ 1..=FORMAT_VERSION, 0) => (version, false),
+            (FORMAT_VERSION, earlier) => (earlier, true),
+            (other, _) => return Err(Refusal::OtherVersion(other)),
+        };
         let layout = Layout {
             pool_id: stored.pool_id.get(),
             partitions: stored.partitions.get(),
@@ -130,12 +165,13 @@ impl Superblock {
             member_limit: stored.member_limit.get(),
             ring: stored.ring.get(),
         };
-        Ok(Superblock {
+        let superblock = Superblock {
             layout,
             member: MemberId(stored.member.get()),
             disk: stored.disk.get(),
             ready: stored.ready != 0,
-        })
+        };
+        Ok((superblock, Origin { version, lease: Duration::from_nanos(stored.lease_ns.get()), is_raised }))
     }
 }
 

@@ -62,7 +62,8 @@ impl Pool {
         Ok(())
     }
 
-    /// The member must have been linked to. Empty if its index is damaged, which only `accept_loss` gets to see.
+    /// The member must have been linked to. Empty if it has no valid index, which only `accept_loss` and a
+    /// migration get to see.
     pub fn seat_pages(&self, member: MemberId) -> Vec<u32> {
         self.0.members.borrow()[&member].seat_pages.borrow().clone()
     }

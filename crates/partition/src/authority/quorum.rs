@@ -105,7 +105,8 @@ pub(crate) fn greatest_root(seats: &[impl AsRef<Sighting>]) -> Option<Root> {
 
 /// The greatest root on these seats, if among those that it names they are a trusted majority, or all.
 pub(crate) fn choose(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Option<Root> {
-    let root = greatest_root(seats)?;
+    // A worker that slept through a migration to two copies must not take one seat for a majority.
+    let root = greatest_root(seats).filter(|root| root.seats.iter().count() == pool.layout().seats())?;
     let find = |name| seats.iter().map(AsRef::as_ref).find(|sighting| sighting.name == name);
     let votes = |sighting: &&Sighting| sighting.is_trusted() || hooks::sabotaged("C3.any");
     let trusted = root.seats.iter().filter_map(find).filter(votes).count();

@@ -154,7 +154,7 @@ impl Partition {
         let (segments, members, checks) =
             (self.segments(), self.members_in_use(), &self.cleaner.borrow().checks.0);
         let mut check = CopyCheck::default();
-        members.iter().for_each(|member| check.members[usize::from(member.0) / 8] |= 1 << (member.0 % 8));
+        members.iter().for_each(|&member| check.add(member));
         check.boots =
             hash_of_checked(members.into_iter(), |member| checks.get(&member).copied(), &segments.pool);
         for lack in self.segments_in_use().into_iter().map(|segment| self.lack_of(segment)) {

@@ -19,12 +19,12 @@ pub const VERSION: u8 = 1;
 const CHECK_BYTES: usize = 8;
 
 /// Fills the last eight bytes of a fixed-size word with a check of the rest and of where it belongs.
-fn sign(word: &mut [u8], salt: u64) {
+pub fn sign(word: &mut [u8], salt: u64) {
     let (body, check) = word.split_at_mut(word.len() - CHECK_BYTES);
     check.copy_from_slice(&xxh3_64_with_seed(body, salt).to_le_bytes());
 }
 
-fn is_signed(word: &[u8], salt: u64) -> bool {
+pub fn is_signed(word: &[u8], salt: u64) -> bool {
     word.split_last_chunk::<CHECK_BYTES>()
         .is_some_and(|(body, check)| xxh3_64_with_seed(body, salt).to_le_bytes() == *check)
 }

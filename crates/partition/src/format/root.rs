@@ -92,6 +92,10 @@ pub struct CopyCheck {
 }
 
 impl CopyCheck {
+    pub fn add(&mut self, member: MemberId) {
+        self.members[usize::from(member.0) / 8] |= 1 << (member.0 % 8);
+    }
+
     pub fn has(self, member: MemberId) -> bool {
         self.members[usize::from(member.0) / 8] >> (member.0 % 8) & 1 == 1
     }

@@ -34,7 +34,7 @@ pub(crate) struct Walk {
     pub replay: Replay,
     /// `None` until it has been read.
     ending: Option<Ending>,
-    pub(super) is_restamped: bool,
+    pub is_restamped: bool,
 }
 
 pub(crate) struct Settled {
@@ -73,7 +73,7 @@ impl Walk {
     }
 
     /// Reads to the end. If the copy is trusted, puts a marker there, so that no earlier epoch's append can follow.
-    pub(super) async fn fence(
+    pub async fn fence(
         &mut self,
         segments: &Segments,
         partition: PartitionId,

@@ -7,6 +7,7 @@ mod compute;
 mod dev;
 mod init;
 mod memory;
+mod migrate;
 mod move_memory;
 mod patience;
 mod repair;
@@ -41,6 +42,8 @@ pub enum Subcommand {
     Repair(repair::Args),
     /// Go on with a refused memory node's old or empty disk, giving up the writes that it lacks
     AcceptLoss(accept_loss::Args),
+    /// Bring an earlier release's pool to the present format, or a pool of one copy to two
+    Migrate(migrate::Args),
     /// Measure a cluster under load, and check every answer
     Bench(Box<tenure_bench::Args>),
     /// Save a live cluster's keys to a file
@@ -65,6 +68,7 @@ impl Subcommand {
             Subcommand::MoveMemory(args) => move_memory::run(args)?,
             Subcommand::Repair(args) => repair::run(args)?,
             Subcommand::AcceptLoss(args) => accept_loss::run(args)?,
+            Subcommand::Migrate(args) => migrate::run(args)?,
             Subcommand::Bench(args) => return tenure_bench::run(*args),
             Subcommand::Backup(args) => tenure_transfer::backup::run(args)?,
             Subcommand::Restore(args) => tenure_transfer::restore::run(args)?,

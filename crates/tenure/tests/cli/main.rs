@@ -5,6 +5,7 @@ mod descriptors;
 mod dev;
 mod flags;
 mod load;
+mod migrations;
 mod operations;
 mod safety;
 mod security;

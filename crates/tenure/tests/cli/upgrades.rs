@@ -1,7 +1,8 @@
 //! Replacing a cluster's processes, and meeting other releases.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, thread};
 
@@ -58,12 +59,24 @@ fn nodes_of_another_version_are_refused_by_name() {
     }
 }
 
-/// `expected` has a command on each line and, after a tab, its reply.
+pub fn fixtures(kind: &str) -> impl Iterator<Item = PathBuf> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(kind);
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
+}
+
+pub fn unpack(fixture: &Path) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    assert!(Command::new("tar").arg("-xzf").arg(fixture).current_dir(&directory).status().unwrap().success());
+    directory
+}
+
+/// A fixture's `expected` has a command on each line and, after a tab, its reply.
 #[track_caller]
-fn check_expected(fleet: &Fleet, expected: &str) {
+pub fn check_expected(seed: SocketAddr, fixture: &TempDir) {
+    let expected = fs::read_to_string(fixture.path().join("expected")).unwrap();
     assert!(expected.lines().count() > 400);
     for (command, wanted) in expected.lines().map(|line| line.split_once('\t').unwrap()) {
-        let answer = match call(fleet.address(Compute(0)).unwrap(), &Vec::from_iter(command.split(' '))) {
+        let answer = match call(seed, &Vec::from_iter(command.split(' '))) {
             Reply::Bulk(bytes) => String::from_utf8(bytes).unwrap(),
             Reply::Integer(number) => number.to_string(),
             other => panic!("{command}: {other:?}"),
@@ -72,26 +85,45 @@ fn check_expected(fleet: &Fleet, expected: &str) {
     }
 }
 
+fn expect_advice_to_migrate(old: &Fleet) {
+    let spare = format!("--address {}", old.address(Memory(0)).unwrap());
+    let (compute, add, moved) = (
+        format!("compute --listen {}", port().address),
+        format!("add-memory {spare}"),
+        format!("move-memory {spare}"),
+    );
+    for command in
+        [&compute, &add, &moved, "init --copies 1", "status", "check", "repair", "accept-loss --member 0"]
+    {
+        fails(&format!("{command} --pool {}", old.pool()), "stop the compute nodes and run `tenure migrate`");
+    }
+    fails(&format!("migrate --copies 2 --pool {}", old.pool()), "need three memory nodes");
+}
+
 /// `scripts/write-release-fixture.sh` adds a release.
 #[test]
-fn the_pools_and_backups_of_all_releases_still_open() {
-    let releases = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases")).unwrap();
-    for release in releases.map(|entry| entry.unwrap().path()) {
-        let directory = TempDir::new().unwrap();
-        assert!(
-            Command::new("tar").arg("-xzf").arg(release).current_dir(&directory).status().unwrap().success()
-        );
-        let expected = fs::read_to_string(directory.path().join("expected")).unwrap();
-
-        let old =
-            Fleet::start(Config { memory_bytes: 2 << 20, ..Config::new(BINARY, directory.path()) }).unwrap();
-        check_expected(&old, &expected);
+fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
+    for release in fixtures("releases") {
+        let directory = unpack(&release);
+        let config = Config {
+            memory_nodes: 2,
+            compute_nodes: 0,
+            memory_bytes: 2 << 20,
+            ..Config::new(BINARY, directory.path())
+        };
+        let mut old = Fleet::start(config).unwrap();
+        if release.file_name() < Some("0.3".as_ref()) {
+            expect_advice_to_migrate(&old);
+        }
+        succeeds(&format!("migrate --pool {}", old.pool()));
+        old.add_compute().unwrap();
+        check_expected(old.address(Compute(0)).unwrap(), &directory);
         write_keys(old.address(Compute(0)).unwrap(), "added later");
         check_keys(old.address(Compute(0)).unwrap(), "added later");
         assert!(succeeds(&format!("check --pool {}", old.pool())).contains("sound"));
 
         let (new, backup) = (fleet(directory.path().join("restored")), directory.path().join("backup"));
         succeeds(&format!("restore {} --cluster {}", backup.display(), new.address(Compute(0)).unwrap()));
-        check_expected(&new, &expected);
+        check_expected(new.address(Compute(0)).unwrap(), &directory);
     }
 }

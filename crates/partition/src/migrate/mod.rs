@@ -1,0 +1,76 @@
+//! Bringing a pool of an earlier format to the present one, or a pool of one copy to two. No value is copied.
+//!
+//! Segments, records, footers and manifests stay as they are. Each member is given a table of seats, and each
+//! partition a root whose log has been fenced and closed. `repair` makes the second copies afterwards.
+
+mod old_root;
+mod room;
+mod seating;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tenure_pool::{AdminError, Layout, Migration, MigrationOptions, PartitionId, Phase};
+use tenure_verbs::Secrets;
+
+use crate::Error;
+use crate::segments::Segments;
+
+const PARTITIONS_AT_ONCE: usize = 64;
+
+pub struct Migrated {
+    pub layout: Layout,
+    /// False if the pool was found as it should be.
+    pub has_changed: bool,
+}
+
+/// It can be run again after any failure, and beside a rival.
+pub async fn migrate(
+    addresses: &[impl AsRef<str>],
+    secrets: &Secrets,
+    options: &MigrationOptions,
+) -> Result<Migrated, AdminError> {
+    let mut has_changed = false;
+    loop {
+        let migration = Migration::find(addresses, secrets, options).await?;
+        let (pool, segments) = (&migration.pool, Segments::new(migration.pool.clone()));
+        if !has_changed && matches!(migration.phase, Phase::Proposed | Phase::Raised) {
+            migration.insist_on_quiet(options.quiet).await?;
+        }
+        match migration.phase {
+            Phase::Proposed => {
+                room::insist_on_room(&migration, &segments).await?;
+                migration.begin().await?;
+            }
+            Phase::Raised if migration.raise_the_rest().await? => {}
+            Phase::Raised => {
+                let tables =
+                    pool.members().into_iter().map(|member| room::make_table(&migration, &segments, member));
+                try_join_all(tables).await?;
+                for_each_partition(&migration, async |id| seating::seat(&migration, &segments, id).await)
+                    .await?;
+                migration.retire_owners().await?;
+                migration.finish().await?;
+            }
+            Phase::Finishing => migration.finish().await?,
+            Phase::Finished => return Ok(Migrated { layout: *pool.layout(), has_changed }),
+        }
+        has_changed = true;
+    }
+}
+
+async fn for_each_partition<T>(
+    migration: &Migration,
+    step: impl AsyncFn(PartitionId) -> Result<T, Error>,
+) -> Result<Vec<T>, AdminError> {
+    let partitions = stream::iter(0..migration.pool.layout().partitions as PartitionId);
+    Ok(partitions.map(|id| step(id)).buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await?)
+}
+
+impl From<Error> for AdminError {
+    fn from(error: Error) -> AdminError {
+        match error {
+            Error::Pool(error) => error.into(),
+            other => AdminError::Invalid(other.to_string()),
+        }
+    }
+}

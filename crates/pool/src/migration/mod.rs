@@ -1,0 +1,256 @@
+//! The pool's own part of a migration: from an earlier format to the present one, or from one copy to two.
+//!
+//! 1. One CAS on member 0 **raises** its superblock and directory, which fixes the new layout. The others follow. No
+//!    release uses a disk that has been raised.
+//! 2. The caller gives every partition its seats.
+//! 3. Leases are revoked and waited out, the board is cleared, and the seat indices replace the old roots.
+//! 4. The superblocks are **finished**.
+//!
+//! The superblocks alone say what is left to do, and no step changes what a rival or an earlier run has done.
+
+mod homes;
+mod steps;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tenure_verbs::Secrets;
+
+use crate::disk::Disk;
+use crate::records::{ADDRESS_LIMIT, ENTRY_BYTES, Entry, FORMAT_VERSION, Origin, Stage, Superblock};
+use crate::records::{domain_of, is_sealed};
+use crate::{AdminError, Lane, Layout, MemberId, PartitionId, Pool, Refusal};
+
+#[derive(Clone, Debug)]
+pub struct MigrationOptions {
+    /// `None` gives a pool of an earlier format two if it has three members, and leaves any other as it is.
+    pub copies: Option<u32>,
+    /// The zone of each address, or none.
+    pub zones: Vec<String>,
+    /// How long the board must stand still to show that no compute node runs.
+    pub quiet: Duration,
+}
+
+impl Default for MigrationOptions {
+    fn default() -> MigrationOptions {
+        MigrationOptions { copies: None, zones: Vec::new(), quiet: Duration::from_millis(600) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Nothing has been changed.
+    Proposed,
+    Raised,
+    /// Some members may be in use again.
+    Finishing,
+    Finished,
+}
+
+struct Found {
+    disk: Disk,
+    superblock: Superblock,
+    origin: Origin,
+}
+
+/// A pool as it was found, and as it is to be.
+pub struct Migration {
+    pub phase: Phase,
+    /// With the new layout. It uses disks of any format.
+    pub pool: Pool,
+    origin: Origin,
+    old_layout: Layout,
+    members: BTreeMap<MemberId, Found>,
+}
+
+impl Migration {
+    /// Reads every member, which must be up. Changes nothing.
+    pub async fn find(
+        addresses: &[impl AsRef<str>],
+        secrets: &Secrets,
+        options: &MigrationOptions,
+    ) -> Result<Migration, AdminError> {
+        loop {
+            let (old, members) = find_members(addresses, secrets).await?;
+            let furthest = members.values().max_by_key(|found| {
+                (found.origin.is_raised, found.origin.version, found.superblock.layout.copies)
+            });
+            let Found { superblock: Superblock { layout, .. }, origin, .. } =
+                *furthest.expect("one was found");
+            let is_finished =
+                |found: &Found| found.origin == Origin::PRESENT && found.superblock.layout == layout;
+            let finished = members.values().filter(|found| is_finished(found)).count();
+
+            // Every member is raised before any is finished.
+            let mut behind =
+                members.iter().filter(|(_, found)| !found.origin.is_raised && !is_finished(found));
+            if let Some((&id, found)) = behind.next().filter(|_| finished > 0) {
+                if found.disk.is_unchanged().await? {
+                    return Err(old.member(id)?.refused(Refusal::OldCopy).into());
+                }
+                continue;
+            }
+            let phase = match (origin.is_raised, finished) {
+                (true, 0) => Phase::Raised,
+                (true, _) => Phase::Finishing,
+                (false, 0) => Phase::Proposed,
+                (false, _) if options.copies > Some(layout.copies) => Phase::Proposed,
+                (false, _) => Phase::Finished,
+            };
+            if matches!(phase, Phase::Proposed | Phase::Raised) {
+                insist_on_latest_disks(&old, origin).await?;
+            }
+            let pool = new_pool(&old, layout, phase, &zones_of(addresses, &members, options)?, options)?;
+            return Ok(Migration { phase, pool, origin, old_layout: *old.layout(), members });
+        }
+    }
+
+    /// The format that the pool is migrated from, unless that is the present one.
+    pub fn earlier_format(&self) -> Option<u32> {
+        Some(self.origin.version).filter(|&version| version != FORMAT_VERSION)
+    }
+
+    /// The member that has the partition's root, and its address there in an earlier format.
+    pub fn home(&self, partition: PartitionId) -> (MemberId, u64) {
+        homes::home(&self.old_layout, self.origin.version, partition)
+    }
+}
+
+/// Also returns the pool as it was, with one copy.
+async fn find_members(
+    addresses: &[impl AsRef<str>],
+    secrets: &Secrets,
+) -> Result<(Pool, BTreeMap<MemberId, Found>), AdminError> {
+    let read = async |address: &str| {
+        let disk = Disk::require(address, secrets).await?;
+        let unusable = |refusal: Refusal| AdminError::Incompatible {
+            address: address.into(),
+            cause: refusal.to_string(),
+        };
+        let (superblock, origin) = disk.superblock_of_any_format().map_err(unusable)?;
+        Ok::<_, AdminError>(Found { disk, superblock, origin })
+    };
+    let mut unlisted = try_join_all(addresses.iter().map(|address| read(address.as_ref()))).await?;
+    let Some(first) = unlisted.iter().find(|found| found.superblock.ready) else {
+        return Err(AdminError::Invalid("`tenure init` has not finished on these memory nodes".into()));
+    };
+    let layout = first.superblock.layout;
+    let old = Pool::of_any_format(Layout { copies: 1, ring: layout.founders, ..layout }, secrets);
+    let mut members = BTreeMap::new();
+    while !unlisted.is_empty() {
+        for found in unlisted {
+            let (id, address) = (found.superblock.member, found.disk.address.as_str());
+            if found.superblock.layout.pool_id != layout.pool_id {
+                return Err(AdminError::Invalid(format!("{address} belongs to another pool")));
+            }
+            read_directory(&old, &found.disk).await?;
+            old.member(id)?.address.replace(address.into());
+            members.insert(id, found);
+        }
+        let missing = old.members().into_iter().filter(|id| !members.contains_key(id));
+        let find = async |id| match read(&old.member(id)?.address()).await? {
+            found if found.superblock.member == id => Ok::<_, AdminError>(found),
+            _ => Err(old.member(id)?.refused(Refusal::WrongDisk).into()),
+        };
+        unlisted = try_join_all(missing.map(find)).await?;
+    }
+    // One that `add-memory` did not finish holds nothing.
+    members.retain(|id, _| old.members().contains(id));
+    for (&id, found) in &members {
+        old.member(id)?.address.replace(found.disk.address.as_str().into());
+    }
+    (0..layout.founders as u16).try_for_each(|id| old.member(MemberId(id)).map(drop))?;
+    Ok((old, members))
+}
+
+/// An entry of an earlier format reads as one of the present with no domain, if its address is short enough.
+async fn read_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
+    let directory = disk.read_words(pool.layout().directory()).await?;
+    for (id, record) in (0..).map(MemberId).zip(directory.chunks(ENTRY_BYTES as usize)) {
+        match Entry::decode(record) {
+            Some(entry) => pool.learn(id, entry),
+            None if is_sealed(record) => {
+                return Err(AdminError::Invalid(format!(
+                    "the address of memory node {id} has over {ADDRESS_LIMIT} bytes; give it a shorter one with the \
+                     earlier release's `tenure move-memory`"
+                )));
+            }
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+/// S15: a pool of two copies has no witnesses, so this is the last chance to notice an old disk.
+async fn insist_on_latest_disks(old: &Pool, origin: Origin) -> Result<(), AdminError> {
+    match try_join_all(old.members().into_iter().map(|id| old.link(id, Lane::Request))).await {
+        Err(error) if error.is_permanent() && origin.version != FORMAT_VERSION => Err(AdminError::Invalid(
+            format!("{error} with the release that wrote the pool, before you migrate"),
+        )),
+        outcome => Ok(outcome.map(drop)?),
+    }
+}
+
+fn zones_of<'a>(
+    addresses: &[impl AsRef<str>],
+    members: &BTreeMap<MemberId, Found>,
+    options: &'a MigrationOptions,
+) -> Result<BTreeMap<MemberId, &'a str>, AdminError> {
+    let zone_of = |(&id, found): (&MemberId, &Found)| {
+        let position = addresses.iter().position(|address| address.as_ref() == found.disk.address)?;
+        Some((id, options.zones.get(position)?.as_str()))
+    };
+    let zones: BTreeMap<_, _> = members.iter().filter_map(zone_of).collect();
+    if options.zones.is_empty() || (zones.len(), addresses.len()) == (members.len(), options.zones.len()) {
+        return Ok(zones);
+    }
+    Err(AdminError::Invalid("list every memory node and name one zone for each, or name none".into()))
+}
+
+/// `found` is the layout of the member that has come furthest.
+fn new_pool(
+    old: &Pool,
+    found: Layout,
+    phase: Phase,
+    zones: &BTreeMap<MemberId, &str>,
+    options: &MigrationOptions,
+) -> Result<Pool, AdminError> {
+    let layout = if phase == Phase::Proposed { propose(old, options.copies)? } else { found };
+    let pool = Pool::of_any_format(layout, &old.0.secrets);
+    let mut is_as_asked = options.copies.is_none_or(|copies| copies == layout.copies);
+    for member in old.0.members.borrow().values() {
+        let mut entry = member.entry.borrow().clone();
+        let zone = zones.get(&member.id).copied();
+        let domain =
+            if zone.is_some() || entry.domain == 0 { domain_of(zone, &entry.address) } else { entry.domain };
+        if phase == Phase::Proposed {
+            (entry.domain, entry.revision) = (domain, entry.revision + 1);
+        }
+        is_as_asked &= zone.is_none() || entry.domain == domain;
+        pool.learn(member.id, entry);
+        pool.member(member.id)?.address.replace(member.address());
+    }
+    is_as_asked.then_some(pool).ok_or_else(|| {
+        let copies = layout.copies;
+        AdminError::Invalid(format!(
+            "this pool's copies ({copies}) and zones have been fixed; leave out --copies and --zones"
+        ))
+    })
+}
+
+fn propose(old: &Pool, copies: Option<u32>) -> Result<Layout, AdminError> {
+    let is_active =
+        |id| old.member(MemberId(id)).is_ok_and(|member| member.entry.borrow().stage == Stage::Active);
+    let ring = (0..).take_while(|&id| is_active(id)).count() as u32;
+    match copies.unwrap_or(if ring < 3 { 1 } else { 2 }) {
+        // Only the founders had roots, so each partition's seat stays beside its data.
+        1 => Ok(*old.layout()),
+        2 if ring >= 3 => Ok(Layout { copies: 2, ring, ..*old.layout() }),
+        2 => Err(AdminError::Invalid(format!(
+            "two copies need three memory nodes or more, and this pool has {ring}; migrate with --copies 1, run \
+             `tenure add-memory`, and migrate again with --copies 2"
+        ))),
+        other => Err(AdminError::Invalid(format!("the number of copies must be 1 or 2, not {other}"))),
+    }
+}

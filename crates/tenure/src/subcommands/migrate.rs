@@ -1,0 +1,39 @@
+//! `tenure migrate`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use tenure_partition::{Migrated, migrate};
+use tenure_pool::MigrationOptions;
+
+use super::patience::Patience;
+use crate::flags::PoolArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolArgs,
+    /// Of all data. Two need three memory nodes or more [default: 2 for an earlier release's pool that has them]
+    #[arg(long, value_name = "1|2", value_parser = clap::value_parser!(u32).range(1..=2))]
+    copies: Option<u32>,
+    /// The zone of each memory node, in the order of --pool. Copies go to different zones [default: each host is a zone]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    zones: Vec<String>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let options = MigrationOptions { copies: args.copies, zones: args.zones, ..MigrationOptions::default() };
+    let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
+    let Migrated { layout, has_changed } = tls.block_on(async move {
+        args.patience.retry(async || migrate(&addresses, &secrets, &options).await).await
+    })??;
+    let outcome = if has_changed { "Migrated the pool" } else { "The pool needs no migration" };
+    let advice = match (layout.copies, has_changed) {
+        (1, _) => " It keeps one copy; with three memory nodes or more, --copies 2 gives it a second.",
+        (_, true) => " Start the compute nodes, and run `tenure repair` to make the second copies.",
+        (_, false) => "",
+    };
+    Ok(writeln!(io::stdout(), "{outcome}: {layout:?}.{advice}")?)
+}

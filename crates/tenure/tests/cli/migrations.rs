@@ -1,0 +1,213 @@
+//! `tenure migrate`.
+
+use std::future::poll_fn;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::task::Poll;
+use std::thread;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tenure_fleet::NodeId::{Compute, Memory};
+use tenure_fleet::{Config, Fleet, Reply};
+use tenure_host::os::block_on;
+use tenure_memory::testing::TestNode;
+use tenure_partition::{check, migrate};
+use tenure_pool::{Lane, MemberId, MigrationOptions, Pool};
+use tenure_verbs::Secrets;
+
+use crate::support::{BINARY, Tenure, call, check_keys, fails, port, succeeds, write_keys};
+use crate::upgrades::{check_expected, fixtures, unpack};
+
+const TRIALS_AT_ONCE: usize = 4;
+
+/// A pool that `scripts/write-grown-fixture.sh` wrote.
+struct Grown {
+    nodes: Vec<TestNode>,
+    directory: TempDir,
+}
+
+impl Grown {
+    fn start(fixture: &Path) -> Grown {
+        let directory = unpack(fixture);
+        let start = |(number, mebibytes): (usize, u64)| {
+            let disk = directory.path().join(Memory(number).to_string());
+            TestNode::start_with(mebibytes << 20, |config| config.dir = disk)
+        };
+        Grown { nodes: [1, 1, 1, 3, 3].into_iter().enumerate().map(start).collect(), directory }
+    }
+
+    fn addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.address().into()).collect()
+    }
+
+    fn flag(&self) -> String {
+        format!("--pool {}", self.addresses().join(","))
+    }
+
+    /// Abandons the migration once it has been woken `wakings` times. True if it had finished by then.
+    fn migrate(&self, copies: u32, mut wakings: usize) -> bool {
+        let (addresses, secrets) = (self.addresses(), Secrets::default());
+        let options = MigrationOptions { copies: Some(copies), quiet: Duration::ZERO, zones: Vec::new() };
+        let run = async move {
+            let mut migration = pin!(migrate(&addresses, &secrets, &options));
+            poll_fn(|context| match wakings.checked_sub(1) {
+                None => Poll::Ready(false),
+                Some(left) => {
+                    wakings = left;
+                    migration.as_mut().poll(context).map(|outcome| outcome.unwrap().layout.copies == copies)
+                }
+            })
+            .await
+        };
+        block_on(run).unwrap()
+    }
+
+    /// All that `check` finds, every record having been read.
+    fn contents(&self) -> String {
+        let addresses = self.addresses();
+        let inspect =
+            async move { check(&Pool::open_now(&addresses, &Secrets::default()).await.unwrap()).await };
+        let report = block_on(inspect).unwrap().unwrap();
+        assert!(report.problems.is_empty() && report.absences.is_empty(), "{report:?}");
+        format!("{report:?}")
+    }
+
+    /// Starts a compute node, and reads every key.
+    fn serve(&self) -> Tenure {
+        let port = port();
+        let compute =
+            Tenure::start(&format!("compute --listen {} --threads 1 {}", port.address, self.flag()));
+        check_expected(port.address, &self.directory);
+        compute
+    }
+}
+
+/// A migration is woken about 200 times, and is interrupted at one in `stride` of those. The pool is first given
+/// `prior` copies, if any.
+fn interrupt(fixture: &Path, prior: Option<u32>, stride: usize) {
+    let trial = |wakings| {
+        let pool = Grown::start(fixture);
+        prior.inspect(|&copies| assert!(pool.migrate(copies, usize::MAX)));
+        let has_finished = pool.migrate(2, wakings);
+        assert!(pool.migrate(2, usize::MAX));
+        (has_finished, pool.contents())
+    };
+    let ((_, whole), offset) = (trial(usize::MAX), rand::random_range(1..=stride));
+    let interrupt_in_turn = |first: usize| {
+        for wakings in (offset + first * stride..).step_by(TRIALS_AT_ONCE * stride) {
+            let (has_finished, contents) = trial(wakings);
+            assert_eq!(contents, whole, "after {wakings} wakings");
+            if has_finished {
+                break;
+            }
+        }
+    };
+    thread::scope(|scope| {
+        (0..TRIALS_AT_ONCE).for_each(|first| _ = scope.spawn(move || interrupt_in_turn(first)))
+    });
+}
+
+fn latest_grown() -> PathBuf {
+    fixtures("grown").max().unwrap()
+}
+
+#[test]
+fn a_migration_survives_a_crash() {
+    [None, Some(1)].into_iter().for_each(|prior| interrupt(&latest_grown(), prior, 20));
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn a_migration_survives_a_crash_at_every_step() {
+    fixtures("grown").for_each(|fixture| interrupt(&fixture, None, 1));
+    interrupt(&latest_grown(), Some(1), 1);
+}
+
+#[test]
+fn a_full_pool_that_has_grown_is_migrated_by_rivals_and_then_outlives_a_memory_node() {
+    for fixture in fixtures("grown") {
+        let mut pool = Grown::start(&fixture);
+        let rivals = [(); 3].map(|()| Tenure::start(&format!("migrate --zones a,b,c,a,b {}", pool.flag())));
+        for mut rival in rivals {
+            assert!(rival.wait().success() && rival.output().contains("2 copies"));
+        }
+        fails(&format!("migrate --copies 1 {}", pool.flag()), "have been fixed");
+        pool.nodes[0].stop();
+        fails(&format!("repair --lost 0 --wait 0s {}", pool.flag()), "has not been repaired");
+        pool.nodes[0].restart();
+        let compute = pool.serve();
+        assert!(succeeds(&format!("migrate {}", pool.flag())).contains("needs no migration"));
+        succeeds(&format!("repair {}", pool.flag()));
+        drop(compute);
+        pool.nodes[0].stop();
+        pool.serve();
+    }
+}
+
+#[test]
+fn a_disk_that_missed_the_migration_is_not_taken_for_part_of_it() {
+    let (mut pool, before) = (Grown::start(&latest_grown()), unpack(&latest_grown()));
+    assert!(pool.migrate(2, usize::MAX));
+    pool.nodes[1].config.dir = before.path().join(Memory(1).to_string());
+    pool.nodes[1].restart();
+    fails(&format!("migrate {}", pool.flag()), "old copy");
+    pool.nodes.clear();
+}
+
+#[test]
+fn a_damaged_root_stays_damaged_until_its_loss_is_accepted() {
+    let pool = Grown::start(&latest_grown());
+    let addresses = pool.addresses();
+    let spoil = async move {
+        let (secrets, options) = (Secrets::default(), MigrationOptions::default());
+        let migration = tenure_pool::Migration::find(&addresses, &secrets, &options).await.unwrap();
+        let (home, address) = migration.home(0);
+        assert_eq!(home, MemberId(0));
+        let link = migration.pool.link(home, Lane::Bulk).await.unwrap();
+        link.write(address, 8, vec![1; 8].into()).await.unwrap();
+    };
+    block_on(spoil).unwrap();
+    assert!(pool.migrate(2, usize::MAX));
+    fails(&format!("check {}", pool.flag()), "partition 0 is damaged");
+    succeeds(&format!("accept-loss --member 0 {}", pool.flag()));
+    assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
+}
+
+#[test]
+fn a_pool_of_one_copy_gets_a_second_once_its_nodes_are_quiet_and_its_data_fits() {
+    let directory = TempDir::new().unwrap();
+    let config = Config {
+        copies: Some(1),
+        compute_nodes: 1,
+        memory_bytes: 8 << 20,
+        ..Config::new(BINARY, directory.path())
+    };
+    let mut fleet = Fleet::start(config).unwrap();
+    let (sleeper, migrate) =
+        (fleet.address(Compute(0)).unwrap(), format!("migrate --copies 2 --pool {}", fleet.pool()));
+    let (filler, fillers) = ("x".repeat(100_000), (0..120).map(|number| format!("filler:{number}")));
+    fillers
+        .clone()
+        .for_each(|key| assert_eq!(call(sleeper, &["SET", &key, &filler]), Reply::Status("OK".into())));
+    fails(&migrate, "a compute node is running");
+    fleet.freeze(Compute(0)).unwrap();
+    fails(&migrate, "has room for two copies of");
+    fleet.thaw(Compute(0)).unwrap();
+    fillers.for_each(|key| assert_eq!(call(sleeper, &["DEL", &key]), Reply::Integer(1)));
+    write_keys(sleeper, "before");
+
+    fleet.freeze(Compute(0)).unwrap();
+    succeeds(&migrate);
+    let heir = fleet.add_compute().and_then(|node| fleet.address(node)).unwrap();
+    check_keys(heir, "before");
+    write_keys(heir, "after");
+    // It still believes in one seat, and must neither answer nor take anything back.
+    fleet.thaw(Compute(0)).unwrap();
+    let answer = tenure_fleet::Client::connect(sleeper).and_then(|mut client| client.call(&["GET", "1"]));
+    assert_ne!(answer.ok(), Some(Reply::Bulk("before".into())));
+    fleet.kill(Compute(0)).unwrap();
+    succeeds(&format!("repair --pool {}", fleet.pool()));
+    fleet.kill(Memory(0)).unwrap();
+    check_keys(heir, "after");
+}
