@@ -180,10 +180,13 @@ class Cluster:
         bench += ["--address", ",".join(f"127.0.0.1:{port}" for port in self.nodes)]
         bench += ["--keys", "50k", "--skew", "0", "--overwrite", "0"]
         subprocess.run([*bench, "load"], capture_output=True, check=True)
-        bench += ["--skip-load", "--duration", "1h", "--rate", str(self.options.rate)]
-        with (self.directory / "bench.txt").open("wb") as log:
+        bench += ["--skip-load", "--duration", "50m", "--rate", str(self.options.rate)]
+        with (self.directory / "bench.log").open("wb") as log:
             self.started.append(subprocess.Popen(bench, stdout=log, stderr=log))
-        time.sleep(2)
+        time.sleep(3)
+        assert self.started[-1].poll() is None, (
+            self.directory / "bench.log"
+        ).read_text()
 
     def takeovers(self, since: float) -> list[tuple[float, int]]:
         """When each was logged by a node that still runs, and the former owner's port."""
@@ -316,6 +319,11 @@ def main() -> None:
         cluster = Cluster(options, Path(directory))
         try:
             measure(cluster, options.nodes)
+        except TimeoutError:
+            subprocess.run(
+                [options.tenure, "status", "--pool", cluster.pool()], check=False
+            )
+            raise
         finally:
             for process in reversed(cluster.started):
                 process.kill()

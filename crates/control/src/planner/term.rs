@@ -35,8 +35,8 @@ const SURGE: f64 = 1.15;
 const LEAST_SURGING_LOAD: u32 = 5000;
 /// Every worker reads every plan. So plans that only carry moves on are this far apart for each worker, up to a tick.
 const PLAN_GAP: Duration = Duration::from_micros(25);
-/// While no partition has an owner, the planner waits for this long a gap between arrivals, or five times as
-/// long in all, because placing a partition is far cheaper than moving it.
+/// Workers come and go in groups. So the planner orders nothing until the fleet has not changed for this long, or for
+/// five times as long in all: a partition that is given to the first may have to move again.
 const GATHERING: Duration = Duration::from_millis(200);
 
 pub struct Term {
@@ -61,6 +61,7 @@ pub struct Term {
     bench: Bench,
     fleet: Fleet,
     fleet_changed_at: Instant,
+    gathering_since: Instant,
     balanced_at: Option<Instant>,
     /// The busiest worker's load at that time.
     balanced_peak: u32,
@@ -88,6 +89,7 @@ impl Term {
             bench: Bench::default(),
             fleet: Fleet::default(),
             fleet_changed_at: now(),
+            gathering_since: now(),
             balanced_at: None,
             balanced_peak: 0,
             planned_at: Instant::default(),
@@ -151,14 +153,11 @@ impl Term {
         }
         self.planned_at = now();
 
-        let is_unplaced = view.plan.placements.iter().all(|placement| placement.owner.is_none());
-        let is_gathering =
-            self.fleet_changed_at.elapsed() < GATHERING && self.elected_at.elapsed() < 5 * GATHERING;
-        if !(is_gathering && is_unplaced) {
-            let is_reachable = |partition| self.survey.reaches(partition);
-            for cell in self.ledger.withdraw_and_place(&self.fleet, is_reachable, now()) {
-                self.bench.note_failure(&workers, cell, now());
-            }
+        let is_reachable = |partition| self.survey.reaches(partition);
+        for cell in self.ledger.withdraw(&self.fleet, is_reachable, now()) {
+            self.bench.note_failure(&workers, cell, now());
+        }
+        if self.fleet_changed_at.elapsed() >= GATHERING || self.gathering_since.elapsed() >= 5 * GATHERING {
             let turn = random_below(1 << 16) as usize;
             self.ledger.order_moves(&self.fleet, &mut self.pace, is_reachable, turn, now());
         }
@@ -215,6 +214,10 @@ impl Term {
             fleet = Fleet::new(&workers, |_| false);
         }
         if fleet != self.fleet {
+            if self.fleet_changed_at.elapsed() >= GATHERING {
+                self.gathering_since = now();
+            }
+            self.ledger.forget_goals();
             (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
         }
         if workers == *published { published } else { Rc::new(workers) }

@@ -57,10 +57,8 @@ pub enum Recipe {
     Lossy,
     /// The network divides the keepers and the fleet for 25 s, and clients that reach both sides must be served
     Split,
-    /// The same, but both sides reach a home that keeps no board, and is nobody's outpost
+    /// The same, but both sides reach a home that keeps no board
     SharedHome,
-    /// The same, but that home is an outpost
-    SharedOutpost,
     /// The network splits up to four ways for 25 s, and one side has compute nodes but no keeper
     LoneHome,
     /// Two copies: one memory node goes back to old disks again and again, while others restart and owners die
@@ -218,10 +216,6 @@ impl Recipe {
                 (setup.theme, setup.members, setup.pool.cells) = (Theme::SharedHome, 4, Some(256));
                 // `init` writes the board at once.
                 setup.journal_bytes = 512 << 10;
-            }
-            Recipe::SharedOutpost => {
-                Recipe::SharedHome.apply(setup);
-                setup.pool.cells = Some(64);
             }
             Recipe::LoneHome => {
                 Recipe::Split.apply(setup);

@@ -169,6 +169,12 @@ impl Ledger {
         line.load = line.load.max(rate as f32);
     }
 
+    /// When the fleet has changed. Goals that count as met would have partitions pass through on their way elsewhere.
+    pub fn forget_goals(&mut self) {
+        self.lines.iter_mut().for_each(|line| line.goal = line.placement.target);
+        self.moves.is_settled = false;
+    }
+
     /// Revises the goals.
     pub fn balance(&mut self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>, now: Instant) {
         let receivers = fleet.receivers();
@@ -202,9 +208,8 @@ impl Ledger {
         }
     }
 
-    /// Withdraws the moves that no longer make sense, and gives each unowned partition a target. Returns the targets
-    /// that were too slow.
-    pub fn withdraw_and_place(
+    /// Withdraws the moves that no longer make sense. Returns the targets that were too slow.
+    pub fn withdraw(
         &mut self,
         fleet: &Fleet,
         is_reachable: impl Fn(PartitionId) -> bool,
@@ -218,10 +223,6 @@ impl Ledger {
                 Some(_) if line.ordered_within(STUCK, now) => continue,
                 Some(_) if !is_reachable(partition) && owner.is_none() => continue,
                 Some(to) => too_slow.extend(is_reachable(partition).then_some(to)),
-                None if owner.is_none() => {
-                    line.order(line.goal.filter(can_receive), now);
-                    continue;
-                }
                 None => continue,
             }
             hooks::probe("control: a move was withdrawn");
@@ -231,6 +232,7 @@ impl Ledger {
         too_slow
     }
 
+    /// An unowned partition is placed at once.
     pub fn order_moves(
         &mut self,
         fleet: &Fleet,
@@ -239,6 +241,9 @@ impl Ledger {
         turn: usize,
         now: Instant,
     ) {
+        for line in self.lines.iter_mut().filter(|line| line.placement == Placement::default()) {
+            line.order(line.goal.filter(|&cell| fleet.bin(cell).is_some()), now);
+        }
         self.moves.order(&mut self.lines, fleet, pace, is_reachable, turn, now);
     }
 }

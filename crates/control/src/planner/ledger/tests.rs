@@ -34,7 +34,7 @@ impl Bench {
         self.now = self.now + Duration::from_millis(100);
         let fleet = Fleet::new(&workers(states), |_| false);
         self.ledger.balance(&fleet, &BTreeMap::new(), self.now);
-        self.ledger.withdraw_and_place(&fleet, |_| true, self.now);
+        self.ledger.withdraw(&fleet, |_| true, self.now);
         self.ledger.order_moves(&fleet, &mut self.pace, |_| true, 0, self.now);
         let placements = (0..).zip(self.ledger.placements());
         placements.filter_map(|(at, placement)| Some((at, placement.owner?, placement.target?))).collect()
@@ -100,7 +100,7 @@ fn a_move_is_withdrawn_when_either_end_dies_or_it_takes_too_long() {
     }
     let (mut bench, fleet) = (Bench::new(1), Fleet::new(&workers(&[Active; 2]), |_| false));
     bench.plan(&[Active; 2]);
-    assert_eq!(bench.ledger.withdraw_and_place(&fleet, |_| true, bench.now + STUCK), [1].into());
+    assert_eq!(bench.ledger.withdraw(&fleet, |_| true, bench.now + STUCK), [1].into());
 }
 
 #[test]
