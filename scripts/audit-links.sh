@@ -24,8 +24,8 @@ case " ${kinds[*]} " in
     " 14 ") founder_mib=384 ;;
     " 15 ") audit_flags=(--outages) ;;
     " 16 ") founders+=("$fourth") founder_mib=384 sentries=128 ;;
-    " 17 ") founders+=("$fourth") founder_mib=384 sentries=128 least_threads=20 init_flags=(--partitions 128) ;;
-    *" "1[4-7]" "*) echo "kinds 14 to 17 each need a run of their own" >&2 && exit 2 ;;
+    " 17 " | " 21 ") founders+=("$fourth") founder_mib=384 sentries=128 least_threads=20 init_flags=(--partitions 128) ;;
+    *" "1[4-7]" "* | *" 21 "*) echo "kinds 14 to 17 and 21 each need a run of their own" >&2 && exit 2 ;;
 esac
 memory=("${founders[@]}" "$added")
 
@@ -167,6 +167,18 @@ for ((cut = 0; cut < cuts; cut++)); do
         19)
             lose "$(except "$node" "${compute[*]}")" "${memory[*]}" 15
             lose "${memory[*]}" "$(except "$node" "${compute[*]}")" 15
+            ;;
+        20)
+            lose "${compute[*]}" "${memory[*]}" 15
+            lose "${memory[*]}" "${compute[*]}" 15
+            ;;
+        21)
+            for ((end = SECONDS + cut_seconds; SECONDS < end; )); do
+                split "$node $fourth" "${memory[*]} ${compute[*]}"
+                sleep "$((RANDOM % 40))e-1"
+                mend
+                sleep "$((RANDOM % 20))e-1"
+            done
             ;;
     esac
     wait $!
