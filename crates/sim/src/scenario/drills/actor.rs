@@ -46,6 +46,7 @@ pub struct Actor {
     pub machine: MachineId,
     pub process: Rc<Process>,
     pub pool: Pool,
+    pub leases: Leases,
     pub site: Rc<Site>,
 }
 
@@ -55,7 +56,7 @@ impl Cluster {
         let (pool, machine) = (self.open_pool().await?, process.machine);
         let leases = Leases::new(pool.clone());
         leases.set_cell(u32::from(machine.0) % pool.layout().cells);
-        Ok(Actor { cluster: self, cues, machine, process, site: Site::new(pool.clone(), leases), pool })
+        Ok(Actor { cluster: self, cues, machine, process, site: Site::new(pool.clone(), leases.clone()), pool, leases })
     }
 
     /// Runs `script` on a machine of its own.

@@ -60,7 +60,8 @@ pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
 pub async fn two_majorities(cluster: &Rc<Cluster>) -> Outcome {
     let world = &cluster.world;
     let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
-    // It has just looked for notices.
+    heir.order(async |stage| Ok(stage.actor.leases.hold(MemberId(2)).await.map(drop)?)).await?;
+    // It has just looked for notices, and needs nothing but its promise of the disk that will stall.
     sleep(NOTICE / 12).await;
     heir.process.stop_clock(world, 100 * LATE);
     declare_lost(&cluster.open_pool().await?, MemberId(0), None).await?;
