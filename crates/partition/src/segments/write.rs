@@ -26,7 +26,6 @@ impl Cursor {
     /// Ends `bytes`, which are to be written here, with `marker`, and returns the cursor after that.
     /// S2: its stamp is fresh, so a CAS that expects any earlier marker fails, however late it arrives.
     pub fn advance(self, partition: PartitionId, marker: Marker, bytes: &mut BytesMut) -> Cursor {
-        let marker = if hooks::sabotaged("S2") { self.marker } else { marker };
         let next = Cursor { offset: self.offset + bytes.len(), marker, ..self };
         marker.encode(Place::new(partition, next.segment, next.offset), bytes);
         next

@@ -42,6 +42,7 @@ pub(crate) struct Claimed {
 impl Claimed {
     pub(super) fn blank(space: &Rc<Space>, claimant: Claimant) -> Claimed {
         let (generation, marker) = (tenure_host::random() as u64, Marker::fresh(claimant.epoch, 0));
+        let generation = if hooks::sabotaged("S2") { generation % 16 + 1 } else { generation };
         space.unreached.borrow_mut().insert(generation);
         Claimed {
             space: space.clone(),

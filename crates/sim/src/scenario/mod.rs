@@ -74,10 +74,8 @@ impl Run<'_> {
 
     /// One that presses on the rule, and has yet to break it.
     pub fn exposing(seed: u64, rule: &str) -> Self {
-        let copies = match rule {
-            "S15" | "S5.absent" => Some(1),
-            _ => rule.starts_with('C').then_some(2),
-        };
+        // A second copy would hide the breaks of some S rules.
+        let copies = Some(if rule.starts_with('C') { 2 } else { 1 });
         Run { recipe: Some(Recipe::exposing(rule)), copies, ..Run::new(seed) }
     }
 

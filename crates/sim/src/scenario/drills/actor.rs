@@ -56,7 +56,15 @@ impl Cluster {
         let (pool, machine) = (self.open_pool().await?, process.machine);
         let leases = Leases::new(pool.clone());
         leases.set_cell(u32::from(machine.0) % pool.layout().cells);
-        Ok(Actor { cluster: self, cues, machine, process, site: Site::new(pool.clone(), leases.clone()), pool, leases })
+        Ok(Actor {
+            cluster: self,
+            cues,
+            machine,
+            process,
+            site: Site::new(pool.clone(), leases.clone()),
+            pool,
+            leases,
+        })
     }
 
     /// Runs `script` on a machine of its own.
