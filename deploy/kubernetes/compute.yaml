@@ -20,7 +20,7 @@ spec:
       labels: {app: tenure-compute}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7200"}
     spec:
-      terminationGracePeriodSeconds: 35
+      terminationGracePeriodSeconds: 90
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}

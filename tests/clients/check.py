@@ -1,7 +1,8 @@
 """Unmodified clients against a cluster that grows, shrinks and fails. Start it with tests/clients/run.
 
 It fails on a wrong answer, on a client that never recovers, and on any error that a client with default
-settings sees during a join or a leave. It prints each client's longest wait, but does not judge it.
+settings sees during a join or a leave. It prints each client's longest wait, but does not judge it, and so
+neither the time-outs that GLIDE reports.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -25,20 +27,31 @@ from traffic import Traffic, through_cli, through_driver
 
 DRIVERS = {
     "redis-py": [sys.executable, "tests/clients/redis_py.py"],
-    "ioredis": ["node", "tests/clients/ioredis/driver.js"],
     "redis-rs": ["target/redis-rs/debug/redis-rs-driver"],
+    "ioredis": ["node", "tests/clients/node/ioredis.js"],
+    "node-redis": ["node", "tests/clients/node/node-redis.js"],
+    "GLIDE": ["node", "tests/clients/node/glide.js"],
+    "go-redis": ["target/go-redis/driver"],
 }
-PLANNED = ["quiet", "join", "leave"]
+TUNED = ["redis-py", "redis-rs", "ioredis", "node-redis", "go-redis"]
+# GLIDE gives a command 250 ms, so this says only that a wait was longer.
+LONG_WAIT = '! "timed out"'
+
+
+def start(stack: ExitStack, cluster: Cluster, client: str, settings: str, pace: str = "") -> Traffic:
+    if client == "valkey-cli":
+        send = through_cli(cluster.port)
+    else:
+        send = through_driver(stack, *DRIVERS[client], cluster.seed, settings, pace)
+    traffic = Traffic(client, f"{settings}-{pace}" if pace else settings, send)
+    stack.callback(traffic.stop)
+    return traffic
 
 
 def join(cluster: Cluster) -> None:
-    watchers = through_driver("node", "tests/clients/ioredis/watch.js", cluster.seed)
-    assert watchers("watch") == "watching"
     cluster.order("add", "started")
     wait_until("the new node has slots", lambda: cluster.has_slots(COMPUTE_NODES))
     time.sleep(2)
-    outcome = watchers("commit")
-    assert outcome == "0 lost", f"ioredis's watched updates through a join: {outcome}"
 
 
 def leave(cluster: Cluster) -> None:
@@ -72,6 +85,8 @@ def passes_cluster_check(cluster: Cluster) -> bool:
 
 
 def check_tools(cluster: Cluster) -> None:
+    # valkey-benchmark exits if slots go to a node that had none when it started.
+    wait_until("the thawed node has slots", lambda: cluster.has_slots(1))
     wait_until("valkey-cli --cluster check passes", partial(passes_cluster_check, cluster))
     tests = ["ping_inline", "set", "get", "incr", "hset", "mset"]
     report = output_of("valkey-benchmark", "--cluster", "-p", str(cluster.port), "-n", "2000", "-q", "-t", ",".join(tests))
@@ -83,37 +98,61 @@ def check_tools(cluster: Cluster) -> None:
     print(output_of(sys.executable, "examples/assign_driver.py", cluster.seed), end="")
 
 
-def check_clients(cluster: Cluster, freeze_seconds: float) -> None:
-    clients = [Traffic("valkey-cli", "default", through_cli(cluster.port))] + [
-        Traffic(name, settings, through_driver(*command, cluster.seed, settings))
-        for name, command in DRIVERS.items()
-        for settings in ["default", "tuned"]
-    ]
-    events: dict[str, Callable[[Cluster], None]] = {
-        "quiet": lambda _: None,
-        "join": join,
-        "leave": leave,
+def warm_up(clients: list[Traffic]) -> None:
+    for client in clients:
+        wait_until(f"{client.name} has started", partial(client.has_reached, 1))
+    for client in clients:
+        client.tally.longest_wait = 0
+
+
+def observe(event: str, clients: list[Traffic]) -> list[str]:
+    """Waits until every client has used every key again, and returns the errors that they saw."""
+    for client, rounds in [(client, client.rounds + 2) for client in clients]:
+        wait_until(f"{client.name} has used every key after: {event}", partial(client.has_reached, rounds))
+    print(f"{event}: longest wait, and errors")
+    errors = []
+    for client in clients:
+        tally = client.take_tally()
+        print(f"    {client.name:30} {tally.longest_wait:.2f} s {len(tally.errors):4}", *set(tally.errors), flush=True)
+        errors += [f"{client.name}: {error}" for error in set(tally.errors) - {LONG_WAIT}]
+    return errors
+
+
+def check_join_and_leave(stack: ExitStack, cluster: Cluster) -> None:
+    watchers = through_driver(stack, "node", "tests/clients/node/watch.js", cluster.seed)
+    assert watchers("watch") == "watching"
+    busy = [start(stack, cluster, client, "default", "busy") for client in [*DRIVERS, "valkey-cli"]]
+    busy.append(start(stack, cluster, "ioredis", "auto-pipelining", "busy"))
+    warm_up(busy)
+    join(cluster)
+    errors = observe("join", busy)
+    outcome = watchers("commit")
+    assert outcome == "0 lost", f"ioredis's watched updates through a join: {outcome}"
+
+    # These have a fresh map, send nothing during the leave, and go on as soon as the node has gone.
+    quiet = [start(stack, cluster, client, "default", "quiet") for client in DRIVERS]
+    warm_up(quiet)
+    for client in quiet:
+        client.is_awake.clear()
+    leave(cluster)
+    for client in quiet:
+        client.is_awake.set()
+    errors += observe("leave", busy + quiet)
+    assert not errors, errors
+
+
+def check_faults(stack: ExitStack, cluster: Cluster, freeze_seconds: float) -> None:
+    clients = [start(stack, cluster, client, "default") for client in [*DRIVERS, "valkey-cli"]]
+    clients += [start(stack, cluster, client, "tuned") for client in TUNED]
+    warm_up(clients)
+    faults: dict[str, Callable[[Cluster], None]] = {
         "kill": kill,
         "freeze": partial(freeze, seconds=freeze_seconds),
         "memory restart": restart_memory,
     }
-    for client in clients:
-        client.start()
-    for client in clients:
-        wait_until(f"{client.name} has started", partial(client.has_reached, 1))
-        client.tally.longest_wait = 0
-    print(f"{'longest wait (errors)':21}", *(f"{client.name:>19}" for client in clients))
-    for name, event in events.items():
-        event(cluster)
-        for client, rounds in [(client, client.rounds + 2) for client in clients]:
-            wait_until(f"{client.name} has used every key after: {name}", partial(client.has_reached, rounds))
-        tallies = [client.take_tally() for client in clients]
-        print(f"{name:21}", *(f"{tally.longest_wait:.2f} s ({len(tally.errors)})".rjust(19) for tally in tallies))
-        for client, tally in zip(clients, tallies):
-            assert not (tally.errors and client.has_defaults and name in PLANNED), f"{client.name}: {tally.errors[0]}"
-    for client in clients:
-        client.stopping = True
-    wait_until("the clients have stopped", lambda: not any(client.is_alive() for client in clients))
+    for name, fault in faults.items():
+        fault(cluster)
+        observe(name, clients)
 
 
 def main() -> None:
@@ -123,7 +162,10 @@ def main() -> None:
     parser.add_argument("--freeze", type=float, default=3, help="how many seconds a node stays frozen")
     arguments = parser.parse_args()
     with TemporaryDirectory() as directory, dev_cluster(arguments.tenure, arguments.port, Path(directory)) as cluster:
-        check_clients(cluster, arguments.freeze)
+        with ExitStack() as stack:
+            check_join_and_leave(stack, cluster)
+        with ExitStack() as stack:
+            check_faults(stack, cluster, arguments.freeze)
         check_tools(cluster)
 
 

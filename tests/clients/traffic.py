@@ -1,11 +1,13 @@
 """One client's traffic, and the check of its answers."""
 
-import atexit
 import subprocess
 import threading
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass, field
+
+from cluster import PATIENCE_SECONDS
 
 KEYS = 64
 
@@ -13,10 +15,10 @@ KEYS = 64
 Send = Callable[[str], str]
 
 
-def through_driver(*command: str) -> Send:
-    """A program that answers each line with a line."""
+def through_driver(stack: ExitStack, *command: str) -> Send:
+    """A program that answers each line with a line, and lasts as long as `stack`."""
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    atexit.register(process.kill)
+    stack.callback(process.kill)
 
     def send(line: str) -> str:
         assert process.stdout
@@ -51,16 +53,21 @@ class Traffic(threading.Thread):
 
     def __init__(self, client: str, settings: str, send: Send) -> None:
         super().__init__(name=f"{client}, {settings}", daemon=True)
-        self.has_defaults = settings == "default"
         self.keys = [f"{client}:{settings}:{number}" for number in range(KEYS)]
         self.send = send
         self.rounds = 0
         self.tally = Tally()
         self.stopping = False
+        self.is_awake = threading.Event()
+        self.is_awake.set()
+        self.start()
 
     def run(self) -> None:
-        while not self.stopping:
+        while True:
             for key in self.keys:
+                self.is_awake.wait()
+                if self.stopping:
+                    return
                 if self.rounds:
                     self.expect(f"GET {key}", str(self.rounds))
                 self.expect(f"SET {key} {self.rounds + 1}", "OK")
@@ -77,6 +84,11 @@ class Traffic(threading.Thread):
     def has_reached(self, rounds: int) -> bool:
         assert self.is_alive(), f"{self.name} has failed"
         return self.rounds >= rounds
+
+    def stop(self) -> None:
+        self.stopping = True
+        self.is_awake.set()
+        self.join(PATIENCE_SECONDS)
 
     def take_tally(self) -> Tally:
         tally, self.tally = self.tally, Tally()

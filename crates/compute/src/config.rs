@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tenure_verbs::Secrets;
 
 /// A compute node's settings.
@@ -19,6 +21,8 @@ pub struct Config {
     pub threads: usize,
     /// A port that serves every key and never redirects, for clients without cluster support.
     pub any_key_listen: Option<String>,
+    /// How long that port stays open once a leave has begun, for a load balancer to notice.
+    pub balancer_notice: Duration,
     /// A port for `/metrics`, `/health` and `/ready`.
     pub metrics_listen: Option<String>,
     pub max_clients: usize,
@@ -41,6 +45,8 @@ impl Config {
             cache_bytes: 64 << 20,
             threads: 1,
             any_key_listen: None,
+            // Three failed checks, 2 s apart, and time for the news to spread.
+            balancer_notice: Duration::from_secs(10),
             metrics_listen: None,
             max_clients: 50_000,
             client_buffer_bytes: 256 << 20,

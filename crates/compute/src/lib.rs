@@ -17,6 +17,7 @@ mod client;
 mod commands;
 mod config;
 mod exile;
+mod farewell;
 mod forward;
 mod heat;
 mod holder;

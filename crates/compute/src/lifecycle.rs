@@ -15,18 +15,12 @@ use tenure_pool::{Pool, PoolError};
 use crate::client::{self, Port};
 use crate::node::Shared;
 use crate::worker::Worker;
-use crate::{Seed, http, namesakes};
+use crate::{Seed, farewell, http, namesakes};
 
 /// A start is usually quick, so early clients wait this long in the listener's queue before they hear of it.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, partitions that could not be handed over are left to be taken over.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(20);
-/// A node that has left keeps its port until cluster clients have sent it no key for this long...
-const QUIET: Duration = Duration::from_millis(300);
-/// ...or this long, while any that have sent it keys are still connected...
-const QUIET_WHILE_CONNECTED: Duration = Duration::from_millis(2100);
-/// ...but no longer than this. Lettuce refetches the slot map at most every 5 s.
-const LONGEST_LINGER: Duration = Duration::from_secs(6);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -117,27 +111,12 @@ async fn open_pool(node: &Shared, listener: &Listener, leave: &Mailbox<()>) -> R
 }
 
 async fn hand_over_and_linger(worker: &Worker) {
+    let began = now();
     worker.leaving.set(true);
     if timeout(HAND_OVER_PATIENCE, worker.control.leave()).await.is_none() {
         tracing::warn!(partitions = worker.store.held().len(), "leaving without handing everything over");
     }
-    // Clients still have the old slot map. Each learns the new one from a redirect, and meets no error.
-    let (deadline, mut silence) = (now() + LONGEST_LINGER, Duration::ZERO);
-    // But no redirect can lead them to a node that has this one's address.
-    while now() < deadline && !worker.node.has_successor() {
-        let before = worker.counters.cluster_requests.get();
-        sleep(QUIET).await;
-        silence =
-            if worker.counters.cluster_requests.get() == before { silence + QUIET } else { Duration::ZERO };
-        let clients = worker.clients.all();
-        let is_connected = clients.iter().any(|connection| connection.follows_map.get());
-        // A client that lost its connection might send its transaction elsewhere, unwatched.
-        let is_watched =
-            clients.iter().any(|connection| connection.session.borrow().watched_slot().is_some());
-        if !is_watched && silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET } {
-            break;
-        }
-    }
+    farewell::linger(worker, began).await;
 }
 
 /// Waits until every thread has come this far.

@@ -24,6 +24,8 @@ enum Form {
     Slots,
     Nodes,
     Shards,
+    /// The body of an [`announcement`].
+    Moves,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +61,7 @@ impl Maps {
             Form::Slots => write_slots(&ranges, reply),
             Form::Nodes => reply.verbatim(&nodes_text(worker, &view, &ranges)),
             Form::Shards => write_shards(&view, &ranges, reply),
+            Form::Moves => write_moves(&worker.node.config.advertise, &ranges, reply),
         }
         if maps.values().map(Bytes::len).sum::<usize>() > MOST_CACHED_BYTES {
             maps.clear();
@@ -86,6 +89,26 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
         (b"slots" | b"nodes" | b"shards" | b"info" | b"myid" | b"myshardid" | b"keyslot", _) => SYNTAX_ERROR,
         _ => unknown_subcommand(worker, request),
     }
+}
+
+/// Whether a client's map can lead it to this node's address.
+pub fn is_in_map(worker: &Worker) -> bool {
+    let view = worker.placement.view();
+    let relays = view.hot_slots().flat_map(|slot| view.relays(slot)).filter_map(|&relay| view.node(relay));
+    let mut nodes = ranges(worker, &view, &[]).into_iter().map(|range| range.node).chain(relays);
+    nodes.any(|node| node.address == worker.node.config.advertise)
+}
+
+/// The `SMIGRATED` push of a node that has no slots left. It gives every slot, because the client's map may be of any age.
+pub fn announcement(worker: &Worker, connection: &Connection) -> Bytes {
+    let moves = worker.maps.get(worker, Form::Moves, Protocol::Resp3, connection.address);
+    worker.encode(Protocol::Resp3, |reply| {
+        reply.raw(b">3\r\n");
+        reply.status("SMIGRATED");
+        // A client ignores a number that it has had from any node. JavaScript's integers have 53 bits.
+        reply.integer(tenure_host::random_below(1 << 53) as i64);
+        reply.raw(&moves);
+    })
 }
 
 /// Clients expect an IPv6 host without its brackets.
@@ -149,6 +172,22 @@ fn write_slots(ranges: &[Range<'_>], reply: &mut Reply<'_>) {
         reply.bulk(host);
         reply.integer(port.into());
         reply.bulk(range.node.id.to_string());
+    }
+}
+
+/// One row for each destination: this node, that one, and its slots.
+fn write_moves(source: &str, ranges: &[Range<'_>], reply: &mut Reply<'_>) {
+    let mut slots: BTreeMap<&str, Vec<String>> = BTreeMap::new();
+    for Range { first, last, node } in ranges {
+        slots.entry(&node.address).or_default().push(format!("{first}-{last}"));
+    }
+    reply.array(slots.len());
+    for (destination, slots) in slots {
+        reply.array(3);
+        for (host, port) in [source, destination].map(host_and_port) {
+            reply.bulk(format!("{host}:{port}"));
+        }
+        reply.bulk(slots.join(","));
     }
 }
 

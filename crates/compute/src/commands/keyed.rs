@@ -9,9 +9,9 @@ use tenure_host::{hooks, random_below};
 use super::{Replied, watch};
 use crate::client::{self, Connection, EVERY_SLOT, Port, Ticket};
 use crate::operation::{Operation, Origin};
-use crate::routing;
 use crate::work::{Question, Work};
 use crate::worker::Worker;
+use crate::{farewell, routing};
 
 #[inline]
 pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
@@ -119,7 +119,9 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
     match worker.placement.redirect(worker, slot, connection.address) {
         Some(address) => {
             worker.control.doubt(worker.pool.partition_of(slot));
-            (!watch::is_under_way(connection, work)).then(|| moved(worker, slot, &address))
+            let stays =
+                watch::is_under_way(connection, work) || farewell::is_owed_announcement(worker, connection);
+            (!stays).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
     }

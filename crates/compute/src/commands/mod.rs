@@ -18,7 +18,7 @@ use tenure_commands::{Call, Rejection, ServerCommand, describe_commands};
 use tenure_host::spawn;
 use tenure_resp::{ParseError, Reply, Request};
 
-pub use cluster::Maps;
+pub use cluster::{Maps, announcement, is_in_map};
 pub use keyed::refuse;
 pub use session::Session;
 

@@ -21,8 +21,10 @@ pub struct Session {
     pub protocol: Protocol,
     pub(super) transaction: Pending,
     name: String,
-    library: String,
-    library_version: String,
+    pub library: String,
+    pub library_version: String,
+    /// Wants to be told where the slots went when the node leaves. See [`crate::farewell`].
+    pub awaits_announcement: bool,
 }
 
 impl Session {
@@ -114,6 +116,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
         );
     }
     session.protocol = protocol;
+    session.awaits_announcement &= protocol == Protocol::Resp3;
     if let Some(name) = name {
         session.name = name;
     }
@@ -150,9 +153,21 @@ pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> By
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-ver") => {
             set(|session| &mut session.library_version, text)
         }
+        (b"maint_notifications", [switch, ..]) if takes_announcements(connection) => {
+            connection.session.borrow_mut().awaits_announcement = switch.eq_ignore_ascii_case(b"on");
+            OK
+        }
         (b"id" | b"info" | b"getname" | b"setname" | b"setinfo", _) => SYNTAX_ERROR,
         _ => unknown_subcommand(worker, request),
     }
+}
+
+/// Other libraries ask too. They need no announcement, and redis-py would fetch the map for each connection that got one.
+fn takes_announcements(connection: &Connection) -> bool {
+    let session = connection.session.borrow();
+    connection.port == Port::Cluster
+        && session.protocol == Protocol::Resp3
+        && session.library.starts_with("node-redis")
 }
 
 pub async fn list_clients(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {

@@ -226,6 +226,8 @@ impl Cluster {
         config.cache_bytes = self.setup.cache_bytes;
         config.store.cache_policy = self.setup.cache_policy;
         config.any_key_listen = Some(address(Client::ANY_KEY_PORT));
+        // Or few leavers would close their ports before a run ends.
+        config.balancer_notice = Duration::ZERO;
         let running = Rc::new(Cell::new(config.threads));
         let node = tenure_compute::Node::new(config);
         let handle = node.handle();

@@ -4,6 +4,7 @@ mod costly;
 mod exile;
 mod forwarding;
 mod hot_keys;
+mod leaving;
 mod monitoring;
 mod order;
 mod overload;

@@ -128,12 +128,16 @@ fn a_transaction_behind_a_watch_that_failed_does_not_run() {
 
 #[test]
 fn a_leaving_node_waits_for_a_watch_to_end() {
-    let mut cluster = Cluster::start(1, 1);
-    let (leaver, port) = cluster.add_with_port("--any-key-listen");
-    let mut wire = Wire::connect(port);
-    assert_eq!(wire.call("WATCH key"), ok());
+    let mut cluster = Cluster::start(2, 1);
+    let mut owner = cluster.address(0);
+    let mut wire = Wire::connect(owner);
+    while let Some(next) = moved_to(&wire.call("WATCH key")) {
+        (owner, wire) = (next, Wire::connect(next));
+    }
+    let leaver = cluster.node_at(owner);
     cluster.fleet.terminate(leaver).unwrap();
-    thread::sleep(Duration::from_secs(3));
+    // Longer than it would wait for a quiet client with no watch.
+    thread::sleep(Duration::from_secs(4));
     assert_invites_no_resend(&wire.pipeline(&["MULTI", "SET key 1", "EXEC"]).unwrap());
     assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
 }

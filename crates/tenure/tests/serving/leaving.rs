@@ -1,0 +1,33 @@
+//! How long a leaving node stays for its clients. `tests/clients` shows that the real libraries need no more.
+
+use std::time::{Duration, Instant};
+
+use crate::support::*;
+
+#[test]
+fn a_leaving_node_serves_its_any_key_port_until_a_load_balancer_can_have_noticed() {
+    let mut cluster = Cluster::start(1, 1);
+    let (leaver, port) = cluster.add_with_port("--any-key-listen");
+    let began = Instant::now();
+    cluster.fleet.terminate(leaver).unwrap();
+    eventually("the port closes", || {
+        let wire = Wire::connect_from([127, 0, 0, 1].into(), port);
+        let replies = wire.and_then(|mut wire| wire.pipeline(&["SET key 1", "GET key"]));
+        replies.map(|replies| assert_eq!(replies, [ok(), bulk("1")])).is_err()
+    });
+    assert!(began.elapsed() >= Duration::from_secs(10));
+    assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
+}
+
+#[test]
+fn a_leaving_node_outlives_the_map_of_a_quiet_go_redis() {
+    let mut cluster = Cluster::start(2, 2);
+    let (address, mut wire) = (cluster.address(1), cluster.connect(1));
+    let greeting = ["CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "CLIENT SETINFO LIB-VER 9.17.2", "GET key"];
+    assert_eq!(wire.pipeline(&greeting).unwrap()[..2], [ok(), ok()]);
+    let (leaver, began) = (cluster.node_at(address), Instant::now());
+    cluster.fleet.terminate(leaver).unwrap();
+    assert!(wire.is_closed());
+    assert!(began.elapsed() >= Duration::from_secs(10));
+    assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
+}
