@@ -1,8 +1,8 @@
 //! The durable array, which enforces S1.
 //!
 //! - The image in memory holds synced bytes only, so a read needs no check and never waits for a sync.
-//! - Unsynced mutations lie in two batches: the one being synced, and the open one. A `CAS` compares against
-//!   the image overlaid with both, and is answered, whatever it found, only when all that it saw is synced.
+//! - Mutations that it lacks lie in three batches: one that is being applied, one that is being synced,
+//!   and the open one. A `CAS` compares against the image overlaid with all, and is answered, whatever it found, only when all that it saw is synced.
 //! - The image file, with the journal from the checkpoint on replayed over it, equals the image in memory.
 
 mod batch;
@@ -13,7 +13,7 @@ mod journal;
 mod load;
 mod loans;
 mod recovery;
-mod spacing;
+mod share;
 mod superblock;
 #[cfg(test)]
 mod tests;
@@ -36,7 +36,8 @@ pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::loans::Loan;
 pub use self::recovery::recover;
-use self::spacing::Spacing;
+use self::share::Allowance;
+pub use self::share::Share;
 use self::superblock::{Checkpoint, Superblock};
 use crate::pages::is_zero;
 use crate::{BLOCK_BYTES, Disk, Error, Extent};
@@ -90,18 +91,19 @@ pub struct Storage {
     image: RefCell<Image>,
     block_map: RefCell<BlockMap>,
     loading: Loading,
+    applying: RefCell<Batch>,
     syncing: RefCell<Batch>,
     open: RefCell<Batch>,
     /// Where the next batch goes. Everything before it is synced.
     journal_end: Cell<u64>,
     /// The end of the last batch that is wholly in the image, or waits for its chunks.
     applied: Cell<Checkpoint>,
-    pub spacing: Spacing,
+    allowance: Cell<Allowance>,
     synced_count: Cell<u64>,
     /// Where a `CAS` assembles the bytes that it compares.
     overlaid: RefCell<Vec<u8>>,
-    /// Notified when the open batch gains its first verb, and when it is ample.
-    batch_grew: Signal,
+    /// Notified when the open batch gains its first verb.
+    batch_begun: Signal,
     write_back_due: Signal,
     checkpointed: Signal,
     /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
@@ -152,9 +154,10 @@ impl Storage {
         mutation: &Mutation<'_>,
         expected: Option<&[u8]>,
         asker: &Rc<A>,
+        share: &Share,
         tag: u32,
     ) -> bool {
-        if self.open.borrow().is_full() {
+        if self.open.borrow().is_full() || !share.has_room(self.allowance.get()) {
             hooks::probe("memory: a mutation waited for room in the batch");
             return false;
         }
@@ -165,14 +168,16 @@ impl Storage {
         let applies =
             expected.is_none_or(|expected| self.holds(Mutation { bytes: expected, ..mutation.clone() }));
         let mut open = self.open.borrow_mut();
+        let is_settled = || self.syncing.borrow().is_empty() && self.applying.borrow().is_empty();
         if applies {
             open.push(mutation);
-        } else if open.is_empty() && self.syncing.borrow().is_empty() || hooks::sabotaged("S1.mismatch") {
+            share.take(mutation.encoded_bytes());
+        } else if open.is_empty() && is_settled() || hooks::sabotaged("S1.mismatch") {
             asker.answer(tag, Status::Mismatch, self.synced_count());
             return true;
         }
-        if open.is_empty() || open.is_ample() {
-            self.batch_grew.notify();
+        if open.is_empty() {
+            self.batch_begun.notify();
         }
         open.answer_later(asker.clone(), tag, if applies { Status::Done } else { Status::Mismatch });
         true
@@ -180,12 +185,15 @@ impl Storage {
 
     /// Whether the array will hold `expected` once every accepted mutation is synced.
     fn holds(&self, expected: Mutation<'_>) -> bool {
-        let (image, syncing, open) = (self.image.borrow(), self.syncing.borrow(), self.open.borrow());
+        let image = self.image.borrow();
+        let newest_first = [&self.open, &self.syncing, &self.applying].map(RefCell::borrow);
         let mut overlaid = self.overlaid.borrow_mut();
         chunks(&expected.range).all(|chunk| {
             let part = expected.within(&chunk_range(chunk));
-            let pending =
-                batch::visible(&part.range, open.touching(&part.range).chain(syncing.touching(&part.range)));
+            let pending = batch::visible(
+                &part.range,
+                newest_first.iter().flat_map(|batch| batch.touching(&part.range)),
+            );
             // An append meets pending bytes only at its start, so that is all that has to be assembled.
             let changed_end = pending.iter().map(|mutation| mutation.range.end).max().unwrap_or(0);
             let end = changed_end.max(part.range.start + part.bytes.len());

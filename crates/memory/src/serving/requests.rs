@@ -1,6 +1,6 @@
 //! A connection's incoming half: parses verbs, answers reads, and offers mutations to the storage in order.
 //!
-//! A verb that cannot go on (its chunk is still on disk, or the batch is full) is set aside, so that reads
+//! A verb that cannot go on (its chunk is still on disk, or the batch has no room for it) is set aside, so that reads
 //! behind it do not wait.
 
 use std::cell::RefCell;
@@ -23,7 +23,7 @@ use super::Node;
 use super::lookahead::Lookahead;
 use super::replies::Replies;
 use crate::pages::without_trailing_zeros;
-use crate::storage::{Mutation, Storage};
+use crate::storage::{Mutation, Share, Storage};
 
 // With this much set aside, the connection is not read.
 const MOST_PARKED_READS: usize = 4096;
@@ -39,6 +39,7 @@ const QUANTUM_BYTES: usize = 256 << 10;
 struct Requests<'a> {
     storage: &'a Storage,
     replies: &'a Rc<Replies>,
+    share: Share,
     /// Reads, by tag, that wait for a chunk.
     parked: RefCell<VecDeque<(u32, Range<usize>)>>,
     /// Whole messages of mutations that wait, in order.
@@ -57,6 +58,7 @@ pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io:
     let requests = Requests {
         storage: &node.storage,
         replies,
+        share: Share::default(),
         parked: RefCell::default(),
         deferred: RefCell::default(),
         set_aside: Signal::default(),
@@ -171,7 +173,6 @@ impl Requests<'_> {
     /// S1: the bytes are those of one instant, from an image that holds only whole, synced mutations.
     #[inline]
     fn answer_read(&self, tag: u32, range: &Range<usize>) {
-        self.storage.spacing.note_read(range.len());
         if range.len() >= SHORTEST_LONG_READ
             || !range.is_empty() && hooks::provoke("memory: lend a short read")
         {
@@ -212,7 +213,7 @@ impl Requests<'_> {
             return true;
         };
         let expected = (request.verb() == Some(Verb::Cas)).then_some(expected);
-        self.storage.offer(&mutation, expected, self.replies, request.tag.get())
+        self.storage.offer(&mutation, expected, self.replies, &self.share, request.tag.get())
     }
 
     async fn retry_forever(&self) -> io::Result<Infallible> {

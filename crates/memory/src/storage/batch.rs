@@ -17,8 +17,6 @@ use crate::{BLOCK_BYTES, Error, Pages};
 // These bound how far a CAS searches, and the size of the index that it searches.
 const MOST_VERBS: usize = 4096;
 const MOST_TOUCHES: usize = 2 * MOST_VERBS;
-/// A commit of this much costs little more for each byte than a larger one.
-const AMPLE_BYTES: usize = 512 << 10;
 
 /// A batch closes at an eighth of the journal, so with one more mutation it is still under half.
 pub fn longest_mutation(journal_bytes: u64) -> usize {
@@ -62,10 +60,6 @@ impl Batch {
 
     pub fn is_full(&self) -> bool {
         self.filled >= self.full_at || self.waiting.len() >= MOST_VERBS || self.touches.len() >= MOST_TOUCHES
-    }
-
-    pub fn is_ample(&self) -> bool {
-        self.filled >= AMPLE_BYTES || self.is_full()
     }
 
     pub fn has_mutations(&self) -> bool {

@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::try_join;
 use smallvec::SmallVec;
 use tenure_host::hooks;
 
@@ -16,29 +18,37 @@ const SEAL_AFTER: Duration = Duration::from_millis(100);
 
 impl Storage {
     pub(super) async fn commit_forever(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let mut sealed = true;
+        let (mut sealed, mut commit_time) = (true, Duration::ZERO);
         loop {
-            let opened = self.batch_grew.until(|| !self.open.borrow().is_empty());
-            let idle = if sealed {
-                opened.await;
-                false
-            } else {
-                tenure_host::timeout(SEAL_AFTER, opened).await.is_none()
-            };
-            self.spacing.wait(&self.batch_grew, || self.open.borrow().is_ample()).await;
-            tenure_host::end_of_turn().await;
-            self.open.swap(&self.syncing);
-            self.progress.notify();
-            if hooks::sabotaged("S1") {
-                self.syncing.borrow_mut().answer_all(self.synced_count());
-            }
-            let has_mutations = self.syncing.borrow().has_mutations();
-            if has_mutations || idle {
-                self.write_batch(disk).await?;
-                sealed = !has_mutations;
-            }
-            self.publish().await;
+            // The disk need not rest while the last batch is applied.
+            let published = self.publish(self.journal_end.get()).map(Ok);
+            try_join(published, self.commit(disk, &mut sealed, &mut commit_time)).await?;
+            self.syncing.swap(&self.applying);
         }
+    }
+
+    async fn commit(&self, disk: &impl Disk, sealed: &mut bool, time: &mut Duration) -> Result<(), Error> {
+        let begun = self.batch_begun.until(|| !self.open.borrow().is_empty());
+        let idle = if *sealed {
+            begun.await;
+            false
+        } else {
+            tenure_host::timeout(SEAL_AFTER, begun).await.is_none()
+        };
+        tenure_host::end_of_turn().await;
+        self.open.swap(&self.syncing);
+        self.allowance.update(|allowance| allowance.next(*time));
+        self.progress.notify();
+        if hooks::sabotaged("S1") {
+            self.syncing.borrow_mut().answer_all(self.synced_count());
+        }
+        let has_mutations = self.syncing.borrow().has_mutations();
+        if has_mutations || idle {
+            let began = tenure_host::now();
+            self.write_batch(disk).await?;
+            (*sealed, *time) = (!has_mutations, began.elapsed());
+        }
+        Ok(())
     }
 
     /// Only one batch is ever unsynced. Recovery relies on that to tell damage from a torn write.
@@ -60,14 +70,14 @@ impl Storage {
 
     /// S1: a mutation becomes visible, all at once, only after its sync; and is answered only then. Reads go on
     /// between the slices, and see a prefix of the batch.
-    async fn publish(&self) {
+    async fn publish(&self, end: u64) {
         let mut applied_bytes = 0;
         while !self.apply_slice(&mut applied_bytes) {
             hooks::probe("memory: a batch was applied in slices");
             tenure_host::next_turn().await;
         }
-        self.applied.set(Checkpoint { position: self.journal_end.get(), count: self.synced_count() });
-        let mut batch = self.syncing.borrow_mut();
+        self.applied.set(Checkpoint { position: end, count: self.synced_count() });
+        let mut batch = self.applying.borrow_mut();
         batch.answer_all(self.synced_count());
         batch.clear();
         if self.is_write_back_due() {
@@ -77,7 +87,7 @@ impl Storage {
 
     /// True once the batch has all been applied.
     fn apply_slice(&self, applied_bytes: &mut usize) -> bool {
-        let (batch, mut image, mut work_bytes) = (self.syncing.borrow(), self.image.borrow_mut(), 0);
+        let (batch, mut image, mut work_bytes) = (self.applying.borrow(), self.image.borrow_mut(), 0);
         batch.mutations_from(*applied_bytes).all(|mutation| {
             if work_bytes >= self.slice_bytes() {
                 return false;

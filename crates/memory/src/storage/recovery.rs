@@ -20,7 +20,6 @@ use super::batch::Batch;
 use super::block_map::BlockMap;
 use super::journal::{self, HEADER_BYTES, Header};
 use super::load::{Loading, Replay};
-use super::spacing::Spacing;
 use super::superblock::{self, Checkpoint, Superblock};
 use super::{CHUNK_BYTES, Image, Mutation, Storage, chunks, image_area_bytes};
 use crate::pages::is_zero;
@@ -78,14 +77,15 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
         image: RefCell::new(image),
         loading: Loading::new(chunk_count, &block_map, replay),
         block_map: RefCell::new(block_map),
+        applying: RefCell::new(Batch::new(journal_bytes)?),
         syncing: RefCell::new(Batch::new(journal_bytes)?),
         open: RefCell::new(Batch::new(journal_bytes)?),
         journal_end: Cell::new(end.position),
         applied: Cell::new(end),
-        spacing: Spacing::default(),
+        allowance: Cell::default(),
         synced_count: Cell::new(end.count),
         overlaid: RefCell::default(),
-        batch_grew: Signal::default(),
+        batch_begun: Signal::default(),
         write_back_due: Signal::default(),
         checkpointed: Signal::default(),
         progress: Signal::default(),

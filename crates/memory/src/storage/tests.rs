@@ -51,6 +51,7 @@ struct Model {
     revealed_count: Cell<u64>,
     last_start: Cell<Option<Point>>,
     answered: Signal,
+    share: RefCell<Rc<Share>>,
 }
 
 impl Asker for Model {
@@ -84,6 +85,7 @@ impl Model {
         );
         self.mutations.borrow_mut().truncate(greeting.synced_count as usize);
         self.unanswered.take();
+        self.share.take();
     }
 
     async fn check(&self, storage: &Storage, range: Range<usize>) {
@@ -133,8 +135,9 @@ impl Model {
 
         let status = if applies { Status::Done } else { Status::Mismatch };
         self.unanswered.borrow_mut().insert(tag, (status, accepted + u64::from(applies)));
-        let mutation = Mutation { range: range.clone(), bytes: &bytes };
-        storage.progress.until(|| storage.offer(&mutation, expected, self, tag)).await;
+        let (mutation, share) =
+            (Mutation { range: range.clone(), bytes: &bytes }, self.share.borrow().clone());
+        storage.progress.until(|| storage.offer(&mutation, expected, self, &share, tag)).await;
         if applies {
             bytes.resize(range.len(), 0);
             self.mutations.borrow_mut().push((range.start, bytes));

@@ -17,7 +17,7 @@ use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
 /// Each piece is synced by itself, so that a commit's flush never finds much else in the device's cache.
-const PIECE_BYTES: usize = 1 << 20;
+const PIECE_BYTES: usize = 256 << 10;
 /// One writer leaves the disk to the commits. The others join it only when the journal is half full.
 const WRITERS: usize = 6;
 
