@@ -18,7 +18,7 @@ pub enum Area {
 /// A range of an area's bytes.
 pub type Extent = Range<u64>;
 
-/// Two areas of fixed length, which hold zeros when new. Several calls may be in progress, but none overlaps
+/// Two areas, which hold zeros when new. Several calls may be in progress, but none overlaps
 /// a write.
 ///
 /// If a write fails or the power does, any of its bytes may be old, new or garbage, except that a byte
@@ -29,7 +29,7 @@ pub trait Disk: 'static {
     /// Fills the front of `buffer` with the extents, one after another.
     fn read(&self, area: Area, extents: &[Extent], buffer: Pages) -> impl Future<Output = io::Result<Pages>>;
 
-    /// Writes the front of `buffer` to the extents, then syncs the whole area, even if there are no extents.
+    /// Writes the front of `buffer` to the extents, and syncs them. Given none, it syncs the whole area.
     /// Keeps no clone of `buffer` after it returns.
     fn write(
         &self,
@@ -37,6 +37,10 @@ pub trait Disk: 'static {
         extents: &[Extent],
         buffer: &Arc<Pages>,
     ) -> impl Future<Output = io::Result<()>>;
+
+    /// Adds zeros until the area has `bytes`, durably. The journal may get fewer blocks if room is short. A failure
+    /// leaves the area as it was, and usable.
+    fn lengthen(&self, area: Area, bytes: u64) -> impl Future<Output = io::Result<()>>;
 }
 
 /// Each extent's offset in its area, with its place in the transfer's buffer.

@@ -21,6 +21,8 @@ pub enum Error {
     SizeChanged { stored: u64, asked: u64 },
     #[error("the directory has format version {0}, which this release cannot read")]
     Version(u32),
+    #[error("cannot upgrade the directory's format, which takes up to 64 MiB more of the disk: {0}")]
+    Upgrade(io::Error),
     #[error("the directory's files are not one memory node's: {0}")]
     Foreign(&'static str),
     #[error("the directory is damaged, and serving it would lose acknowledged data: {0}")]

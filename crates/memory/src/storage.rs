@@ -3,16 +3,21 @@
 //! - The image in memory holds synced bytes only, so a read needs no check and never waits for a sync.
 //! - Mutations that it lacks lie in three batches: one that is being applied, one that is being synced,
 //!   and the open one. A `CAS` compares against the image overlaid with all, and is answered, whatever it found, only when all that it saw is synced.
-//! - The image file, with the journal from the checkpoint on replayed over it, equals the image in memory.
+//! - The image file, with the journal from the checkpoint's oldest position replayed over it, equals the image in memory.
+//! - A start reads only the journal's *tail*, whose length is bounded. The index lists what lies before that.
 
+mod backlog;
 mod batch;
 mod block_map;
+mod checkpoint;
 mod commit;
 mod image;
+mod index;
 mod journal;
 mod load;
 mod loans;
 mod recovery;
+mod replay;
 mod share;
 mod superblock;
 #[cfg(test)]
@@ -24,7 +29,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
 
-use futures_util::future::try_join3;
+use futures_util::future::try_join4;
 use tenure_host::{Signal, hooks};
 use tenure_verbs::Greeting;
 use tenure_verbs::wire::Status;
@@ -32,30 +37,51 @@ use tenure_verbs::wire::Status;
 use self::batch::Batch;
 use self::block_map::BlockMap;
 pub use self::image::Image;
+use self::index::Index;
 pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::loans::Loan;
 pub use self::recovery::recover;
 use self::share::Allowance;
 pub use self::share::Share;
-use self::superblock::{Checkpoint, Superblock};
+use self::superblock::{Boundary, Superblock};
 use crate::pages::is_zero;
 use crate::{BLOCK_BYTES, Disk, Error, Extent};
 
 /// The unit in which the image is loaded, and in which unsynced and dirty bytes are indexed.
 const CHUNK_BYTES: usize = 64 << 10;
 
+/// What a start reads in a fraction of a second.
+pub const LONGEST_TAIL: u64 = 64 << 20;
+
 /// A slice is 64 to 256 KiB on a real disk, and a few mutations on the small ones that tests use.
-const SLICES_PER_JOURNAL: usize = 256;
+const SLICES_PER_TAIL: usize = 256;
 
 /// A bit for each block of a chunk.
 type BlockSet = u16;
-const _: () = assert!(BlockSet::BITS as usize * BLOCK_BYTES == CHUNK_BYTES);
+const BLOCKS_PER_CHUNK: usize = CHUNK_BYTES / BLOCK_BYTES;
+const _: () = assert!(BlockSet::BITS as usize == BLOCKS_PER_CHUNK);
 
-/// The length of the image area that an array of `size` bytes needs: superblock, array and block map.
+/// A block's bit in its chunk's sets.
+fn bit(block: usize) -> BlockSet {
+    1 << (block % BLOCKS_PER_CHUNK)
+}
+
+/// Each block's index and place in its chunk.
+fn blocks(set: BlockSet) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let indices = (0..BLOCKS_PER_CHUNK).filter(move |index| set >> index & 1 == 1);
+    indices.map(|index| (index, index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES))
+}
+
+/// The length of the image area that an array of `size` bytes needs: superblock, array, block map and index.
 pub fn image_area_bytes(size: u64) -> u64 {
+    index_extent(size).end
+}
+
+fn index_extent(size: u64) -> Extent {
     let chunk_count = (size as usize).div_ceil(CHUNK_BYTES);
-    chunk_offset(chunk_count) + BlockMap::area_bytes(chunk_count) as u64
+    let start = chunk_offset(chunk_count) + BlockMap::area_bytes(chunk_count) as u64;
+    start..start + Index::area_bytes(chunk_count) as u64
 }
 
 /// Where a chunk lies in the image area.
@@ -78,6 +104,22 @@ fn chunk_range(chunk: usize) -> Range<usize> {
     chunk * CHUNK_BYTES..(chunk + 1) * CHUNK_BYTES
 }
 
+/// Gives reads a turn after each slice.
+struct LongWork {
+    slice_bytes: usize,
+    done_bytes: usize,
+}
+
+impl LongWork {
+    async fn add(&mut self, bytes: usize) {
+        self.done_bytes += bytes;
+        if self.done_bytes >= self.slice_bytes {
+            self.done_bytes = 0;
+            tenure_host::next_turn().await;
+        }
+    }
+}
+
 /// Whoever waits for a mutation's outcome.
 pub trait Asker {
     fn answer(&self, tag: u32, status: Status, synced_count: u64);
@@ -85,19 +127,25 @@ pub trait Asker {
 
 pub struct Storage {
     size: u64,
-    journal_bytes: u64,
+    /// See [`Superblock::tail_bytes`].
+    tail_bytes: u64,
     /// As last written.
     superblock: RefCell<Superblock>,
     image: RefCell<Image>,
     block_map: RefCell<BlockMap>,
+    index: RefCell<Index>,
     loading: Loading,
     applying: RefCell<Batch>,
     syncing: RefCell<Batch>,
     open: RefCell<Batch>,
     /// Where the next batch goes. Everything before it is synced.
     journal_end: Cell<u64>,
+    /// The end of the batch that is being written, or else of the last.
+    journal_claimed: Cell<u64>,
+    /// While a superblock with a longer ring is being stored, no batch may go beyond the old ring's end.
+    fence: Cell<u64>,
     /// The end of the last batch that is wholly in the image, or waits for its chunks.
-    applied: Cell<Checkpoint>,
+    applied: Cell<Boundary>,
     allowance: Cell<Allowance>,
     synced_count: Cell<u64>,
     /// Where a `CAS` assembles the bytes that it compares.
@@ -106,15 +154,23 @@ pub struct Storage {
     batch_begun: Signal,
     write_back_due: Signal,
     checkpointed: Signal,
+    /// How much write-back has had to hurry over, since it last caught up or the journal grew.
+    hurried_bytes: Cell<u64>,
+    hurried: Signal,
     /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
     pub progress: Signal,
 }
 
 impl Storage {
-    /// Commits, writes back and loads, until the disk fails.
+    /// Commits, writes back, loads and grows the journal, until the disk fails.
     pub async fn run(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let (never, ..) =
-            try_join3(self.commit_forever(disk), self.write_back_forever(disk), self.load_all(disk)).await?;
+        let (never, ..) = try_join4(
+            self.commit_forever(disk),
+            self.write_back_forever(disk),
+            self.load_all(disk),
+            self.grow_when_hurried(disk),
+        )
+        .await?;
         Ok(never)
     }
 
@@ -139,12 +195,16 @@ impl Storage {
 
     /// How much is copied before reads get a turn: some tens of microseconds' worth.
     fn slice_bytes(&self) -> usize {
-        self.journal_bytes as usize / SLICES_PER_JOURNAL
+        self.tail_bytes as usize / SLICES_PER_TAIL
+    }
+
+    fn long_work(&self) -> LongWork {
+        LongWork { slice_bytes: self.slice_bytes(), done_bytes: 0 }
     }
 
     /// False only on a journal far smaller than any that `run` creates.
     pub fn can_journal(&self, mutation: &Mutation<'_>) -> bool {
-        mutation.bytes.len() <= batch::longest_mutation(self.journal_bytes)
+        mutation.bytes.len() <= batch::longest_mutation(self.tail_bytes)
     }
 
     /// Orders a `WRITE`, or a `CAS` if there is an expectation, after all earlier ones. Returns false, having

@@ -1,10 +1,11 @@
-//! Many writes to a file in one submission, by Linux's native asynchronous I/O.
+//! Many reads or writes of a file in one submission, by Linux's native asynchronous I/O.
 //!
-//! Write-back's extents are short. Written one at a time, each would notify the device, sleep and be woken, which in
+//! Write-back's and loading's extents are short. Taken one at a time, each would notify the device, sleep and be woken, which in
 //! a virtual machine costs several times what the write itself does. Unlike io_uring, containers allow these calls.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::ptr;
@@ -12,7 +13,8 @@ use std::ptr;
 use libc::{c_long, c_ulong, syscall};
 
 /// Each counts against `fs.aio-max-nr`, which is 65,536 for the whole machine unless it has been raised.
-const WRITES_AT_ONCE: usize = 64;
+const PIECES_AT_ONCE: usize = 64;
+const COMMAND_READ: u16 = 0;
 const COMMAND_WRITE: u16 = 1;
 
 /// The kernel's `struct iocb`.
@@ -36,32 +38,52 @@ struct Submission {
 struct Completion {
     index: u64,
     submission: u64,
-    /// Bytes written, or a negated error number.
+    /// Bytes moved, or a negated error number.
     result: i64,
     unused: i64,
 }
 
 const _: () = assert!(size_of::<Submission>() == 64 && size_of::<Completion>() == 32);
 
-/// One thread's means of writing. If the kernel grants it no context, it writes one piece at a time.
+/// An offset in a file, and a place in a buffer.
+type Piece = (u64, Range<usize>);
+
+/// One thread's means of reading and writing. If the kernel grants it no context, it moves one piece at a time.
 #[derive(Default)]
 pub struct Scatterer {
     context: Option<Context>,
 }
 
+enum Buffer<'a> {
+    ToFill(&'a mut [u8]),
+    ToWrite(&'a [u8]),
+}
+
 impl Scatterer {
-    /// Writes each piece at its offset. Does not sync.
-    pub fn write(&mut self, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+    pub fn read(&mut self, file: &File, pieces: &[Piece], buffer: &mut [u8]) -> io::Result<()> {
+        self.transfer(file, pieces, Buffer::ToFill(buffer))
+    }
+
+    /// Does not sync.
+    pub fn write(&mut self, file: &File, pieces: &[Piece], buffer: &[u8]) -> io::Result<()> {
+        self.transfer(file, pieces, Buffer::ToWrite(buffer))
+    }
+
+    fn transfer(&mut self, file: &File, pieces: &[Piece], mut buffer: Buffer<'_>) -> io::Result<()> {
         if self.context.is_none() && pieces.len() > 2 {
             self.context = Context::new();
         }
-        for pieces in pieces.chunks(WRITES_AT_ONCE) {
-            let written = match &self.context {
-                Some(context) if pieces.len() > 1 => context.write(file, pieces)?,
-                _ => [0; WRITES_AT_ONCE],
+        for pieces in pieces.chunks(PIECES_AT_ONCE) {
+            let moved = match &self.context {
+                Some(context) if pieces.len() > 1 => context.transfer(file, pieces, &mut buffer)?,
+                _ => [0; PIECES_AT_ONCE],
             };
-            for (&(offset, bytes), written) in pieces.iter().zip(written) {
-                file.write_all_at(&bytes[written..], offset + written as u64)?;
+            for ((offset, place), moved) in pieces.iter().zip(moved) {
+                let (offset, rest) = (offset + moved as u64, place.start + moved..place.end);
+                match &mut buffer {
+                    Buffer::ToFill(buffer) => file.read_exact_at(&mut buffer[rest], offset)?,
+                    Buffer::ToWrite(buffer) => file.write_all_at(&buffer[rest], offset)?,
+                }
             }
         }
         Ok(())
@@ -74,36 +96,46 @@ impl Context {
     fn new() -> Option<Context> {
         let mut id: c_ulong = 0;
         // SAFETY: the call writes only to `id`.
-        let outcome = unsafe { syscall(libc::SYS_io_setup, WRITES_AT_ONCE as c_long, &raw mut id) };
+        let outcome = unsafe { syscall(libc::SYS_io_setup, PIECES_AT_ONCE as c_long, &raw mut id) };
         (outcome == 0).then(|| Context(id))
     }
 
-    /// Returns how much of each piece was written. The kernel may take only some of them.
-    fn write(&self, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<[usize; WRITES_AT_ONCE]> {
-        let describe = |(index, &(offset, bytes)): (usize, &(u64, &[u8]))| Submission {
+    /// Returns how much of each piece was moved. The kernel may take only some of them.
+    fn transfer(
+        &self,
+        file: &File,
+        pieces: &[Piece],
+        buffer: &mut Buffer<'_>,
+    ) -> io::Result<[usize; PIECES_AT_ONCE]> {
+        let (command, length, address) = match buffer {
+            Buffer::ToFill(buffer) => (COMMAND_READ, buffer.len(), buffer.as_mut_ptr().expose_provenance()),
+            Buffer::ToWrite(buffer) => (COMMAND_WRITE, buffer.len(), buffer.as_ptr().expose_provenance()),
+        };
+        assert!(pieces.iter().all(|(_, place)| place.start <= place.end && place.end <= length));
+        let describe = |(index, (offset, place)): (usize, &Piece)| Submission {
             index: index as u64,
-            command: COMMAND_WRITE,
+            command,
             descriptor: file.as_raw_fd() as u32,
-            buffer: bytes.as_ptr().expose_provenance() as u64,
-            length: bytes.len() as u64,
-            offset,
+            buffer: (address + place.start) as u64,
+            length: place.len() as u64,
+            offset: *offset,
             ..Submission::default()
         };
         let mut submissions: Vec<_> = pieces.iter().enumerate().map(describe).collect();
         let list: Vec<_> = submissions.iter_mut().map(ptr::from_mut).collect();
-        // SAFETY: `list` points to as many valid submissions as it says. The kernel only reads their buffers,
-        // which outlive this function, and this function does not return while one is in use.
+        // SAFETY: `list` points to as many valid submissions as it says. They lie within `buffer`, which the
+        // kernel changes only if it is borrowed exclusively, and this function does not return while one is in use.
         let taken = unsafe { syscall(libc::SYS_io_submit, self.0, list.len() as c_long, list.as_ptr()) };
 
-        let mut completions = [Completion::default(); WRITES_AT_ONCE];
+        let mut completions = [Completion::default(); PIECES_AT_ONCE];
         let completions = &mut completions[..taken.max(0) as usize];
         self.wait_for(completions);
-        let mut written = [0; WRITES_AT_ONCE];
+        let mut moved = [0; PIECES_AT_ONCE];
         for &mut Completion { index, result, .. } in completions {
-            written[index as usize] =
+            moved[index as usize] =
                 usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32))?;
         }
-        Ok(written)
+        Ok(moved)
     }
 
     fn wait_for(&self, mut vacant: &mut [Completion]) {
@@ -137,28 +169,37 @@ mod tests {
     #[test]
     fn every_piece_lands_at_its_offset_however_many_there_are() {
         let directory = tempfile::tempdir().unwrap();
-        for count in [0, 1, 2, 3, WRITES_AT_ONCE, WRITES_AT_ONCE + 1, 200] {
+        for count in [0, 1, 2, 3, PIECES_AT_ONCE, PIECES_AT_ONCE + 1, 200] {
             let path = directory.path().join(count.to_string());
             let mut buffer = Pages::zeroed(200 * BLOCK_BYTES).unwrap();
             buffer.chunks_mut(BLOCK_BYTES).zip(1..=200).for_each(|(block, fill)| block.fill(fill));
             let offsets = (0..count).rev().map(|index| (2 * index * BLOCK_BYTES) as u64);
-            let pieces: Vec<_> = offsets.zip(buffer.chunks(BLOCK_BYTES)).collect();
-            Scatterer::default().write(&open_direct(&path, true).unwrap(), &pieces).unwrap();
+            let places = (0..count).map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
+            let (pieces, file) = (offsets.zip(places).collect::<Vec<_>>(), open_direct(&path, true).unwrap());
+            Scatterer::default().write(&file, &pieces, &buffer).unwrap();
+            let mut read = Pages::zeroed(buffer.len()).unwrap();
+            Scatterer::default().read(&file, &pieces, &mut read).unwrap();
+            assert!(read[..count * BLOCK_BYTES] == buffer[..count * BLOCK_BYTES], "{count} pieces");
 
             let mut expected = vec![0; (2 * count).saturating_sub(1) * BLOCK_BYTES];
-            for (offset, bytes) in pieces {
-                expected[offset as usize..][..BLOCK_BYTES].copy_from_slice(bytes);
+            for (offset, place) in pieces {
+                expected[offset as usize..][..BLOCK_BYTES].copy_from_slice(&buffer[place]);
             }
             assert!(std::fs::read(path).unwrap() == expected, "{count} pieces");
         }
     }
 
     #[test]
-    fn a_piece_that_cannot_be_written_is_an_error() {
+    fn a_piece_that_cannot_be_moved_is_an_error() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let pieces = [(0, &b"a"[..]), (1, b"b"), (2, b"c")];
-        assert!(Scatterer::default().write(&File::open(file.path()).unwrap(), &pieces).is_err());
-        let beyond_any_file = [pieces[0], pieces[1], (u64::MAX - 1, b"c")];
-        assert!(Scatterer::default().write(file.as_file(), &beyond_any_file).is_err());
+        let pieces = [(0, 0..1), (1, 1..2), (2, 2..3)];
+        assert!(Scatterer::default().write(&File::open(file.path()).unwrap(), &pieces, b"abc").is_err());
+        let beyond_any_file = [(0, 0..1), (1, 1..2), (u64::MAX - 1, 2..3)];
+        assert!(Scatterer::default().write(file.as_file(), &beyond_any_file, b"abc").is_err());
+        assert!(
+            Scatterer::default()
+                .read(file.as_file(), &[(0, 0..1), (1, 1..2), (9, 2..3)], &mut [0; 3])
+                .is_err()
+        );
     }
 }

@@ -1,7 +1,6 @@
-//! A file, and the threads that wait for it so that the serving thread never does.
+//! Threads that wait for the disk, so that the serving thread never does.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
@@ -10,10 +9,9 @@ use tenure_host::Mailbox;
 
 use super::scatter::Scatterer;
 
-type Job = Box<dyn FnOnce(&File, &mut Scatterer) + Send>;
+type Job = Box<dyn FnOnce(&mut Scatterer) + Send>;
 
-pub struct ThreadedFile {
-    pub length: u64,
+pub struct Threads {
     queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -42,34 +40,29 @@ impl Queue {
     }
 }
 
-impl ThreadedFile {
-    pub fn start(file: File, name: &str, threads: usize) -> io::Result<ThreadedFile> {
-        let mut threaded =
-            ThreadedFile { length: file.metadata()?.len(), queue: Arc::default(), threads: Vec::new() };
-        let file = Arc::new(file);
-        for _ in 0..threads {
-            let (file, queue) = (file.clone(), threaded.queue.clone());
-            threaded.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+impl Threads {
+    pub fn start(name: &str, count: usize) -> io::Result<Threads> {
+        let mut started = Threads { queue: Arc::default(), threads: Vec::new() };
+        for _ in 0..count {
+            let queue = started.queue.clone();
+            started.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
                 let mut scatterer = Scatterer::default();
-                std::iter::from_fn(|| queue.next()).for_each(|job| job(&file, &mut scatterer));
+                std::iter::from_fn(|| queue.next()).for_each(|job| job(&mut scatterer));
             })?);
         }
-        Ok(threaded)
+        Ok(started)
     }
 
-    pub async fn run<T: Send + 'static>(
-        &self,
-        job: impl FnOnce(&File, &mut Scatterer) -> T + Send + 'static,
-    ) -> T {
+    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce(&mut Scatterer) -> T + Send + 'static) -> T {
         let (mailbox, mut outcome) = (Mailbox::default(), Vec::new());
         let postbox = mailbox.postbox();
-        self.queue.push(Some(Box::new(move |file, scatterer| postbox.send([job(file, scatterer)]))));
+        self.queue.push(Some(Box::new(move |scatterer| postbox.send([job(scatterer)]))));
         mailbox.receive(&mut outcome).await;
         outcome.remove(0)
     }
 }
 
-impl Drop for ThreadedFile {
+impl Drop for Threads {
     fn drop(&mut self) {
         self.threads.iter().for_each(|_| self.queue.push(None));
         self.threads.drain(..).for_each(|thread| drop(thread.join()));

@@ -18,9 +18,9 @@ use crate::{BLOCK_BYTES, Error, Pages};
 const MOST_VERBS: usize = 4096;
 const MOST_TOUCHES: usize = 2 * MOST_VERBS;
 
-/// A batch closes at an eighth of the journal, so with one more mutation it is still under half.
-pub fn longest_mutation(journal_bytes: u64) -> usize {
-    journal_bytes as usize / 4
+/// A batch closes at an eighth of the longest tail, so with one more mutation it is still under half.
+pub fn longest_mutation(tail_bytes: u64) -> usize {
+    tail_bytes as usize / 4
 }
 
 /// One mutation's presence in one chunk.
@@ -41,9 +41,9 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new(journal_bytes: u64) -> Result<Batch, Error> {
-        let full_at = journal_bytes as usize / 8;
-        let capacity = full_at + MUTATION_HEADER_BYTES + longest_mutation(journal_bytes);
+    pub fn new(tail_bytes: u64) -> Result<Batch, Error> {
+        let full_at = tail_bytes as usize / 8;
+        let capacity = full_at + MUTATION_HEADER_BYTES + longest_mutation(tail_bytes);
         Ok(Batch {
             buffer: Arc::new(Pages::zeroed(capacity.next_multiple_of(BLOCK_BYTES))?),
             filled: HEADER_BYTES,

@@ -8,8 +8,9 @@ use futures_util::future::try_join;
 use smallvec::SmallVec;
 use tenure_host::hooks;
 
-use super::superblock::Checkpoint;
-use super::{Storage, journal};
+use super::Storage;
+use super::journal::HEADER_BYTES;
+use super::superblock::Boundary;
 use crate::{Area, Disk, Error, Extent};
 
 /// Recovery can tell a damaged batch from a torn one only if another follows it. So when the journal has been
@@ -56,13 +57,19 @@ impl Storage {
         let position = self.journal_end.get();
         let (buffer, length) =
             self.syncing.borrow_mut().seal(self.superblock.borrow().greeting.disk, position);
-        let has_room =
-            || position + length - self.superblock.borrow().checkpoint.position <= self.journal_bytes;
+        let has_room = || {
+            let superblock = self.superblock.borrow();
+            let limit =
+                (superblock.oldest + superblock.ring.bytes).min(superblock.tail.position + self.tail_bytes);
+            position + length <= limit.min(self.fence.get())
+        };
         if !has_room() {
             hooks::probe("memory: the journal was full");
             self.checkpointed.until(has_room).await;
         }
-        let extents: SmallVec<[Extent; 2]> = journal::extents(self.journal_bytes, position, length).collect();
+        self.journal_claimed.set(position + length);
+        let extents: SmallVec<[Extent; 2]> =
+            self.superblock.borrow().ring.extents(position..position + length).collect();
         disk.write(Area::Journal, &extents, &buffer).await.map_err(Error::Disk)?;
         self.journal_end.set(position + length);
         Ok(())
@@ -76,23 +83,24 @@ impl Storage {
             hooks::probe("memory: a batch was applied in slices");
             tenure_host::next_turn().await;
         }
-        self.applied.set(Checkpoint { position: end, count: self.synced_count() });
+        self.applied.set(Boundary { position: end, count: self.synced_count() });
         let mut batch = self.applying.borrow_mut();
         batch.answer_all(self.synced_count());
         batch.clear();
-        if self.is_write_back_due() {
-            self.write_back_due.notify();
-        }
+        self.write_back_due.notify();
     }
 
     /// True once the batch has all been applied.
     fn apply_slice(&self, applied_bytes: &mut usize) -> bool {
         let (batch, mut image, mut work_bytes) = (self.applying.borrow(), self.image.borrow_mut(), 0);
+        let (mut index, body) = (self.index.borrow_mut(), self.applied.get().position + HEADER_BYTES as u64);
         batch.mutations_from(*applied_bytes).all(|mutation| {
             if work_bytes >= self.slice_bytes() {
                 return false;
             }
-            work_bytes += image.apply(&mutation);
+            let position = body + *applied_bytes as u64;
+            work_bytes += image.apply(&mutation, position);
+            index.note(position, &mutation);
             *applied_bytes += mutation.encoded_bytes();
             self.synced_count.update(|count| count + 1);
             true

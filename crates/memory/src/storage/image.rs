@@ -6,12 +6,12 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::backlog::Backlog;
 use super::loans::{Loan, Loans};
-use super::{BlockSet, CHUNK_BYTES, Mutation, chunk_range};
+use super::{BLOCKS_PER_CHUNK, BlockSet, CHUNK_BYTES, Mutation, bit, blocks, chunk_range};
 use crate::pages::{HUGE_PAGE_BYTES, is_zero};
 use crate::{BLOCK_BYTES, Error, Pages};
 
-const BLOCKS_PER_CHUNK: usize = CHUNK_BYTES / BLOCK_BYTES;
 const CACHE_LINE_BYTES: usize = 64;
 /// What changing a block's bits costs, as bytes copied.
 pub(super) const BLANKING_WORK_BYTES: usize = 64;
@@ -22,9 +22,7 @@ pub struct Image {
     touched: Vec<bool>,
     /// Blocks that stand for zeros, whatever their memory holds.
     blank: Vec<BlockSet>,
-    dirty: Vec<BlockSet>,
-    /// Every chunk with a dirty block is here, or in the list that write-back is working through.
-    dirty_chunks: Vec<usize>,
+    pub(super) backlog: Backlog,
     loans: Loans,
 }
 
@@ -34,8 +32,7 @@ impl Image {
             pages: Pages::zeroed(chunk_count * CHUNK_BYTES)?,
             touched: vec![false; chunk_count * CHUNK_BYTES / HUGE_PAGE_BYTES + 1],
             blank: vec![BlockSet::MAX; chunk_count],
-            dirty: vec![0; chunk_count],
-            dirty_chunks: Vec::new(),
+            backlog: Backlog::new(chunk_count),
             loans: Loans::default(),
         })
     }
@@ -95,10 +92,13 @@ impl Image {
     }
 
     /// Returns the work done, as bytes copied. Zeros that replace zeros cost neither memory nor write-back.
-    pub(super) fn apply(&mut self, mutation: &Mutation<'_>) -> usize {
+    pub(super) fn apply(&mut self, mutation: &Mutation<'_>, position: u64) -> usize {
         self.loans.recall(&mutation.range, &self.pages);
         let stored = mutation.range.start..mutation.range.start + mutation.bytes.len();
         let mut work_bytes = BLANKING_WORK_BYTES + stored.len();
+        let replaces = |block| {
+            mutation.range.start <= block * BLOCK_BYTES && (block + 1) * BLOCK_BYTES <= mutation.range.end
+        };
         for (block, part) in parts(&stored) {
             if self.is_blank(block) {
                 self.pages[block * BLOCK_BYTES..part.start].fill(0);
@@ -108,55 +108,38 @@ impl Image {
                 let was_touched = std::mem::replace(&mut self.touched[part.start / HUGE_PAGE_BYTES], true);
                 work_bytes += if was_touched { BLOCK_BYTES - part.len() } else { HUGE_PAGE_BYTES };
             }
-            self.mark_dirty(block);
+            self.backlog.note(block, position, replaces(block));
         }
         self.pages[stored.clone()].copy_from_slice(mutation.bytes);
         for (block, part) in parts(&(stored.end..mutation.range.end)) {
             work_bytes += BLANKING_WORK_BYTES;
-            if self.is_blank(block) {
+            if self.is_blank(block) && !self.backlog.is_dirty(block) {
                 continue;
             } else if part.len() == BLOCK_BYTES {
                 self.blank[block / BLOCKS_PER_CHUNK] |= bit(block);
-            } else {
+            } else if !self.is_blank(block) {
                 self.pages[part].fill(0);
             }
-            self.mark_dirty(block);
+            self.backlog.note(block, position, replaces(block));
         }
         work_bytes
     }
 
-    fn mark_dirty(&mut self, block: usize) {
-        let chunk = block / BLOCKS_PER_CHUNK;
-        if self.dirty[chunk] == 0 {
-            self.dirty_chunks.push(chunk);
-        }
-        self.dirty[chunk] |= bit(block);
-    }
-
-    /// Fills a chunk that has never been written with those of the file's blocks that hold content.
-    pub(super) fn install(&mut self, chunk: usize, file: &[u8], stored: BlockSet) {
-        self.touched[chunk * CHUNK_BYTES / HUGE_PAGE_BYTES] |= stored != 0;
+    /// Fills a chunk that has never been written with the `wanted` blocks of the file. Its other `stored` ones must
+    /// then be replaced.
+    pub(super) fn install(&mut self, chunk: usize, file: &[u8], stored: BlockSet, wanted: BlockSet) {
+        self.touched[chunk * CHUNK_BYTES / HUGE_PAGE_BYTES] |= wanted != 0;
         self.blank[chunk] = !stored;
         let pages = &mut self.pages[chunk_range(chunk)];
-        blocks(stored).for_each(|(_, place)| pages[place.clone()].copy_from_slice(&file[place]));
-    }
-
-    /// The caller must [`Self::clean`] every one.
-    pub(super) fn take_dirty_chunks(&mut self) -> Vec<usize> {
-        std::mem::take(&mut self.dirty_chunks)
+        blocks(wanted).for_each(|(_, place)| pages[place.clone()].copy_from_slice(&file[place]));
     }
 
     /// Marks a chunk clean. Returns its blocks that were dirty: each one's index in it, and its bytes unless it is blank.
     pub(super) fn clean(&mut self, chunk: usize) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         let (pages, blank) = (&self.pages[chunk_range(chunk)], self.blank[chunk]);
-        blocks(std::mem::take(&mut self.dirty[chunk]))
+        blocks(self.backlog.clean(chunk))
             .map(move |(index, place)| (index, (blank & bit(index) == 0).then(|| &pages[place])))
     }
-}
-
-/// A block's bit in its chunk's sets.
-fn bit(block: usize) -> BlockSet {
-    1 << (block % BLOCKS_PER_CHUNK)
 }
 
 /// Each block that the range touches, with the part of the range that lies in it.
@@ -165,10 +148,4 @@ fn parts(range: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> + 
     let Range { start, end } = *range;
     let blocks = if start < end { start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) } else { 0..0 };
     blocks.map(move |block| (block, start.max(block * BLOCK_BYTES)..end.min((block + 1) * BLOCK_BYTES)))
-}
-
-/// Each block's index and place in its chunk.
-fn blocks(set: BlockSet) -> impl Iterator<Item = (usize, Range<usize>)> {
-    let indices = (0..BLOCKS_PER_CHUNK).filter(move |index| set >> index & 1 == 1);
-    indices.map(|index| (index, index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES))
 }

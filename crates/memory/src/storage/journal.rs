@@ -1,6 +1,6 @@
 //! The journal's format: batches of mutations, in a ring.
 //!
-//! A *position* counts bytes since the disk was formatted, and lies at `position % length` in the area. A batch
+//! A *position* counts bytes since the disk was formatted, and the [`Ring`] says where it lies in the area. A batch
 //! starts on a block, so writing one never touches a block that holds an acknowledged one.
 //!
 //! ```text
@@ -16,22 +16,42 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{BLOCK_BYTES, Extent};
 
-pub const FORMAT_VERSION: u32 = 1;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const MUTATION_HEADER_BYTES: usize = size_of::<MutationHeader>();
 
+const BATCH_VERSION: u32 = 1;
 const MAGIC: [u8; 8] = *b"TNRbatch";
 
 pub fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
 }
 
-/// The one or two extents of a ring that hold `length` bytes from `position`.
-pub fn extents(ring_bytes: u64, position: u64, length: u64) -> impl Iterator<Item = Extent> {
-    let (start, end) = (position % ring_bytes, position % ring_bytes + length);
-    [start..end.min(ring_bytes), 0..end.saturating_sub(ring_bytes)]
-        .into_iter()
-        .filter(|extent| !extent.is_empty())
+#[derive(Clone, Copy)]
+pub struct Ring {
+    /// A position that lies at the start of the area.
+    pub origin: u64,
+    pub bytes: u64,
+}
+
+impl Ring {
+    pub fn offset(&self, position: u64) -> u64 {
+        (position - self.origin) % self.bytes
+    }
+
+    /// The positions that lie in the area in order, with this one among them.
+    pub fn lap(&self, position: u64) -> Range<u64> {
+        let start = position - self.offset(position);
+        start..start + self.bytes
+    }
+
+    /// The one or two extents that hold the positions.
+    pub fn extents(&self, positions: Range<u64>) -> impl Iterator<Item = Extent> + use<> {
+        let start = self.offset(positions.start);
+        let end = start + (positions.end - positions.start);
+        [start..end.min(self.bytes), 0..end.saturating_sub(self.bytes)]
+            .into_iter()
+            .filter(|extent| !extent.is_empty())
+    }
 }
 
 /// It has a checksum of its own, so that it can be recognised without its body.
@@ -53,7 +73,7 @@ impl Header {
         let mut header = Header {
             checksum: 0.into(),
             magic: MAGIC,
-            version: FORMAT_VERSION.into(),
+            version: BATCH_VERSION.into(),
             body_bytes: (body.len() as u32).into(),
             disk: disk.into(),
             position: position.into(),
@@ -69,10 +89,8 @@ impl Header {
 
     pub fn decode(bytes: &[u8]) -> Option<Header> {
         let (header, _) = Header::read_from_prefix(bytes).ok()?;
-        (header.magic == MAGIC
-            && header.version == FORMAT_VERSION
-            && header.checksum == header.own_checksum())
-        .then_some(header)
+        (header.magic == MAGIC && header.version == BATCH_VERSION && header.checksum == header.own_checksum())
+            .then_some(header)
     }
 
     /// The body in `batch`, which starts with this header, if it is whole.

@@ -1,4 +1,4 @@
-//! A start: read the superblock and the journal, judge them, and record the new boot.
+//! A start: read the superblock, the index and the journal's tail, judge them, and record the new boot.
 //!
 //! | Superblock | Journal | Verdict |
 //! |---|---|---|
@@ -8,9 +8,10 @@
 //! | valid | holds nothing of the lap that the superblock records | damaged: wiped, or an old copy |
 //! | valid | valid batches stop, and a later one was begun or recorded | damaged: the one that is missing was synced |
 //! | valid | valid batches stop, and nothing is later | the end, or a torn write that nobody was told of: serve |
+//!
+//! Loading checks the mutations that lie before the tail, as it reads them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tenure_host::{Signal, hooks};
@@ -18,19 +19,20 @@ use tenure_verbs::{Greeting, Point};
 
 use super::batch::Batch;
 use super::block_map::BlockMap;
-use super::journal::{self, HEADER_BYTES, Header};
-use super::load::{Loading, Replay};
-use super::superblock::{self, Checkpoint, Superblock};
-use super::{CHUNK_BYTES, Image, Mutation, Storage, chunks, image_area_bytes};
+use super::index::Index;
+use super::journal::{HEADER_BYTES, Header, Ring};
+use super::load::Loading;
+use super::replay::Replay;
+use super::superblock::{self, Boundary, FORMAT_VERSION, Superblock};
+use super::{CHUNK_BYTES, Image, LONGEST_TAIL, Mutation, Storage, image_area_bytes, index_extent};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
-const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 8 * BLOCK_BYTES as u64..=1 << 30;
+const SHORTEST_JOURNAL: u64 = 8 * BLOCK_BYTES as u64;
 
 pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
     let journal_bytes = disk.length(Area::Journal);
-    let has_shape =
-        JOURNAL_BYTES.contains(&journal_bytes) && journal_bytes.is_multiple_of(BLOCK_BYTES as u64);
+    let has_shape = journal_bytes >= SHORTEST_JOURNAL && journal_bytes.is_multiple_of(BLOCK_BYTES as u64);
     if !has_shape || disk.length(Area::Image) < superblock::AREA_BYTES {
         return Err(Error::Foreign("their lengths are impossible"));
     }
@@ -45,41 +47,59 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
     let chunk_count = (size as usize).div_ceil(CHUNK_BYTES);
     let image = Image::zeroed(chunk_count)?;
 
-    let checkpoint = found.as_ref().map_or_else(Checkpoint::default, |(superblock, _)| superblock.checkpoint);
-    let extents: Vec<Extent> = journal::extents(journal_bytes, checkpoint.position, journal_bytes).collect();
-    let ring = disk
-        .read(Area::Journal, &extents, Pages::zeroed(journal_bytes as usize)?)
-        .await
-        .map_err(Error::Disk)?;
     let is_new = found.is_none();
-    let (mut superblock, first_copy) = match found {
-        Some(found) => found,
-        None if is_zero(&ring) => (format(size, journal_bytes), 0),
-        None if headers(&ring).next().is_none() => return Err(Error::Foreign("neither has a valid header")),
-        None => return Err(Error::Damaged("both copies of the superblock are invalid".to_owned())),
-    };
+    let (mut superblock, first_copy) = found.unwrap_or_else(|| (format(size, journal_bytes), 0));
+    let (window, lookback) = read_tail(disk, &superblock).await?;
+    if is_new && !is_zero(&window) {
+        return Err(match headers(&window).next() {
+            None => Error::Foreign("neither has a valid header"),
+            Some(_) => Error::Damaged("both copies of the superblock are invalid".to_owned()),
+        });
+    }
 
-    let (end, replay) = scan(ring, &superblock)?;
+    let (mut index, mut entries) =
+        Index::fetch(disk, index_extent(size), superblock.index_pages.clone()).await?;
+    let end = scan(&window[lookback..], &superblock, &mut index)?;
+    judge(&window, &superblock, end)?;
+    drop(window);
+    entries.extend(index.unlisted());
+    if entries
+        .iter()
+        .any(|entry| entry.range().start.max(entry.range().end.saturating_sub(1)) >= size as usize)
+    {
+        return Err(Error::Damaged("the journal's index names bytes outside the array".to_owned()));
+    }
+    let replay = Replay::new(chunk_count, entries, superblock.oldest);
     let block_map = if is_new {
         BlockMap::create(disk, chunk_count).await?
     } else {
         BlockMap::fetch(disk, chunk_count).await?
     };
 
+    if superblock.version < FORMAT_VERSION || disk.length(Area::Image) < image_area_bytes(size) {
+        disk.lengthen(Area::Image, image_area_bytes(size)).await.map_err(Error::Upgrade)?;
+        tracing::info!(from = superblock.version, to = FORMAT_VERSION, "upgrading the directory's format");
+    }
     begin_boot(&mut superblock, end);
     superblock.store(disk, first_copy).await?;
     let Greeting { disk: identity, boot, .. } = superblock.greeting;
     tracing::info!(disk = %format_args!("{identity:032x}"), boot = %format_args!("{boot:032x}"), synced_count = end.count, "serving");
+    let tail_bytes = superblock.tail_bytes;
     Ok(Storage {
         size,
-        journal_bytes,
+        tail_bytes,
+        index: RefCell::new(index),
+        journal_claimed: Cell::new(end.position),
+        fence: Cell::new(u64::MAX),
+        hurried_bytes: Cell::new(0),
+        hurried: Signal::default(),
         superblock: RefCell::new(superblock),
         image: RefCell::new(image),
         loading: Loading::new(chunk_count, &block_map, replay),
         block_map: RefCell::new(block_map),
-        applying: RefCell::new(Batch::new(journal_bytes)?),
-        syncing: RefCell::new(Batch::new(journal_bytes)?),
-        open: RefCell::new(Batch::new(journal_bytes)?),
+        applying: RefCell::new(Batch::new(tail_bytes)?),
+        syncing: RefCell::new(Batch::new(tail_bytes)?),
+        open: RefCell::new(Batch::new(tail_bytes)?),
         journal_end: Cell::new(end.position),
         applied: Cell::new(end),
         allowance: Cell::default(),
@@ -93,12 +113,16 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
 }
 
 fn check_lengths(disk: &impl Disk, asked: u64, superblock: Option<&Superblock>) -> Result<(), Error> {
-    let image_fits = disk.length(Area::Image) == image_area_bytes(asked);
+    // Version 1 ends where the index now begins, unless an upgrade was cut short.
+    let may_lack_index = superblock.is_none_or(|superblock| superblock.version == 1);
+    let length = disk.length(Area::Image);
+    let image_fits =
+        length == image_area_bytes(asked) || may_lack_index && length == index_extent(asked).start;
     match superblock {
         Some(Superblock { greeting, .. }) if greeting.size != asked => {
             Err(Error::SizeChanged { stored: greeting.size, asked })
         }
-        Some(superblock) if !image_fits || superblock.journal_bytes != disk.length(Area::Journal) => {
+        Some(superblock) if !image_fits || superblock.ring.bytes > disk.length(Area::Journal) => {
             Err(Error::Damaged("a file's length has changed".to_owned()))
         }
         None if !image_fits => Err(Error::Foreign("the image has no valid header, and does not fit --size")),
@@ -109,10 +133,21 @@ fn check_lengths(disk: &impl Disk, asked: u64, superblock: Option<&Superblock>) 
 fn format(size: u64, journal_bytes: u64) -> Superblock {
     let greeting =
         Greeting { disk: tenure_host::random(), size, boot: 0, starts: Vec::new(), synced_count: 0 };
-    Superblock { greeting, sequence: 0, journal_bytes, journal_reaches: 0, checkpoint: Checkpoint::default() }
+    let tail_bytes = journal_bytes.min(LONGEST_TAIL);
+    Superblock {
+        greeting,
+        version: FORMAT_VERSION,
+        sequence: 0,
+        ring: Ring { origin: 0, bytes: tail_bytes },
+        journal_reaches: 0,
+        oldest: 0,
+        index_pages: 0..0,
+        tail: Boundary::default(),
+        tail_bytes,
+    }
 }
 
-fn begin_boot(superblock: &mut Superblock, end: Checkpoint) {
+fn begin_boot(superblock: &mut Superblock, end: Boundary) {
     superblock.journal_reaches = end.position;
     let greeting = &mut superblock.greeting;
     (greeting.boot, greeting.synced_count) = (tenure_host::random(), end.count);
@@ -122,19 +157,27 @@ fn begin_boot(superblock: &mut Superblock, end: Checkpoint) {
     greeting.starts.push(Point { boot: greeting.boot, count: end.count });
 }
 
-fn headers(ring: &[u8]) -> impl Iterator<Item = Header> {
-    ring.chunks(BLOCK_BYTES).filter_map(Header::decode)
+fn headers(window: &[u8]) -> impl Iterator<Item = Header> {
+    window.chunks(BLOCK_BYTES).filter_map(Header::decode)
 }
 
-/// Finds the journal's end. `ring` is the whole journal, turned so that it starts at the checkpoint.
-fn scan(ring: Pages, superblock: &Superblock) -> Result<(Checkpoint, Replay), Error> {
+/// Reads the longest tail, after as much of the journal as holds the batch before it. Returns where the tail begins.
+async fn read_tail(disk: &impl Disk, superblock: &Superblock) -> Result<(Pages, usize), Error> {
+    let Superblock { ring, tail, tail_bytes, .. } = superblock;
+    let lookback = superblock.lookback_bytes().min(ring.bytes - tail_bytes);
+    let extents: Vec<Extent> = ring.extents(tail.position - lookback..tail.position + tail_bytes).collect();
+    let buffer = Pages::zeroed((lookback + tail_bytes) as usize)?;
+    Ok((disk.read(Area::Journal, &extents, buffer).await.map_err(Error::Disk)?, lookback as usize))
+}
+
+/// Finds the journal's end, and tells the index of the mutations on the way.
+fn scan(tail: &[u8], superblock: &Superblock, index: &mut Index) -> Result<Boundary, Error> {
     let (disk, size) = (superblock.greeting.disk, superblock.greeting.size as usize);
-    let (mut end, mut offset) = (superblock.checkpoint, 0);
-    let mut mutations = BTreeMap::<usize, Vec<u32>>::new();
-    while let Some(header) = Header::decode(&ring[offset..])
+    let (mut end, mut offset) = (superblock.tail, 0);
+    while let Some(header) = Header::decode(&tail[offset..])
         && (header.disk.get(), header.position.get()) == (disk, end.position)
     {
-        let Some(body) = header.body(&ring[offset..]) else {
+        let Some(body) = header.body(&tail[offset..]) else {
             hooks::probe("memory: the last batch was not whole");
             tracing::warn!(position = end.position, "the journal's last batch is not whole");
             break;
@@ -142,34 +185,36 @@ fn scan(ring: Pages, superblock: &Superblock) -> Result<(Checkpoint, Replay), Er
         let mut decoded = 0;
         while decoded < body.len() {
             let mutation = Mutation::decode(&body[decoded..]).filter(|mutation| mutation.range.end <= size);
-            let mutation = mutation.ok_or_else(|| damaged_batch(end.position, superblock))?;
-            for chunk in chunks(&mutation.range) {
-                mutations.entry(chunk).or_default().push((offset + HEADER_BYTES + decoded) as u32);
-            }
+            let mutation = mutation.ok_or_else(|| damaged_journal(end.position, superblock))?;
+            index.note(end.position + (HEADER_BYTES + decoded) as u64, &mutation);
             decoded += mutation.encoded_bytes();
             end.count += 1;
         }
         offset += header.batch_bytes();
         end.position += header.batch_bytes() as u64;
     }
+    Ok(end)
+}
 
-    let newest =
-        headers(&ring).filter(|header| header.disk == disk).map(|header| header.position.get()).max();
+/// Whether `end` is believable, given the other batches that were read.
+fn judge(window: &[u8], superblock: &Superblock, end: Boundary) -> Result<(), Error> {
+    let own = headers(window).filter(|header| header.disk == superblock.greeting.disk);
+    let newest = own.map(|header| header.position.get()).max();
     // A foreign header among our own proves nothing, since a stored value may look like one.
-    if newest.is_none() && headers(&ring).next().is_some() {
+    if newest.is_none() && headers(window).next().is_some() {
         return Err(Error::Foreign("the journal belongs to another disk"));
     }
-    if newest.map_or(0, |newest| newest + superblock.journal_bytes) < superblock.journal_reaches {
+    if newest.map_or(0, |newest| newest + superblock.tail_bytes) < superblock.journal_reaches {
         return Err(Error::Damaged("the journal is empty, or older than the image".to_owned()));
     }
     if newest > Some(end.position) || end.position < superblock.journal_reaches {
         hooks::probe("memory: refused a damaged journal");
-        return Err(damaged_batch(end.position, superblock));
+        return Err(damaged_journal(end.position, superblock));
     }
-    Ok((end, Replay { journal: ring, mutations }))
+    Ok(())
 }
 
-fn damaged_batch(position: u64, superblock: &Superblock) -> Error {
-    let offset = position % superblock.journal_bytes;
-    Error::Damaged(format!("the batch at byte {offset} of the journal was synced, but is now invalid"))
+pub(super) fn damaged_journal(position: u64, superblock: &Superblock) -> Error {
+    let offset = superblock.ring.offset(position);
+    Error::Damaged(format!("what lies at byte {offset} of the journal was synced, but is now invalid"))
 }

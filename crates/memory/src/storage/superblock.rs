@@ -4,21 +4,24 @@
 //! copy alone is enough, whether the other was torn or has rotted.
 //!
 //! ```text
-//! copy: header | the greeting, as on the wire | zeros to 8 KiB
+//! copy: header | its extension, from version 2 | the greeting, as on the wire | zeros to 8 KiB
 //! ```
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tenure_host::hooks;
 use tenure_verbs::Greeting;
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::journal::{FORMAT_VERSION, checksum};
+use super::journal::{Ring, checksum};
 use crate::{Area, Disk, Error, Pages};
 
 /// Where the array begins in the image area.
 pub const AREA_BYTES: u64 = 2 * COPY_STRIDE;
+
+pub const FORMAT_VERSION: u32 = 2;
 
 const COPY_STRIDE: u64 = 32 << 10;
 const COPY_BYTES: usize = 8 << 10;
@@ -37,13 +40,34 @@ struct Header {
     sequence: U64,
     journal_bytes: U64,
     journal_reaches: U64,
-    checkpoint_position: U64,
-    checkpoint_count: U64,
+    tail_position: U64,
+    tail_count: U64,
 }
 
-/// The image file holds the first `count` mutations, which are those before `position` in the journal.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Extension {
+    tail_bytes: U64,
+    journal_origin: U64,
+    oldest: U64,
+    first_index_page: U64,
+    end_index_page: U64,
+}
+
+impl Extension {
+    /// Version 1 has no index, and its tail is all that it needs of the journal.
+    fn implied_by(header: &Header) -> Extension {
+        Extension {
+            tail_bytes: header.journal_bytes,
+            oldest: header.tail_position,
+            ..Extension::new_zeroed()
+        }
+    }
+}
+
+/// A position between two batches, and how many mutations come before it.
 #[derive(Clone, Copy, Default)]
-pub struct Checkpoint {
+pub struct Boundary {
     pub position: u64,
     pub count: u64,
 }
@@ -52,11 +76,20 @@ pub struct Checkpoint {
 pub struct Superblock {
     /// As at the latest start.
     pub greeting: Greeting,
+    /// As found. It is always stored in the present one.
+    pub version: u32,
     pub sequence: u64,
-    pub journal_bytes: u64,
+    pub ring: Ring,
     /// A position up to which the journal is known to have been synced.
     pub journal_reaches: u64,
-    pub checkpoint: Checkpoint,
+    /// The image file has all that matters of the journal before this position.
+    pub oldest: u64,
+    /// They list the journal from `oldest` to `tail`.
+    pub index_pages: Range<u64>,
+    /// Where the part of the journal begins that a start has to read.
+    pub tail: Boundary,
+    /// How long that part may be. It is the journal's first length, and sets the sizes of batches and slices.
+    pub tail_bytes: u64,
 }
 
 fn copy_extent(copy: usize) -> crate::Extent {
@@ -64,6 +97,11 @@ fn copy_extent(copy: usize) -> crate::Extent {
 }
 
 impl Superblock {
+    /// The batch before the tail begins no further back than this.
+    pub fn lookback_bytes(&self) -> u64 {
+        (self.tail_bytes / 2).next_multiple_of(crate::BLOCK_BYTES as u64)
+    }
+
     /// The newer valid copy, and the index of the other.
     pub async fn fetch(disk: &impl Disk) -> Result<Option<(Superblock, usize)>, Error> {
         let buffer = Pages::zeroed(2 * COPY_BYTES)?;
@@ -95,12 +133,20 @@ impl Superblock {
             version: FORMAT_VERSION.into(),
             greeting_bytes: (greeting.len() as u32).into(),
             sequence: self.sequence.into(),
-            journal_bytes: self.journal_bytes.into(),
+            journal_bytes: self.ring.bytes.into(),
             journal_reaches: self.journal_reaches.into(),
-            checkpoint_position: self.checkpoint.position.into(),
-            checkpoint_count: self.checkpoint.count.into(),
+            tail_position: self.tail.position.into(),
+            tail_count: self.tail.count.into(),
         };
-        let (content, mut copy) = ([header.as_bytes(), &greeting].concat(), Pages::zeroed(COPY_BYTES)?);
+        let extension = Extension {
+            tail_bytes: self.tail_bytes.into(),
+            journal_origin: self.ring.origin.into(),
+            oldest: self.oldest.into(),
+            first_index_page: self.index_pages.start.into(),
+            end_index_page: self.index_pages.end.into(),
+        };
+        let (content, mut copy) =
+            ([header.as_bytes(), extension.as_bytes(), &greeting].concat(), Pages::zeroed(COPY_BYTES)?);
         copy[..content.len()].copy_from_slice(&content);
         let (sum, covered) = copy.split_at_mut(CHECKSUM_BYTES);
         sum.copy_from_slice(&checksum(covered).to_le_bytes());
@@ -112,19 +158,22 @@ impl Superblock {
         if header.magic != MAGIC || header.checksum != checksum(&copy[CHECKSUM_BYTES..]) {
             return Ok(None);
         }
-        if header.version != FORMAT_VERSION {
-            return Err(Error::Version(header.version.get()));
-        }
+        let (extension, rest) = match header.version.get() {
+            1 => (Extension::implied_by(&header), rest),
+            FORMAT_VERSION => Extension::read_from_prefix(rest).expect("a copy is longer than its header"),
+            version => return Err(Error::Version(version)),
+        };
         let greeting = rest.get(..header.greeting_bytes.get() as usize).and_then(Greeting::decode);
         Ok(greeting.map(|greeting| Superblock {
             greeting,
             sequence: header.sequence.get(),
-            journal_bytes: header.journal_bytes.get(),
+            version: header.version.get(),
+            ring: Ring { origin: extension.journal_origin.get(), bytes: header.journal_bytes.get() },
             journal_reaches: header.journal_reaches.get(),
-            checkpoint: Checkpoint {
-                position: header.checkpoint_position.get(),
-                count: header.checkpoint_count.get(),
-            },
+            oldest: extension.oldest.get(),
+            index_pages: extension.first_index_page.get()..extension.end_index_page.get(),
+            tail: Boundary { position: header.tail_position.get(), count: header.tail_count.get() },
+            tail_bytes: extension.tail_bytes.get(),
         }))
     }
 }

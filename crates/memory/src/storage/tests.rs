@@ -1,6 +1,7 @@
 //! The storage against a model, over a disk that fails at every operation in turn, and that rots.
 
 mod faulty_disk;
+mod long_journal;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -96,6 +97,10 @@ impl Model {
 
     async fn exercise(self: &Rc<Model>, storage: &Storage, random: &mut ChaCha8Rng, verbs: u32) {
         self.resume(storage);
+        self.mix(storage, random, verbs).await;
+    }
+
+    async fn mix(self: &Rc<Model>, storage: &Storage, random: &mut ChaCha8Rng, verbs: u32) {
         for tag in 0..verbs {
             // Most verbs crowd round a chunk's end, so that they overlap and span chunks.
             let crowded = random.random_bool(0.7);
@@ -133,14 +138,25 @@ impl Model {
         ];
         random.fill(&mut bytes[..]);
 
+        self.submit(storage, Mutation { range, bytes: &bytes }, expected, applies, tag).await;
+    }
+
+    async fn submit(
+        self: &Rc<Model>,
+        storage: &Storage,
+        mutation: Mutation<'_>,
+        expected: Option<&[u8]>,
+        applies: bool,
+        tag: u32,
+    ) {
+        let (accepted, share) = (self.mutations.borrow().len() as u64, self.share.borrow().clone());
         let status = if applies { Status::Done } else { Status::Mismatch };
         self.unanswered.borrow_mut().insert(tag, (status, accepted + u64::from(applies)));
-        let (mutation, share) =
-            (Mutation { range: range.clone(), bytes: &bytes }, self.share.borrow().clone());
         storage.progress.until(|| storage.offer(&mutation, expected, self, &share, tag)).await;
         if applies {
-            bytes.resize(range.len(), 0);
-            self.mutations.borrow_mut().push((range.start, bytes));
+            let mut bytes = mutation.bytes.to_vec();
+            bytes.resize(mutation.range.len(), 0);
+            self.mutations.borrow_mut().push((mutation.range.start, bytes));
         }
     }
 
@@ -182,6 +198,11 @@ async fn used_disk(seed: u64) -> ([Vec<u8>; 2], Rc<Model>) {
     let (disk, model) = (new_disk(seed), Rc::<Model>::default());
     let work = async |storage: &Storage| {
         model.exercise(storage, &mut ChaCha8Rng::seed_from_u64(seed), 200).await;
+        // Half of the disks also get a journal that has grown, most of which only the index lists.
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for segment in (0..long_journal::SEGMENTS).cycle().take(40 * (seed % 2) as usize) {
+            model.refill(storage, &mut random, segment).await;
+        }
         tenure_host::sleep(Duration::from_millis(150)).await;
         for _ in 0..1000 {
             tenure_host::next_turn().await;
@@ -193,18 +214,19 @@ async fn used_disk(seed: u64) -> ([Vec<u8>; 2], Rc<Model>) {
 }
 
 #[test]
-fn rot_in_the_journal_is_harmless_or_refused_and_in_one_copy_of_the_rest_is_harmless() {
+fn rot_in_the_journal_or_its_index_is_harmless_or_refused_and_in_one_copy_of_the_rest_is_harmless() {
     run(async {
         let (mut random, mut refusals) = (ChaCha8Rng::seed_from_u64(1), 0);
         for seed in 0..8 {
             let (areas, model) = used_disk(seed).await;
-            let map = areas[1].len() - 2 * BLOCK_BYTES..areas[1].len();
+            let index = index_extent(SIZE as u64).start as usize..areas[1].len();
             let regions = [
-                (Area::Journal, 0..JOURNAL_BYTES),
+                (Area::Journal, 0..areas[0].len()),
                 (Area::Image, 0..chunk_offset(0) as usize),
-                (Area::Image, map),
+                (Area::Image, index.start - 2 * BLOCK_BYTES..index.start),
+                (Area::Image, index.clone()),
             ];
-            for (area, region) in regions.iter().cycle().take(300) {
+            for (area, region) in regions.iter().cycle().take(400) {
                 let mut rotten = areas.clone();
                 let block = random.random_range(region.clone()) / BLOCK_BYTES * BLOCK_BYTES;
                 let block = &mut rotten[*area as usize][block..][..BLOCK_BYTES];
@@ -216,7 +238,7 @@ fn rot_in_the_journal_is_harmless_or_refused_and_in_one_copy_of_the_rest_is_harm
                 }
                 model.last_start.take();
                 match model.check_all(&FaultyDisk::holding(rotten, seed)).await {
-                    Err(Error::Damaged(_)) if *area == Area::Journal => refusals += 1,
+                    Err(Error::Damaged(_)) if *area == Area::Journal || *region == index => refusals += 1,
                     outcome => outcome.unwrap(),
                 }
             }
@@ -247,10 +269,17 @@ fn batches_with_valid_checksums_and_random_bodies_never_panic() {
     });
 }
 
+/// In the copy of the superblock at the front of `bytes`.
+fn set_version(bytes: &mut [u8], version: u8) {
+    bytes[16] = version;
+    let checksum = journal::checksum(&bytes[8..8192]);
+    bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+}
+
 #[test]
 fn disks_that_cannot_be_trusted_are_refused_by_name() {
     run(async {
-        let ((areas, _), (other_areas, _)) = (used_disk(1).await, used_disk(2).await);
+        let ((areas, _), (other_areas, _)) = (used_disk(1).await, used_disk(3).await);
         let refusal = async |change: &dyn Fn(&mut [Vec<u8>; 2])| {
             let mut areas = areas.clone();
             change(&mut areas);
@@ -268,12 +297,8 @@ fn disks_that_cannot_be_trusted_are_refused_by_name() {
             refusal(&|areas| areas.iter_mut().for_each(|area| area.fill(b'x'))).await,
             Error::Foreign(_)
         ));
-        let from_the_future = |areas: &mut [Vec<u8>; 2]| {
-            areas[1][16] = 2;
-            let checksum = journal::checksum(&areas[1][8..8192]);
-            areas[1][..8].copy_from_slice(&checksum.to_le_bytes());
-        };
-        assert!(matches!(refusal(&from_the_future).await, Error::Version(2)));
+        assert!(matches!(refusal(&|areas| areas[0].truncate(JOURNAL_BYTES)).await, Error::Damaged(_)));
+        assert!(matches!(refusal(&|areas| set_version(&mut areas[1], 3)).await, Error::Version(3)));
     });
 }
 

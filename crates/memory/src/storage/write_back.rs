@@ -1,110 +1,149 @@
-//! Copies dirty blocks to the image file, then moves the checkpoint so that the journal can be reused.
+//! Copies dirty blocks to the image file, oldest first and as late as it can.
+//!
+//! While the journal has room it only trickles. That keeps the journal of a quiet node short, and lets a busy node's
+//! blocks be replaced before their turn comes. It hurries for those that would soon leave commits no room.
 //!
 //! A block may be copied in a later state than the checkpoint's, or be torn by a crash. Both are harmless:
 //! the bytes that differ are exactly those that replaying the journal overwrites.
 
-use std::cell::RefCell;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::vec;
+use std::time::Duration;
 
-use futures_util::future::try_join_all;
-use tenure_host::hooks;
+use tenure_host::{Instant, hooks, now, timeout};
 
 use super::image::BLANKING_WORK_BYTES;
 use super::{CHUNK_BYTES, Storage, add_block, chunk_offset};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
-/// Each piece is synced by itself, so that a commit's flush never finds much else in the device's cache.
-const PIECE_BYTES: usize = 256 << 10;
-/// One writer leaves the disk to the commits. The others join it only when the journal is half full.
-const WRITERS: usize = 6;
+/// The trickle copies as much as the longest tail in this time: 32 MiB a second on most nodes.
+const TRICKLE_TIME: Duration = Duration::from_secs(2);
+/// A piece is about a slice, which a commit hardly notices. It is longer only if that much is overdue.
+const SLICES_PER_LONGEST_PIECE: usize = 16;
 
 impl Storage {
-    fn journal_in_use(&self) -> u64 {
-        self.applied.get().position - self.superblock.borrow().checkpoint.position
-    }
-
-    pub(super) fn is_write_back_due(&self) -> bool {
-        self.journal_in_use() >= self.journal_bytes / 4
-    }
-
     pub(super) async fn write_back_forever(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let buffers = (0..WRITERS).map(|_| Pages::zeroed(PIECE_BYTES).map(Arc::new));
-        let mut buffers = buffers.collect::<Result<Vec<_>, _>>()?;
-        // Until then the image lacks mutations that a checkpoint would drop from the journal.
-        self.progress.until(|| self.loading.has_replayed_all()).await;
+        let longest_piece = (SLICES_PER_LONGEST_PIECE * self.slice_bytes()).next_multiple_of(CHUNK_BYTES);
+        let mut buffer = Arc::new(Pages::zeroed(longest_piece + CHUNK_BYTES)?);
+        let mut next_drop = Instant::default();
         loop {
-            self.write_back_due.until(|| self.is_write_back_due()).await;
-            let checkpoint = self.applied.get();
-            let mut chunks = self.image.borrow_mut().take_dirty_chunks();
-            chunks.sort_unstable();
-            let chunks = RefCell::new(chunks.into_iter());
-            let writers = buffers.iter_mut().enumerate();
-            try_join_all(writers.map(|(writer, buffer)| self.write_pieces(disk, writer, &chunks, buffer)))
-                .await?;
-            let update = self.block_map.borrow_mut().take_update()?;
-            update.store(disk, 0).await?;
-
-            let mut next = self.superblock.borrow().clone();
-            (next.checkpoint, next.journal_reaches) = (checkpoint, self.journal_end.get());
-            next.store(disk, 0).await?;
-            self.superblock.replace(next);
-            self.checkpointed.notify();
-            hooks::probe("memory: moved the checkpoint");
+            if self.is_checkpoint_due() {
+                self.write_crowded(disk, &mut buffer).await?;
+                self.checkpoint(disk).await?;
+            }
+            let (ripe, overdue) = (self.ripe_before(), self.overdue_before());
+            let is_ring_short = self.oldest_before(self.ring_horizon()).is_some();
+            if self.oldest_before(overdue).is_some()
+                || now() >= next_drop && self.oldest_before(ripe).is_some()
+            {
+                // Both positions are fixed, so a chunk that changes meanwhile does not come twice.
+                let next = |work_bytes| {
+                    self.oldest_before(if work_bytes < self.slice_bytes() {
+                        ripe.max(overdue)
+                    } else {
+                        overdue
+                    })
+                };
+                let (began, work_bytes) = (now(), self.write_piece(disk, &mut buffer, next).await?);
+                next_drop = began + TRICKLE_TIME.mul_f64(work_bytes as f64 / self.tail_bytes as f64);
+                if is_ring_short {
+                    self.note_haste(work_bytes);
+                }
+            } else if self.oldest_before(ripe).is_some() {
+                hooks::probe("memory: write-back took its time");
+                timeout(next_drop - now(), self.write_back_due.until(|| self.is_write_back_urgent())).await;
+            } else {
+                self.hurried_bytes.set(0);
+                let has_work =
+                    || self.is_write_back_urgent() || self.oldest_before(self.ripe_before()).is_some();
+                self.write_back_due.until(has_work).await;
+            }
         }
     }
 
-    async fn write_pieces(
+    fn is_write_back_urgent(&self) -> bool {
+        self.is_checkpoint_due() || self.oldest_before(self.overdue_before()).is_some()
+    }
+
+    /// Younger blocks are likely to be appended to.
+    fn ripe_before(&self) -> u64 {
+        self.applied.get().position.saturating_sub(self.tail_bytes / 8)
+    }
+
+    fn overdue_before(&self) -> u64 {
+        self.ring_horizon().max(self.index.borrow().horizon()).min(self.applied.get().position)
+    }
+
+    /// Leaves room in the journal for the longest batch, beside what is freed but awaits a checkpoint.
+    fn ring_horizon(&self) -> u64 {
+        let (end, length) = (self.applied.get().position, self.superblock.borrow().ring.bytes);
+        let room = (self.tail_bytes * 3 / 4).max(length / 8);
+        (end + room).saturating_sub(length)
+    }
+
+    /// Never one that is still being loaded.
+    fn oldest_before(&self, position: u64) -> Option<usize> {
+        let (since, chunk) = self.image().backlog.oldest()?;
+        (since < position.min(self.loading.oldest_needed())).then_some(chunk)
+    }
+
+    /// Keeps every chunk quick to load.
+    async fn write_crowded(&self, disk: &impl Disk, buffer: &mut Arc<Pages>) -> Result<(), Error> {
+        let mut crowded = self.image().backlog.take_crowded();
+        crowded.retain(|&chunk| self.is_loaded(&super::chunk_range(chunk)));
+        while !crowded.is_empty() {
+            hooks::probe("memory: wrote back a crowded chunk");
+            let is_late = self.tail_length() >= self.tail_bytes / 2;
+            let next =
+                |work_bytes| (is_late || work_bytes < self.slice_bytes()).then(|| crowded.pop_first())?;
+            self.write_piece(disk, buffer, next).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the chunks that `next` names, given the work so far, until the buffer is full. Returns the work done, as
+    /// bytes copied. Each piece is synced, so that a commit's flush never finds much else in the device's cache.
+    async fn write_piece(
         &self,
         disk: &impl Disk,
-        writer: usize,
-        chunks: &RefCell<vec::IntoIter<usize>>,
         buffer: &mut Arc<Pages>,
-    ) -> Result<(), Error> {
-        let is_done = || chunks.borrow().len() == 0;
-        let is_needed = || writer == 0 || self.journal_in_use() >= self.journal_bytes / 2;
-        loop {
-            self.write_back_due.until(|| is_needed() || is_done()).await;
-            if is_done() {
-                self.write_back_due.notify();
-                return Ok(());
-            }
-            let piece = Arc::get_mut(buffer).expect("the disk has finished with the last piece");
-            let mut piece = Piece { buffer: piece, filled: 0, extents: Vec::new() };
-            while !is_done() && piece.filled + CHUNK_BYTES <= PIECE_BYTES {
-                self.gather(&mut chunks.borrow_mut(), &mut piece);
-                tenure_host::next_turn().await;
-            }
-            let extents = piece.extents;
-            if !extents.is_empty() {
-                disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
-            }
+        mut next: impl FnMut(usize) -> Option<usize>,
+    ) -> Result<usize, Error> {
+        let piece = Arc::get_mut(buffer).expect("the disk has finished with the last piece");
+        let (mut piece, mut work_bytes) = (Piece { buffer: piece, filled: 0, extents: Vec::new() }, 0);
+        let mut work = self.long_work();
+        while work_bytes + CHUNK_BYTES <= piece.buffer.len()
+            && let Some(chunk) = next(work_bytes)
+        {
+            let gathered = self.gather(chunk, &mut piece);
+            work_bytes += gathered;
+            work.add(gathered).await;
         }
+        let extents = piece.extents;
+        if !extents.is_empty() {
+            disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+        }
+        Ok(work_bytes)
     }
 
-    /// Cleans a slice's worth of dirty blocks. Those with content are copied into `piece`.
-    fn gather(&self, chunks: &mut vec::IntoIter<usize>, piece: &mut Piece<'_>) {
-        let (mut image, mut block_map) = (self.image.borrow_mut(), self.block_map.borrow_mut());
-        let mut work_bytes = 0;
-        while work_bytes < self.slice_bytes()
-            && piece.filled + CHUNK_BYTES <= PIECE_BYTES
-            && let Some(chunk) = chunks.next()
-        {
-            let mut stored = block_map.get(chunk);
-            for (index, block) in image.clean(chunk) {
-                work_bytes += block.map_or(BLANKING_WORK_BYTES, <[u8]>::len);
-                stored &= !(1 << index);
-                if let Some(block) = block.filter(|block| !is_zero(block)) {
-                    stored |= 1 << index;
-                    piece.buffer[piece.filled..][..BLOCK_BYTES].copy_from_slice(block);
-                    piece.filled += BLOCK_BYTES;
-                    add_block(&mut piece.extents, chunk_offset(chunk) + (index * BLOCK_BYTES) as u64);
-                }
+    /// Cleans a chunk, and copies those of its dirty blocks that have content into `piece`.
+    fn gather(&self, chunk: usize, piece: &mut Piece<'_>) -> usize {
+        let (mut image, mut block_map) = (self.image(), self.block_map.borrow_mut());
+        let (mut stored, mut work_bytes) = (block_map.get(chunk), 0);
+        for (index, block) in image.clean(chunk) {
+            work_bytes += block.map_or(BLANKING_WORK_BYTES, <[u8]>::len);
+            stored &= !(1 << index);
+            if let Some(block) = block.filter(|block| !is_zero(block)) {
+                stored |= 1 << index;
+                piece.buffer[piece.filled..][..BLOCK_BYTES].copy_from_slice(block);
+                piece.filled += BLOCK_BYTES;
+                add_block(&mut piece.extents, chunk_offset(chunk) + (index * BLOCK_BYTES) as u64);
             }
-            block_map.set(chunk, stored);
         }
+        block_map.set(chunk, stored);
+        self.index.borrow_mut().mark(chunk, self.applied.get().position);
+        work_bytes
     }
 }
 

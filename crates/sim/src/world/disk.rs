@@ -133,4 +133,16 @@ impl Disk for Mounted {
         drive.unsynced.borrow_mut().retain(|unsynced| unsynced.area != area || unsynced.write > write);
         Ok(())
     }
+
+    async fn lengthen(&self, area: Area, bytes: u64) -> io::Result<()> {
+        let drive = &self.0;
+        drive.take_time().await;
+        if !drive.world.is_running_thread_alive() {
+            return std::future::pending().await;
+        } else if area == Area::Journal && drive.world.dice.one_in(8) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        drive.platters.borrow_mut()[area as usize].resize(bytes as usize, 0);
+        Ok(())
+    }
 }
