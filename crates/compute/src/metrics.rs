@@ -56,7 +56,7 @@ impl Reading {
     pub fn exposition(&self) -> String {
         let (suffix, kind) = if self.kind == Kind::Counter { ("_total", "counter") } else { ("", "gauge") };
         let name = format!("tenure_{}{suffix}", self.name.trim_start_matches("total_"));
-        format!("# HELP {name} {}\n# TYPE {name} {kind}\n{name} {}\n", self.help, self.value)
+        tenure_host::monitoring::exposition(&name, kind, self.help, [("", self.value)])
     }
 }
 

@@ -10,6 +10,7 @@ mod descriptors;
 pub mod hooks;
 mod lobby;
 mod mailbox;
+pub mod monitoring;
 mod names;
 mod net;
 pub mod os;

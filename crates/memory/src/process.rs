@@ -9,7 +9,8 @@ use tenure_host::Listener;
 use tenure_verbs::Secrets;
 
 use crate::files::Files;
-use crate::{Error, Options, serve};
+use crate::serving::serve_monitored;
+use crate::{Error, Options};
 
 /// About what it costs to sleep and wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(20);
@@ -21,6 +22,8 @@ const LARGEST_SIZE: u64 = 1 << 46;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub listen: String,
+    /// For metrics and health checks, over HTTP.
+    pub metrics_listen: Option<String>,
     pub dir: PathBuf,
     /// The array's length in bytes, fixed at the first start.
     pub size: u64,
@@ -32,7 +35,15 @@ pub struct Config {
 
 impl Config {
     pub fn new(listen: String, dir: PathBuf, size: u64) -> Config {
-        Config { listen, dir, size, delay: Duration::ZERO, bandwidth_bits: None, secrets: Secrets::none() }
+        Config {
+            listen,
+            metrics_listen: None,
+            dir,
+            size,
+            delay: Duration::ZERO,
+            bandwidth_bits: None,
+            secrets: Secrets::none(),
+        }
     }
 
     pub fn check(&self) -> Result<(), Error> {
@@ -58,8 +69,9 @@ pub fn run(config: Config) -> Result<(), Error> {
 /// As [`run`], on the caller's runtime.
 pub async fn start(config: Config) -> Result<Infallible, Error> {
     config.check()?;
-    let listener =
-        Listener::bind(&config.listen).map_err(|cause| Error::Listen(config.listen.clone(), cause))?;
+    let bind =
+        |address: &String| Listener::bind(address).map_err(|cause| Error::Listen(address.clone(), cause));
+    let (listener, monitor) = (bind(&config.listen)?, config.metrics_listen.as_ref().map(bind).transpose()?);
     let files = Files::open(&config.dir, config.size)?;
     if config.delay > LONGEST_SPIN {
         // By default the kernel may add 50 µs to a sleep.
@@ -68,8 +80,9 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
     }
     tracing::info!(listen = ?config.listen, dir = ?config.dir, size = config.size, "memory node starting");
     let Config { size, delay, bandwidth_bits, secrets, .. } = config;
-    serve(
+    serve_monitored(
         listener,
+        monitor,
         files,
         Options {
             size,

@@ -1,6 +1,7 @@
 //! The node's network side: accepts connections, and ties them to the storage.
 
 mod lookahead;
+mod metrics;
 mod pacer;
 mod replies;
 mod requests;
@@ -14,10 +15,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{Instant, Listener, Lobby, Stream, hooks};
+use tenure_host::{Instant, Listener, Lobby, Stream, hooks, monitoring};
 use tenure_verbs::wire::HEARTBEAT_INTERVAL;
 use tenure_verbs::{ConnectError, Secrets, handshake};
 
+use self::metrics::{Subject, Traffic};
 use self::pacer::Pacer;
 use self::replies::Replies;
 use crate::storage::{self, Storage};
@@ -51,6 +53,7 @@ struct Node {
     /// Admitted connections, by name.
     connections: RefCell<BTreeMap<u128, Rc<Replies>>>,
     quiet_until: Cell<Instant>,
+    traffic: Traffic,
 }
 
 /// Recovers the array and serves it, on the current runtime, until the disk fails. The caller must then drop
@@ -59,6 +62,20 @@ struct Node {
 /// A new disk's areas hold zeros: [`crate::image_area_bytes`] in the image, and eight blocks or more in the
 /// journal. A mutation that carries more than a quarter of the journal is refused as out of range.
 pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Result<Infallible, Error> {
+    serve_monitored(listener, None, disk, options).await
+}
+
+/// As [`serve`], with metrics and health checks on `monitor`.
+pub async fn serve_monitored(
+    listener: Listener,
+    monitor: Option<Listener>,
+    disk: impl Disk,
+    options: Options,
+) -> Result<Infallible, Error> {
+    let subject = Subject::default();
+    if let Some(monitor) = monitor {
+        tenure_host::spawn(monitoring::serve(monitor, subject.clone()));
+    }
     let node = Rc::new(Node {
         storage: storage::recover(&disk, options.size).await?,
         inbound: options.bandwidth_bits.map(Pacer::start),
@@ -66,7 +83,9 @@ pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Res
         options,
         connections: RefCell::default(),
         quiet_until: Cell::default(),
+        traffic: Traffic::default(),
     });
+    subject.0.get_or_init(|| node.clone());
     node.storage.image().populate_in_background(node.options.populating_threads);
     let network = pin!(futures_util::future::join(node.accept_forever(&listener), node.beat_forever()));
     match select(pin!(node.storage.run(&disk)), network).await {

@@ -16,6 +16,7 @@ mod index;
 mod journal;
 mod load;
 mod loans;
+mod meters;
 mod recovery;
 mod replay;
 mod share;
@@ -41,6 +42,7 @@ use self::index::Index;
 pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::loans::Loan;
+pub use self::meters::{COMMIT_MICROSECONDS, Meters};
 pub use self::recovery::recover;
 use self::share::Allowance;
 pub use self::share::Share;
@@ -159,6 +161,7 @@ pub struct Storage {
     hurried: Signal,
     /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
     pub progress: Signal,
+    pub meters: Meters,
 }
 
 impl Storage {

@@ -90,7 +90,8 @@ impl Drop for TestNode {
     }
 }
 
-fn reserve_port() -> std::io::Result<(Socket, SocketAddr)> {
+/// A free loopback port, kept from other tests while the socket lives.
+pub fn reserve_port() -> std::io::Result<(Socket, SocketAddr)> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
     socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
     socket.set_reuse_address(true)?;

@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::os::block_on;
-use tenure_memory::testing::TestNode;
+use tenure_memory::testing::{TestNode, reserve_port};
 use tenure_memory::{Config, Error, run};
 use tenure_verbs::{Link, Secrets};
 
@@ -53,6 +55,40 @@ fn bad_settings_are_refused_before_anything_is_created() {
     assert!(matches!(run(Config { bandwidth_bits: Some(0), ..good.clone() }), Err(Error::Setting(_))));
     assert!(matches!(run(Config { delay: Duration::from_secs(9), ..good.clone() }), Err(Error::Setting(_))));
     assert!(!good.dir.exists());
+}
+
+#[test]
+fn metrics_count_what_the_node_did_and_are_all_in_the_manual() {
+    let (_port, monitor) = reserve_port().unwrap();
+    let node = TestNode::start_with(SIZE, |config| config.metrics_listen = Some(monitor.to_string()));
+    let get = |path: &str| {
+        let (mut stream, mut response) = (TcpStream::connect(monitor).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 200 OK"), "{response}");
+        response
+    };
+    let address = node.address().to_owned();
+    block_on(async move {
+        let link = Link::connect(&address, &Secrets::none(), Rc::default()).await.unwrap();
+        link.write(0, 5000, vec![1; 5000].into()).await.unwrap();
+        link.read(0, 3000).await.unwrap();
+    })
+    .unwrap();
+
+    let [metrics, ..] = ["/metrics", "/health", "/ready"].map(get);
+    let value = |name: &str| {
+        let prefix = format!("tenure_memory_{name} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse::<f64>().unwrap()
+    };
+    assert_eq!(["reads_total", "mutations_total", "queued_mutations"].map(value), [1.0, 1.0, 0.0]);
+    assert!(value("bytes_in_total") > 5000.0 && value("bytes_out_total") > 3000.0);
+    assert!(value("journal_written_bytes_total") >= 8192.0 && value("commit_seconds_sum") > 0.0);
+    assert_eq!(value("commit_seconds_bucket{le=\"+Inf\"}"), value("commit_seconds_count"));
+    for line in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE tenure_memory_")) {
+        let name = line.split(' ').next().unwrap();
+        assert!(include_str!("../../../docs/metrics.md").contains(&format!("`{name}`")), "{name}");
+    }
 }
 
 /// This test's own executable, run again as a node. Dropping it sends SIGKILL.

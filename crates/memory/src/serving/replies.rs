@@ -184,6 +184,7 @@ impl Replies {
             }
             let sent = self.outbox.borrow_mut().send(stream, &node.storage.image(), allowed)?;
             self.due_bytes.update(|due| due - sent);
+            node.traffic.bytes_out.update(|total| total + sent as u64);
             self.drained.notify();
         }
     }

@@ -21,6 +21,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::Node;
 use super::lookahead::Lookahead;
+use super::metrics::Traffic;
 use super::replies::Replies;
 use crate::pages::without_trailing_zeros;
 use crate::storage::{Mutation, Share, Storage};
@@ -38,6 +39,7 @@ const QUANTUM_BYTES: usize = 256 << 10;
 
 struct Requests<'a> {
     storage: &'a Storage,
+    traffic: &'a Traffic,
     replies: &'a Rc<Replies>,
     share: Share,
     /// Reads, by tag, that wait for a chunk.
@@ -57,6 +59,7 @@ enum Pause {
 pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io::Result<Infallible> {
     let requests = Requests {
         storage: &node.storage,
+        traffic: &node.traffic,
         replies,
         share: Share::default(),
         parked: RefCell::default(),
@@ -103,6 +106,7 @@ impl Requests<'_> {
             };
             if received > 0 {
                 self.replies.note_input();
+                self.traffic.bytes_in.update(|total| total + received as u64);
             }
         }
     }
@@ -148,6 +152,7 @@ impl Requests<'_> {
     }
 
     fn read(&self, request: &Request) {
+        self.traffic.reads.update(|reads| reads + 1);
         match self.range(request) {
             None if (request.address.get(), request.length.get())
                 == (ClockRegister::ADDRESS, ClockRegister::BYTES) =>

@@ -58,6 +58,10 @@ impl Batch {
         self.waiting.is_empty()
     }
 
+    pub fn verbs(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.filled >= self.full_at || self.waiting.len() >= MOST_VERBS || self.touches.len() >= MOST_TOUCHES
     }

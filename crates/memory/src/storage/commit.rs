@@ -45,15 +45,14 @@ impl Storage {
         }
         let has_mutations = self.syncing.borrow().has_mutations();
         if has_mutations || idle {
-            let began = tenure_host::now();
-            self.write_batch(disk).await?;
-            (*sealed, *time) = (!has_mutations, began.elapsed());
+            (*sealed, *time) = (!has_mutations, self.write_batch(disk).await?);
         }
         Ok(())
     }
 
-    /// Only one batch is ever unsynced. Recovery relies on that to tell damage from a torn write.
-    async fn write_batch(&self, disk: &impl Disk) -> Result<(), Error> {
+    /// Only one batch is ever unsynced. Recovery relies on that to tell damage from a torn write. Returns the
+    /// time that the disk took.
+    async fn write_batch(&self, disk: &impl Disk) -> Result<Duration, Error> {
         let position = self.journal_end.get();
         let (buffer, length) =
             self.syncing.borrow_mut().seal(self.superblock.borrow().greeting.disk, position);
@@ -65,14 +64,18 @@ impl Storage {
         };
         if !has_room() {
             hooks::probe("memory: the journal was full");
+            self.meters.stalls.update(|stalls| stalls + 1);
             self.checkpointed.until(has_room).await;
         }
         self.journal_claimed.set(position + length);
         let extents: SmallVec<[Extent; 2]> =
             self.superblock.borrow().ring.extents(position..position + length).collect();
+        let began = tenure_host::now();
         disk.write(Area::Journal, &extents, &buffer).await.map_err(Error::Disk)?;
         self.journal_end.set(position + length);
-        Ok(())
+        let time = began.elapsed();
+        self.meters.note_commit(length, time);
+        Ok(time)
     }
 
     /// S1: a mutation becomes visible, all at once, only after its sync; and is answered only then. Reads go on

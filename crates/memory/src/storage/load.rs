@@ -105,6 +105,10 @@ impl Storage {
             || self.loading.states.borrow()[chunks(range)].iter().all(|&state| state == State::Loaded)
     }
 
+    pub fn unloaded_bytes(&self) -> u64 {
+        (self.loading.missing.get() * CHUNK_BYTES) as u64
+    }
+
     /// Whether the range is loaded. If not, it soon will be.
     pub fn demand(&self, range: &Range<usize>) -> bool {
         if self.is_loaded(range) {

@@ -24,7 +24,7 @@ use super::journal::{HEADER_BYTES, Header, Ring};
 use super::load::Loading;
 use super::replay::Replay;
 use super::superblock::{self, Boundary, FORMAT_VERSION, Superblock};
-use super::{CHUNK_BYTES, Image, LONGEST_TAIL, Mutation, Storage, image_area_bytes, index_extent};
+use super::{CHUNK_BYTES, Image, LONGEST_TAIL, Meters, Mutation, Storage, image_area_bytes, index_extent};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -109,6 +109,7 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
         write_back_due: Signal::default(),
         checkpointed: Signal::default(),
         progress: Signal::default(),
+        meters: Meters::default(),
     })
 }
 

@@ -120,6 +120,7 @@ impl Storage {
             work_bytes += gathered;
             work.add(gathered).await;
         }
+        self.meters.write_back_bytes.update(|total| total + piece.filled as u64);
         let extents = piece.extents;
         if !extents.is_empty() {
             disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;

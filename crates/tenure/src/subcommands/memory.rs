@@ -30,6 +30,9 @@ pub struct Args {
     /// Caps the link, such as 2Gbit
     #[arg(long, value_name = "RATE", value_parser = flags::rate)]
     bandwidth: Option<u64>,
+    /// Serve Prometheus metrics and health checks here, over HTTP
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    metrics_listen: Option<String>,
     #[command(flatten)]
     secret: SecretArgs,
     #[command(flatten)]
@@ -41,8 +44,15 @@ pub fn run(args: Args) -> Result<()> {
     config.delay = args.delay;
     config.bandwidth_bits = args.bandwidth;
     config.secrets = args.secret.load()?;
-    exposure::require_secret(&config.listen, &config.secrets)?;
-    let tls = Tls { identity: args.tls.load([&config.listen])?, ..Tls::default() };
+    config.metrics_listen = args.metrics_listen.clone();
+    for listen in [&config.listen].into_iter().chain(&config.metrics_listen) {
+        exposure::require_secret(listen, &config.secrets)?;
+    }
+    let tls = Tls {
+        identity: args.tls.load([&config.listen])?,
+        plain_listen: args.metrics_listen,
+        ..Tls::default()
+    };
     config.check()?;
     match volatility::require_durable(&config.dir) {
         Err(risk) if args.allow_volatile => tracing::warn!("the data may be lost: {risk:#}"),

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{SIZE, chunk_offset};
 use crate::{Area, Disk, Extent, Pages, pieces};
 
 const SECTOR_BYTES: usize = 512;
@@ -18,7 +17,6 @@ pub struct FaultyDisk {
     durable: RefCell<[Vec<u8>; 2]>,
     /// How many more operations succeed.
     pub lifetime: Cell<usize>,
-    pub array_bytes_written: Cell<usize>,
     random: RefCell<ChaCha8Rng>,
 }
 
@@ -28,7 +26,6 @@ impl FaultyDisk {
             visible: RefCell::new(areas.clone()),
             durable: RefCell::new(areas),
             lifetime: Cell::new(usize::MAX),
-            array_bytes_written: Cell::new(0),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(seed)),
         }
     }
@@ -90,9 +87,6 @@ impl Disk for FaultyDisk {
     async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         for (offset, place) in pieces(extents) {
             assert!((offset as usize | place.len()).is_multiple_of(crate::BLOCK_BYTES));
-            if area == Area::Image && (chunk_offset(0)..chunk_offset(0) + SIZE as u64).contains(&offset) {
-                self.array_bytes_written.update(|written| written + place.len());
-            }
             self.visible.borrow_mut()[area as usize][offset as usize..][..place.len()]
                 .copy_from_slice(&buffer[place]);
         }

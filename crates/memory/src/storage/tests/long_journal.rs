@@ -93,13 +93,13 @@ fn segments_that_are_refilled_in_turn_reach_the_disk_once() {
                 model.refill(storage, &mut random, segment).await;
             }
             assert!(disk.length(Area::Journal) >= SIZE as u64 * 3 / 2);
-            let (began, before) = (tenure_host::now(), disk.array_bytes_written.get());
+            let (began, before) = (tenure_host::now(), storage.meters.write_back_bytes.get());
             for segment in (0..SEGMENTS).cycle().take(20 * SEGMENTS) {
                 model.refill(storage, &mut random, segment).await;
             }
             let trickled =
                 CHUNK_BYTES + (began.elapsed().as_secs_f64() * JOURNAL_BYTES as f64 / 2.0) as usize;
-            assert!(disk.array_bytes_written.get() - before <= trickled);
+            assert!(storage.meters.write_back_bytes.get() - before <= trickled as u64);
         };
         boot(&disk, work).await.unwrap();
         disk.lose_power();

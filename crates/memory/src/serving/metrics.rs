@@ -1,0 +1,76 @@
+//! What a memory node answers on its port for monitoring.
+
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+
+use tenure_host::monitoring::{Monitored, exposition};
+
+use super::Node;
+use crate::storage::{COMMIT_MICROSECONDS, Meters};
+
+const STARTING: &str = "reading the journal";
+
+#[derive(Default)]
+pub struct Traffic {
+    pub reads: Cell<u64>,
+    pub bytes_in: Cell<u64>,
+    pub bytes_out: Cell<u64>,
+}
+
+/// Empty until the node has recovered.
+#[derive(Clone, Default)]
+pub struct Subject(pub(super) Rc<OnceCell<Rc<Node>>>);
+
+impl Monitored for Subject {
+    async fn metrics(&self) -> Result<String, &'static str> {
+        let node = self.0.get().ok_or(STARTING)?;
+        Ok(readings(node) + &commit_times(&node.storage.meters))
+    }
+
+    /// A node whose disk has failed has exited.
+    async fn health(&self) -> Result<(), &'static str> {
+        Ok(())
+    }
+
+    fn readiness(&self) -> Result<(), &'static str> {
+        let node = self.0.get().ok_or(STARTING)?;
+        (node.storage.unloaded_bytes() == 0).then_some(()).ok_or("loading the array")
+    }
+}
+
+#[rustfmt::skip]
+fn readings(node: &Node) -> String {
+    let (storage, meters, traffic) = (&node.storage, &node.storage.meters, &node.traffic);
+    let rows = [
+        ("connections", node.connections.borrow().len() as u64, "Admitted connections"),
+        ("reads_total", traffic.reads.get(), "READ verbs received"),
+        ("mutations_total", storage.synced_count(), "Mutations synced since the disk was formatted"),
+        ("bytes_in_total", traffic.bytes_in.get(), "Bytes received"),
+        ("bytes_out_total", traffic.bytes_out.get(), "Bytes sent"),
+        ("queued_mutations", storage.queue_length(), "Mutations accepted and not yet answered"),
+        ("journal_written_bytes_total", meters.journal_bytes.get(), "Bytes that commits wrote to the disk"),
+        ("written_back_bytes_total", meters.write_back_bytes.get(), "Bytes that also went to the image file"),
+        ("journal_bytes", storage.journal_bytes(), "The journal's length"),
+        ("journal_used_bytes", storage.journal_used_bytes(), "The part of the journal that cannot be reused yet"),
+        ("journal_stalls_total", meters.stalls.get(), "Commits that waited for room in the journal"),
+        ("size_bytes", node.options.size, "The array's length"),
+        ("unloaded_bytes", storage.unloaded_bytes(), "The part of the array that is still to be loaded after a start"),
+    ];
+    let expose = |(name, value, help): (&str, u64, &str)| {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        exposition(&format!("tenure_memory_{name}"), kind, help, [("", value)])
+    };
+    rows.map(expose).concat()
+}
+
+fn commit_times(meters: &Meters) -> String {
+    let (mut samples, mut count) = (Vec::new(), 0);
+    for (bound, commits) in COMMIT_MICROSECONDS.into_iter().zip(&meters.commits) {
+        let bound = if bound == u64::MAX { "+Inf".to_owned() } else { (bound as f64 / 1e6).to_string() };
+        count += commits.get();
+        samples.push((format!("_bucket{{le=\"{bound}\"}}"), count as f64));
+    }
+    samples.push(("_sum".to_owned(), meters.commit_time.get().as_secs_f64()));
+    samples.push(("_count".to_owned(), count as f64));
+    exposition("tenure_memory_commit_seconds", "histogram", "The time of a commit's write and sync", samples)
+}
