@@ -22,6 +22,7 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [memory-image](memory-image.md) | Where a memory node keeps its array, and how it writes it back |
+| [writing-once](writing-once.md) | How a memory node commits, and why most bytes reach the disk once |
 | [init](init.md) | An `init` that can be raced or repeated |
 | [homes](homes.md) | Which memory node is a partition's home |
 | [segments-and-checkpoints](segments-and-checkpoints.md) | Segment size and checkpoint interval |

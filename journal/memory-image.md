@@ -60,7 +60,7 @@ with 256 MiB nodes and a load average of 8:
 
 So the image gained a block map, in which a zeroed block costs one bit; and write-back uses one writer until the journal
 is half full. Spacing commits saved up to a tenth of the CPU, but puts a floor under every closed-loop writer's latency,
-and was left out. It [came back later](#less-time-on-the-disk), for busy nodes only.
+and was left out. It [came back later](#less-time-on-the-disk), for busy nodes only, and [went again](writing-once.md).
 
 ## Where the CPU goes
 

@@ -46,8 +46,8 @@ impl Ballast {
 pub fn placement(trial: &Trial) -> BTreeSet<(usize, NodeId)> {
     let mut found = BTreeSet::new();
     for node in trial.memory_nodes() {
-        for file in ["disk/journal", "disk/image"] {
-            let bytes = fs::read(trial.fleet.data_directory(node).join(file)).unwrap();
+        for file in fs::read_dir(trial.fleet.data_directory(node).join("disk")).unwrap() {
+            let bytes = fs::read(file.unwrap().path()).unwrap();
             let numbers =
                 bytes.windows(MARK.len() + 4).filter_map(|window| window.strip_prefix(MARK.as_bytes()));
             found.extend(
