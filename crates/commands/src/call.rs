@@ -49,7 +49,7 @@ impl Rejection {
 }
 
 /// The start of a client's argument, made printable.
-pub(crate) fn quote(argument: &[u8]) -> impl std::fmt::Display {
+pub fn quote(argument: &[u8]) -> impl std::fmt::Display {
     argument[..argument.len().min(QUOTED_BYTES)].escape_ascii()
 }
 

@@ -17,7 +17,7 @@ pub enum Access {
 }
 
 /// The commands that concern the connection, the node or the cluster. Those with subcommands check them
-/// themselves. Only `Watch` has keys, though clients route `ClusterScan` by its cursor as if that were one.
+/// themselves. Only `Watch` and `Eval` have keys, though clients route `ClusterScan` by its cursor as if that were one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ServerCommand {
     Asking,
@@ -31,6 +31,8 @@ pub enum ServerCommand {
     DbSize,
     Discard,
     Echo,
+    /// `EVAL`, `EVALSHA` and their read-only forms.
+    Eval,
     Exec,
     /// `FLUSHALL` and `FLUSHDB`.
     FlushAll,
@@ -49,6 +51,7 @@ pub enum ServerCommand {
     Scan,
     /// `TENURE.SCAN slot cursor count`.
     ScanPartition,
+    Script,
     Select,
     /// `TENURE.SNAPSHOT slot id cursor count`.
     Snapshot,
@@ -78,6 +81,8 @@ pub(crate) enum Keys {
     Pairs,
     /// A count, then that many keys and values in turn.
     CountedPairs,
+    /// A script, a count, then that many keys.
+    Script,
 }
 
 /// What a keyed command uses of the values that its keys had.
@@ -133,6 +138,11 @@ impl Keys {
             Keys::Pairs => operands / 2,
             // A bad count is the handler's to report, wherever the first key sends the request.
             Keys::CountedPairs => declared_pairs(request, name).unwrap_or(1),
+            Keys::Script => {
+                let declared =
+                    parse_integer(request.argument(name + 2)).and_then(|count| count.try_into().ok());
+                declared.filter(|&count| count <= operands - 2).unwrap_or(0)
+            }
         }
     }
 
@@ -142,6 +152,7 @@ impl Keys {
         match self {
             Keys::Pairs => 1 + key * 2,
             Keys::CountedPairs => 2 + key * 2,
+            Keys::Script => 3 + key,
             _ => 1 + key,
         }
     }

@@ -50,11 +50,15 @@ fn write_info(command: &Command, reply: &mut Reply<'_>) {
     let (flags, categories): (&[&str], &[&str]) = match command.action {
         Action::Keyed(Access::Read, _) => (&["readonly"], &["@read"]),
         _ if command.keys == Keys::CountedPairs => (&["write", "movablekeys"], &["@write"]),
+        _ if command.keys == Keys::Script && command.name.ends_with("_ro") => {
+            (&["readonly", "movablekeys"], &["@scripting"])
+        }
+        _ if command.keys == Keys::Script => (&["movablekeys"], &["@scripting"]),
         Action::Keyed(..) | Action::Set => (&["write"], &["@write"]),
         Action::Server(_) => (&[], &[]),
     };
     let first_last_step = match command.keys {
-        Keys::None | Keys::CountedPairs => [0, 0, 0],
+        Keys::None | Keys::CountedPairs | Keys::Script => [0, 0, 0],
         Keys::First => [1, 1, 1],
         Keys::FirstTwo => [1, 2, 1],
         Keys::All => [1, -1, 1],

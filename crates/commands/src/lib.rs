@@ -21,9 +21,10 @@ mod keyspace;
 mod open_hash;
 mod scope;
 mod sequence;
+mod stateless;
 mod table;
 
-pub use call::{Call, Rejection};
+pub use call::{Call, Rejection, quote};
 pub use command::{Access, Command, ServerCommand};
 pub use describe::describe_commands;
 pub use fields::{UnreadableHash, encode_hash};
@@ -31,4 +32,5 @@ pub use glob::{Pattern, PatternTooLong};
 pub use keyspace::{Entry, HASH, Keyspace, STRING, kind_name};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};
+pub use stateless::answer_stateless;
 pub use table::{commands, find_command};

@@ -29,9 +29,11 @@ const fn server(
     let keys = match which {
         Server::Watch => All,
         Server::ClusterScan => First,
+        Server::Eval => Keys::Script,
         _ => Keys::None,
     };
-    Command { name, arity, group, summary, keys, action: Action::Server(which), uses: Presence }
+    let uses = if matches!(which, Server::Eval) { Uses::Value } else { Presence };
+    Command { name, arity, group, summary, keys, action: Action::Server(which), uses }
 }
 
 /// `GET` and `SET` must stay first: [`find_command`] tries them before anything else.
@@ -104,6 +106,11 @@ const ROWS: &[Command] = &[
     server("transactions", "discard", 1, Server::Discard, "Drop the queued commands"),
     server("transactions", "watch", -2, Server::Watch, "Make EXEC fail if these keys change"),
     server("transactions", "unwatch", 1, Server::Unwatch, "Forget the watched keys"),
+    server("scripting", "eval", -3, Server::Eval, "Run a Lua script atomically, within one slot"),
+    server("scripting", "eval_ro", -3, Server::Eval, "Run a Lua script that only reads"),
+    server("scripting", "evalsha", -3, Server::Eval, "Run a script that this node knows by its digest"),
+    server("scripting", "evalsha_ro", -3, Server::Eval, "Run a known script that only reads"),
+    server("scripting", "script", -2, Server::Script, "Load, look up or forget this node's scripts"),
     server("connection", "auth", -2, Server::Auth, "Log in"),
     server("connection", "client", -2, Server::Client, "Name or identify this connection"),
     server("connection", "echo", 2, Server::Echo, "Send a message back"),

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use tenure_control::{NodeId, PlannerHandle, PlannerThread};
 use tenure_host::{Mailbox, Postbox};
 use tenure_pool::Pool;
+use tenure_scripts::Library;
 
 use crate::routing::Servers;
 use crate::worker::Letter;
@@ -21,6 +22,7 @@ pub(crate) struct Shared {
     pub servers: Servers,
     pub planner: PlannerHandle,
     pub clients: AtomicUsize,
+    pub scripts: Library,
     handle: Handle,
     has_successor: AtomicBool,
     /// Threads that have not yet reached each stage of leaving.
@@ -80,6 +82,7 @@ impl Node {
             postboxes: mailboxes.iter().map(Mailbox::postbox).collect(),
             servers: Servers::default(),
             planner: planner.handle(),
+            scripts: Library::default(),
             clients: AtomicUsize::new(0),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, Stopped};
 use tenure_resp::Reply;
+use tenure_scripts::{Eval, Run};
 use tenure_store::Keys;
 
 /// A key's version, as it is put in replies between workers.
@@ -12,6 +13,8 @@ pub const VERSION_BYTES: usize = 16;
 /// Replies of a transaction that come after this many bytes are replaced by errors.
 const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
 const BYTES_PER_KEY: usize = 256;
+/// A store runs only what names a key, so scripts that have none name this. They cannot see it.
+const STAND_IN_KEY: &[u8] = b"";
 const REPLY_LEFT_OUT: &[u8] =
     b"-ERR the command ran, but the transaction's reply is over the limit of 64 MiB\r\n";
 
@@ -24,6 +27,7 @@ pub enum Work {
     /// The reply is the version of each key of a `WATCH`.
     Versions(Box<Call>),
     Transaction(Arc<Transaction>),
+    Eval(Box<Eval>),
     Chore(Chore),
 }
 
@@ -57,6 +61,7 @@ pub enum Chore {
 
 pub enum Step {
     Call(Call),
+    Eval(Box<Eval>),
     /// A command without keys, which was answered when it was queued.
     Answered(Bytes),
 }
@@ -64,7 +69,7 @@ pub enum Step {
 pub struct Transaction {
     pub watched: Vec<(Bytes, u128)>,
     pub steps: Vec<Step>,
-    /// The watched keys, then each step's.
+    /// The watched keys, then each step's. Empty if it has only scripts without keys.
     keys: Vec<Bytes>,
     needs_values: Vec<bool>,
     access: Access,
@@ -76,12 +81,14 @@ impl Transaction {
         let mut needs_values = vec![false; keys.len()];
         let mut access = (!watched.is_empty()).then_some(Access::Read);
         for step in &steps {
-            if let Step::Call(call) = step {
-                keys.extend((0..call.key_count()).map(|key| call.key_bytes(key)));
-                needs_values.extend((0..call.key_count()).map(|key| call.needs_value(key)));
-                let agrees = access.is_none_or(|access| access == call.access());
-                access = Some(if agrees { call.access() } else { Access::Update });
-            }
+            let (call, own) = match step {
+                Step::Call(call) => (call, call.access()),
+                Step::Eval(eval) => (&eval.call, eval.access()),
+                Step::Answered(_) => continue,
+            };
+            keys.extend((0..call.key_count()).map(|key| call.key_bytes(key)));
+            needs_values.extend((0..call.key_count()).map(|key| call.needs_value(key)));
+            access = Some(if access.is_none_or(|access| access == own) { own } else { Access::Update });
         }
         Transaction { watched, steps, keys, needs_values, access: access.unwrap_or(Access::Read) }
     }
@@ -92,7 +99,7 @@ impl Transaction {
         reply: &mut Reply<'_>,
         progress: &mut Progress,
     ) -> Result<(), Stopped> {
-        let Progress { sequence, step: done, first_key, step_start, .. } = progress;
+        let Progress { sequence, script, step: done, first_key, step_start, .. } = progress;
         if reply.position() == 0 {
             if self.watched.iter().enumerate().any(|(key, (_, version))| keys.keys.version(key) != *version) {
                 reply.null_array();
@@ -111,6 +118,11 @@ impl Transaction {
                     }
                     *first_key += call.key_count();
                 }
+                Step::Eval(eval) => {
+                    sequence.finish(keys, reply.position())?;
+                    script.get_or_insert_default().run(eval, keys, *first_key, seed, reply)?;
+                    *first_key += eval.call.key_count();
+                }
             }
             if is_over_limit {
                 reply.rewind(*step_start);
@@ -128,6 +140,7 @@ pub struct Progress {
     /// Between slices.
     pub reply: BytesMut,
     sequence: Sequence,
+    script: Option<Box<Run>>,
     step: usize,
     first_key: usize,
     /// Where the step's own reply starts.
@@ -141,7 +154,8 @@ impl Work {
             Work::Call(call) => call.key_count(),
             Work::Question(_) => 1,
             Work::Versions(watch) => watch.key_count(),
-            Work::Transaction(transaction) => transaction.keys.len(),
+            Work::Transaction(transaction) => transaction.keys.len().max(1),
+            Work::Eval(eval) => eval.call.key_count().max(1),
             Work::Chore(_) => 0,
         }
     }
@@ -152,10 +166,22 @@ impl Work {
             Work::Call(call) => call,
             Work::Question(question) => &question.get,
             Work::Versions(watch) => watch,
+            Work::Transaction(_) | Work::Eval(_) if self.is_keyless() => return STAND_IN_KEY,
             Work::Transaction(transaction) => return &transaction.keys[key],
+            Work::Eval(eval) => &eval.call,
             Work::Chore(_) => unreachable!("a chore has no keys"),
         };
         call.key(key)
+    }
+
+    /// Whether it is made of scripts that have no keys, and so can run in any slot.
+    #[inline]
+    pub fn is_keyless(&self) -> bool {
+        match self {
+            Work::Transaction(transaction) => transaction.keys.is_empty(),
+            Work::Eval(eval) => eval.call.key_count() == 0,
+            _ => false,
+        }
     }
 
     /// What a store keeps about its keys, beyond what it keeps for any request.
@@ -168,7 +194,9 @@ impl Work {
         match self {
             Work::Call(call) => call.needs_value(key),
             Work::Question(_) => true,
+            _ if self.is_keyless() => false,
             Work::Transaction(transaction) => transaction.needs_values[key],
+            Work::Eval(eval) => eval.source.is_ok(),
             Work::Versions(_) | Work::Chore(_) => false,
         }
     }
@@ -178,6 +206,7 @@ impl Work {
         match self {
             Work::Call(call) => call.access(),
             Work::Transaction(transaction) => transaction.access,
+            Work::Eval(eval) => eval.access(),
             Work::Question(_) | Work::Versions(_) | Work::Chore(_) => Access::Read,
         }
     }
@@ -208,6 +237,11 @@ impl Work {
                     transaction.execute(keys, reply, progress)
                 });
             }
+            Work::Eval(eval) => {
+                return in_slices(keys, reply, progress, |keys, reply, progress| {
+                    progress.script.get_or_insert_default().run(eval, keys, 0, seed, reply)
+                });
+            }
             Work::Question(question) => {
                 let version = keys.keys.version(0);
                 reply.raw(&[Question::VERSIONED]);
@@ -227,6 +261,10 @@ impl Work {
         }
         None
     }
+}
+
+fn seed() -> u64 {
+    tenure_host::random() as u64
 }
 
 #[inline(never)]

@@ -4,6 +4,7 @@ use std::time::UNIX_EPOCH;
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, Call, Entry, Keyspace, ServerCommand, describe_commands};
 use tenure_resp::{Protocol, Reply, ReplyParser, Request};
+use tenure_scripts::{Library, Run};
 
 use crate::{Answer, Server};
 
@@ -16,17 +17,16 @@ pub struct Model {
     pub now_ms: u64,
     pub max_value_bytes: usize,
     map: Map,
+    scripts: Library,
 }
 
 impl Model {
     pub fn new(protocol: Protocol) -> Model {
         let now_ms = UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64;
-        Model { protocol, now_ms, max_value_bytes: 1 << 20, map: Map::new() }
+        Model { protocol, now_ms, max_value_bytes: 1 << 20, map: Map::new(), scripts: Library::default() }
     }
-}
 
-impl Server for Model {
-    fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer {
+    pub fn encoded_reply(&mut self, command: &[impl AsRef<[u8]>]) -> BytesMut {
         let mut output = BytesMut::new();
         let mut reply = Reply::new(&mut output, self.protocol);
         match Call::new(Request::from_arguments(command)) {
@@ -34,12 +34,27 @@ impl Server for Model {
             Ok(call) if call.server_command() == Some(ServerCommand::Command) => {
                 describe_commands(call.request(), &mut reply);
             }
+            Ok(call) if call.server_command() == Some(ServerCommand::Script) => {
+                self.scripts.answer(call.request(), &mut reply);
+            }
+            Ok(call) if call.server_command() == Some(ServerCommand::Eval) => {
+                let (eval, mut run) = (self.scripts.prepare(call), Run::default());
+                let mut keys = CheckedKeys::new(self, &eval.call, eval.access());
+                while run.run(&eval, &mut keys, 0, || 0, &mut reply).is_err() {}
+            }
             Ok(call) => {
-                let mut keys = CheckedKeys { model: self, call: &call, changed: false };
+                let mut keys = CheckedKeys::new(self, &call, call.access());
                 call.execute(&mut keys, &mut reply);
                 assert!(!keys.changed || output[0] != b'-', "{:?} failed after a change", call.request());
             }
         }
+        output
+    }
+}
+
+impl Server for Model {
+    fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer {
+        let mut output = self.encoded_reply(command);
         let marker = char::from(output[0]);
         let value =
             ReplyParser::default().parse(&mut output).expect("the reply is RESP").expect("it is whole");
@@ -51,10 +66,16 @@ impl Server for Model {
 struct CheckedKeys<'a> {
     model: &'a mut Model,
     call: &'a Call,
+    access: Access,
     changed: bool,
+    has_just_stopped: bool,
 }
 
-impl CheckedKeys<'_> {
+impl<'a> CheckedKeys<'a> {
+    fn new(model: &'a mut Model, call: &'a Call, access: Access) -> CheckedKeys<'a> {
+        CheckedKeys { model, call, access, changed: false, has_just_stopped: false }
+    }
+
     fn needs_value(&self, key: usize) -> bool {
         let is_same = |&other: &usize| self.call.key(other) == self.call.key(key);
         (0..self.call.key_count()).filter(is_same).any(|other| self.call.needs_value(other))
@@ -62,7 +83,7 @@ impl CheckedKeys<'_> {
 
     fn name(&self, key: usize, forbidden: Access) -> Bytes {
         assert!(key < self.call.key_count(), "{:?} used a key that it did not declare", self.call.request());
-        assert_ne!(self.call.access(), forbidden, "{:?} overstepped its access", self.call.request());
+        assert_ne!(self.access, forbidden, "{:?} overstepped its access", self.call.request());
         self.call.key_bytes(key)
     }
 }
@@ -94,5 +115,11 @@ impl Keyspace for CheckedKeys<'_> {
 
     fn max_value_bytes(&self) -> usize {
         self.model.max_value_bytes
+    }
+
+    /// As often as a store may.
+    fn must_stop(&mut self, _: usize) -> bool {
+        self.has_just_stopped = !self.has_just_stopped;
+        self.has_just_stopped
     }
 }

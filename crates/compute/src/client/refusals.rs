@@ -141,9 +141,11 @@ fn fingerprint(work: &Work) -> Option<u64> {
     let mut hasher = FxHasher::default();
     match work {
         Work::Call(call) => call.request().frame().hash(&mut hasher),
+        Work::Eval(eval) => eval.call.request().frame().hash(&mut hasher),
         Work::Versions(watch) => watch.request().frame().hash(&mut hasher),
         Work::Transaction(transaction) => transaction.steps.iter().for_each(|step| match step {
             Step::Call(call) => call.request().frame().hash(&mut hasher),
+            Step::Eval(eval) => eval.call.request().frame().hash(&mut hasher),
             Step::Answered(_) => {}
         }),
         _ => return None,

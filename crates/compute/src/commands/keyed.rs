@@ -39,7 +39,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         let reply = refuse(worker, connection, slot, ticket, &work, refusal);
         return client::answer(worker, connection, ticket, reply);
     }
-    if let Work::Call(_) | Work::Transaction(_) = work {
+    if matches!(work, Work::Call(_) | Work::Transaction(_) | Work::Eval(_)) && !work.is_keyless() {
         worker.heat.count(slot, work.key(0), access == Access::Read);
     }
     let protocol = connection.session.borrow().protocol;
@@ -119,8 +119,9 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
     match worker.placement.redirect(worker, slot, connection.address) {
         Some(address) => {
             worker.control.doubt(worker.pool.partition_of(slot));
-            let stays =
-                watch::is_under_way(connection, work) || farewell::is_owed_announcement(worker, connection);
+            let stays = work.is_keyless()
+                || watch::is_under_way(connection, work)
+                || farewell::is_owed_announcement(worker, connection);
             (!stays).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),

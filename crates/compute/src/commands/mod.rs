@@ -5,6 +5,7 @@ mod cluster_scan;
 mod keyed;
 mod keyspace;
 mod pages;
+mod scripts;
 mod server;
 mod session;
 mod transaction;
@@ -77,7 +78,7 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
     use ServerCommand::*;
     let request = call.request();
     let reply = match command {
-        Asking | Echo | Ping | ReadMode | Select | Time => {
+        Asking | Echo | Ping | ReadMode | Script | Select | Time => {
             encode(worker, connection, |reply| server::answer_stateless(worker, command, request, reply))
         }
         Auth => session::auth(worker, connection, request),
@@ -102,6 +103,7 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         Snapshot => return pages::snapshot(worker, connection, request),
         Multi | Discard | Unwatch => transaction::begin_or_drop(worker, connection, command),
         Watch => return defer(worker, connection, call, watch::watch),
+        Eval => return scripts::eval(worker, connection, call),
         Exec => return transaction::exec(worker, connection),
         Peer => {
             if let Some(stream) = worker.clients.close(connection) {

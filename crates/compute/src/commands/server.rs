@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::rc::Rc;
 
 use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
-use tenure_resp::{Limits, Reply, Request, parse_integer};
+use tenure_resp::{Limits, Reply, Request};
 
 use super::cluster::host_and_port;
 use super::{Replied, THREAD_IS_SILENT, encode, is};
@@ -19,23 +19,10 @@ const HOTTEST_SHOWN: usize = 10;
 
 /// The commands whose replies depend on nothing that a transaction could change.
 pub fn answer_stateless(worker: &Worker, command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
-    match (command, request.argument_count()) {
-        (ServerCommand::Ping, 1) => reply.raw(b"+PONG\r\n"),
-        (ServerCommand::Ping | ServerCommand::Echo, 2) => reply.bulk(request.argument(1)),
-        (ServerCommand::Ping, _) => reply.error(Rejection::WrongArity("ping")),
-        (ServerCommand::Select, _) => match parse_integer(request.argument(1)) {
-            Some(0) => reply.ok(),
-            Some(_) => reply.error("ERR DB index is out of range"),
-            None => reply.raw(&super::NOT_AN_INTEGER),
-        },
-        (ServerCommand::Time, _) => {
-            let now_ms = worker.store.clock().time().latest_ms;
-            reply.array(2);
-            reply.bulk((now_ms / 1000).to_string());
-            reply.bulk((now_ms % 1000 * 1000).to_string());
-        }
-        _ => reply.ok(),
+    if command == ServerCommand::Script {
+        return worker.node.scripts.answer(request, reply);
     }
+    tenure_commands::answer_stateless(command, request, || worker.store.clock().time().latest_ms, reply);
 }
 
 const MOST_PATTERNS: usize = 128;

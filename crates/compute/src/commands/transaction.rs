@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use tenure_commands::{Call, Rejection, ServerCommand};
 use tenure_resp::{Reply, Request};
 
-use super::{OK, encode, keyed, reject, server};
+use super::{OK, encode, keyed, reject, scripts, server};
 use crate::client::{self, Connection};
 use crate::work::{Step, Transaction, Work};
 use crate::worker::Worker;
@@ -80,19 +80,22 @@ pub fn begin_or_drop(worker: &Worker, connection: &Connection, command: ServerCo
 }
 
 pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
-    use ServerCommand::{Asking, Echo, Ping, ReadMode, Select, Time, Unwatch};
     let request = call.request();
     let (step, slot) = match call.server_command() {
-        None => {
-            let slot = match call.slot() {
+        command @ (None | Some(ServerCommand::Eval)) => {
+            let slot = match scripts::slot_of(&call) {
                 Ok(slot) => slot,
                 Err(rejection) => return reject(worker, connection, rejection),
             };
             // The copy lets go of the arena, for a client that is slow to say `EXEC`.
             let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
-            (Step::Call(Call::new(copy).expect("it was a valid call")), Some(slot))
+            let copy = Call::new(copy).expect("it was a valid call");
+            match command {
+                None => (Step::Call(copy), slot),
+                Some(_) => (Step::Eval(Box::new(worker.node.scripts.prepare(copy))), slot),
+            }
         }
-        Some(command @ (Asking | Echo | Ping | ReadMode | Select | Time | Unwatch)) => {
+        Some(command) if command.is_stateless() || command == ServerCommand::Script => {
             let mut reply = BytesMut::new();
             let protocol = connection.session.borrow().protocol;
             server::answer_stateless(worker, command, request, &mut Reply::new(&mut reply, protocol));
@@ -107,9 +110,14 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
             );
         }
     };
+    let bytes = match &step {
+        Step::Call(_) => request.frame().len(),
+        Step::Eval(eval) => eval.bytes(),
+        Step::Answered(reply) => request.frame().len().max(reply.len()),
+    };
     let queued = {
         let pending = &mut connection.session.borrow_mut().transaction;
-        pending.make_room(request.frame().len(), call.key_count()).map(|()| {
+        pending.make_room(bytes, call.key_count()).map(|()| {
             slot.into_iter().for_each(|slot| pending.touch(slot));
             pending.steps.get_or_insert_default().push(step);
         })
@@ -141,7 +149,8 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         );
     }
     let steps = pending.steps.unwrap_or_default();
-    if let Some(slot) = pending.slot {
+    let has_script = || steps.iter().any(|step| matches!(step, Step::Eval(_)));
+    if let Some(slot) = pending.slot.or_else(|| has_script().then(|| scripts::any_slot(worker))) {
         let work = Work::Transaction(Arc::new(Transaction::new(pending.watched, steps)));
         return keyed::admit(worker, connection, slot, pending.bytes, work);
     }

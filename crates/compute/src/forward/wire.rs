@@ -5,7 +5,9 @@
 //! order     id u32 | generation u32 | slot u16 | session u64 | RESP3? u8 | work
 //! work      CALL, VERSIONS: a RESP request
 //!           QUESTION:       known? u8 | version u128 | a RESP request
-//!           TRANSACTION:    watches u32 | (version u128 | piece)* | (is a call? u8 | piece)*
+//!           TRANSACTION:    watches u32 | (version u128 | piece)* | step*
+//!           step:           0 | piece with a reply, or 1 | piece with a RESP request, or EVAL | as below
+//!           EVAL:           piece with a RESP request | found? u8 | piece with the script or the error
 //!           SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
 //! piece     length u32 | bytes
 //! answer    id u32 | for REPLY and REFUSED, the encoded reply
@@ -17,6 +19,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, BytesMut, TryGetError};
 use tenure_commands::{Call, ServerCommand};
 use tenure_resp::{Parser, Protocol, SLOT_COUNT};
+use tenure_scripts::{Eval, Source};
 
 use super::message::{Message, Order};
 use crate::operation::Answer;
@@ -38,6 +41,7 @@ const TRANSACTION: u8 = 3;
 const SCAN: u8 = 4;
 const COUNT: u8 = 5;
 const SNAPSHOT: u8 = 6;
+const EVAL: u8 = 7;
 const REPLACED: u8 = 64;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
@@ -99,7 +103,16 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
         output.put_u32_le(piece.len() as u32);
         output.put_slice(piece);
     };
+    let put_eval = |output: &mut BytesMut, eval: &Eval| {
+        put_piece(output, eval.call.request().frame());
+        output.put_u8(eval.source.is_ok().into());
+        put_piece(output, eval.source.as_ref().map_or_else(String::as_bytes, |source| source.text()));
+    };
     match work {
+        Work::Eval(eval) => {
+            put_eval(output, eval);
+            EVAL
+        }
         Work::Call(call) => {
             output.put_slice(call.request().frame());
             CALL
@@ -121,9 +134,14 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
                 put_piece(output, key);
             }
             for step in &transaction.steps {
-                output.put_u8(u8::from(matches!(step, Step::Call(_))));
+                output.put_u8(match step {
+                    Step::Answered(_) => 0,
+                    Step::Call(_) => 1,
+                    Step::Eval(_) => EVAL,
+                });
                 match step {
                     Step::Call(call) => put_piece(output, call.request().frame()),
+                    Step::Eval(eval) => put_eval(output, eval),
                     Step::Answered(reply) => put_piece(output, reply),
                 }
             }
@@ -186,6 +204,7 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
 fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
     let work = match kind {
         CALL => Work::Call(decode_call(body, None)?),
+        EVAL => Work::Eval(take_eval(&mut body)?),
         VERSIONS => Work::Versions(Box::new(decode_call(body, Some(ServerCommand::Watch))?)),
         QUESTION => {
             let known = (body.try_get_u8()? != 0).then_some(body.try_get_u128_le()?);
@@ -198,12 +217,11 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
                 let version = body.try_get_u128_le()?;
                 watched.push((take_piece(&mut body)?.freeze(), version));
             }
-            while let Ok(is_call) = body.try_get_u8() {
-                let piece = take_piece(&mut body)?;
-                steps.push(if is_call != 0 {
-                    Step::Call(decode_call(piece, None)?)
-                } else {
-                    Step::Answered(piece.freeze())
+            while let Ok(kind) = body.try_get_u8() {
+                steps.push(match kind {
+                    0 => Step::Answered(take_piece(&mut body)?.freeze()),
+                    EVAL => Step::Eval(take_eval(&mut body)?),
+                    _ => Step::Call(decode_call(take_piece(&mut body)?, None)?),
                 });
             }
             Work::Transaction(Arc::new(Transaction::new(watched, steps)))
@@ -229,6 +247,14 @@ fn decode_call(mut frame: BytesMut, expected: Option<ServerCommand>) -> Result<C
     Call::new(request).ok().filter(|call| call.server_command() == expected).ok_or(Malformed)
 }
 
+fn take_eval(input: &mut BytesMut) -> Result<Box<Eval>, Malformed> {
+    let call = decode_call(take_piece(input)?, Some(ServerCommand::Eval))?;
+    let (is_found, text) = (input.try_get_u8()? != 0, take_piece(input)?);
+    let source =
+        if is_found { Source::new(&text).map(Arc::new) } else { Err(String::from_utf8_lossy(&text).into()) };
+    Ok(Box::new(Eval { call, source }))
+}
+
 fn take_piece(input: &mut BytesMut) -> Result<BytesMut, Malformed> {
     let length = input.try_get_u32_le()? as usize;
     if length <= input.len() { Ok(input.split_to(length)) } else { Err(Malformed) }
@@ -243,8 +269,14 @@ mod tests {
 
     fn samples() -> Vec<BytesMut> {
         let call = |words: &[&str]| Call::new(Request::from_arguments(words)).unwrap();
-        let steps = vec![Step::Call(call(&["SET", "k", "v"])), Step::Answered(Bytes::from("+PONG\r\n"))];
+        let eval = |source| Box::new(Eval { call: call(&["EVALSHA", "5", "1", "k"]), source });
+        let steps = vec![
+            Step::Call(call(&["SET", "k", "v"])),
+            Step::Eval(eval(Err("NOSCRIPT".into()))),
+            Step::Answered(Bytes::from("+PONG\r\n")),
+        ];
         let works = [
+            Work::Eval(eval(Source::new(b"return 1").map(Arc::new))),
             Work::Call(call(&["MSET", "k", "v"])),
             Work::Question(Box::new(Question { get: call(&["GET", "k"]), known: Some(7) })),
             Work::Versions(Box::new(call(&["WATCH", "k"]))),

@@ -10,5 +10,6 @@ mod order;
 mod overload;
 mod protocol;
 mod scanning;
+mod scripts;
 mod support;
 mod transactions;

@@ -1,0 +1,38 @@
+use tenure_resp::{Reply, Request, parse_integer};
+
+use crate::failure::Failure;
+use crate::{Rejection, ServerCommand};
+
+impl ServerCommand {
+    /// Whether its reply depends on nothing that a transaction or a script could change.
+    pub fn is_stateless(self) -> bool {
+        use ServerCommand::{Asking, Echo, Ping, ReadMode, Select, Time, Unwatch};
+        matches!(self, Asking | Echo | Ping | ReadMode | Select | Time | Unwatch)
+    }
+}
+
+/// Answers a call whose command [is stateless](ServerCommand::is_stateless).
+pub fn answer_stateless(
+    command: ServerCommand,
+    request: &Request,
+    now_ms: impl FnOnce() -> u64,
+    reply: &mut Reply<'_>,
+) {
+    match (command, request.argument_count()) {
+        (ServerCommand::Ping, 1) => reply.raw(b"+PONG\r\n"),
+        (ServerCommand::Ping | ServerCommand::Echo, 2) => reply.bulk(request.argument(1)),
+        (ServerCommand::Ping, _) => reply.error(Rejection::WrongArity("ping")),
+        (ServerCommand::Select, _) => match parse_integer(request.argument(1)) {
+            Some(0) => reply.ok(),
+            Some(_) => reply.error("ERR DB index is out of range"),
+            None => reply.error(Failure::NotAnInteger),
+        },
+        (ServerCommand::Time, _) => {
+            let now_ms = now_ms();
+            reply.array(2);
+            reply.bulk((now_ms / 1000).to_string());
+            reply.bulk((now_ms % 1000 * 1000).to_string());
+        }
+        _ => reply.ok(),
+    }
+}

@@ -1,0 +1,31 @@
+//! `EVAL` and its kin. The script is looked up where the request arrives, and travels with it.
+
+use std::rc::Rc;
+
+use tenure_commands::Call;
+use tenure_resp::SLOT_COUNT;
+
+use super::keyed;
+use crate::client::{self, Connection};
+use crate::work::Work;
+use crate::worker::Worker;
+
+pub fn eval(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
+    let slot = match slot_of(&call) {
+        Ok(slot) => slot.unwrap_or_else(|| any_slot(worker)),
+        Err(rejection) => return client::answer_now(worker, connection, worker.encode_error(rejection)),
+    };
+    let eval = worker.node.scripts.prepare(call);
+    keyed::admit(worker, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
+}
+
+pub fn slot_of(call: &Call) -> Result<Option<u16>, tenure_commands::Rejection> {
+    (call.key_count() > 0).then(|| call.slot()).transpose()
+}
+
+/// Where to run scripts that have no keys, since only a store enforces the budget. This worker's own if it has one.
+pub fn any_slot(worker: &Worker) -> u16 {
+    let (layout, servers) = (worker.pool.layout(), &worker.node.servers);
+    let mut slots = (0..SLOT_COUNT).step_by(layout.slots_of(0).len());
+    slots.find(|&slot| servers.thread_of(worker.pool.partition_of(slot)) == Some(worker.thread)).unwrap_or(0)
+}

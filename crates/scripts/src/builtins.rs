@@ -1,0 +1,197 @@
+//! What `sandbox.lua` is given to build a script's world from.
+
+use std::ffi::c_int;
+
+use mlua::{Error, Function, Lua, LuaString, MultiValue, Result, Table, Value, ffi};
+use smallvec::SmallVec;
+use tenure_resp::{Protocol, Request};
+
+use crate::interpreter::CHUNK_NAME;
+use crate::pause::{self, with_context};
+use crate::source::name_of;
+use crate::{from_reply, json, strings, to_reply};
+
+/// How far up the stack the script's own frame can be, from inside a built-in function.
+const BUILTIN_LEVELS: usize = 8;
+const SET_ASIDE: &str = "an error was set aside";
+const LOGGED_BYTES: usize = 1024;
+
+pub(crate) fn create(lua: &Lua) -> Result<Table> {
+    let builtins = lua.create_table()?;
+    macro_rules! add {
+        ($($name:ident: $function:expr),* $(,)?) => {
+            $(builtins.set(stringify!($name), lua.create_function($function)?)?;)*
+        };
+    }
+    add! {
+        command: command,
+        caught: caught,
+        as_builtin: as_builtin,
+        find: strings::find,
+        match_first: strings::match_first,
+        match_next: strings::match_next,
+        gsub: strings::gsub,
+        rep: strings::rep,
+        encode_json: json::encode,
+        decode_json: json::decode,
+        note_line: |lua, error: Value| {
+            with_context(|context| context.failed_line.set(script_line(lua, BUILTIN_LEVELS)));
+            Ok(error)
+        },
+        sha1hex: |lua, text: LuaString| {
+            pause::copying(text.as_bytes().len(), 0)?;
+            lua.create_string(name_of(&text.as_bytes()))
+        },
+        use_resp3: |_, is_resp3: bool| {
+            with_context(|context| context.protocol.set(if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 }));
+            Ok(())
+        },
+        log: |_, text: LuaString| {
+            let text = text.as_bytes();
+            tracing::debug!(text = %text[..text.len().min(LOGGED_BYTES)].escape_ascii(), "a script logged");
+            Ok(())
+        },
+        random: |_, ()| Ok(random()),
+        seed: |_, seed: f64| {
+            with_context(|context| context.random_state.set(seed.to_bits()));
+            Ok(())
+        },
+        bits: |_, (operator, left, right): (u8, f64, f64)| Ok(bits(operator, left, right)),
+    }
+    builtins.set("null", Value::NULL)?;
+    Ok(builtins)
+}
+
+/// An error that names the caller's line if that is the script, as those of Lua's own functions do.
+pub(crate) fn failure(lua: &Lua, message: impl std::fmt::Display) -> Error {
+    match script_line(lua, 2) {
+        Some(line) => Error::runtime(format_args!("{}:{line}: {message}", &CHUNK_NAME[1..])),
+        None => Error::runtime(message),
+    }
+}
+
+fn script_line(lua: &Lua, levels: usize) -> Option<usize> {
+    let line = |frame: &mlua::debug::Debug| {
+        frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
+    };
+    (0..levels).map_while(|level| lua.inspect_stack(level, line)).flatten().next()
+}
+
+pub(crate) fn cause_of(error: &Error) -> &Error {
+    match error {
+        Error::CallbackError { cause, .. } => cause_of(cause),
+        Error::BadArgument { cause, .. } if matches!(**cause, Error::MemoryError(_)) => cause,
+        _ => error,
+    }
+}
+
+pub(crate) fn message_of(error: &Error) -> String {
+    match cause_of(error) {
+        Error::RuntimeError(message) | Error::SyntaxError { message, .. } => {
+            message.split("\nstack traceback:").next().unwrap_or_default().into()
+        }
+        other => other.to_string(),
+    }
+}
+
+/// Calls a script's function. The binding would turn its error into text, so that is set aside for [`caught`].
+pub(crate) fn call_back(lua: &Lua, function: &Function, arguments: MultiValue) -> Result<Value> {
+    match lua.globals().get::<Function>("pcall")?.call((function, arguments))? {
+        (true, result) => Ok(result),
+        (false, error) => {
+            lua.set_named_registry_value(SET_ASIDE, caught(lua, error)?)?;
+            Err(Error::runtime(SET_ASIDE))
+        }
+    }
+}
+
+/// Turns a caught error into what the script may see of it, or raises it again if the script must end.
+fn caught(lua: &Lua, error: Value) -> Result<Value> {
+    let is_out_of_memory = match &error {
+        Value::Error(error) => matches!(cause_of(error), Error::MemoryError(_)),
+        Value::String(text) => text == "not enough memory",
+        _ => false,
+    };
+    if is_out_of_memory {
+        with_context(pause::Context::run_out_of_memory);
+    }
+    match error {
+        _ if with_context(pause::Context::is_ended) => Err(Error::runtime("the script was ended")),
+        Value::Error(error) => match message_of(&error) {
+            message if message == SET_ASIDE => lua.named_registry_value(SET_ASIDE),
+            message => lua.create_string(message).map(Value::String),
+        },
+        error => Ok(error),
+    }
+}
+
+/// Returns the reply, and whether it is an error. The arguments come in a table, because the binding can hold
+/// only so many values at once.
+fn command(lua: &Lua, (arguments, count): (Table, usize)) -> Result<(Value, bool)> {
+    let refuse = |error: &str| from_reply::read(lua, &mut error.as_bytes()).map(|error| (error, true));
+    if count == 0 {
+        return refuse("-ERR Please specify at least one argument for this call\r\n");
+    }
+    let (mut joined, mut ends) = (SmallVec::<[u8; 256]>::new(), SmallVec::<[usize; 8]>::new());
+    for index in 1..=count {
+        match arguments.raw_get(index)? {
+            Value::String(text) => {
+                let text = text.as_bytes();
+                pause::copying(text.len(), 2 * joined.len())?;
+                joined.extend_from_slice(&text);
+            }
+            Value::Integer(number) => joined.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
+            Value::Number(number) => joined.extend_from_slice(to_reply::shortest(number).as_bytes()),
+            _ => return refuse("-ERR Command arguments must be strings or integers\r\n"),
+        }
+        ends.push(joined.len());
+    }
+    let mut start = 0;
+    let words: SmallVec<[_; 8]> =
+        ends.iter().map(|&end| &joined[std::mem::replace(&mut start, end)..end]).collect();
+    let reply = with_context(|context| context.call(Request::from_arguments(&words)))?;
+    Ok((from_reply::read(lua, &mut &reply[..])?, reply[0] == b'-'))
+}
+
+/// Wraps a Lua function in a C one. A tail call to that keeps the caller's frame, and so its line for errors.
+fn as_builtin(lua: &Lua, function: Function) -> Result<Function> {
+    unsafe extern "C-unwind" fn call_upvalue(state: *mut ffi::lua_State) -> c_int {
+        // SAFETY: a C function has room for one more value, and this frame has nothing to drop on an error.
+        unsafe {
+            ffi::lua_pushvalue(state, ffi::lua_upvalueindex(1));
+            ffi::lua_insert(state, 1);
+            ffi::lua_call(state, ffi::lua_gettop(state) - 1, ffi::LUA_MULTRET);
+            ffi::lua_gettop(state)
+        }
+    }
+    // SAFETY: the function is the only value on the stack, and the closure replaces it.
+    unsafe { lua.exec_raw(function, |state| ffi::lua_pushcclosure(state, call_upvalue, 1)) }
+}
+
+/// From 0 up to 1, by SplitMix64. C's generator would be shared by all scripts.
+fn random() -> f64 {
+    let mut mixed = with_context(|context| {
+        context.random_state.update(|state| state.wrapping_add(0x9e37_79b9_7f4a_7c15));
+        context.random_state.get()
+    });
+    for (shift, factor) in [(30, 0xbf58_476d_1ce4_e5b9), (27, 0x94d0_49bb_1331_11eb)] {
+        mixed = (mixed ^ mixed >> shift).wrapping_mul(factor);
+    }
+    (mixed >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// The operators are numbered as `sandbox.lua` lists them.
+fn bits(operator: u8, left: f64, right: f64) -> i32 {
+    let [left, right] = [left, right].map(|number| number.round_ties_even() as i64 as u32);
+    (match operator {
+        1 => left & right,
+        2 => left | right,
+        3 => left ^ right,
+        4 => left.wrapping_shl(right),
+        5 => left.wrapping_shr(right),
+        6 => (left as i32).wrapping_shr(right) as u32,
+        7 => left.rotate_left(right),
+        8 => left.rotate_right(right),
+        _ => left.swap_bytes(),
+    }) as i32
+}

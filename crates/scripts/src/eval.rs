@@ -1,0 +1,26 @@
+use std::sync::Arc;
+
+use tenure_commands::{Access, Call};
+
+use crate::Source;
+
+/// An `EVAL` or one of its kin, with the script that it names.
+#[derive(Clone)]
+pub struct Eval {
+    pub call: Call,
+    /// An error is the reply's text. It is given where the script would have run, so that a redirect comes first.
+    pub source: Result<Arc<Source>, String>,
+}
+
+impl Eval {
+    pub fn access(&self) -> Access {
+        let may_write = self.source.as_ref().is_ok_and(|source| !source.is_read_only);
+        if may_write && !self.call.command().name.ends_with("_ro") { Access::Update } else { Access::Read }
+    }
+
+    /// Of the request and the script together.
+    pub fn bytes(&self) -> usize {
+        let source_bytes = self.source.as_ref().map_or_else(String::len, |source| source.text().len());
+        self.call.request().frame().len() + source_bytes
+    }
+}

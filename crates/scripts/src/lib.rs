@@ -1,0 +1,24 @@
+//! Lua scripts.
+//!
+//! The node that receives an `EVAL` or `EVALSHA` makes an [`Eval`] of it with its [`Library`]. That holds the
+//! script's text, so it can be executed anywhere. A [`Run`] executes it against a keyspace, and stops when that
+//! says so, as a [`Sequence`](tenure_commands::Sequence) does. It touches only the keyspace and the reply, so it
+//! may be dropped at any stop and begun again.
+
+mod builtins;
+mod eval;
+mod from_reply;
+mod interpreter;
+mod json;
+mod library;
+mod pattern;
+mod pause;
+mod run;
+mod source;
+mod strings;
+mod to_reply;
+
+pub use eval::Eval;
+pub use library::Library;
+pub use run::Run;
+pub use source::Source;

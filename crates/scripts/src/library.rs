@@ -1,0 +1,135 @@
+//! The scripts that a node knows by name, and `SCRIPT`.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use hashlink::LruCache;
+use tenure_commands::{Call, Rejection};
+use tenure_resp::{Reply, Request, parse_integer};
+
+use crate::interpreter::Interpreter;
+use crate::source::{Name, name_of};
+use crate::{Eval, Source};
+
+const MOST_LOADED: usize = 1000;
+const MOST_EVALUATED: usize = 500;
+const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
+
+/// Shared by a node's threads.
+pub struct Library(Mutex<Sources>);
+
+/// Kept apart, so that a client that makes up a script for each `EVAL` does not displace the loaded ones.
+struct Sources {
+    loaded: LruCache<Name, Arc<Source>>,
+    evaluated: LruCache<Name, Arc<Source>>,
+}
+
+impl Default for Library {
+    fn default() -> Library {
+        let (loaded, evaluated) = (LruCache::new(MOST_LOADED), LruCache::new(MOST_EVALUATED));
+        Library(Mutex::new(Sources { loaded, evaluated }))
+    }
+}
+
+impl Library {
+    pub fn prepare(&self, call: Call) -> Eval {
+        let source = self.source_of(&call);
+        Eval { call, source }
+    }
+
+    fn source_of(&self, call: &Call) -> Result<Arc<Source>, String> {
+        let (request, is_named) = (call.request(), call.command().name.starts_with("evalsha"));
+        let script = request.argument(1);
+        if is_named && script.len() != size_of::<Name>() {
+            return Err(NO_SCRIPT.into());
+        }
+        match parse_integer(request.argument(2)) {
+            None => Err("ERR value is not an integer or out of range".into()),
+            Some(..0) => Err("ERR Number of keys can't be negative".into()),
+            Some(count) if count != call.key_count() as i64 => {
+                Err("ERR Number of keys can't be greater than number of args".into())
+            }
+            _ if is_named => self.find(script).ok_or_else(|| NO_SCRIPT.into()),
+            _ => self.find(&name_of(script)).map(Ok).unwrap_or_else(|| {
+                let source = compile(script)?;
+                self.sources().evaluated.insert(source.name, source.clone());
+                Ok(source)
+            }),
+        }
+    }
+
+    /// Answers `SCRIPT`.
+    pub fn answer(&self, request: &Request, reply: &mut Reply<'_>) {
+        let arguments: Vec<_> = request.arguments_from(2).collect();
+        let is_mode = |word: &[u8]| word.eq_ignore_ascii_case(b"sync") || word.eq_ignore_ascii_case(b"async");
+        match (&request.argument(1).to_ascii_lowercase()[..], &arguments[..]) {
+            (b"load", [text]) => match compile(text) {
+                Ok(source) => {
+                    reply.bulk(source.name);
+                    self.sources().loaded.insert(source.name, source);
+                }
+                Err(error) => reply.error(error),
+            },
+            (b"exists", names @ [_, ..]) => {
+                reply.array(names.len());
+                names.iter().for_each(|name| reply.count(self.find(name).is_some().into()));
+            }
+            (b"show", [name]) => match self.find(name) {
+                Some(source) => reply.bulk(source.text()),
+                None => reply.error(NO_SCRIPT),
+            },
+            (b"flush", modes) if modes.len() <= 1 && modes.iter().all(|mode| is_mode(mode)) => {
+                let sources = &mut *self.sources();
+                sources.loaded.clear();
+                sources.evaluated.clear();
+                reply.ok();
+            }
+            (b"flush", _) => reply.error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"),
+            // No script keeps a node busy: the budget ends it.
+            (b"kill", []) => reply.error("NOTBUSY No scripts in execution right now."),
+            (b"load", _) => reply.error(Rejection::WrongArity("script|load")),
+            (b"exists", _) => reply.error(Rejection::WrongArity("script|exists")),
+            (b"show", _) => reply.error(Rejection::WrongArity("script|show")),
+            (b"kill", _) => reply.error(Rejection::WrongArity("script|kill")),
+            _ => reply.error(Rejection::unknown_subcommand(request)),
+        }
+    }
+
+    fn find(&self, name: &[u8]) -> Option<Arc<Source>> {
+        let name = Name::try_from(name).ok()?.map(|digit| digit.to_ascii_lowercase());
+        let Sources { loaded, evaluated } = &mut *self.sources();
+        loaded.get(&name).or_else(|| evaluated.get(&name)).cloned()
+    }
+
+    fn sources(&self) -> MutexGuard<'_, Sources> {
+        self.0.lock().expect("no thread panics with it")
+    }
+}
+
+fn compile(text: &[u8]) -> Result<Arc<Source>, String> {
+    let (source, (mut interpreter, stack)) = (Source::new(text)?, Interpreter::take()?);
+    let compiled = interpreter.compile(&source).map(drop);
+    interpreter.put_back(stack);
+    compiled.map(|()| Arc::new(source))
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BytesMut;
+    use tenure_resp::Protocol;
+
+    use super::*;
+
+    #[test]
+    fn it_is_bounded_and_evaluated_scripts_never_displace_loaded_ones() {
+        let (library, text) = (Library::default(), |number| format!("return {number}"));
+        let is_known = |number| library.find(&name_of(text(number).as_bytes())).is_some();
+        for number in 0..=MOST_LOADED {
+            let request = Request::from_arguments(&["SCRIPT", "LOAD", &text(number)]);
+            library.answer(&request, &mut Reply::new(&mut BytesMut::new(), Protocol::Resp2));
+        }
+        for number in 5000..=5000 + MOST_EVALUATED {
+            library.prepare(Call::new(Request::from_arguments(&["EVAL", &text(number), "0"])).unwrap());
+        }
+        assert_eq!([0, 1, 5000, 5001].map(is_known), [false, true, false, true]);
+    }
+}

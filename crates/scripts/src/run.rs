@@ -1,0 +1,217 @@
+//! One execution of a script, which does what the script asks for at each of its [pauses](crate::pause).
+
+use std::collections::BTreeMap;
+
+use bytes::{Bytes, BytesMut};
+use corosensei::{Coroutine, CoroutineResult};
+use tenure_commands::{Access, Call, Entry, Keyspace, Rejection, Sequence, Stopped};
+use tenure_resp::{Protocol, Reply, Request};
+
+use crate::Eval;
+use crate::interpreter::Interpreter;
+use crate::pause::{self, Pause, Resume};
+
+/// Among more keys than this, one is found through an index.
+const FEW_KEYS: usize = 8;
+
+type Script = Coroutine<Resume, Pause, (Interpreter, BytesMut)>;
+
+/// Until it has ended, the keyspace may lack some changes, so nothing else may use it.
+#[derive(Default)]
+pub struct Run {
+    script: Option<Script>,
+    /// What the script held at its last pause.
+    held_bytes: usize,
+    /// The command that it waits for.
+    command: Option<(Call, Protocol)>,
+    /// That command's reply so far, or at the end the script's.
+    output: BytesMut,
+    has_returned: bool,
+    sequence: Sequence,
+    /// The script's number for each key of the latest command that had several.
+    command_keys: Vec<usize>,
+    numbers: BTreeMap<Bytes, usize>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if let Some(mut script) = self.script.take() {
+            let (interpreter, _) = script.resume(None).as_return().expect("an ended script does not pause");
+            interpreter.put_back(script.into_stack());
+        }
+    }
+}
+
+impl Run {
+    /// Appends exactly one reply. The script's keys are numbered from `first`, and `seed` is for `math.random`.
+    /// After [`Stopped`], repeat the call to go on. Otherwise, the run is ready for another script.
+    pub fn run(
+        &mut self,
+        eval: &Eval,
+        keys: &mut impl Keyspace,
+        first: usize,
+        seed: impl FnOnce() -> u64,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Stopped> {
+        if self.script.is_none() && !self.has_returned {
+            if keys.must_stop(reply.position()) {
+                return Err(Stopped);
+            }
+            match start(eval, seed(), reply.protocol()) {
+                Ok(script) => self.script = Some(script),
+                Err(error) => {
+                    reply.error(error);
+                    return Ok(());
+                }
+            }
+        }
+        let declared = eval.call.key_count();
+        while let Some(script) = &mut self.script {
+            let held_bytes = reply.position() + self.held_bytes;
+            if let Some((call, protocol)) = &self.command {
+                let number = if call.key_count() == 1 { self.command_keys[0] } else { declared };
+                let keys = &mut ScriptKeys { keys, first, declared, more: &self.command_keys, held_bytes };
+                self.sequence.run(call, keys, number, &mut Reply::new(&mut self.output, *protocol))?;
+                self.command = None;
+            }
+            match script.resume(Some(std::mem::take(&mut self.output))) {
+                CoroutineResult::Yield(Pause { held_bytes, command }) => {
+                    self.held_bytes = held_bytes;
+                    command
+                        .into_iter()
+                        .for_each(|(request, protocol)| self.take_on(eval, keys, request, protocol));
+                    // A sequence asks for itself.
+                    if self.command.is_none() && keys.must_stop(reply.position() + held_bytes) {
+                        return Err(Stopped);
+                    }
+                }
+                CoroutineResult::Return((interpreter, output)) => {
+                    interpreter.put_back(self.script.take().expect("it has just run").into_stack());
+                    (self.output, self.has_returned) = (output, true);
+                }
+            }
+        }
+        let held_bytes = reply.position() + self.output.len();
+        self.sequence.finish(&mut ScriptKeys { keys, first, declared, more: &[], held_bytes }, 0)?;
+        if keys.must_stop(held_bytes) {
+            return Err(Stopped);
+        }
+        reply.raw(&self.output);
+        *self = Run::default();
+        Ok(())
+    }
+
+    /// Makes it the command to run, or answers it at once.
+    fn take_on(&mut self, eval: &Eval, keys: &impl Keyspace, request: Request, protocol: Protocol) {
+        let checked = match Call::new(request) {
+            Err(Rejection::WrongArity(_)) => {
+                Err("ERR Wrong number of args calling command from script".into())
+            }
+            Err(_) => Err("ERR Unknown command called from script".into()),
+            Ok(call) if call.server_command().is_some() => {
+                return answer_keyless(&call, keys, &mut Reply::new(&mut self.output, protocol));
+            }
+            Ok(call) if eval.access() == Access::Read && call.access() != Access::Read => {
+                Err("ERR Write commands are not allowed from read-only scripts.".into())
+            }
+            Ok(call) => self.number_keys(&eval.call, &call).map(|()| call),
+        };
+        match checked {
+            Ok(call) => self.command = Some((call, protocol)),
+            Err(error) => Reply::new(&mut self.output, protocol).error(error),
+        }
+    }
+
+    fn number_keys(&mut self, script: &Call, command: &Call) -> Result<(), String> {
+        let declared = 0..script.key_count();
+        if declared.len() > FEW_KEYS && self.numbers.is_empty() {
+            self.numbers = declared.clone().map(|number| (script.key_bytes(number), number)).collect();
+        }
+        self.command_keys.clear();
+        for key in (0..command.key_count()).map(|number| command.key(number)) {
+            let number = if self.numbers.is_empty() {
+                declared.clone().find(|&number| script.key(number) == key)
+            } else {
+                self.numbers.get(key).copied()
+            };
+            self.command_keys.push(number.ok_or_else(|| {
+                format!(
+                    "ERR Script attempted to access key '{}', which is not in KEYS",
+                    tenure_commands::quote(key)
+                )
+            })?);
+        }
+        Ok(())
+    }
+}
+
+fn start(eval: &Eval, seed: u64, protocol: Protocol) -> Result<Script, String> {
+    let (source, call) = (eval.source.clone()?, eval.call.clone());
+    let (mut interpreter, stack) = Interpreter::take()?;
+    Ok(Coroutine::with_stack(stack, move |yielder, _| {
+        let lua = interpreter.lua.clone();
+        let output = pause::enter(yielder, lua, seed, || interpreter.evaluate(&source, &call, protocol));
+        (interpreter, output)
+    }))
+}
+
+fn answer_keyless(call: &Call, keys: &impl Keyspace, reply: &mut Reply<'_>) {
+    if let Some(command) = call.server_command().filter(|command| command.is_stateless()) {
+        tenure_commands::answer_stateless(command, call.request(), || keys.now_ms(), reply);
+    } else {
+        reply.error("ERR This Valkey command is not allowed from script");
+    }
+}
+
+/// The script's keys under their own numbers, and then those of a command that has several.
+struct ScriptKeys<'a, K> {
+    keys: &'a mut K,
+    first: usize,
+    declared: usize,
+    more: &'a [usize],
+    held_bytes: usize,
+}
+
+impl<K> ScriptKeys<'_, K> {
+    fn outer(&self, key: usize) -> usize {
+        self.first + key.checked_sub(self.declared).map_or(key, |beyond| self.more[beyond])
+    }
+}
+
+impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
+    fn now_ms(&self) -> u64 {
+        self.keys.now_ms()
+    }
+
+    fn has_passed(&self, deadline_ms: u64) -> bool {
+        self.keys.has_passed(deadline_ms)
+    }
+
+    fn get(&self, key: usize) -> Option<Entry<'_>> {
+        self.keys.get(self.outer(key))
+    }
+
+    fn bytes(&self, key: usize) -> Bytes {
+        self.keys.bytes(self.outer(key))
+    }
+
+    fn take(&mut self, key: usize) -> Option<BytesMut> {
+        self.keys.take(self.outer(key))
+    }
+
+    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+        self.keys.put(self.outer(key), kind, deadline_ms, value);
+    }
+
+    fn delete(&mut self, key: usize) {
+        self.keys.delete(self.outer(key));
+    }
+
+    fn max_value_bytes(&self) -> usize {
+        self.keys.max_value_bytes()
+    }
+
+    fn must_stop(&mut self, held_bytes: usize) -> bool {
+        self.keys.must_stop(self.held_bytes + held_bytes)
+    }
+}

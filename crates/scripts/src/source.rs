@@ -1,0 +1,69 @@
+//! A script's text, and what its first line says.
+
+use bytes::Bytes;
+
+/// Compiling cannot be interrupted, and some texts take quadratic time.
+const MAX_BYTES: usize = 64 << 10;
+/// These concern states that a node is never in, or keys that a script cannot use anyway.
+const IGNORED_FLAGS: [&str; 4] = ["allow-oom", "allow-stale", "allow-cross-slot-keys", ""];
+
+/// A SHA-1 digest, in lower-case hexadecimal.
+pub(crate) type Name = [u8; 40];
+
+pub(crate) fn name_of(text: &[u8]) -> Name {
+    let digest = sha1_smol::Sha1::from(text).digest().bytes();
+    std::array::from_fn(|at| b"0123456789abcdef"[usize::from(digest[at / 2] >> (4 - at % 2 * 4) & 15)])
+}
+
+pub struct Source {
+    pub(crate) name: Name,
+    pub(crate) is_read_only: bool,
+    text: Bytes,
+    code_start: usize,
+}
+
+impl Source {
+    /// Copies the text, and does not compile it. An error is the reply's text.
+    pub fn new(text: &[u8]) -> Result<Source, String> {
+        if text.len() > MAX_BYTES {
+            return Err(format!("ERR the script is larger than the limit of {MAX_BYTES} bytes"));
+        }
+        let (mut code_start, mut is_read_only) = (0, false);
+        if text.starts_with(b"#!") {
+            code_start = memchr::memchr(b'\n', text).ok_or("ERR Invalid script shebang")?;
+            is_read_only = forbids_writes(&String::from_utf8_lossy(&text[2..code_start]))?;
+        }
+        Ok(Source { name: name_of(text), is_read_only, text: Bytes::copy_from_slice(text), code_start })
+    }
+
+    pub fn text(&self) -> &[u8] {
+        &self.text
+    }
+
+    /// With the first line's break, so that lines keep their numbers.
+    pub(crate) fn code(&self) -> &[u8] {
+        &self.text[self.code_start..]
+    }
+}
+
+fn forbids_writes(first_line: &str) -> Result<bool, String> {
+    let mut words = first_line.split(|letter: char| letter.is_ascii_whitespace());
+    let (engine, mut forbids) = (words.next().unwrap_or_default(), false);
+    for option in words.filter(|word| !word.is_empty()) {
+        let flags = option.strip_prefix("flags=");
+        for flag in flags.ok_or_else(|| format!("ERR Unknown lua shebang option: {option}"))?.split(',') {
+            match flag {
+                "no-writes" => forbids = true,
+                "no-cluster" => {
+                    return Err("ERR Can not run script on cluster, 'no-cluster' flag is set.".into());
+                }
+                _ if IGNORED_FLAGS.contains(&flag) => {}
+                _ => return Err(format!("ERR Unexpected flag in script shebang: {flag}")),
+            }
+        }
+    }
+    if !engine.eq_ignore_ascii_case("lua") {
+        return Err(format!("ERR Could not find scripting engine '{engine}'"));
+    }
+    Ok(forbids)
+}

@@ -1,0 +1,151 @@
+//! Lua scripts, where they meet routing, transactions and the budget. `crates/conformance` has their replies.
+
+use std::io::Write;
+use std::thread;
+
+use bytes::BytesMut;
+use tenure_fleet::NodeId;
+use tenure_resp::{Value, write_request};
+
+use crate::support::*;
+
+const TAKE_ONE: &str = "redis.call('decr', KEYS[1]) return redis.call('incr', KEYS[2])";
+
+/// Sends `command`, `script` as one argument, and then the words of `rest`.
+fn send(wire: &mut Wire, command: &str, script: &str, rest: &str) {
+    let mut request = BytesMut::new();
+    let words = command.split(' ').chain([script]).chain(rest.split_terminator(' '));
+    write_request(&mut request, &Vec::from_iter(words));
+    wire.stream.write_all(&request).unwrap();
+}
+
+fn ask(wire: &mut Wire, command: &str, script: &str, rest: &str) -> Value {
+    send(wire, command, script, rest);
+    wire.receive().unwrap()
+}
+
+fn error_text(reply: &Value) -> &str {
+    let Value::Error(text) = reply else { panic!("{reply:?} is not an error") };
+    str::from_utf8(text).unwrap()
+}
+
+#[test]
+fn a_script_is_needed_only_where_it_arrives_and_a_redirect_comes_before_noscript() {
+    let mut cluster = Cluster::start(1, 2);
+    let (_, any_key) = cluster.add_with_port("--any-key-listen");
+    let (mut gateway, mut stranger) = (Wire::connect(any_key), cluster.connect(0));
+    let name = ask(&mut gateway, "SCRIPT LOAD", TAKE_ONE, "").as_text().unwrap().to_owned();
+    let mut codes = Vec::new();
+    for tag in 0..64 {
+        let command = format!("EVALSHA {name} 2 {{{tag}}}a {{{tag}}}b");
+        assert_eq!(gateway.call(&command), Value::Integer(1));
+        let replies = gateway.pipeline(&["MULTI", &command, &format!("GET {{{tag}}}a"), "EXEC"]).unwrap();
+        assert_eq!(replies[3], Value::Array(vec![Value::Integer(2), bulk("-2")]));
+        codes.push(error_code(&cluster.connect(0).call(&command)).unwrap().to_owned());
+    }
+    codes.sort();
+    codes.dedup();
+    assert_eq!(codes, ["MOVED", "NOSCRIPT"]);
+    assert_eq!(error_code(&gateway.call(&format!("EVALSHA {name} 2 a b"))), Some("CROSSSLOT"));
+
+    // Scripts without keys are never redirected, and all of a node's threads know them.
+    assert_eq!(ask(&mut stranger, "EVAL", "return 1", "0"), Value::Integer(1));
+    let one = "EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 0";
+    for mut wire in (0..8).map(|_| cluster.connect(0)) {
+        assert_eq!(wire.pipeline(&["MULTI", one, "EXEC"]).unwrap()[2], Value::Array(vec![Value::Integer(1)]));
+    }
+    assert_eq!(stranger.call("SCRIPT FLUSH"), ok());
+    assert_eq!(error_code(&stranger.call(one)), Some("NOSCRIPT"));
+}
+
+#[test]
+fn long_scripts_are_atomic_and_outlive_their_node() {
+    // It takes several slices, with the keys out of step between them.
+    const SLOW: &str = "local a = redis.call('incr', KEYS[1]) for _ = 1, 1e6 do end
+        assert(redis.call('incr', KEYS[2]) == a) return a";
+    let mut cluster = Cluster::start(1, 2);
+    thread::scope(|scope| {
+        for mut wire in (0..4).map(|_| cluster.connect(0)) {
+            scope.spawn(move || {
+                for _ in 0..10 {
+                    assert!(ask(&mut wire, "EVAL", SLOW, "2 {t}a {t}b").as_integer().is_some());
+                    let seen = wire.call("MGET {t}a {t}b");
+                    assert_eq!(seen.as_array().unwrap()[0], seen.as_array().unwrap()[1]);
+                }
+            });
+        }
+    });
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    cluster.fleet.restart(NodeId::Compute(0)).unwrap();
+    cluster.wait_until_all_have_slots();
+    eventually("the keys are served", || {
+        cluster.connect(0).call("MGET {t}a {t}b") == Value::Array(vec![bulk("40"), bulk("40")])
+    });
+}
+
+#[test]
+fn a_script_that_overruns_changes_nothing_and_holds_up_no_other_key() {
+    const TIME: &str = "runs for longer than";
+    const MEMORY: &str = "more than the limit of 144 MiB";
+    let overruns = [
+        ("while true do pcall(function() while true do end end) end", TIME),
+        ("while true do xpcall(error, function() while true do end end) end", TIME),
+        ("('a'):rep(300):find(('a*'):rep(20) .. 'b')", TIME),
+        ("table.sort({1, 2, 3}, function() ('a'):gsub('.', function() while true do end end) end)", TIME),
+        ("local t = {} for _ = 1, 60 do t = {t, t} end return t", "the request"),
+        ("local t = {} for _ = 1, 60 do t = {t, t} end cjson.encode(t)", "the request"),
+        ("pcall(string.rep, 'x', 2^40)", MEMORY),
+        ("local s = 'x' while pcall(function() s = s .. s end) do end", "the request"),
+    ];
+    let cluster = Cluster::start(1, 1);
+    let (mut wire, mut other) = (cluster.connect(0), cluster.connect(0));
+    assert_eq!(wire.call("SET {t}k old"), ok());
+    for (number, (overrun, limit)) in overruns.into_iter().enumerate() {
+        let is_in_transaction = number % 2 == 1;
+        let script = format!("redis.call('set', KEYS[1], 'new'); {overrun}");
+        if is_in_transaction {
+            wire.pipeline(&["MULTI", "SET {t}before 1"]).unwrap();
+            assert_eq!(ask(&mut wire, "EVAL", &script, "1 {t}k"), status("QUEUED"));
+            wire.stream.write_all(&encode(&["EXEC"])).unwrap();
+        } else {
+            send(&mut wire, "EVAL", &script, "1 {t}k");
+        }
+        if limit == TIME {
+            for _ in 0..3 {
+                assert_eq!(other.call("GET {t}other"), Value::Null);
+            }
+            wire.stream.set_nonblocking(true).unwrap();
+            assert!(wire.stream.peek(&mut [0]).is_err(), "the reads waited for: {overrun}");
+            wire.stream.set_nonblocking(false).unwrap();
+        }
+        let reply = wire.receive().unwrap();
+        assert!(
+            error_text(&reply).contains(limit) && error_text(&reply).ends_with("nothing was changed"),
+            "{reply:?}"
+        );
+        assert_eq!(wire.call("MGET {t}k {t}before"), Value::Array(vec![bulk("old"), Value::Null]));
+    }
+    assert_eq!(ask(&mut wire, "EVAL", TAKE_ONE, "2 {t}a {t}b"), Value::Integer(1));
+}
+
+#[test]
+fn what_a_script_may_not_do_is_a_quick_error() {
+    let refused = [
+        ("return redis.call('get', KEYS[1] .. 'x')", "key '{t}kx', which is not in KEYS"),
+        ("return redis.call('flushall')", "not allowed from script"),
+        ("return redis.call('set', KEYS[1], ('x'):rep(5e6))", "value is larger than the limit"),
+        ("return loadstring('return 1')", "nonexistent global variable 'loadstring'"),
+        ("\x1bLuaQ", "Error compiling script"),
+        (&"--".repeat(40_000), "larger than the limit of 65536 bytes"),
+        ("table.insert({}, -2^31 + 1, 1)", "position out of bounds"),
+        ("return ('a'):rep(1e5):find(('a?'):rep(1e5))", "pattern too complex"),
+        ("local function f() ('a'):gsub('.', f) end f()", "stack overflow"),
+        ("getmetatable('').__index.rep = nil", "readonly table"),
+    ];
+    let cluster = Cluster::start(1, 1);
+    let mut wire = cluster.connect(0);
+    for (script, cause) in refused {
+        let reply = ask(&mut wire, "EVAL", script, "1 {t}k");
+        assert!(error_text(&reply).contains(cause), "{reply:?}");
+    }
+}
