@@ -78,6 +78,10 @@ impl Marks {
         self == Marks::default()
     }
 
+    pub fn overlap(self, other: Marks) -> bool {
+        other.0.iter().any(|&[first, end]| self.touch(first..end))
+    }
+
     pub fn touch(self, partitions: Range<PartitionId>) -> bool {
         self.0.iter().any(|&[first, end]| first.max(partitions.start) < end.min(partitions.end))
     }

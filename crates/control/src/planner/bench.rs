@@ -1,4 +1,4 @@
-//! The nodes that are given no partitions for now, because they would likely lose them. Pure.
+//! The nodes that are given no partitions for now, because they would likely lose them or be slow to take them. Pure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,12 +13,15 @@ use crate::worker::{CellId, NodeId};
 const REST: Duration = Duration::from_secs(3);
 /// Or while its beats are this much later than those of the fleet's best quarter. What delays all is held against none.
 const LATER_MS: u16 = 300;
+/// If even the best quarter are that late, a move would stop its keys for long. For at most this long, only leavers' move.
+const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
 /// By node, because its workers share a network.
 #[derive(Default)]
 pub struct Bench {
     failed_at: BTreeMap<NodeId, Instant>,
     benched: BTreeSet<NodeId>,
+    all_late_since: Option<Instant>,
 }
 
 impl Bench {
@@ -31,6 +34,7 @@ impl Bench {
         let mut lateness = Vec::from_iter(reports.clone().map(|report| report.lateness_ms));
         lateness.sort_unstable();
         let usual = lateness.get(lateness.len().saturating_sub(1) / 4).copied().unwrap_or(0);
+        self.all_late_since = (usual > LATER_MS).then(|| self.all_late_since.unwrap_or(now));
         // A worker that is late because it has too much must stay with those who are balanced.
         let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
         let is_overloaded = |report: &Report| {
@@ -41,7 +45,44 @@ impl Bench {
             late.map(|report| report.identity.node).chain(self.failed_at.keys().copied()).collect();
     }
 
+    pub fn holds_moves(&self, now: Instant) -> bool {
+        self.all_late_since.is_some_and(|since| now - since < LONGEST_HOLD)
+    }
+
     pub fn has(&self, node: NodeId) -> bool {
         self.benched.contains(&node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::worker::State;
+    use crate::worker::tests::worker;
+
+    /// The nodes that are benched, and whether moves are held.
+    fn review(bench: &mut Bench, lateness_ms: [u16; 4], now: Instant) -> (Vec<u128>, bool) {
+        let report =
+            |(cell, lateness_ms)| Report { lateness_ms, ..Report::new(worker(cell, State::Active).identity) };
+        bench.review(Vec::from_iter((0..).zip(lateness_ms).map(report)).iter(), now);
+        ((0..4).filter(|&node| bench.has(NodeId(node))).collect(), bench.holds_moves(now))
+    }
+
+    #[test]
+    fn a_node_that_lost_a_partition_rests_for_as_long_as_its_beats_stand_out() {
+        let (mut bench, now) = (Bench::default(), Instant(0));
+        bench.note_failure(&Workers::from([(2, Rc::new(worker(2, State::Active)))]), 2, now);
+        assert_eq!(review(&mut bench, [0; 4], now), (vec![2], false));
+        assert_eq!(review(&mut bench, [0, 900, 900, 100], now + REST), (vec![1, 2], false));
+        assert_eq!(review(&mut bench, [0, 200, 200, 0], now + REST), (vec![], false));
+    }
+
+    #[test]
+    fn what_delays_all_benches_none_and_holds_moves_for_a_while() {
+        let mut bench = Bench::default();
+        assert_eq!(review(&mut bench, [900; 4], Instant(0)), (vec![], true));
+        assert_eq!(review(&mut bench, [900; 4], Instant(0) + LONGEST_HOLD), (vec![], false));
     }
 }

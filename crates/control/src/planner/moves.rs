@@ -63,11 +63,11 @@ impl Moves {
         lines: &mut [Line],
         fleet: &Fleet,
         pace: &mut Pace,
-        is_reachable: impl Fn(PartitionId) -> bool,
+        may_move: impl Fn(PartitionId) -> bool,
         turn: usize,
         now: Instant,
     ) {
-        let mut backlog = Moves::backlog(lines, fleet, &is_reachable);
+        let mut backlog = Moves::backlog(lines, fleet, &may_move);
         self.is_settled = !backlog.is_unsettled && backlog.runs.is_empty();
         pace.refill(backlog.runs.iter().map(Range::len).sum(), now);
         if backlog.runs.is_empty() {
@@ -96,14 +96,14 @@ impl Moves {
         }
     }
 
-    fn backlog(lines: &[Line], fleet: &Fleet, is_reachable: impl Fn(PartitionId) -> bool) -> Backlog {
+    fn backlog(lines: &[Line], fleet: &Fleet, may_move: impl Fn(PartitionId) -> bool) -> Backlog {
         let mut backlog = Backlog::default();
         for (index, line) in lines.iter().enumerate() {
             let (owner, goal) = line.ends();
             backlog.is_unsettled |= line.placement.target.is_some() || line.is_orphan(fleet);
             match line.placement.target {
                 None if goal.is_none() || goal == owner => {}
-                _ if line.is_orphan(fleet) || !is_reachable(index as PartitionId) => {}
+                _ if line.is_orphan(fleet) || !may_move(index as PartitionId) => {}
                 Some(to) => backlog.count_move(owner, to),
                 None => match backlog.runs.back_mut() {
                     Some(run) if run.end == index && lines[run.start].ends() == line.ends() => run.end += 1,

@@ -159,7 +159,11 @@ impl Term {
         }
         if self.fleet_changed_at.elapsed() >= GATHERING || self.gathering_since.elapsed() >= 5 * GATHERING {
             let turn = random_below(1 << 16) as usize;
-            self.ledger.order_moves(&self.fleet, &mut self.pace, is_reachable, turn, now());
+            let is_held = self.bench.holds_moves(now());
+            let is_leavers =
+                |at| view.plan.placement(at).owner.is_some_and(|owner| self.fleet.is_leaving(owner));
+            let may_move = |at| is_reachable(at) && (!is_held || is_leavers(at));
+            self.ledger.order_moves(&self.fleet, &mut self.pace, may_move, turn, now());
         }
         let mut plan = Plan {
             version: view.plan.version,

@@ -450,8 +450,10 @@ impl Watch {
         self.estates.iter().take_while(|estate| estate.distance < HEIRS).filter_map(|estate| estate.owner)
     }
 
-    /// The worst of this worker's own beats.
+    /// The worst of this worker's own beats, except on one member if the seats can do without one.
     pub fn lateness(&self, now: Instant) -> Duration {
-        self.ears.posts.values().map(|post| post.lateness.at(now)).max().unwrap_or_default()
+        let mut all = Vec::from_iter(self.ears.posts.values().map(|post| post.lateness.at(now)));
+        all.sort_unstable();
+        all.into_iter().nth_back(self.seating.majority - 1).unwrap_or_default()
     }
 }

@@ -87,7 +87,8 @@ impl Post {
             let has_moved = beat.serial != hearing.beat.serial;
             hearing.has_moved |= has_moved;
             hearing.still = if has_moved { still } else { hearing.still + step };
-            hearing.marked = if hearing.beat.marks.is_empty() { marked } else { hearing.marked + step };
+            hearing.marked =
+                if hearing.beat.marks.overlap(beat.marks) { hearing.marked + step } else { marked };
             (hearing.beat, hearing.counted_to) = (beat, now);
         }
     }
@@ -115,8 +116,9 @@ impl Post {
         let own = self.lateness.at(now);
         let wait = if is_gone { HASTE } else { SILENCE + (own + hearing.beat.grace).min(LONGEST) };
         let silent = hearing.still.checked_sub(wait).map(|by| Overdue { by, is_marked: false });
+        // An owner that marks is still trying, and only an heir with better links would be quicker.
         let marked =
-            hearing.marked.checked_sub(SILENCE + own).filter(|_| hearing.beat.marks.touch(partitions));
+            hearing.marked.checked_sub(SILENCE + 3 * own).filter(|_| hearing.beat.marks.touch(partitions));
         silent.or(marked.map(|by| Overdue { by, is_marked: true }))
     }
 

@@ -74,7 +74,9 @@ impl MemoryNode {
 }
 
 impl ComputeNode {
-    pub fn leave(&self) {
+    /// It may give up on a handover, and its partitions are then rightly taken.
+    pub fn leave(&self, world: &World) {
+        world.health.harm(self.process.machine, Duration::MAX);
         self.leaving.set(self.handle.is_some());
         self.handle.iter().for_each(tenure_compute::Handle::leave);
     }

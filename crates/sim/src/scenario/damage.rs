@@ -88,7 +88,7 @@ impl Cluster {
         world.note(format_args!("FAULT: the witnesses are cut from the disk for {delay:?}"));
         witnesses.iter().for_each(|node| world.network.cut(world, node.process.machine, disk, delay));
         self.start_compute_node(None);
-        witnesses.iter().filter(|_| world.dice.one_in(2)).for_each(|node| node.leave());
+        witnesses.iter().filter(|_| world.dice.one_in(2)).for_each(|node| node.leave(world));
     }
 
     fn flip_bits(&self, area: &mut [u8]) {

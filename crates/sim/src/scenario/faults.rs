@@ -129,7 +129,7 @@ impl Cluster {
             Fault::Leave => fleet
                 .iter()
                 .filter(|node| node.process.machine == machine || dice.one_in(4))
-                .for_each(|node| node.leave()),
+                .for_each(|node| node.leave(world)),
             Fault::KillCompute => process.kill(world, death),
             Fault::KillFleet => fleet.iter().for_each(|node| node.process.kill(world, death)),
             Fault::FreezeCompute => process.freeze(world, span),
