@@ -97,7 +97,7 @@ class Cluster:
                         "--dir",
                         f"{self.directory}/m{number}",
                         "--size",
-                        "256MiB",
+                        "512MiB",
                     )
                 ]
             )
@@ -105,7 +105,7 @@ class Cluster:
             "--partitions",
             str(self.options.partitions),
             "--segment-size",
-            "16KiB",
+            "4KiB",
             "--cells",
             "2048",
             "--copies",

@@ -51,6 +51,7 @@ Read these first, in order.
 
 | File | Decides |
 |---|---|
+| [one-rule-for-takeover](one-rule-for-takeover.md) | Who takes over. It replaces the failure handling of the next four. |
 | [control-plane](control-plane.md) | Noticing deaths, electing a planner and publishing plans |
 | [flapping-links](flapping-links.md) | Serving within 5 s while links flap or lose packets |
 | [starved-workers](starved-workers.md) | What overload may be blamed for, with 80 workers on two cores |

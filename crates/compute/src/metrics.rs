@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use crate::node::traffic_counts;
 use crate::worker::Worker;
 
 #[derive(Default)]
@@ -73,7 +74,11 @@ pub async fn read_node(worker: &Worker) -> Option<Vec<Reading>> {
 #[rustfmt::skip]
 fn read(worker: &Worker) -> Vec<Reading> {
     use Kind::{Counter, Gauge, Level};
-    let (counters, traffic, clock) = (&worker.counters, worker.pool.traffic(), worker.store.clock());
+    let (counters, clock, mut traffic) = (&worker.counters, worker.store.clock(), traffic_counts(&worker.pool));
+    for (count, planners) in traffic.iter_mut().zip(&worker.node.planner_traffic).filter(|_| worker.thread == 0) {
+        *count += planners.load(std::sync::atomic::Ordering::Relaxed);
+    }
+    let [frames, verbs, bytes_in, bytes_out] = traffic;
     let (store, control, view) = (worker.store.stats(), worker.control.stats(), worker.placement.view());
     let unreachable = worker.pool.members().into_iter().filter(|&member| worker.pool.failure(member).is_some()).count();
     let partitions = 0..view.partitions() as u16;
@@ -93,10 +98,10 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Stats", Counter, "forwarded_requests", counters.forwarded.get(), "Requests passed to another thread or node"),
         ("Stats", Counter, "shared_reads", counters.shared_reads.get(), "Forwarded reads that joined another's question"),
         ("Stats", Gauge, "held_requests", worker.lanes.held_count() as u64, "Requests waiting for their partition to be served"),
-        ("Pool", Counter, "pool_round_trips", traffic.round_trips.get(), "Frames sent to memory nodes"),
-        ("Pool", Counter, "pool_verbs", traffic.verbs.get(), "Verbs in those frames"),
-        ("Pool", Counter, "pool_bytes_in", traffic.bytes_in.get(), "Bytes received from memory nodes"),
-        ("Pool", Counter, "pool_bytes_out", traffic.bytes_out.get(), "Bytes sent to memory nodes"),
+        ("Pool", Counter, "pool_round_trips", frames, "Frames sent to memory nodes"),
+        ("Pool", Counter, "pool_verbs", verbs, "Verbs in those frames"),
+        ("Pool", Counter, "pool_bytes_in", bytes_in, "Bytes received from memory nodes"),
+        ("Pool", Counter, "pool_bytes_out", bytes_out, "Bytes sent to memory nodes"),
         ("Pool", Counter, "pool_read_verbs", store.read_verbs, "Verbs issued to answer reads"),
         ("Pool", Counter, "pool_bytes_written", store.bytes_written, "Bytes of records, survivors and checkpoints"),
         ("Pool", Counter, "survivor_bytes", store.survivor_bytes, "Bytes of live records that cleaning copied"),

@@ -1,10 +1,11 @@
 //! What a node's threads have in common, and how they are handed out.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use tenure_control::{NodeId, PlannerHandle, PlannerThread};
-use tenure_host::{Mailbox, Postbox};
+use tenure_host::{Mailbox, Postbox, next_tick, spawn};
 use tenure_pool::Pool;
 use tenure_scripts::Library;
 
@@ -21,6 +22,8 @@ pub(crate) struct Shared {
     pub postboxes: Vec<Postbox<Letter>>,
     pub servers: Servers,
     pub planner: PlannerHandle,
+    /// The planning thread's frames, verbs, bytes in and bytes out.
+    pub planner_traffic: [AtomicU64; 4],
     pub clients: AtomicUsize,
     pub scripts: Library,
     handle: Handle,
@@ -83,6 +86,7 @@ impl Node {
             servers: Servers::default(),
             planner: planner.handle(),
             scripts: Library::default(),
+            planner_traffic: Default::default(),
             clients: AtomicUsize::new(0),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),
@@ -113,8 +117,27 @@ impl PlannerSeed {
     /// Returns once the node has left.
     pub async fn run(self) {
         let config = &self.node.config;
-        self.thread.run(async || Pool::open(&config.pool, &config.secrets).await).await;
+        let open_pool = async || {
+            let pool = Pool::open(&config.pool, &config.secrets).await?;
+            spawn(count_traffic(self.node.clone(), pool.clone()));
+            Ok(pool)
+        };
+        self.thread.run(open_pool).await;
     }
+}
+
+async fn count_traffic(node: Arc<Shared>, pool: Pool) {
+    const PERIOD: Duration = Duration::from_millis(500);
+    loop {
+        next_tick(PERIOD).await;
+        let counts = node.planner_traffic.iter().zip(traffic_counts(&pool));
+        counts.for_each(|(shared, count)| shared.store(count, Ordering::Relaxed));
+    }
+}
+
+pub(crate) fn traffic_counts(pool: &Pool) -> [u64; 4] {
+    let traffic = pool.traffic();
+    [&traffic.round_trips, &traffic.verbs, &traffic.bytes_in, &traffic.bytes_out].map(|count| count.get())
 }
 
 impl Seed {

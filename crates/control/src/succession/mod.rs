@@ -57,7 +57,7 @@ pub enum Cause {
     Named,
     Gone,
     Silent,
-    /// Or this worker has failed to take it. Either way, only a worker that reaches all its data should try.
+    /// Only a worker that reaches all its data should try.
     Marked,
 }
 
@@ -350,9 +350,7 @@ impl Watch {
         let action = (confirmed().count() >= majority).then(|| {
             let from = holder.or_else(|| confirmed().find_map(|(seat, _)| seat.names(planned)));
             let cause = match from {
-                _ if case.failures > 0 || confirmed().filter(|it| !it.1.is_marked).count() < majority => {
-                    Cause::Marked
-                }
+                _ if confirmed().filter(|it| !it.1.is_marked).count() < majority => Cause::Marked,
                 None => Cause::Unowned,
                 Some(cell) if cell == me => Cause::Named,
                 Some(cell) if self.ears.gone.contains_key(&cell) => Cause::Gone,

@@ -92,8 +92,9 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     let (ended, endings) = mpsc::channel();
-    let ((seeds, planner), planner_tls) = (node.into_seeds(), tls.clone());
-    thread::Builder::new().name("planner".into()).spawn(move || planner_tls.block_on(planner.run()))?;
+    let ((seeds, planner), planner_ended, planner_tls) = (node.into_seeds(), ended.clone(), tls.clone());
+    let plan = move || planner_ended.send(planner_tls.block_on(planner.run()).map(Ok));
+    thread::Builder::new().name("planner".into()).spawn(plan)?;
     for (index, seed) in seeds.into_iter().enumerate() {
         let (ended, tls) = (ended.clone(), tls.clone());
         let work = move || ended.send(tls.block_on(seed.run()));
