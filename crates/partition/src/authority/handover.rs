@@ -174,14 +174,14 @@ impl Partition {
     }
 }
 
-pub(super) async fn read_offer(pool: &Pool, id: PartitionId, lease: &Lease) -> Result<Bytes, PoolError> {
+async fn read_offer(pool: &Pool, id: PartitionId, lease: &Lease) -> Result<Bytes, PoolError> {
     let (member, link) = (lease.member(), lease.link().await?);
     let read = link.read(pool.seat_address(member, id) + u64::from(OFFER_AT), OFFER_BYTES);
     read.await.map_err(|lost| pool.unreachable(member, lost))
 }
 
 /// Offers are advice, so a lost race or a lost reply needs no settling.
-pub(super) async fn write_offer(
+async fn write_offer(
     pool: &Pool,
     id: PartitionId,
     lease: &Lease,

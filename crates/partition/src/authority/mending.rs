@@ -12,10 +12,9 @@ use futures_util::future::{Either, join_all, select, try_join_all};
 use tenure_host::{hooks, now, sleep};
 use tenure_pool::{Lane, MemberId, Members, PartitionId, Pool};
 
-use super::handover::{read_offer, write_offer};
 use super::quorum::{Held, Sighting, choose, greatest_epoch, greatest_root};
 use crate::format::root::{Rank, Root, SeatName};
-use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat};
+use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, encode_offer};
 use crate::segments::RETRY_PAUSE;
 use crate::{Error, Site};
 
@@ -110,9 +109,16 @@ impl Seizure {
     }
 }
 
+fn offer_address(pool: &Pool, member: MemberId, id: PartitionId) -> u64 {
+    pool.seat_address(member, id) + u64::from(OFFER_AT)
+}
+
+/// On a lane that the mending does not use, so that nothing slow there holds it up.
 async fn beat(pool: &Pool, id: PartitionId, held: &[Held]) -> Infallible {
-    let beat_once = async |Held { lease, .. }: &Held| {
-        write_offer(pool, id, lease, &read_offer(pool, id, lease).await?, Promise::default()).await
+    let beat_once = async |held: &Held| {
+        let (member, new) = (held.lease.member(), encode_offer(Promise::default(), id));
+        let (link, address) = (pool.link(member, Lane::Control).await.ok()?, offer_address(pool, member, id));
+        link.cas(address, OFFER_BYTES, &link.read(address, OFFER_BYTES).await.ok()?, new).await.ok()
     };
     loop {
         sleep(BEAT).await;
@@ -127,7 +133,7 @@ pub(super) async fn yield_to_mender(pool: &Pool, id: PartitionId, seats: &[Sight
         return Ok(());
     };
     let (member, deadline) = (seen.name.member, now() + SILENCE);
-    let address = pool.seat_address(member, id) + u64::from(OFFER_AT);
+    let address = offer_address(pool, member, id);
     let first = pool.read(member, Lane::Request, address, OFFER_BYTES).await?;
     while now() < deadline {
         sleep(RETRY_PAUSE).await;

@@ -7,28 +7,36 @@ use tenure_pool::{Lane, MemberId, PartitionId, PoolError, Swapped};
 
 use crate::Error;
 use crate::format::header::{HEADER_BYTES, Header, State};
-use crate::format::place::Segment;
+use crate::format::place::{Segment, SegmentCopy};
 use crate::segments::Segments;
 use crate::space::{Claimant, all_headers};
 
-const AT_ONCE: usize = 1024;
+pub const AT_ONCE: usize = 1024;
 
-/// The highest epoch that any header records for each partition.
-pub async fn claimed_epochs(segments: &Segments) -> Result<FxHashMap<PartitionId, u32>, Error> {
-    let mut epochs = FxHashMap::<PartitionId, u32>::default();
+/// What the headers say of one partition.
+#[derive(Default)]
+pub struct Claims {
+    pub highest_epoch: u32,
+    /// Each with its generation.
+    pub copies: Vec<(SegmentCopy, u64)>,
+}
+
+pub async fn claims(segments: &Segments) -> Result<FxHashMap<PartitionId, Claims>, Error> {
+    let mut all = FxHashMap::<PartitionId, Claims>::default();
     for member in segments.pool.members() {
         let headers = match all_headers(segments, member).await {
             Err(Error::Pool(PoolError::Refused { .. })) => continue,
             headers => headers?,
         };
-        for header in headers.into_iter().flatten() {
-            if let State::Claimed { partition, epoch } = header.state {
-                let highest = epochs.entry(partition).or_default();
-                *highest = epoch.max(*highest);
+        for (header, index) in headers.into_iter().zip(0..) {
+            if let Some(header @ Header { state: State::Claimed { partition, epoch }, .. }) = header {
+                let claims = all.entry(partition).or_default();
+                claims.highest_epoch = epoch.max(claims.highest_epoch);
+                claims.copies.push((SegmentCopy { member, index }, header.generation()));
             }
         }
     }
-    Ok(epochs)
+    Ok(all)
 }
 
 /// A claim from before the loss, sent again, must fail (S2).

@@ -12,6 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
 use tenure_pool::{Leases, MemberId, PartitionId, Pool, PoolError};
 
+use self::headers::Claims;
 use crate::{Error, Site, check};
 
 const AT_ONCE: usize = 8;
@@ -31,12 +32,10 @@ pub async fn accept_loss(pool: &Pool, lost: MemberId) -> Result<(), Error> {
     let leases = Leases::new(pool.clone());
     leases.set_cell(pool.layout().cells - 1);
     let site = Site::new(pool.clone(), leases);
-    let claimed_epochs = headers::claimed_epochs(&site.segments).await?;
+    let (claims, none) = (headers::claims(&site.segments).await?, Claims::default());
     headers::restamp_unclaimed(&site.segments, lost).await?;
     let salvage =
-        async |id: PartitionId| match persist(&site, id, lost, claimed_epochs.get(&id).copied().unwrap_or(0))
-            .await
-        {
+        async |id: PartitionId| match persist(&site, id, lost, claims.get(&id).unwrap_or(&none)).await {
             Err(error) if is_another_loss(&error, lost) => {
                 hooks::probe("salvage: a partition had another loss");
                 tracing::warn!(partition = id, "left until another loss is accepted: {error}");
@@ -55,11 +54,13 @@ pub async fn accept_loss(pool: &Pool, lost: MemberId) -> Result<(), Error> {
     Ok(())
 }
 
-async fn persist(site: &Rc<Site>, id: PartitionId, lost: MemberId, least_epoch: u32) -> Result<(), Error> {
+async fn persist(site: &Rc<Site>, id: PartitionId, lost: MemberId, claims: &Claims) -> Result<(), Error> {
     let mut failure = Error::TimedOut("compute nodes to leave a partition alone");
     for _ in 0..ATTEMPTS {
         match site
-            .mend(id, (lost, least_epoch), async |held| site.keep_what_is_left(id, held, lost).await)
+            .mend(id, (lost, claims.highest_epoch), async |held| {
+                site.keep_what_is_left(id, held, lost, claims).await
+            })
             .await
         {
             Err(Error::Deposed | Error::InDoubt) => {}

@@ -3,11 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashSet;
 use tenure_host::{now, sleep};
 use tenure_pool::{MemberId, PartitionId};
 
-use super::headers;
+use super::headers::{self, AT_ONCE, Claims};
 use crate::authority::Seizure;
 use crate::cycle::Losses;
 use crate::error::if_readable;
@@ -28,6 +29,7 @@ impl Site {
         id: PartitionId,
         seizure: Seizure,
         lost: MemberId,
+        claims: &Claims,
     ) -> Result<(), Error> {
         let (segments, root, epoch) = (&self.segments, seizure.root, seizure.bid.epoch);
         let loaded = Checkpoint::load(segments, id, &root).await;
@@ -48,7 +50,7 @@ impl Site {
         let (bid, root, held) = seizure.make_trusted(&segments.pool).await?;
         // No seat learns that the runs are gone before the checkpoint that replaces them.
         let root = Root { run: Root::first(root.seats).run, ..root };
-        // If the damage was only a rival's cleaning, this cycle's root never counts. For that reason
+        // If the damage was only a rival's cleaning, this cycle's root never counts. Until it does
         // the partition must not be swept: what it seems to do without may be in use (S8).
         let partition =
             Partition::assemble(self, id, (bid, root, held), checkpoint, &replay, Log::new(&replay, None));
@@ -57,8 +59,13 @@ impl Site {
             match partition.cycle_after_loss(Some(&losses)).await {
                 // S10: in a full pool, the partitions' cycles take turns at the reserve.
                 Err(Error::Full) if now() < deadline => sleep(RETRY_PAUSE).await,
-                outcome => return outcome,
+                outcome => break outcome?,
             }
         }
+        // A root that was lost may have named a run that nobody can fence now, and its owner may only be frozen. The
+        // command's own root counts, and all that it needs was adopted under its epoch, so the rest can go (C11).
+        let free = |&(copy, generation)| self.space.free_now(copy, generation, epoch - 1);
+        stream::iter(&claims.copies).for_each_concurrent(AT_ONCE, free).await;
+        Ok(())
     }
 }

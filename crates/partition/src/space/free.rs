@@ -50,6 +50,11 @@ impl Space {
         }
     }
 
+    /// For a caller that must know when nothing more can be appended to the copy.
+    pub async fn free_now(&self, copy: SegmentCopy, generation: u64, judged_in: u32) {
+        self.free_one(copy, generation, judged_in, State::Free).await;
+    }
+
     /// Frees pile up while a member is away, so only one of them at a time keeps trying it. False if it has lost data:
     /// then an older root that needs the segment may come back into force (S15).
     async fn await_member(&self, member: MemberId) -> bool {

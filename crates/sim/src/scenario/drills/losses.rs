@@ -60,6 +60,23 @@ pub async fn free_late(owner: Actor) -> Outcome {
     Ok(())
 }
 
+/// An owner's log moves to the healthy memory node, and it freezes. Its home is rolled back to a root that does not know
+/// of that run, and the loss accepted. It wakes, and appends before it has heard anything.
+pub async fn write_late(owner: Actor) -> Outcome {
+    let (cluster, partition) = (&owner.cluster, owner.take_over(0).await?);
+    let home = cluster.memory_nodes().swap_remove(0);
+    let old_copy = home.drive.platters.borrow().clone();
+    owner.spill(&partition).await?;
+    sleep(QUIET).await;
+    owner.arm(Step::SendSegmentSwap, 0, Effect::PauseProcess(4 * QUIET));
+    cluster.replace_disk(&home, old_copy);
+    owner.cues.give("rolled back");
+    match timeout(5 * QUIET, owner.put(&partition, [KEY], b"late")).await {
+        Some(Ok(())) => Err("a write was acknowledged in a run that no root leads to".into()),
+        _ => Ok(()),
+    }
+}
+
 pub async fn accept_meanwhile(operator: Actor) -> Outcome {
     operator.cues.wait("rolled back").await;
     sleep(QUIET / 2).await;

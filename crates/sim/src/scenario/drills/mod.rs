@@ -63,6 +63,8 @@ pub enum Drill {
     CutWitness,
     /// A drill: an owner frees segments that an accepted rollback has brought back into use
     LateFree,
+    /// A drill: an owner appends to a run that only the history which an accepted rollback undid knew of
+    LateWrite,
     /// A drill: an heir competes with a slow `accept-loss`, and then with a silent one
     ContestedMending,
     /// A drill: two disks are lost at once
@@ -98,7 +100,11 @@ impl Drill {
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
             Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
             Drill::FewClocks => 2,
-            Drill::ShortLog | Drill::UnseenRollback | Drill::CutWitness | Drill::LateFree => 2,
+            Drill::ShortLog
+            | Drill::UnseenRollback
+            | Drill::CutWitness
+            | Drill::LateFree
+            | Drill::LateWrite => 2,
             _ => 2 * setup.pool.copies as usize - 1,
         };
         let segments = if self == Drill::CutFrees { stranding::SEGMENTS } else { SEGMENTS };
@@ -136,6 +142,7 @@ impl Drill {
             Drill::CutWitness => {
                 duet(cluster, witnesses::witness_from_afar, witnesses::take_over_an_old_copy).await
             }
+            Drill::LateWrite => duet(cluster, losses::write_late, losses::accept_meanwhile).await,
             Drill::LateFree => duet(cluster, losses::free_late, losses::accept_meanwhile).await,
             Drill::ContestedMending => duet(cluster, losses::mend_slowly, losses::contest_the_mending).await,
             Drill::WrongClock => clocks::outvote_a_wrong_clock(cluster).await,
