@@ -2,7 +2,7 @@
 import { createCluster } from "redis";
 import { serve } from "./serve.js";
 
-const settings = { default: {}, tuned: { topologyRefreshOnReconnectionAttempt: 100 } };
+const settings = { default: {}, tuned: { topologyRefreshOnReconnectionAttemptStrategy: 100 } };
 
 const client = createCluster({ rootNodes: [{ url: `redis://${process.argv[2]}` }], ...settings[process.argv[3]] });
 // It requires a listener. A command that fails rejects its own promise.
