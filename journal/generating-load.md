@@ -47,6 +47,17 @@ at 2.7 to 3.2 million where we had published 3.5.
 
 We deleted the window and the write connections. As options they would only have made figures that no user can get.
 
+It now agrees with the independent generator, as far as a machine at a load average of 60 can show. Two alternating runs of 3 s each, with four
+compute nodes, two copies and 200,000 keys, in thousands:
+
+| | Independent | `tenure bench` |
+|---|---|---|
+| Saturated, multiplexed, a second | 454, 908 | 619, 723 |
+| That, a CPU second | 122, 153 | 146, 145 |
+| Saturated, pooled, a second | 94, 218 | 194, 147 |
+| That, a CPU second | 17, 28 | 28, 27 |
+| At 140,000 multiplexed, a CPU second | 27, 18 | 23, 23 |
+
 ### The figures that we withdrew
 
 Saturated, at de6b2a3, with a number of generator threads chosen for each system (6 for Tenure and 16 for Valkey), and with cores set apart for
