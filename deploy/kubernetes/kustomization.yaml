@@ -14,6 +14,7 @@ configMapGenerator:
       - TENURE_POOL=tenure-memory-0.tenure-memory:7100,tenure-memory-1.tenure-memory:7100,tenure-memory-2.tenure-memory:7100
       - TENURE_SECRET_FILE=/etc/tenure/secret
       - TENURE_PASSWORD_FILE=/etc/tenure/password
+      - TENURE_ADMIN_PASSWORD_FILE=/etc/tenure/admin-password
       - TENURE_LOG_FORMAT=json
       # To do without TLS, put TENURE_NO_TLS=true in place of these four.
       - TENURE_TLS_CERT=/etc/tenure/node.pem

@@ -53,6 +53,7 @@ pub enum ServerCommand {
     ScanPartition,
     Script,
     Select,
+    SlowLog,
     /// `TENURE.SNAPSHOT slot id cursor count`.
     Snapshot,
     Time,

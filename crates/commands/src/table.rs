@@ -112,7 +112,7 @@ const ROWS: &[Command] = &[
     server("scripting", "evalsha_ro", -3, Server::Eval, "Run a known script that only reads"),
     server("scripting", "script", -2, Server::Script, "Load, look up or forget this node's scripts"),
     server("connection", "auth", -2, Server::Auth, "Log in"),
-    server("connection", "client", -2, Server::Client, "Name or identify this connection"),
+    server("connection", "client", -2, Server::Client, "Name this connection, or list or close this node's"),
     server("connection", "echo", 2, Server::Echo, "Send a message back"),
     server("connection", "hello", -1, Server::Hello, "Choose the protocol version, and log in"),
     server("connection", "ping", -1, Server::Ping, "Check the connection"),
@@ -130,6 +130,7 @@ const ROWS: &[Command] = &[
     server("server", "flushall", -1, Server::FlushAll, "Delete this node's share of the keys"),
     server("server", "flushdb", -1, Server::FlushAll, "Delete this node's share of the keys"),
     server("server", "info", -1, Server::Info, "Report this node's state and counters"),
+    server("server", "slowlog", -2, Server::SlowLog, "List this node's latest slow requests"),
     server("server", "time", 1, Server::Time, "Read this node's clock"),
     server("server", "tenure.hot", 1, Server::Hot, "List this node's hottest keys and slots, and their relays"),
     server("server", "tenure.peer", 3, Server::Peer, "Used between nodes, to forward requests"),
@@ -141,6 +142,14 @@ static TABLE: &[Command] = ROWS;
 
 pub fn commands() -> impl Iterator<Item = &'static Command> {
     TABLE.iter()
+}
+
+impl Command {
+    /// Its place among [`commands`].
+    #[inline]
+    pub fn number(&'static self) -> u8 {
+        ((std::ptr::from_ref(self).addr() - TABLE.as_ptr().addr()) / size_of::<Command>()) as u8
+    }
 }
 
 /// Finds a command by its name, in any case.

@@ -16,6 +16,8 @@ pub struct Config {
     pub secrets: Secrets,
     /// The passwords that clients may give. With none, they need not log in.
     pub passwords: Secrets,
+    /// The passwords that also allow `FLUSHALL` and the like. If there are none of either kind, anyone may.
+    pub admin_passwords: Secrets,
     /// Divided among the threads.
     pub cache_bytes: usize,
     pub threads: usize,
@@ -25,6 +27,8 @@ pub struct Config {
     pub balancer_notice: Duration,
     /// A port for `/metrics`, `/health` and `/ready`.
     pub metrics_listen: Option<String>,
+    /// Requests that take this long go in the slow log.
+    pub slowlog_threshold: Duration,
     pub max_clients: usize,
     /// Requests and replies in transit, on each thread. Beyond it, the connections that hold the most are closed.
     pub client_buffer_bytes: usize,
@@ -42,16 +46,22 @@ impl Config {
             pool,
             secrets: Secrets::none(),
             passwords: Secrets::none(),
+            admin_passwords: Secrets::none(),
             cache_bytes: 64 << 20,
             threads: 1,
             any_key_listen: None,
             // Three failed checks, 2 s apart, and time for the news to spread.
             balancer_notice: Duration::from_secs(10),
             metrics_listen: None,
+            slowlog_threshold: Duration::from_millis(10),
             max_clients: 50_000,
             client_buffer_bytes: 256 << 20,
             store: tenure_store::Options::default(),
         }
+    }
+
+    pub(crate) fn has_passwords(&self) -> bool {
+        !self.passwords.is_empty() || !self.admin_passwords.is_empty()
     }
 
     /// A peer can reach every key, so where there is no cluster secret it must know a client password.

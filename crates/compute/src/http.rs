@@ -22,8 +22,7 @@ struct Subject(Rc<OnceCell<Rc<Worker>>>);
 
 impl Monitored for Subject {
     async fn metrics(&self) -> Result<String, &'static str> {
-        let readings = metrics::read_node(self.0.get().ok_or(NO_POOL)?).await.ok_or(SILENT_THREAD)?;
-        Ok(readings.iter().map(metrics::Reading::exposition).collect())
+        metrics::exposition(self.0.get().ok_or(NO_POOL)?).await.ok_or(SILENT_THREAD)
     }
 
     /// Waiting for the pool is healthy.

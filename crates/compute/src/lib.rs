@@ -19,15 +19,18 @@ mod config;
 mod exile;
 mod farewell;
 mod forward;
+mod guesses;
 mod heat;
 mod holder;
 mod http;
+mod latency;
 mod lifecycle;
 mod metrics;
 mod namesakes;
 mod node;
 mod operation;
 mod routing;
+mod slow_log;
 mod work;
 mod worker;
 

@@ -2,6 +2,11 @@
 
 use std::cell::Cell;
 
+use tenure_commands::commands;
+use tenure_host::{monitoring, time_busy};
+use tenure_store::MOST_KEYS;
+
+use crate::latency::{BUCKETS, FIRST_BOUND, Histogram};
 use crate::node::traffic_counts;
 use crate::worker::Worker;
 
@@ -26,6 +31,8 @@ pub struct Counters {
     pub rejected_connections: Counter,
     pub shed_connections: Counter,
     pub failed_logins: Counter,
+    pub login_timeouts: Counter,
+    pub denied_commands: Counter,
     pub commands: Counter,
     pub cluster_requests: Counter,
     pub redirects: Counter,
@@ -54,11 +61,77 @@ pub struct Reading {
 
 impl Reading {
     /// In Prometheus's text format.
-    pub fn exposition(&self) -> String {
+    fn exposition(&self) -> String {
         let (suffix, kind) = if self.kind == Kind::Counter { ("_total", "counter") } else { ("", "gauge") };
         let name = format!("tenure_{}{suffix}", self.name.trim_start_matches("total_"));
-        tenure_host::monitoring::exposition(&name, kind, self.help, [("", self.value)])
+        monitoring::exposition(&name, kind, self.help, [("", self.value)])
     }
+}
+
+/// What `/metrics` shows. `None` if a thread does not answer.
+pub async fn exposition(worker: &Worker) -> Option<String> {
+    let mut text: String = read_node(worker).await?.iter().map(Reading::exposition).collect();
+    let histograms = read_histograms(worker).await?;
+    text += &monitoring::exposition(
+        "tenure_command_duration_seconds",
+        "histogram",
+        "From taking a client's request to having its reply",
+        histograms.iter().flat_map(|(command, histogram)| samples(command, histogram)),
+    );
+    text += &monitoring::exposition(
+        "tenure_command_errors_total",
+        "counter",
+        "Replies that were errors",
+        histograms
+            .iter()
+            .map(|(command, histogram)| (format!("{{command=\"{command}\"}}"), histogram.errors)),
+    );
+    text += &monitoring::exposition(
+        "tenure_worker_busy_seconds_total",
+        "counter",
+        "Time that a worker would have needed had it been saturated",
+        worker
+            .gather(|worker| (format!("{{worker=\"{}\"}}", worker.thread), time_busy().as_secs_f64()))
+            .await?,
+    );
+    Some(text)
+}
+
+fn samples(command: &str, histogram: &Histogram) -> Vec<(String, f64)> {
+    let (label, mut count, mut samples) = (format!("command=\"{command}\""), 0.0, Vec::new());
+    for (bucket, &more) in histogram.buckets.iter().enumerate() {
+        count += more as f64;
+        let bound = match bucket + 1 < BUCKETS {
+            true => (FIRST_BOUND.as_secs_f64() * f64::from(1 << bucket)).to_string(),
+            false => "+Inf".to_owned(),
+        };
+        samples.push((format!("_bucket{{{label},le=\"{bound}\"}}"), count));
+    }
+    samples.push((format!("_sum{{{label}}}"), histogram.microseconds as f64 / 1e6));
+    samples.push((format!("_count{{{label}}}"), count));
+    samples
+}
+
+/// The fields of `INFO commandstats`.
+pub async fn command_stats(worker: &Worker) -> Option<Vec<(String, String)>> {
+    let field = |(command, histogram): (&str, Histogram)| {
+        let (calls, Histogram { microseconds, errors, .. }) = (histogram.calls(), histogram);
+        let mean = microseconds as f64 / calls as f64;
+        let value =
+            format!("calls={calls},usec={microseconds},usec_per_call={mean:.2},failed_calls={errors}");
+        (format!("cmdstat_{command}"), value)
+    };
+    Some(read_histograms(worker).await?.into_iter().map(field).collect())
+}
+
+/// Of each command that has been used, over all threads.
+async fn read_histograms(worker: &Worker) -> Option<Vec<(&'static str, Histogram)>> {
+    let mut sums: Vec<_> = commands().map(|command| (command.name, Histogram::default())).collect();
+    for histograms in worker.gather(|worker| worker.latencies.read()).await? {
+        sums.iter_mut().zip(&histograms).for_each(|((_, sum), histogram)| sum.add(histogram));
+    }
+    sums.retain(|(_, sum)| sum.calls() > 0);
+    Some(sums)
 }
 
 /// All threads together. `None` if one of them does not answer.
@@ -84,6 +157,9 @@ fn read(worker: &Worker) -> Vec<Reading> {
     let partitions = 0..view.partitions() as u16;
     let unserved = partitions.filter(|&partition| view.route(partition).is_none_or(|route| route.failed)).count();
     let relayed = view.hot_slots().filter(|&slot| view.relays(slot).contains(&worker.node.id())).count();
+    let (pool, layout) = (&worker.pool, worker.pool.layout());
+    let segments: u64 = pool.members().into_iter().filter(|&member| pool.is_active(member)).map(|member| u64::from(pool.segment_count(member))).sum();
+    let capacity = segments * u64::from(layout.segment_bytes) / u64::from(layout.copies);
     let rows = [
         ("Clients", Gauge, "connected_clients", worker.clients.count() as u64, "Open client connections"),
         ("Clients", Gauge, "client_buffer_bytes", worker.clients.bytes() as u64, "Requests and replies in transit"),
@@ -91,7 +167,10 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Clients", Counter, "rejected_connections", counters.rejected_connections.get(), "Connections refused at the limit on clients, or while cut off from the pool"),
         ("Clients", Counter, "evicted_clients", counters.shed_connections.get(), "Connections closed because client buffers were full"),
         ("Clients", Counter, "failed_logins", counters.failed_logins.get(), "Wrong passwords"),
+        ("Clients", Counter, "login_timeouts", counters.login_timeouts.get(), "Connections closed because they did not log in"),
+        ("Clients", Counter, "denied_commands", counters.denied_commands.get(), "NOPERM replies"),
         ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients"),
+        ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the threads would have needed had they been saturated"),
         ("Stats", Counter, "redirects", counters.redirects.get(), "MOVED replies"),
         ("Stats", Counter, "refusals", counters.refusals.get(), "TRYAGAIN replies"),
         ("Stats", Counter, "unknown_outcomes", counters.unknown_outcomes.get(), "Writes whose outcome was unknown, so that their connection was closed"),
@@ -112,6 +191,8 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Pool", Gauge, "exposed_partitions", store.exposed_partitions, "This node's partitions that could not spare another memory node now"),
         ("Pool", Counter, "checkpoints", store.checkpoints, "Checkpoints committed"),
         ("Pool", Counter, "cleaned_segments", store.segments_freed, "Segments freed"),
+        ("Pool", Gauge, "live_bytes", store.live_bytes, "One copy of the live records in this node's partitions, as of their checkpoints"),
+        ("Pool", Level, "pool_capacity_bytes", capacity, "The whole pool's space for one copy"),
         ("Pool", Level, "pool_used_percent", ((1.0 - store.pool_free_share) * 100.0).round() as u64, "Segments in use on the fullest memory node that this node uses, from samples"),
         ("Pool", Level, "pool_full", store.pool_full.into(), "Whether puts are being refused"),
         ("Pool", Level, "pool_stranded_bytes", store.stranded_bytes, "Space whose freeing a crash cut short, until its memory node restarts; from samples"),
@@ -124,6 +205,8 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Cache", Gauge, "cache_page_bytes", store.cache_page_bytes, "Cached index pages"),
         ("Cache", Gauge, "cache_pointer_bytes", store.cache_pointer_bytes, "Per-key pointers, and bookkeeping"),
         ("Cluster", Gauge, "checkpointed_keys", store.keys, "Keys in this node's partitions, as of their checkpoints"),
+        ("Cluster", Level, "fullest_partition_keys", store.fullest_partition_keys, "The most of those in one partition"),
+        ("Cluster", Level, "partition_key_limit", MOST_KEYS, "The keys that one partition may have"),
         ("Cluster", Gauge, "partitions", store.partitions, "Partitions that this node holds"),
         ("Cluster", Level, "partitions_unserved", unserved as u64, "Partitions of the whole cluster that have no live owner"),
         ("Cluster", Counter, "takeovers", control.takeovers, "Partitions taken from failed owners"),

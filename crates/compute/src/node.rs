@@ -9,7 +9,9 @@ use tenure_host::{Mailbox, Postbox, next_tick, spawn};
 use tenure_pool::Pool;
 use tenure_scripts::Library;
 
+use crate::guesses::Guesses;
 use crate::routing::Servers;
+use crate::slow_log::SlowLog;
 use crate::worker::Letter;
 use crate::{Config, Error, lifecycle};
 
@@ -26,6 +28,8 @@ pub(crate) struct Shared {
     pub planner_traffic: [AtomicU64; 4],
     pub clients: AtomicUsize,
     pub scripts: Library,
+    pub guesses: Guesses,
+    pub slow_log: SlowLog,
     handle: Handle,
     has_successor: AtomicBool,
     /// Threads that have not yet reached each stage of leaving.
@@ -88,6 +92,8 @@ impl Node {
             scripts: Library::default(),
             planner_traffic: Default::default(),
             clients: AtomicUsize::new(0),
+            guesses: Guesses::default(),
+            slow_log: SlowLog::default(),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),
             config,

@@ -13,6 +13,7 @@ use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError};
 use crate::client::{self, Connection, Ticket};
 use crate::commands;
 use crate::forward::Requester;
+use crate::latency::{self, Timing};
 use crate::routing;
 use crate::work::{Chore, Progress, Work};
 use crate::worker::Worker;
@@ -64,6 +65,8 @@ pub(crate) struct Operation {
     /// The order in which this worker took its operations on.
     pub serial: u64,
     pub held_since: Option<Instant>,
+    /// Of a client's request.
+    pub timing: Timing,
     /// From the latest execution. `None` if that was skipped.
     reply: Option<Bytes>,
     /// The content of the bulk string that `reply` only begins.
@@ -91,6 +94,7 @@ impl Operation {
             may_share: false,
             serial: worker.lanes.next_serial(),
             held_since: None,
+            timing: Timing::default(),
             reply: None,
             long_value: None,
         })
@@ -122,6 +126,11 @@ impl Operation {
     /// Gives the final answer to whoever waits for it.
     #[inline]
     pub fn conclude(self: Box<Self>, worker: &Worker, answer: Answer) {
+        if let (Origin::Client(connection, _), Answer::Reply(reply) | Answer::Refused(reply)) =
+            (&self.origin, &answer)
+        {
+            latency::note(worker, connection, self.timing, reply, || self.work.request());
+        }
         match (&self.origin, answer) {
             (Origin::Client(connection, ticket), Answer::Reply(reply)) => match self.long_value {
                 None => client::answer(worker, connection, *ticket, reply),

@@ -174,6 +174,15 @@ impl Work {
         call.key(key)
     }
 
+    /// The client's request, if the work is one.
+    pub fn request(&self) -> Option<&tenure_resp::Request> {
+        match self {
+            Work::Call(call) => Some(call.request()),
+            Work::Eval(eval) => Some(eval.call.request()),
+            _ => None,
+        }
+    }
+
     /// Whether it is made of scripts that have no keys, and so can run in any slot.
     #[inline]
     pub fn is_keyless(&self) -> bool {

@@ -18,11 +18,13 @@ use crate::commands::Maps;
 use crate::forward::{self, Channels, Message};
 use crate::heat::Heat;
 use crate::holder::StoreHolder;
+use crate::latency::Latencies;
 use crate::metrics::Counters;
 use crate::namesakes;
 use crate::node::Shared;
 use crate::operation::Operation;
 use crate::routing::{self, Lanes, Placement};
+use crate::slow_log::Sampler;
 
 const REPLY_ARENA_BYTES: usize = 2 << 20;
 /// Most replies fit in this, and so never have to be moved while they are encoded.
@@ -62,6 +64,8 @@ pub struct Worker {
     pub maps: Maps,
     pub heat: Rc<Heat>,
     pub counters: Counters,
+    pub latencies: Latencies,
+    pub slow_requests: Sampler,
     pub max_value_bytes: usize,
     replies: RefCell<Arena>,
 }
@@ -95,6 +99,8 @@ impl Worker {
             channels: Channels::new(threads),
             maps: Maps::default(),
             counters: Counters::default(),
+            latencies: Latencies::default(),
+            slow_requests: Sampler::new(config.slowlog_threshold),
             max_value_bytes: store.limits().value_bytes,
             replies: RefCell::new(Arena::new(REPLY_ARENA_BYTES)),
             pool,
@@ -132,10 +138,13 @@ impl Worker {
     }
 
     /// Asks every thread of the node, this one included. `None` if one of them does not answer.
-    pub async fn gather<T: Send + 'static>(&self, question: fn(&Worker) -> T) -> Option<Vec<T>> {
+    pub async fn gather<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Worker) -> T + Clone + Send + 'static,
+    ) -> Option<Vec<T>> {
         let mailbox = Mailbox::default();
         for postbox in &self.node.postboxes {
-            let sender = mailbox.postbox();
+            let (sender, question) = (mailbox.postbox(), question.clone());
             postbox.send([Letter::Errand(Box::new(move |worker| sender.send([question(worker)])))]);
         }
         let mut answers = Vec::new();

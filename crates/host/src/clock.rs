@@ -1,5 +1,6 @@
 //! Time, and waiting for it.
 
+use std::cell::Cell;
 use std::ops::{Add, Sub};
 use std::pin::{Pin, pin};
 use std::sync::LazyLock;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
-use crate::runtime::{self, TimerKey};
+use crate::runtime::{self, Core, TimerKey};
 
 /// Nanoseconds on one machine's boot clock. Instants of different machines cannot be compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,7 +38,25 @@ impl Sub for Instant {
 }
 
 pub fn now() -> Instant {
-    runtime::with(|core| core.host.now())
+    runtime::with(Core::now)
+}
+
+thread_local! {
+    static LATEST_READING: Cell<Instant> = const { Cell::new(Instant(0)) };
+}
+
+/// What the clock said when this thread last looked, which is in this turn. For statistics only.
+#[inline]
+pub fn latest_reading() -> Instant {
+    LATEST_READING.get()
+}
+
+impl Core {
+    pub fn now(&self) -> Instant {
+        let now = self.host.now();
+        LATEST_READING.set(now);
+        now
+    }
 }
 
 /// Milliseconds since the Unix epoch, by this machine alone. It may be wrong, and may jump either way.

@@ -5,6 +5,7 @@
 //! [`os`] in production, a seeded world in the simulator.
 
 mod address;
+mod busyness;
 mod clock;
 mod descriptors;
 pub mod hooks;
@@ -27,12 +28,13 @@ use std::sync::Arc;
 use bytes::BytesMut;
 
 pub use address::host_and_port;
-pub use clock::{Instant, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
+pub use busyness::time_busy;
+pub use clock::{Instant, latest_reading, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
 pub use descriptors::Room;
 pub use lobby::Lobby;
 pub use mailbox::{Mailbox, Postbox};
 pub use names::look_up;
-pub use net::{Listener, Stream};
+pub use net::{Ends, Listener, Stream};
 pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
 pub use signal::Signal;
@@ -78,6 +80,10 @@ pub trait Host {
     fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize>;
     fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize>;
     fn close(&self, socket: SocketId);
+    /// `None` if the connection has failed, or the host has no ports.
+    fn ends(&self, _socket: SocketId) -> Option<Ends> {
+        None
+    }
     fn doorbell(&self) -> Arc<dyn Doorbell>;
     /// How many more sockets the process can afford.
     fn room(&self) -> Room {

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -109,6 +109,12 @@ impl Listener {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct Ends {
+    pub local: SocketAddr,
+    pub remote: SocketAddr,
+}
+
 /// A connection. One task at a time may wait to read, and one to write. Dropping it closes it.
 pub struct Stream(Socket);
 
@@ -116,6 +122,10 @@ impl Stream {
     /// Starts to connect. Failure may show only at the first read or write.
     pub fn connect(address: &str) -> io::Result<Stream> {
         runtime::with(|core| core.host.connect(address)).map(|id| Stream(Socket::adopt(id)))
+    }
+
+    pub fn ends(&self) -> Option<Ends> {
+        self.0.host.ends(self.0.id)
     }
 
     /// Whether the peer is known to have stopped sending, even if not all it sent has been read.

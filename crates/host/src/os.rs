@@ -17,9 +17,10 @@ use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+use crate::busyness::{Direction, note_call};
 use crate::descriptors::{self, Counted};
 use crate::waiting::Waiter;
-use crate::{Doorbell, Event, Host, Instant, Room, Runtime, SocketId, names};
+use crate::{Doorbell, Ends, Event, Host, Instant, Room, Runtime, SocketId, names};
 
 const DOORBELL: Token = Token(usize::MAX);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
@@ -241,23 +242,33 @@ impl Host for Os {
         Ok((self.add(|id| self.register(id, socket, Counted::accepted()))?, peer))
     }
 
-    fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
-        let count = self.socket(socket)?.recv(buffer.spare_capacity_mut())?;
+    fn read(&self, id: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
+        let socket = self.socket(id)?;
+        let count =
+            note_call(id, Direction::Read, || self.now(), || socket.recv(buffer.spare_capacity_mut()))?;
         // SAFETY: the kernel has initialised the first `count` bytes of the spare capacity.
         unsafe { buffer.set_len(buffer.len() + count) };
         Ok(count)
     }
 
-    fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
-        let socket = self.socket(socket)?;
-        match pieces {
+    fn write(&self, id: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        let socket = self.socket(id)?;
+        let send = || match pieces {
             [piece] => socket.send(piece),
             _ => socket.send_vectored(pieces),
-        }
+        };
+        note_call(id, Direction::Write, || self.now(), send)
     }
 
     fn close(&self, socket: SocketId) {
         self.sockets.borrow_mut().remove(socket);
+    }
+
+    fn ends(&self, socket: SocketId) -> Option<Ends> {
+        let socket = self.socket(socket).ok()?;
+        let [local, remote] = [socket.local_addr(), socket.peer_addr()]
+            .map(|end| end.ok()?.as_socket().map(|end| SocketAddr::new(end.ip().to_canonical(), end.port())));
+        Some(Ends { local: local?, remote: remote? })
     }
 
     fn doorbell(&self) -> Arc<dyn Doorbell> {

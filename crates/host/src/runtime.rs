@@ -98,7 +98,7 @@ impl Runtime {
         self.enter(|| {
             events.into_iter().for_each(|event| core.deliver(event));
             while core.at_next_turn.resume_one() {}
-            let began = core.host.now();
+            let began = core.now();
             core.fire_timers(began);
             loop {
                 core.run_ready();

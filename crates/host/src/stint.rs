@@ -23,7 +23,7 @@ pub struct Stint {
 
 impl Stint {
     pub fn is_over(&self) -> bool {
-        let (turn, now) = runtime::with(|core| (Some(core.turns.get()), core.host.now()));
+        let (turn, now) = runtime::with(|core| (Some(core.turns.get()), core.now()));
         if self.turn.replace(turn) != turn {
             self.ends.set(now + STINT);
         } else if hooks::provoke("host: a stint ends early") {

@@ -57,7 +57,9 @@ impl Waiter {
         now: impl Fn() -> Instant,
     ) -> io::Result<()> {
         let mut began = now();
-        if let Some(turn) = self.woke_at.map(|then| began - then).filter(|&turn| turn > LONG_TURN) {
+        let turn = self.woke_at.map_or(Duration::ZERO, |then| began - then);
+        crate::busyness::note_turn(turn);
+        if turn > LONG_TURN {
             TIME_BEHIND.set(TIME_BEHIND.get() + turn);
         }
         if self.is_busy() {

@@ -49,4 +49,4 @@ pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use stats::Stats;
 pub use store::{Options, Standing, Store};
 pub use tenure_cache::Policy;
-pub use tenure_partition::Limits;
+pub use tenure_partition::{Limits, MOST_KEYS};

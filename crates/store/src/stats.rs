@@ -43,8 +43,10 @@ pub struct Stats {
     pub segments_freed: u64,
 
     pub partitions: u64,
-    /// As of the partitions' checkpoints.
+    /// As of the partitions' checkpoints, like the next two.
     pub keys: u64,
+    pub fullest_partition_keys: u64,
+    pub live_bytes: u64,
     pub cache_budget_bytes: u64,
     pub cache_value_bytes: u64,
     pub cache_page_bytes: u64,
@@ -93,6 +95,8 @@ impl<O: Operation> Store<O> {
             segments_freed: written.segments_freed.get(),
             partitions: footprints.len() as u64,
             keys: total(|footprint| footprint.keys as usize),
+            fullest_partition_keys: footprints.iter().map(|(_, footprint)| footprint.keys).max().unwrap_or(0),
+            live_bytes: footprints.iter().map(|(partition, _)| partition.live_bytes()).sum(),
             cache_budget_bytes: cache.budget as u64,
             cache_value_bytes: cache.values.bytes() as u64,
             cache_page_bytes: total(|footprint| footprint.resident_page_bytes),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_host::{Doorbell, Event, Host, Instant, Room, SocketId};
+use tenure_host::{Doorbell, Ends, Event, Host, Instant, Room, SocketId};
 
 use crate::Tls;
 use crate::session::{Raw, Session};
@@ -201,6 +201,10 @@ impl Host for Layer {
 
     fn doorbell(&self) -> Arc<dyn Doorbell> {
         self.os.doorbell()
+    }
+
+    fn ends(&self, socket: SocketId) -> Option<Ends> {
+        self.os.ends(socket)
     }
 
     fn room(&self) -> Room {

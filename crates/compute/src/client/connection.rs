@@ -2,12 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use tenure_commands::Call;
-use tenure_host::{Instant, Stream, now};
+use tenure_host::{Ends, Instant, Stream, now};
 use tenure_resp::{Limits, ParseError, Request};
 
 use super::backlog::{Backlog, READ_AHEAD_BYTES, Search};
@@ -15,7 +15,8 @@ use super::input::Input;
 use super::output::{Output, Ticket};
 use super::refusals::{EVERY_SLOT, Refusals};
 use crate::arena::Arena;
-use crate::commands::Session;
+use crate::commands::{Role, Session};
+use crate::latency::Timing;
 use crate::work::Work;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,7 +31,12 @@ pub struct Connection {
     /// Orders this connection's operations in whichever store runs them.
     pub session_id: u64,
     pub address: IpAddr,
+    pub ends: Ends,
     pub port: Port,
+    pub opened: Instant,
+    /// Of the request that was taken last.
+    pub latest: Cell<Timing>,
+    pub(super) stranger_since: Cell<Option<Instant>>,
     pub session: RefCell<Session>,
     /// Has sent a key to the cluster port, so its client's slot map names this node.
     pub follows_map: Cell<bool>,
@@ -58,18 +64,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(
-        id: u64,
-        stream: Stream,
-        address: IpAddr,
-        port: Port,
-        needs_password: bool,
-    ) -> Connection {
-        let connection = Connection {
+    pub(super) fn new(id: u64, stream: Stream, address: IpAddr, port: Port) -> Connection {
+        let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
+        Connection {
             id,
             session_id: tenure_host::random() as u64,
             address,
+            ends: stream.ends().unwrap_or(unknown),
             port,
+            opened: now(),
+            latest: Cell::default(),
+            stranger_since: Cell::new(None),
             session: RefCell::default(),
             follows_map: Cell::new(false),
             stream: RefCell::new(Some(stream)),
@@ -87,14 +92,12 @@ impl Connection {
             lingers_until: Cell::new(None),
             charged: Cell::new(0),
             waker: RefCell::new(Waker::noop().clone()),
-        };
-        connection.set_logged_in(!needs_password);
-        connection
+        }
     }
 
-    pub fn set_logged_in(&self, logged_in: bool) {
-        self.session.borrow_mut().logged_in = logged_in;
-        let limits = if logged_in { Limits::DEFAULT } else { Limits::UNAUTHENTICATED };
+    pub fn set_role(&self, role: Role) {
+        self.session.borrow_mut().role = role;
+        let limits = if role == Role::Stranger { Limits::UNAUTHENTICATED } else { Limits::DEFAULT };
         self.input.borrow_mut().set_limits(limits);
     }
 
@@ -190,6 +193,10 @@ impl Connection {
             self.refusals.borrow_mut().pass(gap, self.output.borrow().next_ticket());
         }
         input.next_request()
+    }
+
+    pub fn input_and_output_bytes(&self) -> (usize, usize) {
+        (self.input.borrow().bytes(), self.output.borrow().bytes())
     }
 
     pub fn bytes(&self) -> usize {

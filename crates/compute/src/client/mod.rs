@@ -12,6 +12,7 @@ mod output;
 mod overflow;
 mod pauses;
 mod refusals;
+mod strangers;
 mod writing;
 
 use std::cell::{Cell, RefCell};
@@ -34,6 +35,7 @@ pub use refusals::EVERY_SLOT;
 use tenure_resp::Reply;
 
 use self::pauses::Pauses;
+use self::strangers::Strangers;
 use crate::arena::Arena;
 use crate::commands;
 use crate::worker::Worker;
@@ -58,6 +60,7 @@ pub struct Clients {
     bytes: Cell<usize>,
     most_bytes: usize,
     pauses: Pauses,
+    pub strangers: Strangers,
 }
 
 impl Clients {
@@ -71,6 +74,7 @@ impl Clients {
             arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
             bytes: Cell::new(0),
             most_bytes,
+            strangers: Strangers::default(),
             pauses: Pauses::default(),
         }
     }
@@ -100,6 +104,7 @@ impl Clients {
     /// Closes at once. Returns the socket, for a caller that has another use for it.
     pub fn close(&self, connection: &Connection) -> Option<Stream> {
         self.connections.borrow_mut().remove(&connection.id);
+        self.strangers.remove(connection);
         self.bytes.set(self.bytes.get() - connection.charged.take());
         connection.shut()
     }
@@ -214,16 +219,14 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
                 worker.counters.rejected_connections.add();
                 turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
                 continue;
-            } else if overflow::is_full(worker) {
+            } else if overflow::is_full(worker) && !strangers::make_room(worker) {
                 overflow::admit_if_peer(worker, &lobby, stream);
                 continue;
             }
             worker.node.clients.fetch_add(1, Ordering::Relaxed);
             worker.counters.connections.add();
             let id = worker.counters.connections.get() * worker.node.config.threads as u64;
-            let needs_password = !worker.node.config.passwords.is_empty();
-            let connection =
-                Connection::new(id + u64::from(worker.thread), stream, address, port, needs_password);
+            let connection = Connection::new(id + u64::from(worker.thread), stream, address, port);
             spawn(attend(worker.clone(), Rc::new(connection)));
         }
         next_turn().await;
@@ -236,6 +239,7 @@ pub fn turn_away(stream: &Stream, notice: &str) {
 
 async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
     worker.clients.connections.borrow_mut().insert(connection.id, connection.clone());
+    commands::log_out(&worker, &connection);
     // By then it is known whether the client has already hung up.
     next_turn().await;
     poll_fn(|context| {
@@ -256,6 +260,9 @@ async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
 pub fn start(worker: &Rc<Worker>) {
     spawn(read_requests(worker.clone()));
     spawn(writing::write_replies(worker.clone()));
+    if !worker.node.config.passwords.is_empty() {
+        spawn(strangers::close_overdue(worker.clone()));
+    }
 }
 
 async fn read_requests(worker: Rc<Worker>) {

@@ -46,6 +46,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     let origin = Origin::Client(connection.clone(), ticket);
     let mut operation = Operation::new(worker, origin, work, protocol, slot, session);
     operation.may_share = may_share;
+    operation.timing = connection.latest.get();
     routing::submit(worker, operation);
 }
 

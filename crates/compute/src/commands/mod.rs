@@ -1,5 +1,7 @@
 //! What is done with each request: keyed commands are admitted or redirected, and the rest are answered here.
 
+mod access;
+mod clients;
 mod cluster;
 mod cluster_scan;
 mod keyed;
@@ -16,15 +18,17 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::{Call, Rejection, ServerCommand, describe_commands};
-use tenure_host::spawn;
+use tenure_host::{now, sleep, spawn};
 use tenure_resp::{ParseError, Reply, Request};
 
+pub use access::{Role, log_out};
 pub use cluster::{Maps, announcement, is_in_map};
 pub use keyed::refuse;
 pub use session::Session;
 
 use crate::client::{self, Connection};
 use crate::forward;
+use crate::latency::{self, Timing};
 use crate::worker::Worker;
 
 /// A command's reply, or the error reply that cut it short.
@@ -59,9 +63,10 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Quit, Reset};
     let (logged_in, is_queueing) = {
         let session = connection.session.borrow();
-        (session.logged_in, session.transaction.is_open())
+        (session.role != Role::Stranger, session.transaction.is_open())
     };
     let command = call.server_command();
+    connection.latest.set(Timing::begin(call.command()));
     if !logged_in && !matches!(command, Some(Auth | Hello | Peer | Quit | Reset)) {
         return reject(worker, connection, "NOAUTH Authentication required.");
     }
@@ -77,23 +82,37 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
 fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command: ServerCommand, call: Call) {
     use ServerCommand::*;
     let request = call.request();
+    if let Some(refusal) = access::refusal(worker, connection, command, request) {
+        worker.counters.denied_commands.add();
+        return client::answer_now(worker, connection, refusal);
+    }
     let reply = match command {
         Asking | Echo | Ping | ReadMode | Script | Select | Time => {
             encode(worker, connection, |reply| server::answer_stateless(worker, command, request, reply))
         }
-        Auth => session::auth(worker, connection, request),
-        Hello => session::hello(worker, connection, request),
+        Auth | Hello => {
+            let greet = if command == Auth { session::auth } else { session::hello };
+            if let Some(wait) = access::wait_before(worker, connection, request) {
+                return defer(worker, connection, call, async move |worker, connection, call| {
+                    sleep(wait).await;
+                    Ok(greet(worker, connection, call.request()))
+                });
+            }
+            greet(worker, connection, request)
+        }
         Reset => session::reset(worker, connection),
         Quit => {
             worker.clients.end(connection);
             OK
         }
-        Client if is(request, 1, "list") => return defer(worker, connection, call, session::list_clients),
+        Client if is(request, 1, "list") => return defer(worker, connection, call, clients::list),
+        Client if is(request, 1, "kill") => return defer(worker, connection, call, clients::kill),
         Client => session::client(worker, connection, request),
         Cluster => cluster::answer(worker, connection, request),
         Command => encode(worker, connection, |reply| describe_commands(request, reply)),
         Config => encode(worker, connection, |reply| server::config(worker, request, reply)),
         Info => return defer(worker, connection, call, server::info),
+        SlowLog => server::slow_log(worker, connection, request),
         Hot => return defer(worker, connection, call, server::hot),
         DbSize => return defer(worker, connection, call, keyspace::count),
         FlushAll => return defer(worker, connection, call, flush),
@@ -112,7 +131,17 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
             return;
         }
     };
+    note_latency(worker, connection, &call, &reply);
     client::answer_now(worker, connection, reply);
+}
+
+/// For a server command, which is its connection's latest until it is answered.
+fn note_latency(worker: &Worker, connection: &Connection, call: &Call, reply: &[u8]) {
+    // It may have worked for long since the clock was last read.
+    now();
+    let may_hold_password = matches!(call.server_command(), Some(ServerCommand::Auth | ServerCommand::Hello));
+    let request = || (!may_hold_password).then(|| call.request());
+    latency::note(worker, connection, connection.latest.get(), reply, request);
 }
 
 async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
@@ -135,6 +164,7 @@ fn defer(
     let (worker, connection) = (worker.clone(), connection.clone());
     spawn(async move {
         let (Ok(reply) | Err(reply)) = command(&worker, &connection, &call).await;
+        note_latency(&worker, &connection, &call, &reply);
         client::answer(&worker, &connection, ticket, reply);
     });
 }

@@ -3,15 +3,16 @@
 use std::fmt::Write;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
-use tenure_resp::{Limits, Reply, Request};
+use tenure_resp::{Limits, Reply, Request, parse_integer};
 
 use super::cluster::host_and_port;
-use super::{Replied, THREAD_IS_SILENT, encode, is};
+use super::{OK, Replied, THREAD_IS_SILENT, encode, is, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
-use crate::metrics;
 use crate::worker::Worker;
+use crate::{metrics, slow_log};
 
 /// The Redis version whose protocol this is, for clients that choose features by it.
 pub const COMPATIBLE_VERSION: &str = "7.2.4";
@@ -46,6 +47,8 @@ pub fn config(worker: &Worker, request: &Request, reply: &mut Reply<'_>) {
         ("proto-max-bulk-len", worker.max_value_bytes.to_string()),
         ("client-query-buffer-limit", Limits::DEFAULT.request_bytes.to_string()),
         ("save", String::new()),
+        ("slowlog-log-slower-than", worker.node.config.slowlog_threshold.as_micros().to_string()),
+        ("slowlog-max-len", slow_log::MOST_ENTRIES.to_string()),
         ("timeout", "0".to_owned()),
     ]
     .map(|setting| (false, setting));
@@ -91,7 +94,13 @@ pub async fn info(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
     }
 
     let mut wanted = call.request().arguments_from(1).map(<[u8]>::to_ascii_lowercase).collect::<Vec<_>>();
-    if wanted.iter().any(|name| matches!(&name[..], b"all" | b"default" | b"everything")) {
+    let wants = |names: &[&str]| names.iter().any(|name| wanted.iter().any(|each| each == name.as_bytes()));
+    let command_stats = match wants(&["all", "everything", "commandstats"]) {
+        true => metrics::command_stats(worker).await.ok_or(THREAD_IS_SILENT)?,
+        false => Vec::new(),
+    };
+    fields.extend(command_stats.iter().map(|(name, value)| ("Commandstats", name.as_str(), value.clone())));
+    if wants(&["all", "default", "everything"]) {
         wanted.clear();
     }
     fields.retain(|(section, ..)| {
@@ -105,6 +114,38 @@ pub async fn info(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         section.iter().for_each(|(_, name, value)| write!(text, "{name}:{value}\r\n").expect("it grows"));
     }
     Ok(encode(worker, connection, |reply| reply.verbatim(&text)))
+}
+
+pub fn slow_log(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
+    let (name, arguments) = subcommand(request);
+    let entries = &mut worker.node.slow_log.entries().newest_first;
+    let count = match (&name[..], &arguments[..]) {
+        (b"len", []) => return encode(worker, connection, |reply| reply.count(entries.len())),
+        (b"reset", []) => {
+            entries.clear();
+            return OK;
+        }
+        (b"get", []) => 10,
+        (b"get", [count]) => match parse_integer(count) {
+            Some(count @ -1..) => usize::try_from(count).unwrap_or(usize::MAX),
+            _ => return worker.encode_error("ERR count should be greater than or equal to -1"),
+        },
+        (b"len" | b"reset" | b"get", _) => return worker.encode_error(Rejection::WrongArity("slowlog")),
+        _ => return unknown_subcommand(worker, request),
+    };
+    encode(worker, connection, |reply| {
+        reply.array(entries.len().min(count));
+        for entry in entries.iter().take(count) {
+            reply.array(6);
+            [entry.id, entry.unix_seconds, entry.microseconds]
+                .into_iter()
+                .for_each(|number| reply.integer(number as i64));
+            reply.array(entry.arguments.len());
+            entry.arguments.iter().for_each(|argument| reply.bulk(argument));
+            reply.bulk(&entry.address);
+            reply.bulk(&entry.client_name);
+        }
+    })
 }
 
 /// `TENURE.HOT`.

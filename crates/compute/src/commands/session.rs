@@ -1,15 +1,14 @@
 //! Commands about the connection itself: logging in, the protocol version, and its name.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
-use tenure_commands::Call;
+use tenure_host::now;
 use tenure_resp::{Protocol, Request, parse_integer};
-use tenure_verbs::Secrets;
 
+use super::access::{Role, log_in, log_out};
+use super::clients::describe;
 use super::server::COMPATIBLE_VERSION;
 use super::transaction::Pending;
-use super::{OK, Replied, SYNTAX_ERROR, THREAD_IS_SILENT, encode, subcommand, unknown_subcommand};
+use super::{OK, SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::worker::Worker;
 
@@ -17,10 +16,10 @@ const MAX_LABEL_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct Session {
-    pub logged_in: bool,
+    pub role: Role,
     pub protocol: Protocol,
     pub(super) transaction: Pending,
-    name: String,
+    pub name: String,
     pub library: String,
     pub library_version: String,
     /// Wants to be told where the slots went when the node leaves. See [`crate::farewell`].
@@ -28,6 +27,10 @@ pub struct Session {
 }
 
 impl Session {
+    pub fn user(&self) -> &'static str {
+        if self.role == Role::Admin { "admin" } else { "default" }
+    }
+
     pub fn watched_slot(&self) -> Option<u16> {
         self.transaction.watched_slot()
     }
@@ -39,7 +42,7 @@ impl Session {
 
 pub fn auth(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
     let outcome = match request.arguments_from(1).collect::<Vec<_>>()[..] {
-        [_] if worker.node.config.passwords.is_empty() => Err(worker.encode_error(
+        [_] if !worker.node.config.has_passwords() => Err(worker.encode_error(
             "ERR AUTH <password> called without any password configured for the default user. \
              Are you sure your configuration is correct?",
         )),
@@ -48,20 +51,6 @@ pub fn auth(worker: &Worker, connection: &Connection, request: &Request) -> Byte
         _ => Err(SYNTAX_ERROR),
     };
     outcome.err().unwrap_or(OK)
-}
-
-fn log_in(worker: &Worker, connection: &Connection, user: &[u8], password: &[u8]) -> Result<(), Bytes> {
-    let passwords = &worker.node.config.passwords;
-    // Comparing proofs takes the same time wherever the passwords differ.
-    let proof = Secrets::new([password]).prove("client password", [0, 0]);
-    let matches = passwords.is_empty() || passwords.accepts("client password", [0, 0], &proof);
-    // The proof pads its key with zeros, so it cannot tell those at the end.
-    if user != b"default" || !matches || password.ends_with(b"\0") {
-        worker.counters.failed_logins.add();
-        return Err(worker.encode_error("WRONGPASS invalid username-password pair or user is disabled."));
-    }
-    connection.set_logged_in(true);
-    Ok(())
 }
 
 pub fn hello(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
@@ -110,7 +99,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
         log_in(worker, connection, user, password)?;
     }
     let mut session = connection.session.borrow_mut();
-    if !session.logged_in {
+    if session.role == Role::Stranger {
         return Err(
             worker.encode_error("NOAUTH HELLO needs an earlier AUTH, or the option AUTH <user> <pass>")
         );
@@ -126,7 +115,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
 pub fn reset(worker: &Worker, connection: &Connection) -> Bytes {
     connection.session.take();
     connection.refusals.borrow_mut().take_failed_watch();
-    connection.set_logged_in(worker.node.config.passwords.is_empty());
+    log_out(worker, connection);
     Bytes::from_static(b"+RESET\r\n")
 }
 
@@ -140,7 +129,7 @@ pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> By
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
         (b"id", []) => encode(worker, connection, |reply| reply.integer(connection.id as i64)),
-        (b"info", []) => encode(worker, connection, |reply| reply.verbatim(&describe(connection))),
+        (b"info", []) => encode(worker, connection, |reply| reply.verbatim(&describe(connection, now()))),
         (b"getname", []) => encode(worker, connection, |reply| {
             reply.bulk_or_null(
                 Some(connection.session.borrow().name.as_bytes()).filter(|name| !name.is_empty()),
@@ -170,27 +159,7 @@ fn takes_announcements(connection: &Connection) -> bool {
         && session.library.starts_with("node-redis")
 }
 
-pub async fn list_clients(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
-    if call.request().argument_count() > 2 {
-        return Err(SYNTAX_ERROR);
-    }
-    let lines = |worker: &Worker| worker.clients.all().iter().map(|each| describe(each)).collect::<String>();
-    let text = worker.gather(lines).await.ok_or(THREAD_IS_SILENT)?.concat();
-    Ok(encode(worker, connection, |reply| reply.verbatim(&text)))
-}
-
-fn describe(connection: &Connection) -> String {
-    let Session { name, library, library_version, protocol, .. } = &*connection.session.borrow();
-    format!(
-        "id={} addr={} name={name} db=0 tot-mem={} resp={} lib-name={library} lib-ver={library_version}\n",
-        connection.id,
-        connection.address,
-        connection.bytes(),
-        protocol_number(*protocol),
-    )
-}
-
-fn protocol_number(protocol: Protocol) -> i64 {
+pub(super) fn protocol_number(protocol: Protocol) -> i64 {
     if protocol == Protocol::Resp2 { 2 } else { 3 }
 }
 

@@ -88,6 +88,12 @@ impl Partition {
         self.index.borrow().checkpoint.manifest.keys > MOST_KEYS
     }
 
+    /// Of one copy of the records, as of the checkpoint.
+    pub fn live_bytes(&self) -> u64 {
+        let index = self.index.borrow();
+        index.checkpoint.manifest.table.iter().map(|holding| u64::from(holding.live_bytes)).sum()
+    }
+
     pub fn footprint(&self) -> Footprint {
         let Index { tail, inherited, checkpoint, shortcuts } = &*self.index.borrow();
         Footprint {

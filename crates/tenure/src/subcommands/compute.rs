@@ -4,6 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tenure_compute::{Config, Node};
@@ -36,6 +37,9 @@ pub struct Args {
     /// A file with the clients' password. Each further line is accepted too, and changes apply within a second
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// As --password-file, for those who may also use FLUSHALL, FLUSHDB, SLOWLOG, CLIENT LIST and CLIENT KILL
+    #[arg(long, value_name = "FILE")]
+    admin_password_file: Option<PathBuf>,
     /// Allow listening beyond loopback without --password-file
     #[arg(long)]
     no_password: bool,
@@ -45,6 +49,9 @@ pub struct Args {
     /// Serve Prometheus metrics and health checks here, over HTTP
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_listen: Option<String>,
+    /// Requests that take this long go in the slow log
+    #[arg(long, value_name = "TIME", default_value = "10ms", value_parser = humantime::parse_duration)]
+    slowlog_threshold: Duration,
     #[command(flatten)]
     tls: ListenerTlsArgs,
 }
@@ -128,6 +135,8 @@ fn configure(args: &Args) -> Result<Config> {
         advertise_is_indirect,
         secrets,
         passwords,
+        admin_passwords: flags::load_secrets(args.admin_password_file.as_deref())?,
+        slowlog_threshold: args.slowlog_threshold,
         cache_bytes: args.cache as usize,
         threads: args.threads.into(),
         any_key_listen: args.any_key_listen.clone(),

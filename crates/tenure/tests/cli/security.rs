@@ -29,6 +29,7 @@ impl Secured {
         authority.issue("127.0.0.1", FAR_FUTURE, node.as_ref());
         let (secret, password) =
             (file(&directory, "secret", "sesame"), file(&directory, "password", "swordfish"));
+        let admin = file(&directory, "admin", "root");
         let listener = format!("--secret-file {secret} --tls-cert {node} --tls-key {node} --log debug");
         let words = |line: String| line.split(' ').map(str::to_owned).collect();
         let client = ClientOptions {
@@ -39,7 +40,9 @@ impl Secured {
         let config = Config {
             memory_bytes: 64 << 20,
             init_flags: words(format!("--secret-file {secret} --tls-ca {ca}")),
-            compute_flags: words(format!("{listener} --tls-ca {ca} --password-file {password}")),
+            compute_flags: words(format!(
+                "{listener} --tls-ca {ca} --password-file {password} --admin-password-file {admin}"
+            )),
             memory_flags: words(listener),
             client: client.clone(),
             ..Config::new(BINARY, directory.path())
@@ -87,6 +90,7 @@ fn clients_peers_the_pool_and_the_tools_all_speak_tls() {
     let login = cluster.flags(&[("password-file", "password"), ("tls-ca", "ca")]);
     let archive = cluster.path("backup").display().to_string();
     succeeds(&format!("backup {archive} --cluster {seed} {login}"));
+    expect(&["AUTH", "root"], Reply::Status("OK".into()));
     expect(&["FLUSHALL"], Reply::Status("OK".into()));
     succeeds(&format!("restore {archive} --cluster {seed} {login}"));
     (0..30).for_each(|key| expect(&["GET", &key.to_string()], Reply::Bulk(value.clone().into())));

@@ -1,9 +1,11 @@
 //! What clients see of compute nodes, on real processes.
 
+mod access;
 mod costly;
 mod exile;
 mod forwarding;
 mod hot_keys;
+mod inspection;
 mod leaving;
 mod monitoring;
 mod order;

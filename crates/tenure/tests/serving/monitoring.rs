@@ -1,5 +1,8 @@
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+
+use tenure_fleet::Port;
 
 use crate::support::*;
 
@@ -10,6 +13,71 @@ fn get(address: SocketAddr, path: &str) -> (u16, String) {
     (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
 }
 
+/// By name and labels.
+fn samples(address: SocketAddr) -> BTreeMap<String, f64> {
+    let text = get(address, "/metrics").1;
+    let lines = text.lines().filter(|line| !line.starts_with('#')).map(|line| line.split_once(' ').unwrap());
+    lines.map(|(name, value)| (name.to_owned(), value.parse().unwrap())).collect()
+}
+
+/// One node of two threads, and its port for monitoring.
+fn monitored_node() -> (Cluster, Port) {
+    let port = Port::reserve(0).unwrap();
+    let cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.threads, config.memory_bytes) = (1, 2, 64 << 20);
+        config.compute_flags = vec![format!("--metrics-listen={}", port.address)];
+    });
+    (cluster, port)
+}
+
+#[test]
+fn each_request_is_counted_once_under_its_command() {
+    let (cluster, port) = monitored_node();
+    let mut wire = cluster.connect(0);
+    // Both threads own some of these keys.
+    (0..50).for_each(|key| eventually("a write", || wire.call(&format!("SET {key} v")) == ok()));
+    for key in 0..50 {
+        wire.pipeline(&["GET", "STRLEN", "INCR", "GET"].map(|command| format!("{command} {key}"))).unwrap();
+    }
+    wire.pipeline(&["MULTI", "APPEND 1 w", "EXEC", "ECHO a", "DBSIZE", "ODD"]).unwrap();
+
+    let samples = samples(port.address);
+    let sample = |name: &str, command: &str| {
+        samples.get(&format!("tenure_command_{name}{{command=\"{command}\"}}")).copied()
+    };
+    let calls = ["get", "strlen", "incr", "exec", "echo", "dbsize", "append", "odd"]
+        .map(|command| sample("duration_seconds_count", command).unwrap_or(0.0));
+    assert_eq!(calls, [100.0, 50.0, 50.0, 1.0, 1.0, 1.0, 0.0, 0.0]);
+    assert_eq!(sample("errors_total", "incr"), Some(50.0));
+    assert_eq!(sample("errors_total", "echo"), Some(0.0));
+    assert!(sample("duration_seconds_sum", "set") > Some(0.0));
+    let below =
+        |bound| samples[&format!("tenure_command_duration_seconds_bucket{{command=\"get\",le=\"{bound}\"}}")];
+    assert!(["0.0000625", "0.001", "8.192", "+Inf"].map(below).is_sorted() && below("+Inf") == 100.0);
+    assert!(wire.call("INFO commandstats").as_text().unwrap().contains("cmdstat_get:calls=100,"));
+    assert!(
+        (0..2)
+            .all(|worker| samples[&format!("tenure_worker_busy_seconds_total{{worker=\"{worker}\"}}")] > 0.0)
+    );
+}
+
+#[test]
+fn live_bytes_follow_the_data_and_not_its_history() {
+    const KEYS: usize = 2000;
+    let (cluster, port) = monitored_node();
+    let (mut wire, value) = (cluster.connect(0), "v".repeat(1000));
+    let writes: Vec<String> = (0..KEYS).map(|key| format!("SET {{tag}}{key} {value}")).collect();
+    eventually("a checkpoint has every key", || {
+        wire.pipeline(&[&writes[..], &writes].concat()).unwrap();
+        wire.counter("checkpointed_keys") == KEYS as u64
+    });
+    let samples = samples(port.address);
+    assert_eq!(samples["tenure_fullest_partition_keys"], KEYS as f64);
+    assert!((1000.0..1100.0).contains(&(samples["tenure_live_bytes"] / KEYS as f64)));
+    let one_copy = (cluster.fleet.ids().filter(|node| !node.is_compute()).count() << 26) as f64 / 2.0;
+    assert!((0.8..1.0).contains(&(samples["tenure_pool_capacity_bytes"] / one_copy)));
+}
+
 #[test]
 fn the_http_port_reports_metrics_health_and_readiness() {
     let mut cluster = Cluster::start(1, 2);
@@ -17,11 +85,12 @@ fn the_http_port_reports_metrics_health_and_readiness() {
     assert_eq!([get(port, "/health").0, get(port, "/ready").0, get(port, "/other").0], [200, 200, 404]);
 
     let (manual, metrics) = (include_str!("../../../../docs/metrics.md"), get(port, "/metrics").1);
-    for line in metrics.lines().filter(|line| !line.starts_with('#')) {
-        let (name, value) = line.split_once(' ').unwrap();
-        assert!(value.parse::<f64>().is_ok(), "{line}");
-        let name = name.strip_prefix("tenure_").unwrap().trim_end_matches("_total");
-        assert!(manual.contains(&format!("{name}`")), "{name} is not in docs/metrics.md");
+    for name in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE tenure_")?.split(' ').next()) {
+        let is_listed = |name| manual.contains(&format!("{name}`"));
+        assert!(
+            is_listed(name) || is_listed(name.trim_end_matches("_total")),
+            "{name} is not in docs/metrics.md"
+        );
     }
     assert!(metrics.contains("\ntenure_pool_round_trips_total "));
 

@@ -37,7 +37,8 @@ fn a_client_can_shake_hands_in_either_protocol() {
     for command in ["CLIENT SETINFO LIB-NAME test", "SELECT 0", "READONLY", "ASKING"] {
         assert_eq!(wire.call(command), ok(), "{command}");
     }
-    assert!(wire.call("CLIENT LIST").as_text().unwrap().contains("name=me db=0"));
+    let listed = wire.call("CLIENT LIST NAME me");
+    assert!([" name=me ", " db=0 "].iter().all(|field| listed.as_text().unwrap().contains(field)));
     for command in ["CLIENT MAINT_NOTIFICATIONS on", "SELECT 1", "NONSENSE", "GET", "CONFIG SET save 1"] {
         assert_eq!(error_code(&wire.call(command)), Some("ERR"), "{command}");
     }

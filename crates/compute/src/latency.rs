@@ -1,0 +1,136 @@
+//! How long each kind of command takes, from taking its request to having its reply.
+//!
+//! Nothing here reads the clock. Each turn does, and so does every eighth request that is taken.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tenure_commands::{Command, commands};
+use tenure_host::{Instant, latest_reading};
+use tenure_resp::Request;
+
+use crate::client::Connection;
+use crate::slow_log;
+use crate::worker::Worker;
+
+/// Each bucket's bound is twice the one before, and the last has none.
+pub const BUCKETS: usize = 19;
+pub const FIRST_BOUND: Duration = Duration::from_nanos(62_500);
+
+/// A request's command, in the low byte of the instant at which it was taken.
+#[derive(Clone, Copy, Default)]
+pub struct Timing(u64);
+
+impl Timing {
+    #[inline]
+    pub fn begin(command: &'static Command) -> Timing {
+        Timing(latest_reading().0 & !0xff | u64::from(command.number()))
+    }
+
+    pub fn command(self) -> &'static Command {
+        commands().nth(self.number()).expect("it came from the table")
+    }
+
+    #[inline]
+    pub fn began(self) -> Instant {
+        Instant(self.0 & !0xff)
+    }
+
+    #[inline]
+    fn number(self) -> usize {
+        usize::from(self.0 as u8)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Histogram<Count = u64> {
+    pub buckets: [Count; BUCKETS],
+    pub microseconds: Count,
+    pub errors: Count,
+}
+
+impl Histogram {
+    pub fn calls(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+
+    pub fn add(&mut self, other: &Histogram) {
+        self.buckets.iter_mut().zip(other.buckets).for_each(|(sum, count)| *sum += count);
+        self.microseconds += other.microseconds;
+        self.errors += other.errors;
+    }
+}
+
+/// One worker's, by the command's number.
+pub struct Latencies(Box<[Histogram<Cell<u64>>]>);
+
+impl Default for Latencies {
+    fn default() -> Latencies {
+        Latencies(commands().map(|_| Histogram::default()).collect())
+    }
+}
+
+/// Notes that a client's request has its reply. `request` is what the slow log may show of it.
+#[inline]
+pub fn note<'a>(
+    worker: &Worker,
+    connection: &Connection,
+    timing: Timing,
+    reply: &[u8],
+    request: impl FnOnce() -> Option<&'a Request>,
+) {
+    let microseconds = worker.latencies.count(timing, reply);
+    if worker.slow_requests.takes(microseconds) {
+        slow_log::log(worker, connection, timing, microseconds, request());
+    }
+}
+
+impl Latencies {
+    /// Returns the microseconds that the request took.
+    #[inline]
+    fn count(&self, timing: Timing, reply: &[u8]) -> u64 {
+        let nanoseconds = latest_reading().0.saturating_sub(timing.began().0);
+        let (histogram, microseconds) = (&self.0[timing.number()], nanoseconds / 1000);
+        histogram.buckets[bucket(nanoseconds)].update(|count| count + 1);
+        histogram.microseconds.update(|sum| sum + microseconds);
+        if reply.first() == Some(&b'-') {
+            histogram.errors.update(|count| count + 1);
+        }
+        microseconds
+    }
+
+    /// In the order of [`commands`].
+    pub fn read(&self) -> Vec<Histogram> {
+        let read = |Histogram { buckets, microseconds, errors }: &Histogram<Cell<u64>>| Histogram {
+            buckets: buckets.each_ref().map(Cell::get),
+            microseconds: microseconds.get(),
+            errors: errors.get(),
+        };
+        self.0.iter().map(read).collect()
+    }
+}
+
+#[inline]
+fn bucket(nanoseconds: u64) -> usize {
+    let bounds = nanoseconds / FIRST_BOUND.as_nanos() as u64;
+    ((2 * bounds + 1).ilog2() as usize).min(BUCKETS - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_falls_in_the_first_bucket_whose_bound_is_above_it() {
+        for index in 0..BUCKETS - 1 {
+            let bound = (FIRST_BOUND.as_nanos() as u64) << index;
+            assert_eq!([bucket(bound - 1), bucket(bound)], [index, index + 1]);
+        }
+        assert_eq!([bucket(0), bucket(u64::MAX)], [0, BUCKETS - 1]);
+    }
+
+    #[test]
+    fn a_timing_holds_any_command() {
+        assert!(commands().all(|command| Timing::begin(command).command().name == command.name));
+    }
+}
