@@ -19,4 +19,6 @@ for copies in 2 1; do
     scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 16
     scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 17
     scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) "18 19"
+    scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 20
+    scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 21
 done

@@ -83,7 +83,7 @@ fn three_machines_of_five_are_lost_in_turn_and_none_is_replaced() {
     for &member in &members[..2] {
         destroy(&mut trial, Memory(member));
         await_brief_service(&recording);
-        trial.repair(&["--lost", &member.to_string()]);
+        trial.repair(&["--lost", &member.to_string(), "--wait", "0s"]);
     }
     finish(trial, &ballast, recording, Memory(members[2]));
 }
@@ -109,7 +109,7 @@ fn a_repair_carries_on_after_it_and_the_owners_are_killed() {
     let (mut trial, ballast, recording, members) = start(5);
     for &member in &members[..2] {
         destroy(&mut trial, Memory(member));
-        let flags = ["--lost", &member.to_string()];
+        let flags = ["--lost", &member.to_string(), "--wait", "0s"];
         for longest_ms in rounds(1).flat_map(|_| [30, 100, 300, 1000]) {
             let _repairer = Repairer::start(&trial, &flags);
             sleep_up_to(longest_ms);
@@ -169,12 +169,29 @@ fn a_loss_is_reported_until_it_is_repaired_and_no_second_one_can_be_declared() {
 
     let began = recording.now();
     trial.fleet.freeze(other).unwrap();
-    let refusal = trial.operate(&["repair", "--lost", &members[1].to_string()]);
+    let refusal = trial.operate(&["repair", "--lost", &members[1].to_string(), "--wait", "0s"]);
     trial.fleet.thaw(other).unwrap();
     recording.note_outage(began);
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("another loss"), "{refusal:?}");
     trial.repair(&[]);
     finish(trial, &later, recording, Memory(members[2]));
+}
+
+/// Nothing shows that the restarted disks are not old, so the partitions wait for the operator's word.
+#[test]
+fn a_loss_can_be_declared_after_the_other_machines_have_restarted() {
+    let (mut trial, ballast, mut recording, members) = start(4);
+    destroy(&mut trial, Memory(members[0]));
+    await_brief_service(&recording);
+    let began = recording.now();
+    for node in trial.fleet.running() {
+        trial.fleet.restart(node).unwrap();
+    }
+    trial.fleet.running().into_iter().for_each(|node| trial.await_listening(node));
+    sleep_up_to(3000);
+    trial.repair(&["--lost", &members[0].to_string(), "--wait", "0s"]);
+    recording.note_outage(began);
+    finish(trial, &ballast, recording, Memory(members[1]));
 }
 
 /// Its disk has all that it ever had, but the pool has moved on.
@@ -184,7 +201,7 @@ fn a_node_that_wakes_after_it_was_declared_lost_does_no_harm() {
     let recording = trial.record(|options| options.largest_value = 40_000);
     let sleepers = [Memory(members[0]), Compute(0)];
     sleepers.iter().for_each(|&node| trial.fleet.freeze(node).unwrap());
-    trial.repair(&["--lost", &members[0].to_string()]);
+    trial.repair(&["--lost", &members[0].to_string(), "--wait", "0s"]);
     sleepers.iter().for_each(|&node| trial.fleet.thaw(node).unwrap());
     await_brief_service(&recording);
     trial.fleet.restart(sleepers[0]).unwrap();

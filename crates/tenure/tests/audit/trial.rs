@@ -161,6 +161,8 @@ impl Trial {
         assert!(output.status.success(), "repair {flags:?}: {output:?}");
         let status = self.status();
         assert!(status["single_copy_bytes"] == 0 && status["partitions"]["short_of_seats"] == 0, "{status}");
+        // The owners say so, but this reads the copies.
+        assert_eq!(self.check()["single_copy_bytes"], 0);
         self.await_safety();
     }
 
@@ -211,9 +213,13 @@ impl Trial {
     /// Sends a command, whose key has no hash tag, to the key's owner until it gets more than a retry hint.
     /// `None` if the outcome is unknown: the command may apply, now or later.
     pub fn attempt(&mut self, words: &[&str]) -> Option<Reply> {
+        let began = Instant::now();
         eventually("a command is accepted", || {
             let owner = self.map().node_for(words[1])?;
             match Connection::open(owner, None, Duration::from_secs(2)).ok()?.call(words).ok() {
+                Some(Reply::Error(error)) if began.elapsed() > PATIENCE / 2 => {
+                    panic!("{}: {error}", words[1])
+                }
                 Some(Reply::Error(error)) if is_retry_hint(&error) => None,
                 outcome => Some(outcome),
             }

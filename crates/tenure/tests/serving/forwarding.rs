@@ -3,10 +3,12 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
 
+use crate::order::Takeover;
 use crate::support::*;
 
 const KEYS: usize = 64;
@@ -133,29 +135,31 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
 
 #[test]
 fn a_key_whose_owner_has_died_holds_up_no_other_and_its_heir_is_named_only_once_it_serves() {
-    let mut cluster = Cluster::start_with(|config| {
-        config.compute_nodes = 2;
-        // With one partition each, nothing moves but by the takeover.
-        config.init_flags = ["--partitions", "2"].map(String::from).to_vec();
-    });
-    let (heir, mut wire, mut observer) = (cluster.address(1), cluster.connect(1), cluster.connect(1));
-    let mut keys = (0..).map(|key| format!("k{key}"));
-    let [kept, orphan] = [heir, cluster.address(0)].map(|owner| {
-        let key = keys.find(|key| observer.named_for(key) == Some(owner)).unwrap();
-        eventually("the key is written", || Wire::connect(owner).call(&format!("SET {key} 1")) == ok());
-        key
-    });
-
-    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
-    eventually("the heir is named", || {
-        let is_named = observer.named_for(&orphan) == Some(heir);
+    const LENGTH: Duration = Duration::from_secs(4);
+    let mut takeover = Takeover::prepare(LENGTH);
+    let began = Instant::now();
+    takeover.begin();
+    let Takeover { ports: [heir, _], orphan, kept, .. } = &takeover;
+    let (mut wire, mut observer) = (Wire::connect(*heir), Wire::connect(*heir));
+    let mut refusals = 0;
+    loop {
         wire.stream.write_all(&encode(&[format!("GET {orphan}"), format!("GET {kept}")])).unwrap();
-        let replies = [(); 2].map(|()| wire.receive().unwrap());
-        assert_eq!(replies[1], bulk("1"));
-        let is_refused = matches!(error_code(&replies[0]), Some("TRYAGAIN" | "MOVED"));
-        assert!(replies[0] == bulk("1") || is_refused && !is_named, "{replies:?}");
-        is_named
-    });
+        // The heir has one thread, so these count its turns, however slow the machine.
+        let is_held = (0..20).all(|_| {
+            thread::sleep(Duration::from_millis(2));
+            observer.counter("held_requests") > 0
+        });
+        let (replies, named) = ([(); 2].map(|()| wire.receive().unwrap()), observer.named_for(orphan));
+        if began.elapsed() >= LENGTH {
+            break;
+        }
+        assert!(!is_held, "a request for the orphan held up the one behind it");
+        assert_ne!(named, Some(*heir));
+        assert_eq!(replies[1], bulk("0"));
+        refusals += usize::from(error_code(&replies[0]) == Some("TRYAGAIN"));
+    }
+    assert!(refusals > 0);
+    eventually("the heir serves the orphan", || wire.call(&format!("GET {orphan}")) == bulk("0"));
 }
 
 #[test]
