@@ -4,11 +4,11 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
-use tenure_model::authority::{self, Authority, DURABLE, FENCED, FRESH, REFUSED};
 use tenure_model::freeing::{self, Freeing, INTACT};
+use tenure_model::seats::{self, DURABLE, FRESH, Seats};
 
-const AUTHORITY: Authority =
-    Authority { last_epoch: 3, writes: 2, faults: 1, clocks_within_bound: true, flaw: None };
+const SEATS: Seats = Seats { epochs: [1, 2, 3], writes: 1, restarts: 1, flaw: None };
+const RIVAL_BIDS: Seats = Seats { epochs: [1, 2, 2], ..SEATS };
 const FREEING: Freeing = Freeing { changes: 7, faults: 2, flaw: None };
 
 fn assert_holds<M>(model: M)
@@ -34,13 +34,9 @@ where
 }
 
 #[test]
-fn authority_holds() {
-    assert_holds(AUTHORITY);
-}
-
-#[test]
-fn saved_data_does_not_depend_on_clocks() {
-    assert_holds(Authority { writes: 1, clocks_within_bound: false, ..AUTHORITY });
+fn seats_hold() {
+    assert_holds(SEATS);
+    assert_holds(RIVAL_BIDS);
 }
 
 #[test]
@@ -49,27 +45,15 @@ fn freeing_holds() {
 }
 
 #[test]
-fn every_authority_rule_is_needed() {
-    use authority::Flaw::*;
-    for (flaw, property) in [
-        (PlainAppend, DURABLE),
-        (SettleByReading, REFUSED),
-        (GiverResumesUnsettled, FRESH),
-        (AcknowledgeEarly, DURABLE),
-        (RevocationUndone, FRESH),
-        (AnyLeaseCovers, FRESH),
-        (NoLeaseCheck, FRESH),
-        (LeaseFromReply, FRESH),
-        (NoRevocation, FRESH),
-        (InexactRoot, FRESH),
-        (NoRestamp, FRESH),
-        (RestampHigherEpoch, FENCED),
-        (NoWait, FRESH),
-        (HandOnDuringWait, FRESH),
-        (GiverKeepsAnswering, FRESH),
-        (ReceiveAnyRoot, FRESH),
-    ] {
-        assert_breaks(Authority { flaw: Some(flaw), ..AUTHORITY }, property);
+fn every_rule_of_seats_is_needed() {
+    use seats::Flaw::*;
+    for flaw in [EpochFalls, CountsOnOne, RestartIsTrusted, AnyTwoSeats, NoSecondLook, TrustsUnasked] {
+        assert_breaks(Seats { flaw: Some(flaw), ..SEATS }, DURABLE);
+    }
+    assert_breaks(Seats { flaw: Some(SameEpoch), ..RIVAL_BIDS }, DURABLE);
+    assert_breaks(Seats { flaw: Some(IgnoresEpoch), restarts: 0, ..SEATS }, DURABLE);
+    for flaw in [LeaseResumes, NoRevocation, ConfirmsOnOne, ConfirmsUntrusted] {
+        assert_breaks(Seats { flaw: Some(flaw), ..SEATS }, FRESH);
     }
 }
 
