@@ -34,6 +34,8 @@ impl<O: Operation> Tenancy<O> {
     pub fn take_back(self: &Rc<Self>, book: &mut Book<O>) {
         book.join_flight();
         book.held.append(&mut book.unconfirmed.jobs);
+        // These came after the batch left, and wrote nothing. They must not be answered ahead of the others.
+        book.held.extend(book.flying.jobs.drain(book.sent_jobs..));
         book.staged.drain_into(&mut book.held);
         book.lines.drain_into(&mut book.held);
         book.held.make_contiguous().sort_by_key(|job| job.serial);
@@ -132,9 +134,6 @@ impl<O: Operation> Tenancy<O> {
             }
             hooks::probe("store: held jobs were refused");
             self.take_back(book);
-            if sent_too_long {
-                refused.extend(book.flying.jobs.drain(..));
-            }
             refused.extend(book.held.drain(..));
             book.obstacle = None;
             refusal

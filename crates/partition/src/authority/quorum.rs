@@ -142,6 +142,13 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
             }
         }
     }
+    // This worker may have yet to hear of a replacement, while the disk that it replaced still answers.
+    for name in greatest_root(&visited).into_iter().flat_map(|root| root.seats.iter()) {
+        let is_outdated = |seen: SeatName| seen.member == name.member && seen.incarnation < name.incarnation;
+        if visited.iter().any(|seat| is_outdated(seat.as_ref().name)) {
+            failures.push(pool.unreachable(name.member, "its disk has been replaced").into());
+        }
+    }
     // A rival explains most, and a failure that may pass comes before one that needs an operator.
     let order = |failure: &Error| match failure {
         Error::Deposed => 0,

@@ -7,6 +7,7 @@ use futures_util::future::join;
 use tenure_host::{sleep, spawn};
 use tenure_partition::{declare_lost, drain, repair, replace_empty_disks};
 use tenure_pool::{MemberId, Pool};
+use tenure_verbs::{Link, Secrets};
 
 use super::bad_node::Ailment;
 use super::cluster::{Cluster, MemoryNode};
@@ -122,6 +123,12 @@ impl Cluster {
     /// Runs `tenure repair` to its end. No disk is spoilt after that.
     pub async fn repairs(self: &Rc<Self>) -> Result<(), String> {
         self.workload.journals.values_may_move.set(true);
+        for node in self.members().iter().filter(|node| node.ailment.get() == Some(Ailment::Emptied)) {
+            // The command takes a node that is down, and holds nothing, to need no repair.
+            while Link::connect(&node.address(), &Secrets::none(), Rc::default()).await.is_err() {
+                sleep(RETRY).await;
+            }
+        }
         self.operate("repair", async |pool| {
             replace_empty_disks(pool).await?;
             let wholeness = repair(pool, &|_| {}).await?;
