@@ -27,7 +27,7 @@ impl Cluster {
     /// Call in a calm. Returns the members that it struck.
     pub async fn damage_a_disk(self: &Rc<Self>) -> Vec<MemberId> {
         let (world, dice) = (&self.world, &self.world.dice);
-        let node = self.bad_node();
+        let (node, was_whole) = (self.bad_node(), !self.needs_repair());
         let old_copy = node.drive.platters.borrow().clone();
         let is_recent = self.setup.theme == Theme::OldDisk && (self.setup.spills || dice.one_in(2));
         sleep(if is_recent { dice.millis(2..=500) } else { WITNESS_DELAY }).await;
@@ -43,11 +43,13 @@ impl Cluster {
         }
         let mut lost = vec![MemberId(self.setup.damaged_member)];
         // One keeper must be left, to bear witness and to hold the board.
-        let may_lose_two = !self.setup.has_two_copies() && self.setup.members > 2;
-        if self.setup.theme != Theme::FlippedBits && may_lose_two && dice.one_in(4) {
+        // With two copies, nothing could tell that one of two lost disks is old.
+        let is_known = !self.setup.has_two_copies() || self.setup.theme == Theme::EmptyDisk && was_whole;
+        if self.setup.theme != Theme::FlippedBits && self.setup.members > 2 && is_known && dice.one_in(4) {
             let second = (usize::from(lost[0].0) + 1) % self.setup.members;
             world.note(format_args!("FAULT: member {second} loses its disk too"));
             self.replace_disk(&self.memory_nodes()[second], self.blank_platters());
+            self.workload.damaged.set(true);
             lost.insert(dice.below(2), MemberId(second as u16));
         }
         // Only running workers can have witnessed a short rollback. A damaged last batch is one: it looks torn.
