@@ -18,7 +18,7 @@ pub use client::{Client, Habits};
 pub use journals::{Journals, STILL_PREFIX};
 
 use crate::world::World;
-use history::{Operation, Token};
+use history::{Operation, Step, Token};
 use linearizability::Terms;
 
 /// A request may wait in its lane, and then in the store.
@@ -59,8 +59,9 @@ impl Workload {
 
     /// Enters the operation where its call belongs: clients report batches in the order that they end.
     fn record(&self, group: usize, operation: Operation) {
-        let mut written = operation.steps.iter().filter_map(|(_, step)| step.token());
-        if operation.returned.is_some() && written.any(|token| self.journals.has_one_copy(token)) {
+        // A write that is conditional, or past its deadline, may have stored nothing at its last attempt.
+        let has_one_copy = |&(_, step): &(usize, Step)| matches!(step, Step::Put(token, None) | Step::Append(token) if self.journals.has_one_copy(token));
+        if operation.returned.is_some() && operation.steps.iter().any(has_one_copy) {
             self.seen_once.borrow_mut().push((group, operation.clone()));
         }
         let history = &mut self.histories.borrow_mut()[group];

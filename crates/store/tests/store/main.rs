@@ -287,10 +287,15 @@ fn a_damaged_partition_is_let_go_once_it_is_taken_or_mended() {
         let owner = rig.owner(0, 0).await;
         owner.set(0, Some(b"kept".to_vec())).await.unwrap();
         owner.store.release(0).await.unwrap();
-        // The log begins in its home's first segment, just after the header.
+        // The log begins with the first record of a run, just after a segment's header.
         let pool = rig.pool().await;
-        let (home, record) = (pool.seats(0)[0], pool.segment_address(pool.seats(0)[0], 0) + 48);
+        let home = pool.seats(0)[0];
         let link = pool.link(home, Lane::Request).await.unwrap();
+        let bytes =
+            link.read(pool.segment_address(home, 0), pool.segment_count(home) * SEGMENT_BYTES).await.unwrap();
+        let holds_it = |segment: &[u8]| segment.windows(4).any(|window| window == b"kept");
+        let segment = bytes.chunks(SEGMENT_BYTES as usize).position(holds_it).unwrap();
+        let record = pool.segment_address(home, segment as u32) + 48;
         let whole = link.read(record, 8).await.unwrap();
         link.write(record, 8, b"scribble"[..].into()).await.unwrap();
         let (first, heir) = (rig.owner(1, 0).await, rig.owner(2, 0).await);
