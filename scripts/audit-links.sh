@@ -28,6 +28,8 @@ case " ${kinds[*]} " in
     *" "1[4-7]" "* | *" 21 "*) echo "kinds 14 to 17 and 21 each need a run of their own" >&2 && exit 2 ;;
 esac
 memory=("${founders[@]}" "$added")
+# The added node needs a founder for its partner, so small founders grow by more than the copies.
+((copies == 1 || (founder_mib *= founder_mib == 48 ? 3 : 2)))
 
 mount -t tmpfs none /run
 ip link add switch up type bridge
@@ -120,7 +122,7 @@ export TENURE_SECRET_FILE=$work/secret TENURE_NO_TLS=true TENURE_ALLOW_VOLATILE=
 pool=$(addresses 7100 "${founders[@]}")
 for host in "${memory[@]}"; do
     start "$host" memory --listen "$net.$host:7100" --dir "$work/disk$host" \
-        --size $((copies * (host == added ? 384 : founder_mib)))MiB
+        --size $((host == added ? copies * 384 : founder_mib))MiB
 done
 "$binaries/tenure" init --pool "$pool" --copies "$copies" "${init_flags[@]}"
 for host in "${compute[@]}"; do

@@ -170,6 +170,8 @@ fn a_loss_is_reported_until_it_is_repaired_and_no_second_one_can_be_declared() {
     let began = recording.now();
     trial.fleet.freeze(other).unwrap();
     let refusal = trial.operate(&["repair", "--lost", &members[1].to_string(), "--wait", "0s"]);
+    // Long enough for owners to give up on it, and for partitions to change hands while they lack a copy.
+    sleep(Duration::from_secs(4));
     trial.fleet.thaw(other).unwrap();
     recording.note_outage(began);
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("another loss"), "{refusal:?}");
