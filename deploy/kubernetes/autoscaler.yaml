@@ -7,8 +7,11 @@ spec:
   minReplicas: 2
   maxReplicas: 32
   metrics:
-    - type: Resource
-      resource: {name: cpu, target: {type: Utilization, averageUtilization: 70}}
+    # Not CPU use, which is high at any load. ../monitoring/prometheus-adapter.yaml provides this.
+    - type: Pods
+      pods:
+        metric: {name: tenure_worker_busy_share}
+        target: {type: AverageValue, averageValue: 650m}
   behavior:
     scaleUp:
       stabilizationWindowSeconds: 0

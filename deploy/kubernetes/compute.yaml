@@ -20,7 +20,8 @@ spec:
       labels: {app: tenure-compute}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7200"}
     spec:
-      terminationGracePeriodSeconds: 90
+      # The preStop hook and the longest leave. A leave usually takes much less.
+      terminationGracePeriodSeconds: 95
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
@@ -34,10 +35,9 @@ spec:
           env: [{name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}]
           args:
             - compute
-            - --listen=0.0.0.0:7000
-            - --advertise=$(POD_IP):7000
-            - --any-key-listen=0.0.0.0:6379
-            - --metrics-listen=0.0.0.0:7200
+            - --listen=[$(POD_IP)]:7000
+            - --any-key-listen=[$(POD_IP)]:6379
+            - --metrics-listen=[$(POD_IP)]:7200
             - --cache=256MiB
           ports:
             - {name: cluster, containerPort: 7000}
@@ -47,6 +47,8 @@ spec:
           resources:
             requests: {cpu: "1", memory: 640Mi}
             limits: {memory: 640Mi}
+          # The Service stops sending new clients here before the node begins to leave.
+          lifecycle: {preStop: {exec: {command: [sleep, "5"]}}}
           readinessProbe: {httpGet: {path: /ready, port: metrics}, periodSeconds: 2}
           livenessProbe: {httpGet: {path: /health, port: metrics}, periodSeconds: 10}
           volumeMounts: [{name: secrets, mountPath: /etc/tenure, readOnly: true}]

@@ -17,7 +17,9 @@ spec:
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: tenure-memory}}
   template:
-    metadata: {labels: {app: tenure-memory}}
+    metadata:
+      labels: {app: tenure-memory}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7200"}
     spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
@@ -33,12 +35,18 @@ spec:
           image: tenure
           envFrom: [{configMapRef: {name: tenure}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
-          args: [memory, "--listen=0.0.0.0:7100", --dir=/data/node, --size=4GiB]
-          ports: [{name: pool, containerPort: 7100}]
+          env: [{name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}]
+          args:
+            - memory
+            - --listen=[$(POD_IP)]:7100
+            - --metrics-listen=[$(POD_IP)]:7200
+            - --dir=/data/node
+            - --size=4GiB
+          ports: [{name: pool, containerPort: 7100}, {name: metrics, containerPort: 7200}]
           resources:
             requests: {cpu: "1", memory: 5Gi}
             limits: {memory: 5Gi}
-          readinessProbe: {tcpSocket: {port: pool}, periodSeconds: 2}
+          readinessProbe: {httpGet: {path: /ready, port: metrics}, periodSeconds: 2}
           volumeMounts:
             - {name: secrets, mountPath: /etc/tenure, readOnly: true}
             - {name: data, mountPath: /data}

@@ -24,6 +24,10 @@ const QUIET_WHILE_CONNECTED: Duration = Duration::from_millis(2100);
 const LONGEST_WAIT_FOR_QUIET: Duration = Duration::from_secs(35);
 /// Other nodes give out the old map until they have read the plan.
 const MAP_SPREAD: Duration = Duration::from_secs(1);
+/// go-redis keeps a map this long, from 9.18 on.
+const LONGEST_MAP_LIFE: Duration = Duration::from_secs(60);
+pub const LONGEST_LINGER: Duration =
+    LONGEST_MAP_LIFE.saturating_add(MAP_SPREAD).saturating_add(QUIET.saturating_mul(2));
 /// node-redis drops an announcement that comes while it connects to a node that another one named.
 const ANNOUNCEMENTS: usize = 2;
 const ANNOUNCEMENT_PAUSE: Duration = Duration::from_secs(1);
@@ -103,7 +107,7 @@ fn map_life(session: &Session) -> Option<Duration> {
 
 fn go_redis_map_life(version: &str) -> Duration {
     let numbers: Option<Vec<u32>> = version.split('.').take(2).map(|number| number.parse().ok()).collect();
-    Duration::from_secs(if matches!(numbers.as_deref(), Some([9, ..=17])) { 10 } else { 60 })
+    if matches!(numbers.as_deref(), Some([9, ..=17])) { Duration::from_secs(10) } else { LONGEST_MAP_LIFE }
 }
 
 #[cfg(test)]

@@ -35,5 +35,5 @@ mod work;
 mod worker;
 
 pub use config::Config;
-pub use lifecycle::Error;
+pub use lifecycle::{Error, LONGEST_LEAVE};
 pub use node::{Handle, Node, PlannerSeed, Seed};

@@ -22,6 +22,10 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, partitions that could not be handed over are left to be taken over.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(20);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+/// Whatever stops a node should allow it this long.
+pub const LONGEST_LEAVE: Duration = HAND_OVER_PATIENCE
+    .saturating_add(farewell::LONGEST_LINGER)
+    .saturating_add(DRAIN_PATIENCE.saturating_mul(2));
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]

@@ -1,5 +1,6 @@
 //! What the subcommands' flags have in common.
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -88,7 +89,11 @@ pub fn address(text: &str) -> Result<String> {
         "write an IPv6 address in brackets, such as [::1]:7000"
     );
     ensure!(port.parse::<u16>().is_ok_and(|port| port != 0), "the port must be from 1 to 65535");
-    Ok(text.to_owned())
+    // So that one template, `[$IP]:7000`, serves for both kinds of address.
+    match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')?.parse::<Ipv4Addr>().ok()) {
+        Some(host) => Ok(format!("{host}:{port}")),
+        None => Ok(text.to_owned()),
+    }
 }
 
 pub fn size(text: &str) -> Result<u64> {

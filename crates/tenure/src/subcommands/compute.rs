@@ -2,12 +2,12 @@
 
 use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use tenure_compute::{Config, Node};
+use anyhow::{Result, ensure};
+use tenure_compute::{Config, Handle, Node};
 use tenure_store::Policy;
 use tenure_tls::Tls;
 
@@ -76,6 +76,17 @@ pub fn run(args: Args) -> Result<()> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "huge pages stay on");
     }
+    process::survive_reload_signal();
+    let running = Arc::new(OnceLock::<Handle>::new());
+    let (to_stop, mut leaving) = (running.clone(), false);
+    process::on_stop_signal(move || {
+        let Some(handle) = to_stop.get() else { std::process::exit(0) };
+        if std::mem::replace(&mut leaving, true) {
+            tracing::warn!("stopping at once; other nodes will take over what is left");
+            std::process::exit(1);
+        }
+        handle.leave();
+    })?;
     let config = configure(&args)?;
     let tls = Tls {
         identity: args.tls.load(args.client_ports())?,
@@ -87,16 +98,7 @@ pub fn run(args: Args) -> Result<()> {
         "compute nodes connect to each other, so TLS needs all of --tls-cert, --tls-key and --tls-ca"
     );
     let node = Node::new(config);
-    let handle = node.handle();
-    process::survive_reload_signal();
-    let mut leaving = false;
-    process::on_stop_signal(move || {
-        if std::mem::replace(&mut leaving, true) {
-            tracing::warn!("stopping at once; other nodes will take over what is left");
-            std::process::exit(1);
-        }
-        handle.leave();
-    })?;
+    running.get_or_init(|| node.handle());
 
     let (ended, endings) = mpsc::channel();
     let ((seeds, planner), planner_ended, planner_tls) = (node.into_seeds(), ended.clone(), tls.clone());
@@ -123,7 +125,7 @@ fn configure(args: &Args) -> Result<Config> {
     }
     let advertise_is_indirect = args.advertise.as_ref().is_some_and(|advertise| *advertise != args.listen);
     let advertise =
-        args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.pool[0]), Ok)?;
+        args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.pool), Ok)?;
     let mut defaults = Config::new(&args.listen, args.pool.pool.clone());
     defaults.store.cache_policy = match args.cache_policy {
         CachePolicy::Adaptive => Policy::Adaptive,
@@ -146,15 +148,35 @@ fn configure(args: &Args) -> Result<Config> {
 }
 
 /// Nobody can connect to a wildcard, so it stands for this machine's address on the way to the pool.
-fn reachable_address(listen: &str, member: &str) -> Result<String> {
+fn reachable_address(listen: &str, members: &[String]) -> Result<String> {
+    const RETRY: Duration = Duration::from_secs(1);
+    const TRIES_PER_WARNING: u64 = 10;
     let Some(wildcard) = listen.parse().ok().filter(|address: &SocketAddr| address.ip().is_unspecified())
     else {
         return Ok(listen.to_owned());
     };
-    // Connecting a datagram socket only picks a route; nothing is sent.
-    let socket = UdpSocket::bind((wildcard.ip(), 0))?;
-    socket
-        .connect(member)
-        .with_context(|| format!("cannot tell this node's address from {listen}: give --advertise"))?;
-    Ok(SocketAddr::new(socket.local_addr()?.ip().to_canonical(), wildcard.port()).to_string())
+    ensure!(
+        wildcard.is_ipv6() || !members.iter().all(|member| member.starts_with('[')),
+        "cannot tell this node's address from {listen}, since the pool's are IPv6: listen on [::], or give --advertise"
+    );
+    // At a boot, the route or the pool's names may not be there yet.
+    let mut tries = 0_u64;
+    loop {
+        for member in members {
+            // Connecting a datagram socket only picks a route; nothing is sent.
+            let socket = UdpSocket::bind((wildcard.ip(), 0))?;
+            match socket.connect(member) {
+                Ok(()) => {
+                    return Ok(SocketAddr::new(socket.local_addr()?.ip().to_canonical(), wildcard.port())
+                        .to_string());
+                }
+                Err(error) if tries.is_multiple_of(TRIES_PER_WARNING) => {
+                    tracing::warn!(member, %error, "waiting for the pool: no route yet tells this node's address");
+                }
+                Err(_) => {}
+            }
+        }
+        tries += 1;
+        thread::sleep(RETRY);
+    }
 }

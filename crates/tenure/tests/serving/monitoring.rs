@@ -1,8 +1,9 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use tenure_fleet::Port;
+use tempfile::TempDir;
+use tenure_fleet::{Config, Fleet, Port};
 
 use crate::support::*;
 
@@ -76,6 +77,36 @@ fn live_bytes_follow_the_data_and_not_its_history() {
     assert!((1000.0..1100.0).contains(&(samples["tenure_live_bytes"] / KEYS as f64)));
     let one_copy = (cluster.fleet.ids().filter(|node| !node.is_compute()).count() << 26) as f64 / 2.0;
     assert!((0.8..1.0).contains(&(samples["tenure_pool_capacity_bytes"] / one_copy)));
+}
+
+#[test]
+fn the_dashboard_the_alerts_and_the_autoscaler_name_real_metrics() {
+    const DASHBOARD: &str = include_str!("../../../../deploy/monitoring/dashboard.json");
+    const ALERTS: &str = include_str!("../../../../deploy/monitoring/alerts.yaml");
+    const ADAPTER: &str = include_str!("../../../../deploy/monitoring/prometheus-adapter.yaml");
+    const AUTOSCALER: &str = include_str!("../../../../deploy/kubernetes/autoscaler.yaml");
+    let names = |text: &'static str| {
+        let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        words.filter(|word| word.starts_with("tenure_"))
+    };
+    let ([compute, memory], directory) =
+        ([(); 2].map(|()| Port::reserve(0).unwrap()), TempDir::new().unwrap());
+    let mut config = Config::new(env!("CARGO_BIN_EXE_tenure"), directory.path());
+    (config.compute_nodes, config.memory_nodes) = (1, 1);
+    config.compute_flags = vec![format!("--metrics-listen={}", compute.address)];
+    config.memory_flags = vec![format!("--metrics-listen={}", memory.address)];
+    let mut fleet = Fleet::start(config).unwrap();
+    Wire::connect(fleet.compute_addresses()[0]).call("GET k");
+    let series = samples(compute.address).into_keys().chain(samples(memory.address).into_keys());
+    let real: BTreeSet<String> = series.map(|series| series.split('{').next().unwrap().to_owned()).collect();
+
+    serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
+    let [scaled_on] = names(AUTOSCALER).collect::<Vec<_>>()[..] else { panic!("expected one metric") };
+    assert!(ADAPTER.contains(&format!("{{as: {scaled_on}}}")));
+    for text in [DASHBOARD, ALERTS, ADAPTER] {
+        assert!(names(text).count() > 1);
+        names(text).for_each(|name| assert!(real.contains(name) || name == scaled_on, "no node has {name}"));
+    }
 }
 
 #[test]

@@ -1,0 +1,108 @@
+# Prometheus rules. They take the nodes that share a job and a namespace to be one cluster.
+groups:
+  - name: tenure
+    rules:
+      - alert: TenureSlotsUnserved
+        expr: max by (job, namespace) (tenure_partitions_unserved) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: Some keys have no owner.
+          description: A takeover needs under a second. Run `tenure status`.
+      - alert: TenureMemoryNodeUnreachable
+        expr: max by (job, namespace) (tenure_pool_members_unreachable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A memory node is down or refused.
+          description: With one copy its keys wait for it. With two, no other can be spared.
+      - alert: TenureCopyMissing
+        expr: sum by (job, namespace) (tenure_single_copy_bytes) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Some data has only one copy.
+          description: Run `tenure repair`.
+      - alert: TenurePoolFull
+        expr: max by (job, namespace) (tenure_pool_full) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: Puts are being refused.
+          description: Add a memory node, or delete keys.
+      - alert: TenurePoolFilling
+        expr: sum by (job, namespace) (tenure_live_bytes) / max by (job, namespace) (tenure_pool_capacity_bytes) > 0.67
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Live data takes over two thirds of the pool.
+          description: Cleaning costs more from here on. Add a memory node.
+      - alert: TenurePartitionFilling
+        expr: tenure_fullest_partition_keys / tenure_partition_key_limit > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A partition nears its limit on keys.
+          description: Use more hash tags.
+      - alert: TenureSpaceStranded
+        expr: max by (job, namespace) (tenure_pool_stranded_bytes / tenure_pool_capacity_bytes) > 0.003
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Crashes have stranded space, and a little more will make writes costlier.
+          description: Restart the memory nodes in turn.
+      - alert: TenureWorkerSaturated
+        expr: rate(tenure_worker_busy_seconds_total[2m]) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A worker is near its capacity.
+          description: Add compute nodes. If only one is busy, look at `tenure top` for a hot key.
+      - alert: TenureRequestsSlow
+        expr: histogram_quantile(0.99, sum by (job, namespace, command, le) (rate(tenure_command_duration_seconds_bucket{command=~"get|set"}[2m]))) > 0.032
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: One {{ $labels.command }} in a hundred takes over 32 ms.
+          description: Look at SLOWLOG, at how busy the workers are, and at the commit times of the memory nodes.
+      - alert: TenureDiskTooSlow
+        expr: rate(tenure_memory_journal_stalls_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Commits keep waiting for room in a journal.
+          description: The disk is too slow for the writes. Add a memory node, or use a faster disk.
+      - alert: TenureClockWrong
+        expr: max by (job, namespace) (tenure_clocks_wrong) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A clock is over a second from the time of the cluster.
+          description: Set the clock that the log names. With fewer than three machines, keys may expire late meanwhile.
+      - alert: TenureTakeoversRecur
+        expr: sum by (job, namespace) (increase(tenure_takeovers_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Partitions keep being taken over.
+          description: Nodes are crashing or freezing, or their links to the pool are cut or stalling. The log explains each takeover.
+      - alert: TenureWritesInDoubt
+        expr: sum by (job, namespace) (increase(tenure_unknown_outcomes_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Clients lost connections with writes in doubt.
+          description: They may have sent those writes twice.
+      - alert: TenureClientsTurnedAway
+        expr: rate(tenure_rejected_connections_total[2m]) + rate(tenure_evicted_clients_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Clients are over a limit on connections or buffers.
+          description: Look at CLIENT LIST.
+      - alert: TenureLoginsFailing
+        expr: rate(tenure_failed_logins_total[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Someone keeps giving wrong passwords.
+          description: Look at CLIENT LIST for connections whose cmd is auth or hello.
