@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tenure_pool::PartitionId;
 
-/// One worker's partitions. At most one of the asynchronous calls is pending for a partition, and none is
-/// dropped before it ends.
+/// One worker's partitions. At most one of the asynchronous calls is pending for a partition, and none but
+/// [`Holder::could_serve`] is dropped before it ends.
 pub trait Holder: 'static {
     type Error: Display;
 

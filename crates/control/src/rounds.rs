@@ -48,8 +48,6 @@ impl Rounds {
     /// Beats on the member and reads the wards there: now, or when the last round has ended.
     pub fn start(self: &Rc<Self>, member: MemberId) {
         if *self.beating.borrow_mut().entry(member).and_modify(|is_owed| *is_owed = true).or_default() {
-            // A further packet shows at once that the member has restarted, and hastens the resending of a lost one.
-            self.shared.pool.live_link(member, Lane::Control).inspect(|link| drop(link.read(0, 1)));
             return;
         }
         let rounds = self.clone();

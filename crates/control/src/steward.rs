@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, now, random_below, spawn};
+use tenure_host::{Instant, hooks, now, random_below, spawn, timeout};
 use tenure_pool::PartitionId;
 
 use crate::holder::Holder;
 use crate::plan::Placement;
 use crate::shared::{Shared, Stats};
+use crate::succession::timing::OUT_OF_REACH;
 use crate::succession::{Action, Cause, Local};
 use crate::view::View;
 use crate::worker::{CellId, State};
@@ -134,6 +135,12 @@ impl<H: Holder> Steward<H> {
         !self.shared.with_watch(|watch| watch.is_overdue(partition, now()))
     }
 
+    /// A takeover reads what the trial does, and over links as bad as the owner's it would stop the keys for seconds.
+    async fn would_do_better(&self, partition: PartitionId, owner: Option<CellId>) -> bool {
+        timeout(OUT_OF_REACH, self.holder.could_serve(partition)).await == Some(true)
+            && owner.is_none_or(|cell| self.shared.with_watch(|watch| watch.still_fails(cell, partition)))
+    }
+
     pub fn act(self: &Rc<Self>, partition: PartitionId, action: Action) {
         match action {
             Action::TakeOver { epoch, from, cause } => {
@@ -186,8 +193,10 @@ impl<H: Holder> Steward<H> {
         let text = |error: H::Error| error.to_string();
         match duty {
             Duty::Hold => {}
-            Duty::TakeOver { cause: Cause::Marked, .. } if !holder.could_serve(partition).await => {
-                return Err("this worker does not reach all its data either".into());
+            Duty::TakeOver { cause: Cause::Marked, from, .. }
+                if !self.would_do_better(partition, from).await =>
+            {
+                return Err("this worker would serve it no better".into());
             }
             Duty::TakeOver { epoch, from: None, .. } => {
                 holder.take_over(partition, epoch).await.map_err(text)?;

@@ -223,7 +223,7 @@ impl<O: Operation> Store<O> {
             .filter(|tenancy| tenancy.standing.get() != Standing::Absent)
             .cloned()
             .collect();
-        present.sort_unstable_by_key(|tenancy| tenancy.id);
+        present.sort_by_cached_key(|tenancy| tenancy.id);
         present
     }
 }

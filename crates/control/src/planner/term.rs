@@ -45,7 +45,6 @@ pub struct Term {
     election: Election,
     /// The elected worker.
     host: Occupant,
-    elected_at: Instant,
     /// Notified by the reads of the board and the seats, when they bring something that cannot wait a tick.
     news: Rc<Signal>,
     keepers: Rota,
@@ -75,7 +74,6 @@ impl Term {
         Term {
             election: plan.version.election(),
             host,
-            elected_at: now(),
             keepers: Rota::new(pool.clone()),
             census: Rc::new(RefCell::new(Census::new(&plan.workers, host))),
             survey: Survey::new(pool.clone(), news.clone()),

@@ -82,6 +82,8 @@ struct Ears {
     posts: BTreeMap<MemberId, Post>,
     /// Workers whose ports refuse connections, and since when.
     gone: BTreeMap<CellId, Instant>,
+    /// [`Watch::lateness`], at the last round.
+    lateness: Duration,
 }
 
 impl Ears {
@@ -92,7 +94,7 @@ impl Ears {
         of: Range<PartitionId>,
         now: Instant,
     ) -> Option<Overdue> {
-        self.posts.get(&member)?.overdue(cell, of, self.gone.contains_key(&cell), now)
+        self.posts.get(&member)?.overdue(cell, of, self.gone.contains_key(&cell), self.lateness, now)
     }
 
     fn count(&self, seats: impl IntoIterator<Item = MemberId>, test: impl Fn(&Post) -> bool) -> usize {
@@ -190,6 +192,7 @@ impl Watch {
         if let Some(post) = self.ears.posts.get_mut(&member) {
             post.handle_round(beats, now);
         }
+        self.ears.lateness = self.lateness(now);
     }
 
     pub fn handle_reading(
@@ -232,7 +235,7 @@ impl Watch {
 
     /// The time until the next tick, for a worker that has no work of its own.
     pub fn poll_period(&self, now: Instant) -> Duration {
-        let Ears { posts, gone } = &self.ears;
+        let Ears { posts, gone, .. } = &self.ears;
         let awaits = |(&cell, &since): (&CellId, &Instant)| {
             now - since < BEAT && posts.values().any(|post| post.has_just_heard(cell))
         };
@@ -418,6 +421,12 @@ impl Watch {
         let seats = self.seating.around(at).1.iter();
         seats.filter_map(|&member| self.ears.overdue(member, cell, at..at + 1, now)).count()
             >= self.seating.majority
+    }
+
+    /// False once the worker has taken back its mark on the partition.
+    pub fn still_fails(&self, cell: CellId, at: PartitionId) -> bool {
+        self.ears.count(self.seating.around(at).1.iter().copied(), |post| post.is_content(cell, at))
+            < self.seating.majority
     }
 
     /// Whether the worker is watched, and silent wherever it is.

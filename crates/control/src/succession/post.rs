@@ -110,10 +110,11 @@ impl Post {
         cell: CellId,
         partitions: std::ops::Range<PartitionId>,
         is_gone: bool,
+        late_elsewhere: Duration,
         now: Instant,
     ) -> Option<Overdue> {
         let hearing = self.hearing(cell)?;
-        let own = self.lateness.at(now);
+        let own = self.lateness.at(now).max(late_elsewhere);
         let wait = if is_gone { HASTE } else { SILENCE + (own + hearing.beat.grace).min(LONGEST) };
         let silent = hearing.still.checked_sub(wait).map(|by| Overdue { by, is_marked: false });
         // An owner that marks is still trying, and only an heir with better links would be quicker.
@@ -127,6 +128,13 @@ impl Post {
         let is_beating =
             |hearing: &&Hearing| hearing.has_moved && hearing.still < SILENCE + hearing.beat.grace;
         self.hearing(cell).filter(is_beating).map(|hearing| hearing.beat.serial.generation)
+    }
+
+    /// Whether the worker beats, and has not marked the partition.
+    pub fn is_content(&self, cell: CellId, at: PartitionId) -> bool {
+        self.beating(cell)
+            .and(self.hearing(cell))
+            .is_some_and(|hearing| !hearing.beat.marks.touch(at..at + 1))
     }
 
     pub fn has_just_heard(&self, cell: CellId) -> bool {
