@@ -40,7 +40,7 @@ struct Hearing {
     marked: Duration,
 }
 
-/// Why an owner's seat counts as standing still, and by how much the first heir's wait has been passed.
+/// Why an owner's seat counts as standing still, and by how much the first heir's wait has been passed: a beat a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Overdue {
     pub by: Duration,
@@ -116,7 +116,10 @@ impl Post {
         let hearing = self.hearing(cell)?;
         let own = self.lateness.at(now).max(late_elsewhere);
         let wait = if is_gone { HASTE } else { SILENCE + (own + hearing.beat.grace).min(LONGEST) };
-        let silent = hearing.still.checked_sub(wait).map(|by| Overdue { by, is_marked: false });
+        // Heirs begin to count an owner's rare beats at different moments, so their turns must be further apart.
+        let turn = if is_gone { BEAT } else { BEAT + hearing.beat.grace.min(2 * IDLE_BEAT) / 4 };
+        let in_turns = |by: Duration| by.mul_f64(BEAT.div_duration_f64(turn));
+        let silent = hearing.still.checked_sub(wait).map(|by| Overdue { by: in_turns(by), is_marked: false });
         // An owner that marks is still trying, and only an heir with better links would be quicker.
         let marked =
             hearing.marked.checked_sub(SILENCE + 3 * own).filter(|_| hearing.beat.marks.touch(partitions));
