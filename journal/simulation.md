@@ -125,6 +125,31 @@ back at 5 s, 38 of 4,521 seeds failed.
 Bug 9 is a hole in S15 as designed: notes on other memory nodes lag, and a surviving witness had no way to tell
 anyone. It now writes an objection on the disk itself. Bug 19 was what remained of that hole.
 
+## Two copies
+
+Whole clusters could say little until the control plane watched seats, and its heirs seldom race anyway. So `contest` runs workers
+with none, through the same faults and the same checker. In 12 s a rule, it and three recipes caught 24 of the 35 breaks of C1 to C13. The
+other eleven need three to five faults in one order, and have drills. Those are linear scripts that direct several workers, and leave the
+verdict to the checker.
+
+Three breaks had stopped doing harm. `S2` kept a marker's stamp, but an append of unknown outcome is now cut off and never settled in
+place; it now makes generations recur. `S3.word` reached only the reserve's list, and is gone. `C5.giver` was placed in the store, behind
+a second guard, and moved to that guard.
+
+| | What happened | Cause | Kept as |
+|---|---|---|---|
+| 43 | Repair never ended, and new workers refused a replacement | They preferred the address that they were given, where the replaced disk still ran | recipes `contest`, `losses` |
+| 44 | A worker could miss a declaration of loss, and every request for repair | It read notices on one keeper, and nobody tells a lost keeper. Found by reading, while looking for bug 46 | the same |
+| 45 | An interrupted `repair --lost --address` could not be run again | Once announced, the replacement "held data". Without the address, it would have been declared lost itself | the same |
+| 46 | A partition was called damaged | The worker had not heard of a replacement, so a root named a seat that it could not match | recipe `contest` |
+| 47 | Puts waited for a frozen memory node | A cycle chose victims on it. Work waits for a node that lagged already when it began, so the cycle hung until the tail reached its limit | recipe `nodes-in-turn` |
+| 48 | A read was answered ahead of an earlier, refused one of its connection | The first waited for a confirmation and was taken back. The second had read a write in flight, and stayed with that batch | recipes `moves`, `power-loss` |
+
+Bugs 43, 45 and 46 failed about one `contest` seed in 20 between them. Bug 48 took about 500 seeds, and was first put down to a pipeline that the network had split.
+
+The check that no write is acknowledged in one journal was wrong twice. An attempt that is given up may reach one copy, and the next may
+store nothing: another write replaced it in its batch, or its deadline had passed. Such writes are now excused.
+
 ## Near misses
 
 A limit that one seed in 27,000 breaks is hard to test a fix against. So `run` names the seeds that took longest to
@@ -195,6 +220,9 @@ Long runs of fresh seeds before the releases:
 | 5a85b60 | 144,000 | 11.8 | None |
 
 ## The model check
+
+The model of timed leases, described below, went with them. That of seats makes each verb one step and keeps no messages in flight: a
+late verb is a paused worker. With two writes and two restarts it had not finished after 40 s of processor time.
 
 The first model had explicit lease renewals, and did not finish in a minute. Assuming the worst case, that every
 lease was renewed just before it was revoked, brought it to 2.7 million states and about 7 s on two threads. Two
