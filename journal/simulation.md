@@ -147,8 +147,9 @@ a second guard, and moved to that guard.
 
 Bugs 43, 45 and 46 failed about one `contest` seed in 20 between them. Bug 48 took about 500 seeds, and was first put down to a pipeline that the network had split.
 
-The check that no write is acknowledged in one journal was wrong twice. An attempt that is given up may reach one copy, and the next may
-store nothing: another write replaced it in its batch, or its deadline had passed. Such writes are now excused.
+The check that no write is acknowledged in one journal was wrong three times. An attempt that is given up may reach one copy, and the next may
+store nothing: another write replaced it in its batch, or its deadline had passed. And a token that is split between two records is first seen when a later
+write of its hash carries it whole. Such writes are now excused.
 
 ## Near misses
 

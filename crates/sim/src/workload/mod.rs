@@ -62,7 +62,8 @@ impl Workload {
         // A write that is conditional, or past its deadline, may have stored nothing at its last attempt.
         let has_one_copy = |&(_, step): &(usize, Step)| matches!(step, Step::Put(token, None) | Step::Append(token) if self.journals.has_one_copy(token));
         if operation.returned.is_some() && operation.steps.iter().any(has_one_copy) {
-            self.seen_once.borrow_mut().push((group, operation.clone()));
+            let until_now = Operation { returned: Some(self.world.now()), ..operation.clone() };
+            self.seen_once.borrow_mut().push((group, until_now));
         }
         let history = &mut self.histories.borrow_mut()[group];
         history.insert(history.partition_point(|earlier| earlier.called <= operation.called), operation);
@@ -84,16 +85,17 @@ impl Workload {
     }
 
     /// An attempt that was given up may have reached one journal. That is all that is seen of a write which another
-    /// then replaced in its batch.
+    /// then replaced in its batch. And a token that was split between two records is seen only when its key is rewritten.
     fn check_copies(&self) -> Result<(), String> {
         for (group, suspect) in self.seen_once.borrow().iter() {
             let overlaps = |other: &&Operation| {
                 Some(other.called) <= suspect.returned
                     && other.returned.is_none_or(|end| end >= suspect.called)
             };
+            let key = |&(cell, _): &(usize, Step)| self.groups[*group].key(cell);
             let history = &self.histories.borrow()[*group];
             let steps = history.iter().filter(overlaps).flat_map(|other| &other.steps);
-            let written: Vec<_> = steps.filter(|(_, step)| !step.is_read()).map(|&(cell, _)| cell).collect();
+            let written: Vec<_> = steps.filter(|(_, step)| !step.is_read()).map(key).collect();
             if written.len() == BTreeSet::from_iter(&written).len() {
                 return Err(format!("a write was acknowledged with one copy: {suspect}"));
             }
