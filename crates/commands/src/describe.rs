@@ -71,7 +71,8 @@ fn write_info(command: &Command, reply: &mut Reply<'_>) {
     first_last_step.into_iter().for_each(|number| reply.integer(number));
     write_set(categories, reply);
     // Tips, key specifications and subcommands: the positions above already find every key.
-    (0..3).for_each(|_| reply.set(0));
+    (0..2).for_each(|_| reply.set(0));
+    reply.array(0);
 }
 
 fn write_set(members: &[&str], reply: &mut Reply<'_>) {

@@ -14,7 +14,7 @@ pub(crate) enum Failure {
     NotAnInteger,
     #[error("ERR invalid expire time in '{0}' command")]
     InvalidExpireTime(&'static str),
-    #[error("ERR value is larger than the limit of {0} bytes")]
+    #[error("ERR value is larger than the limit of {0} bytes (string exceeds maximum allowed size)")]
     ValueTooLarge(usize),
     #[error("ERR value is not a valid float")]
     NotAFloat,

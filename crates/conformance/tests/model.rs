@@ -14,7 +14,12 @@ fn commands_keep_their_contract_at_any_value_limit() {
     for (seed, limit) in [0, 1, 4, 12, 30, 1000].into_iter().enumerate() {
         let mut model = Model::new(Protocol::Resp3);
         model.max_value_bytes = limit;
-        let refusal = Value::Error(format!("ERR value is larger than the limit of {limit} bytes").into());
+        let refusal = Value::Error(
+            format!(
+                "ERR value is larger than the limit of {limit} bytes (string exceeds maximum allowed size)"
+            )
+            .into(),
+        );
         let refused =
             Script::new(seed as u64).take(20_000).filter(|command| model.ask(command).value == refusal);
         assert_eq!(refused.count() > 0, limit < 1000);

@@ -213,12 +213,11 @@ fn header(input: &[u8], invalid: ParseError) -> Result<Option<(i64, usize)>, Par
 #[inline(never)]
 fn long_header(input: &[u8], invalid: ParseError) -> Result<Option<(i64, usize)>, ParseError> {
     let window = &input[..input.len().min(MAX_HEADER_BYTES)];
-    match window.iter().position(|&byte| byte == b'\n') {
-        Some(newline) => match &window[..newline] {
-            [_, digits @ .., b'\r'] => Ok(Some((parse_integer(digits).ok_or(invalid)?, newline + 1))),
-            _ => Err(invalid),
-        },
-        None if window.len() == MAX_HEADER_BYTES => Err(invalid),
-        None => Ok(None),
+    let end = window.iter().position(|byte| matches!(byte, b'\r' | b'\n')).unwrap_or(window.len());
+    match window[end..] {
+        [b'\r', b'\n', ..] => Ok(Some((parse_integer(&window[1..end]).ok_or(invalid)?, end + 2))),
+        [b'\r', _, ..] => Err(ParseError::MissingTerminator),
+        [] | [b'\r'] if window.len() < MAX_HEADER_BYTES => Ok(None),
+        _ => Err(invalid),
     }
 }
