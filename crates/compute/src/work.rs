@@ -31,6 +31,11 @@ pub enum Work {
     Chore(Chore),
 }
 
+const _: () = assert!(
+    size_of::<Work>() <= size_of::<Call>() + size_of::<usize>(),
+    "every request carries one, so box the rest"
+);
+
 #[derive(Clone)]
 pub struct Question {
     pub get: Call,
@@ -284,7 +289,14 @@ fn in_slices(
     slice: impl FnOnce(&mut StoreKeys, &mut Reply<'_>, &mut Progress) -> Result<(), Stopped>,
 ) -> Option<Box<Progress>> {
     let mut progress = progress.map_or_else(Progress::default, |progress| *progress);
-    slice(keys, reply, &mut progress).err().map(|Stopped| Box::new(progress))
+    let Stopped = slice(keys, reply, &mut progress).err()?;
+    if let Some(error) = progress.script.as_ref().and_then(|script| script.overrun()) {
+        keys.keys.undo();
+        reply.rewind(0);
+        reply.error(error);
+        return None;
+    }
+    Some(Box::new(progress))
 }
 
 struct StoreKeys<'a, 'b> {

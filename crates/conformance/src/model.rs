@@ -40,7 +40,9 @@ impl Model {
             Ok(call) if call.server_command() == Some(ServerCommand::Eval) => {
                 let (eval, mut run) = (self.scripts.prepare(call), Run::default());
                 let mut keys = CheckedKeys::new(self, &eval.call, eval.access());
-                while run.run(&eval, &mut keys, 0, || 0, &mut reply).is_err() {}
+                while run.run(&eval, &mut keys, 0, || 0, &mut reply).is_err() {
+                    assert_eq!(run.overrun(), None);
+                }
             }
             Ok(call) => {
                 let mut keys = CheckedKeys::new(self, &call, call.access());

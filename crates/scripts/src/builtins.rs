@@ -8,7 +8,6 @@ use tenure_resp::{Protocol, Request};
 
 use crate::interpreter::CHUNK_NAME;
 use crate::pause::{self, with_context};
-use crate::source::name_of;
 use crate::{from_reply, json, strings, to_reply};
 
 /// How far up the stack the script's own frame can be, from inside a built-in function.
@@ -26,10 +25,12 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
     add! {
         command: command,
         caught: caught,
-        as_builtin: as_builtin,
+        as_builtin: |lua, function| wrap(lua, function, call_wrapped),
+        as_insert: |lua, function| wrap(lua, function, append_or_call_wrapped),
         find: strings::find,
         match_first: strings::match_first,
         match_next: strings::match_next,
+        locate_next: strings::locate_next,
         gsub: strings::gsub,
         rep: strings::rep,
         encode_json: json::encode,
@@ -38,10 +39,10 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
             with_context(|context| context.failed_line.set(script_line(lua, BUILTIN_LEVELS)));
             Ok(error)
         },
-        sha1hex: |lua, text: LuaString| {
-            pause::copying(text.as_bytes().len(), 0)?;
-            lua.create_string(name_of(&text.as_bytes()))
-        },
+        sha1hex: strings::sha1hex,
+        upper: |lua, text| strings::changed(lua, text, <[u8]>::make_ascii_uppercase),
+        lower: |lua, text| strings::changed(lua, text, <[u8]>::make_ascii_lowercase),
+        reverse: |lua, text| strings::changed(lua, text, <[u8]>::reverse),
         use_resp3: |_, is_resp3: bool| {
             with_context(|context| context.protocol.set(if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 }));
             Ok(())
@@ -153,19 +154,35 @@ fn command(lua: &Lua, (arguments, count): (Table, usize)) -> Result<(Value, bool
     Ok((from_reply::read(lua, &mut &reply[..])?, reply[0] == b'-'))
 }
 
-/// Wraps a Lua function in a C one. A tail call to that keeps the caller's frame, and so its line for errors.
-fn as_builtin(lua: &Lua, function: Function) -> Result<Function> {
-    unsafe extern "C-unwind" fn call_upvalue(state: *mut ffi::lua_State) -> c_int {
-        // SAFETY: a C function has room for one more value, and this frame has nothing to drop on an error.
-        unsafe {
-            ffi::lua_pushvalue(state, ffi::lua_upvalueindex(1));
-            ffi::lua_insert(state, 1);
-            ffi::lua_call(state, ffi::lua_gettop(state) - 1, ffi::LUA_MULTRET);
-            ffi::lua_gettop(state)
-        }
-    }
+/// Makes a C function of a Lua one. A tail call to that keeps the caller's frame, and so its line for errors.
+fn wrap(lua: &Lua, function: Function, wrapper: ffi::lua_CFunction) -> Result<Function> {
     // SAFETY: the function is the only value on the stack, and the closure replaces it.
-    unsafe { lua.exec_raw(function, |state| ffi::lua_pushcclosure(state, call_upvalue, 1)) }
+    unsafe { lua.exec_raw(function, |state| ffi::lua_pushcclosure(state, wrapper, 1)) }
+}
+
+unsafe extern "C-unwind" fn call_wrapped(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: a C function has room for one more value, and this frame has nothing to drop on an error.
+    unsafe {
+        ffi::lua_pushvalue(state, ffi::lua_upvalueindex(1));
+        ffi::lua_insert(state, 1);
+        ffi::lua_call(state, ffi::lua_gettop(state) - 1, ffi::LUA_MULTRET);
+        ffi::lua_gettop(state)
+    }
+}
+
+/// The usual `table.insert`, at the end of a table without a metatable, needs none of the sandbox's checks.
+unsafe extern "C-unwind" fn append_or_call_wrapped(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: as in `call_wrapped`, and the first argument is used as a table only if it is one.
+    unsafe {
+        if ffi::lua_gettop(state) == 2 && ffi::lua_type(state, 1) == ffi::LUA_TTABLE {
+            if ffi::lua_getmetatable(state, 1) == 0 {
+                ffi::lua_rawseti_(state, 1, (ffi::lua_objlen(state, 1) as c_int).wrapping_add(1));
+                return 0;
+            }
+            ffi::lua_pop(state, 1);
+        }
+        call_wrapped(state)
+    }
 }
 
 /// From 0 up to 1, by SplitMix64. C's generator would be shared by all scripts.

@@ -20,7 +20,7 @@ const STACK_BYTES: usize = 8 << 20;
 /// On one thread. A script keeps its interpreter between slices.
 const MOST_INTERPRETERS: usize = 1024;
 const MOST_IDLE: usize = 4;
-const MOST_IDLE_BYTES: usize = 8 << 20;
+const MOST_IDLE_BYTES: usize = 4 << 20;
 const MOST_COMPILED: usize = 512;
 
 thread_local! {

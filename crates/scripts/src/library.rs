@@ -12,6 +12,9 @@ use crate::{Eval, Source};
 
 const MOST_LOADED: usize = 1000;
 const MOST_EVALUATED: usize = 500;
+/// Lua compiles a chain of these in quadratic time, which cannot be interrupted.
+const JUMPS: [&str; 4] = ["and", "or", "elseif", "break"];
+const MOST_JUMPS: usize = 4096;
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 
 /// Shared by a node's threads.
@@ -106,7 +109,12 @@ impl Library {
 }
 
 fn compile(text: &[u8]) -> Result<Arc<Source>, String> {
-    let (source, (mut interpreter, stack)) = (Source::new(text)?, Interpreter::take()?);
+    let source = Source::new(text)?;
+    let words = text.split(|byte| !byte.is_ascii_alphabetic());
+    if words.filter(|word| JUMPS.iter().any(|jump| *word == jump.as_bytes())).count() > MOST_JUMPS {
+        return Err(format!("ERR the script has more than the limit of {MOST_JUMPS} of {JUMPS:?}"));
+    }
+    let (mut interpreter, stack) = Interpreter::take()?;
     let compiled = interpreter.compile(&source).map(drop);
     interpreter.put_back(stack);
     compiled.map(|()| Arc::new(source))

@@ -12,6 +12,7 @@ const MOST_CAPTURES: usize = 32;
 const MAX_DEPTH: usize = 200;
 /// Steps are counted here first, since they are only nanoseconds long.
 const STEPS_AT_ONCE: usize = 4096;
+const BYTES_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub(crate) enum Capture {
@@ -42,13 +43,44 @@ impl<'a> Matcher<'a> {
 
     /// The first match that starts at `from`, or unless anchored, after it.
     pub fn search(&mut self, from: usize, is_anchored: bool) -> Result<Option<Range<usize>>> {
-        for start in from..=if is_anchored { from } else { self.subject.len() } {
+        let first_class = if is_anchored { None } else { self.first_class() };
+        let mut start = from;
+        while start <= if is_anchored { from } else { self.subject.len() } {
+            if let Some(class) = first_class {
+                start += self.run_length(start, class, false, usize::MAX)?;
+            }
             self.captures.clear();
             if let Some(end) = self.rest(start, self.pattern, 0)? {
                 return Ok(Some(start..end));
             }
+            start += 1;
         }
         Ok(None)
+    }
+
+    /// What the first byte of any match must be, if that is plain to see.
+    fn first_class(&mut self) -> Option<&'a [u8]> {
+        let pattern = self.pattern.strip_prefix(b"(").unwrap_or(self.pattern);
+        if let [] | [b'(' | b')' | b'$', ..] | [b'%', b'b' | b'f' | b'0'..=b'9', ..] = pattern {
+            return None;
+        }
+        let (class, rest) = self.split_class(pattern).ok()?;
+        (!matches!(rest.first(), Some(b'*' | b'?' | b'-'))).then_some(class)
+    }
+
+    /// How many bytes from `at` on, up to `most`, are all in the class, or all outside it.
+    #[inline]
+    fn run_length(&mut self, at: usize, class: &[u8], is_in: bool, most: usize) -> Result<usize> {
+        let (bytes, mut length) = (&self.subject[at..], 0);
+        for chunk in bytes[..most.min(bytes.len())].chunks(BYTES_AT_ONCE) {
+            let count = chunk.iter().take_while(|&&byte| matches(class, byte) == is_in).count();
+            self.step(count * class.len())?;
+            length += count;
+            if count < chunk.len() {
+                break;
+            }
+        }
+        Ok(length)
     }
 
     pub fn fail(&self, message: &str) -> Error {
@@ -117,10 +149,7 @@ impl<'a> Matcher<'a> {
         rest: &[u8],
         depth: usize,
     ) -> Result<Option<usize>> {
-        let mut most = 0;
-        while most < counts.end && self.has(at + most, class)? {
-            most += 1;
-        }
+        let most = self.run_length(at, class, true, counts.end)?;
         for count in (counts.start..=most).rev() {
             if let Some(end) = self.rest(at + count, rest, depth + 1)? {
                 return Ok(Some(end));
@@ -243,6 +272,7 @@ fn is_in_set(mut members: &[u8], byte: u8) -> bool {
     }
 }
 
+#[inline]
 fn is_in_named_class(letter: u8, byte: u8) -> bool {
     let is_in = match letter.to_ascii_lowercase() {
         b'a' => byte.is_ascii_alphabetic(),

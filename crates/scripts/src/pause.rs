@@ -14,17 +14,24 @@ use corosensei::Yielder;
 use mlua::{Error, Lua, Result, ffi};
 use tenure_resp::{Protocol, Request};
 
-/// Lua's heap counts twice against a request's budget, since making a string copies it. So this is all of it.
-pub(crate) const MAX_HEAP_BYTES: usize = 72 << 20;
+/// This bounds the steps that cannot pause, such as growing a table, to what a worker may spend on one turn.
+pub(crate) const MAX_HEAP_BYTES: usize = 32 << 20;
 const MOST_INSTRUCTIONS: usize = 128;
 /// One instruction may pass over the whole heap. So the larger that is, the fewer run between two pauses.
-const BYTES_PER_PAUSE: usize = 64 << 20;
+const BYTES_PER_PAUSE: usize = 16 << 20;
 /// A unit of effort is some tens of nanoseconds.
 const EFFORT_PER_PAUSE: usize = 512;
 
 pub(crate) struct Pause {
     pub held_bytes: usize,
-    pub command: Option<(Request, Protocol)>,
+    pub need: Need,
+}
+
+pub(crate) enum Need {
+    Time,
+    Command(Request, Protocol),
+    /// It cannot go on.
+    Memory,
 }
 
 /// The command's reply, if there was a command. `None` ends the script.
@@ -87,7 +94,7 @@ pub(crate) fn work(effort: usize, buffer_bytes: usize) -> Result<()> {
         if context.effort.get() < EFFORT_PER_PAUSE {
             Ok(())
         } else {
-            context.pause(buffer_bytes, None).map(drop)
+            context.pause(buffer_bytes, Need::Time).map(drop)
         }
     })
 }
@@ -100,27 +107,26 @@ pub(crate) fn copying(added_bytes: usize, buffer_bytes: usize) -> Result<()> {
 
 impl Context {
     pub fn call(&self, request: Request) -> Result<BytesMut> {
-        self.pause(request.frame().len(), Some((request, self.protocol.get())))
+        self.pause(request.frame().len(), Need::Command(request, self.protocol.get()))
     }
 
-    /// Claims more than any budget, so that the whole request is refused.
     pub fn run_out_of_memory(&self) {
-        _ = self.pause(usize::MAX / 4, None);
+        _ = self.pause(0, Need::Memory);
     }
 
     pub fn is_ended(&self) -> bool {
         self.is_ended.get()
     }
 
-    fn pause(&self, buffer_bytes: usize, command: Option<(Request, Protocol)>) -> Result<BytesMut> {
+    fn pause(&self, buffer_bytes: usize, need: Need) -> Result<BytesMut> {
         if !self.is_ended() {
             let heap_bytes = self.lua.used_memory();
-            let held_bytes = 2 * heap_bytes.saturating_sub(self.heap_bytes_before) + buffer_bytes;
+            let held_bytes = heap_bytes.saturating_sub(self.heap_bytes_before) + buffer_bytes;
             self.effort.set(0);
             self.set_hook(heap_bytes + buffer_bytes);
             CURRENT.set(null());
             // SAFETY: `enter` borrows the yielder for as long as the context lives.
-            let resumed = unsafe { &*self.yielder }.suspend(Pause { held_bytes, command });
+            let resumed = unsafe { &*self.yielder }.suspend(Pause { held_bytes, need });
             CURRENT.set(self);
             match resumed {
                 Some(reply) => return Ok(reply),
@@ -139,7 +145,7 @@ impl Context {
 
 /// A plain C hook, since it runs every few hundred nanoseconds.
 unsafe extern "C-unwind" fn hook(state: *mut ffi::lua_State, _: *mut ffi::lua_Debug) {
-    if with_context(|context| context.pause(0, None).is_err()) {
+    if with_context(|context| context.pause(0, Need::Time).is_err()) {
         // SAFETY: a hook has room on Lua's stack and may raise an error. This frame has nothing to drop.
         unsafe {
             ffi::lua_pushnil(state);

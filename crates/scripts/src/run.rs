@@ -9,7 +9,7 @@ use tenure_resp::{Protocol, Reply, Request};
 
 use crate::Eval;
 use crate::interpreter::Interpreter;
-use crate::pause::{self, Pause, Resume};
+use crate::pause::{self, MAX_HEAP_BYTES, Need, Pause, Resume};
 
 /// Among more keys than this, one is found through an index.
 const FEW_KEYS: usize = 8;
@@ -27,6 +27,7 @@ pub struct Run {
     /// That command's reply so far, or at the end the script's.
     output: BytesMut,
     has_returned: bool,
+    is_out_of_memory: bool,
     sequence: Sequence,
     /// The script's number for each key of the latest command that had several.
     command_keys: Vec<usize>,
@@ -44,7 +45,8 @@ impl Drop for Run {
 
 impl Run {
     /// Appends exactly one reply. The script's keys are numbered from `first`, and `seed` is for `math.random`.
-    /// After [`Stopped`], repeat the call to go on. Otherwise, the run is ready for another script.
+    /// After [`Stopped`], repeat the call to go on, unless there is an [overrun](Self::overrun).
+    /// Otherwise, the run is ready for another script.
     pub fn run(
         &mut self,
         eval: &Eval,
@@ -75,11 +77,16 @@ impl Run {
                 self.command = None;
             }
             match script.resume(Some(std::mem::take(&mut self.output))) {
-                CoroutineResult::Yield(Pause { held_bytes, command }) => {
+                CoroutineResult::Yield(Pause { held_bytes, need }) => {
                     self.held_bytes = held_bytes;
-                    command
-                        .into_iter()
-                        .for_each(|(request, protocol)| self.take_on(eval, keys, request, protocol));
+                    match need {
+                        Need::Time => {}
+                        Need::Command(request, protocol) => self.take_on(eval, keys, request, protocol),
+                        Need::Memory => {
+                            self.is_out_of_memory = true;
+                            return Err(Stopped);
+                        }
+                    }
                     // A sequence asks for itself.
                     if self.command.is_none() && keys.must_stop(reply.position() + held_bytes) {
                         return Err(Stopped);
@@ -99,6 +106,14 @@ impl Run {
         reply.raw(&self.output);
         *self = Run::default();
         Ok(())
+    }
+
+    /// After [`Stopped`], the error if it cannot go on. The caller must then undo all of the request's changes.
+    pub fn overrun(&self) -> Option<String> {
+        let limit = MAX_HEAP_BYTES >> 20;
+        let error =
+            || format!("ERR the script needs more than the limit of {limit} MiB; nothing was changed");
+        self.is_out_of_memory.then(error)
     }
 
     /// Makes it the command to run, or answers it at once.

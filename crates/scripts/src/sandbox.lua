@@ -10,7 +10,7 @@ local concat, insert, remove, sort = table.concat, table.insert, table.remove, t
 local floor, min = math.floor, math.min
 
 -- No table that fits in memory is longer, though one with holes can claim to be.
-local LONGEST = 2 ^ 22
+local LONGEST = 2 ^ 21
 local PIECES_AT_ONCE = 1024
 local READ_ONLY = "Attempt to modify a readonly table"
 -- The script's level, for errors raised in a function that as_builtin wraps.
@@ -59,9 +59,9 @@ globals.rawset = as_builtin(function(target, key, value)
 end)
 
 globals.unpack = as_builtin(function(list, first, last)
-  if first ~= nil and not (is_short(first) and is_short(last or #list)) then
-    error("too many results to unpack", CALLER)
-  end
+  if first == nil and last == nil then return unpack(list) end
+  -- Lua's own count of the results can overflow.
+  if not (is_short(first or 1) and is_short(last or #list)) then error("too many results to unpack", CALLER) end
   return unpack(list, first, last)
 end)
 
@@ -81,7 +81,7 @@ local function less(left, right) return left < right end
 globals.table = freeze {
   getn = table.getn,
   maxn = table.maxn,
-  insert = as_builtin(function(list, ...)
+  insert = builtins.as_insert(function(list, ...)
     if frozen[list] then error(READ_ONLY, 0) end
     if select("#", ...) == 2 then check_shift(list, (...)) end
     insert(list, ...)
@@ -106,12 +106,21 @@ globals.table = freeze {
 
 -- string
 
-local match_next = builtins.match_next
+local match_next, locate_next, sub = builtins.match_next, builtins.locate_next, string.sub
 string.find, string.match, string.gsub, string.rep = builtins.find, builtins.match_first, builtins.gsub, builtins.rep
+string.upper, string.lower, string.reverse = builtins.upper, builtins.lower, builtins.reverse
 string.dump = nil
 
 function string.gmatch(subject, pattern)
   local position = 0
+  if not builtins.find(pattern, "(", 1, true) then
+    return function()
+      local first, last = locate_next(subject, pattern, position)
+      if not first then return end
+      position = last < first and first or last
+      return sub(subject, first, last)
+    end
+  end
   local function advance(next_position, ...)
     position = next_position or position
     return ...

@@ -1,8 +1,9 @@
 //! A script's text, and what its first line says.
 
 use bytes::Bytes;
+use sha1_smol::Sha1;
 
-/// Compiling cannot be interrupted, and some texts take quadratic time.
+/// Compiling cannot be interrupted.
 const MAX_BYTES: usize = 64 << 10;
 /// These concern states that a node is never in, or keys that a script cannot use anyway.
 const IGNORED_FLAGS: [&str; 4] = ["allow-oom", "allow-stale", "allow-cross-slot-keys", ""];
@@ -11,7 +12,11 @@ const IGNORED_FLAGS: [&str; 4] = ["allow-oom", "allow-stale", "allow-cross-slot-
 pub(crate) type Name = [u8; 40];
 
 pub(crate) fn name_of(text: &[u8]) -> Name {
-    let digest = sha1_smol::Sha1::from(text).digest().bytes();
+    name_from(&Sha1::from(text))
+}
+
+pub(crate) fn name_from(hasher: &Sha1) -> Name {
+    let digest = hasher.digest().bytes();
     std::array::from_fn(|at| b"0123456789abcdef"[usize::from(digest[at / 2] >> (4 - at % 2 * 4) & 15)])
 }
 

@@ -7,6 +7,7 @@ use mlua::{Lua, LuaString, MultiValue, Result, Value};
 use crate::builtins::call_back;
 use crate::pattern::{Capture, Matcher};
 use crate::pause::{self, MAX_HEAP_BYTES};
+use crate::source::name_from;
 
 type Search = (LuaString, LuaString, Option<f64>, bool);
 
@@ -43,6 +44,15 @@ pub(crate) fn match_next(
     let mut matcher = Matcher::new(lua, &subject, &pattern);
     let Some(found) = matcher.search(from, false)? else { return Ok(MultiValue::new()) };
     lua.pack_multi((found.end + usize::from(found.is_empty()), captures(lua, &matcher, Some(found))?))
+}
+
+/// A quicker step for a pattern without captures, since it makes no string: the match's first and last positions.
+pub(crate) fn locate_next(
+    lua: &Lua,
+    (subject, pattern, from): (LuaString, LuaString, usize),
+) -> Result<(Option<usize>, Option<usize>)> {
+    let found = Matcher::new(lua, &subject.as_bytes(), &pattern.as_bytes()).search(from, false)?;
+    Ok(found.map(|found| (found.start + 1, found.end)).unzip())
 }
 
 pub(crate) fn gsub(
@@ -94,6 +104,23 @@ pub(crate) fn rep(lua: &Lua, (text, count): (LuaString, f64)) -> Result<LuaStrin
     }
     pause::copying(bytes, bytes)?;
     lua.create_string(text.repeat(count as usize))
+}
+
+/// Lua's own take several nanoseconds a byte.
+pub(crate) fn changed(lua: &Lua, text: LuaString, change: fn(&mut [u8])) -> Result<LuaString> {
+    let mut bytes = text.as_bytes().to_vec();
+    change(&mut bytes);
+    pause::copying(bytes.len(), 0)?;
+    lua.create_string(bytes)
+}
+
+pub(crate) fn sha1hex(lua: &Lua, text: LuaString) -> Result<LuaString> {
+    let mut hasher = sha1_smol::Sha1::new();
+    for chunk in text.as_bytes().chunks(64 << 10) {
+        pause::copying(chunk.len(), 0)?;
+        hasher.update(chunk);
+    }
+    lua.create_string(name_from(&hasher))
 }
 
 pub(crate) fn append(output: &mut Vec<u8>, bytes: &[u8]) -> Result<()> {

@@ -86,7 +86,7 @@ fn long_scripts_are_atomic_and_outlive_their_node() {
 #[test]
 fn a_script_that_overruns_changes_nothing_and_holds_up_no_other_key() {
     const TIME: &str = "runs for longer than";
-    const MEMORY: &str = "more than the limit of 144 MiB";
+    const MEMORY: &str = "more than the limit of 32 MiB";
     let overruns = [
         ("while true do pcall(function() while true do end end) end", TIME),
         ("while true do xpcall(error, function() while true do end end) end", TIME),
@@ -95,7 +95,7 @@ fn a_script_that_overruns_changes_nothing_and_holds_up_no_other_key() {
         ("local t = {} for _ = 1, 60 do t = {t, t} end return t", "the request"),
         ("local t = {} for _ = 1, 60 do t = {t, t} end cjson.encode(t)", "the request"),
         ("pcall(string.rep, 'x', 2^40)", MEMORY),
-        ("local s = 'x' while pcall(function() s = s .. s end) do end", "the request"),
+        ("local s = 'x' while pcall(function() s = s .. s end) do end", MEMORY),
     ];
     let cluster = Cluster::start(1, 1);
     let (mut wire, mut other) = (cluster.connect(0), cluster.connect(0));
@@ -137,6 +137,7 @@ fn what_a_script_may_not_do_is_a_quick_error() {
         ("return loadstring('return 1')", "nonexistent global variable 'loadstring'"),
         ("\x1bLuaQ", "Error compiling script"),
         (&"--".repeat(40_000), "larger than the limit of 65536 bytes"),
+        (&format!("return {}1", "1 or ".repeat(5000)), "more than the limit of 4096"),
         ("table.insert({}, -2^31 + 1, 1)", "position out of bounds"),
         ("return ('a'):rep(1e5):find(('a?'):rep(1e5))", "pattern too complex"),
         ("local function f() ('a'):gsub('.', f) end f()", "stack overflow"),
