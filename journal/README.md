@@ -68,6 +68,7 @@ Read these first, in order.
 |---|---|
 | [commands](commands.md) | A parser of our own, and Valkey as the specification |
 | [request-budget](request-budget.md) | What one request may cost a worker, and running large ones in slices |
+| [scripts](scripts.md) | Pausing Lua anywhere, undeclared keys, and where a script is looked up; what Valkey's own tests found |
 | [clients](clients.md) | Who is slow after a crash, and what a leaving node owes each library |
 | [scanning-each-node](scanning-each-node.md) | Fixed shares, or holding balancing still |
 | [tls](tls.md) | Where TLS goes |

@@ -1,0 +1,54 @@
+"""Unmodified lock and rate-limit libraries, which are made of scripts. Start it with tests/clients/run.
+
+They run on the cluster port and on an any-key port, and must get over nodes that do not know their scripts.
+"""
+
+import argparse
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from cluster import COMPUTE_NODES, Cluster, dev_cluster, output_of, wait_until
+from traffic import through_driver
+
+GATEWAY = COMPUTE_NODES + 1
+ANY_KEY = GATEWAY + 1
+PROGRAMS = [[sys.executable, "tests/clients/locks.py"], ["node", "tests/clients/node/locks.js"]]
+
+
+def start_gateway(stack: ExitStack, tenure: str, cluster: Cluster, pool: str) -> str:
+    own, any_key = (f"127.0.0.1:{cluster.port + node}" for node in (GATEWAY, ANY_KEY))
+    command = [tenure, "compute", "--pool", pool, "--listen", own, "--any-key-listen", any_key, "--threads", "2"]
+    stack.callback(stack.enter_context(subprocess.Popen([*command, "--log", "warn"])).kill)
+    wait_until("the gateway has slots", lambda: cluster.has_slots(GATEWAY))
+    return any_key
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tenure", required=True, help="the binary")
+    parser.add_argument("--port", type=int, default=12610, help="the first of seven free ports")
+    arguments = parser.parse_args()
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(TemporaryDirectory()))
+        cluster = stack.enter_context(dev_cluster(arguments.tenure, arguments.port, directory))
+        any_key = start_gateway(stack, arguments.tenure, cluster, (directory / "pool").read_text().strip())
+        drivers = [through_driver(stack, *program, cluster.seed, any_key) for program in PROGRAMS]
+
+        def run_round(name: str) -> None:
+            assert [driver(name) for driver in drivers] == ["ok"] * len(drivers)
+            print(f"locks and rate limits: {name}", flush=True)
+
+        run_round("at first")
+        cluster.order("add", "started")
+        wait_until("the new node has slots", lambda: cluster.has_slots(COMPUTE_NODES))
+        run_round("after a join")
+        for node in range(GATEWAY + 1):
+            output_of("valkey-cli", "-e", "-p", str(cluster.port + node), "SCRIPT", "FLUSH")
+        run_round("after SCRIPT FLUSH")
+
+
+if __name__ == "__main__":
+    main()
