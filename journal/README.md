@@ -45,6 +45,7 @@ Read these first, in order.
 | [threads](threads.md) | Messages or locks between a node's threads |
 | [allocator](allocator.md) | Keeping resident memory near the cache's budget |
 | [read-window](read-window.md) | Where a flood of uncached reads waits |
+| [busyness](busyness.md) | What to scale on, since CPU use is high at any load |
 | [floods](floods.md) | Keeping overload from causing takeovers, or lengthening them |
 
 ## The fleet

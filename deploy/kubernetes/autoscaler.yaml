@@ -11,7 +11,7 @@ spec:
     - type: Pods
       pods:
         metric: {name: tenure_worker_busy_share}
-        target: {type: AverageValue, averageValue: 650m}
+        target: {type: AverageValue, averageValue: 550m}  # About 70% of capacity.
   behavior:
     scaleUp:
       stabilizationWindowSeconds: 0

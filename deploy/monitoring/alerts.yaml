@@ -52,7 +52,7 @@ groups:
           summary: Crashes have stranded space, and a little more will make writes costlier.
           description: Restart the memory nodes in turn.
       - alert: TenureWorkerSaturated
-        expr: rate(tenure_worker_busy_seconds_total[2m]) > 0.85
+        expr: rate(tenure_worker_busy_seconds_total[2m]) > 0.75
         for: 5m
         labels: {severity: warning}
         annotations:
