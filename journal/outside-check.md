@@ -394,9 +394,64 @@ and 33 million more in variations. None was wrong. The faults on nine machines w
 - **A flood of reads came close to the limit**, with a wait of 4.9 s (seed 13410175470491122956), while the other scenarios shared its 8 cores.
 - Wrong wall clocks on separate machines, the 1,000 kills, 80 workers on two cores, TLS and the other variations were not repeated.
 
+### The check of two copies
+
+A model that had written none of the product listed what two copies and the new takeover rule promise, and wrote `outages`, `repairs` and the
+counters' and stopped clocks' scenarios from that list. It read the code only afterwards, to trace the first fault below. All builds were optimised debug builds.
+
+An older scenario runs with two copies in a pool that holds as much, and one memory node being down then excuses no wait. Tests assert the 5 s and only
+print the waits that should be under 250 ms, because they must pass on a busy machine.
+
+**On ten virtual machines** (AMD EPYC; five memory nodes of 1 GiB and four compute nodes, 2 cores each; 2 ms apart at best), with 400,000 keys of 1 KB, 64 sentries, and
+`tenure bench` at 5,000 or 10,000 requests a second beside the first two runs. The network's tunnels kept the nodes' cores nearly full. Each fault struck once. The first two runs were on about
+`a96d80e`, and the third had compute nodes of `4301814`. All 1.95 million answers were explained, and every key was read back.
+
+| Fault | Longest wait |
+|---|---|
+| One memory node killed, frozen, cut off, emptied, without power, 300 ms slower, or at 20 IOPS | Under 100 ms, and no error |
+| One loses 15% of its packets; one is 40 ms slower | 101 ms; 159 ms. It is then too little slower to be left. |
+| A memory machine is destroyed, three times, with a repair between | 122 ms |
+| A memory and a compute machine lose power together | 0.48 s |
+| Every memory machine loses power | 1.6 s |
+| Every compute machine loses power, just after a memory machine was destroyed | 2.4 s |
+| A memory node returns with a disk 14 s old | Under 100 ms |
+| A compute node is killed; is frozen | Under 100 ms; 1.6 s, with the clients' time-out of 1 s |
+| A split; one that comes and goes four times | 1.1 s; 2.2 s |
+| Every compute node loses 15% of what it sends, for 21 s | 4.0 s |
+
+Repair gave 503 MiB its second copy in 17 s, and the three after a destroyed machine took 14 to 23 s. During the first, the median second's p99 for reads was 11 ms
+against 9 ms otherwise. One second's was 83 ms, so the target of 1.5 times held for 17 seconds of 18.
+
+**On one busy machine**, the older scenarios passed with one copy and with two, but for the full pool. Four memory nodes were each stopped for a minute in turn.
+`scripts/audit-power.sh` with two copies gave a longest wait of 1.2 s. `scripts/audit-links.sh` gave 2.1 s for its first 14 kinds, with one copy and with two. With two, splits and
+loss at up to three nodes also passed, and a split of 82 workers that comes and goes gave 3.8 s. The stopped clocks' scenario fails on 0.2.2 with an old value, as it should.
+Not run: the scenario of 80 workers, the links' kind 17, and with one copy its kinds 14 to 19 and 21, and the power script.
+
+| Fault that it found | Evidence |
+|---|---|
+| **`repair` and `status` called a pool whole while one partition lacked its second copy.** Losing the next machine lost 15 acknowledged values. | 2 runs of 13 of `repairs::a_loss_is_reported_…`. Each time, the partition had returned to a worker that lost it a second earlier, while a memory node was frozen. |
+| `repair --lost` with an empty disk at the node's address removed the node, and left a pool of two. | Every run of `repairs::every_machine_…` |
+| A full pool of two copies answered puts with `TRYAGAIN` for ever, never `OOM`. | `disks::a_full_pool_…`. One node had room, and no partner. |
+| With 15% loss both ways at every node and two copies, clients waited 19 s. | `scripts/audit-links.sh`, kind 20, on `f0176f7` |
+| A handover waited 5.4 s for a checkpoint on a node that was cut off. | One run of `outages::any_one_…` |
+| One large node added to three small ones gave `OOM` with most of its space free. | The small ones pair with each other first. `scripts/audit-links.sh` gives them more room. |
+
+Three of the new checks were wrong at first. One froze a compute node under clients whose time-out was 5 s. One held a woken node to deadlines, which it may miss by a second.
+And one took a single `tenure check` under load for exact: it twice counted a segment as having one copy, and a look at one of those pools afterwards found none.
+
+**Tests that were replaced** were read against those before them.
+
+| Test | Verdict |
+|---|---|
+| `serving/exile.rs`, `serving/protocol.rs` | As strict; the second also refuses a wrong pool or node. |
+| `pool/leases.rs` | As strict. A lease's lapse by time is gone, and revocation must now hold with no wait. |
+| The memory node's `only_loopback_needs_no_secret` | `cli/safety.rs` covers the refusal, and now another loopback address too. Nothing tries `[::1]`. |
+| A slow disk, and a pausing memory node, are held against nobody | Stricter: any takeover fails them, where a log line did. |
+| `serving/forwarding.rs`, on an heir that must wait | Weaker: its takeover took milliseconds, and it no longer asserted that other keys were not held up. It does again, through a takeover of 4 s. |
+
 ## Faults that it found
 
-None was a wrong value or a lost write.
+Before two copies, none was a wrong value or a lost write.
 
 | Fault | Evidence | Now |
 |---|---|---|
@@ -444,6 +499,6 @@ It also found that a wait ended at the first answered read, so writes could have
 
 - **A real disk losing power.** `scripts/audit-power.sh` drops a simulated disk cache under ext4, just after killing the node.
   Only the simulator and the memory node's storage tests tear writes.
-- **Clocks that run at different rates.** The audit only offsets wall clocks, by up to ten minutes each way.
+- **Clocks that run at different rates.** The audit only offsets wall clocks, and stops all of a frozen node's.
 - **A bound on the latency of unaffected keys.** The tests allow them no error, and an example measures their waits.
 - **RESP3.** TLS and the rotation of credentials were audited only once, on 0.2.1.

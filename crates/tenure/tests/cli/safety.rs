@@ -20,6 +20,10 @@ fn listening_beyond_loopback_needs_a_secret_a_password_and_tls() {
     fails(&format!("{memory} --no-tls"), "--secret-file");
     fails(&format!("{memory} --secret-file {secret}"), "--no-tls");
 
+    let other_loopback = ([127, 0, 3, 1], port.address.port()).into();
+    Tenure::start(&memory_line(other_loopback, &directory.path().join("local")))
+        .expect("memory node starting");
+
     let compute = format!("compute --pool {}", pool.address);
     for flag in ["--listen", "--any-key-listen"] {
         fails(&format!("{compute} {flag} {everywhere}"), "--secret-file");
