@@ -422,17 +422,17 @@ print the waits that should be under 250 ms, because they must pass on a busy ma
 Repair gave 503 MiB its second copy in 17 s, and the three after a destroyed machine took 14 to 23 s. During the first, the median second's p99 for reads was 11 ms
 against 9 ms otherwise. One second's was 83 ms, so the target of 1.5 times held for 17 seconds of 18.
 
-**On one busy machine**, the older scenarios passed with one copy and with two, but for the full pool. Four memory nodes were each stopped for a minute in turn.
-`scripts/audit-power.sh` with two copies gave a longest wait of 1.2 s. `scripts/audit-links.sh` gave 2.1 s for its first 14 kinds, with one copy and with two. With two, splits and
+**On one busy machine**, the older scenarios passed with one copy and with two, but for the full pool. Four memory nodes were each stopped for a minute in turn, with no error and a longest wait of 0.85 s.
+`scripts/audit-power.sh` gave a longest wait of 1.2 s with two copies, and 2.3 s with one. `scripts/audit-links.sh` gave 2.1 s for its first 14 kinds, with one copy and with two. With two, splits and
 loss at up to three nodes also passed, and a split of 82 workers that comes and goes gave 3.8 s. The stopped clocks' scenario fails on 0.2.2 with an old value, as it should.
-Not run: the scenario of 80 workers, the links' kind 17, and with one copy its kinds 14 to 19 and 21, and the power script.
+Not run: the links' kind 17, and with one copy its kinds 14 to 19 and 21, and the scenario of 80 workers.
 
-| Fault that it found | Evidence |
+| Fault that it found, as it stood at `1a53444` or earlier | Evidence |
 |---|---|
 | **`repair` and `status` called a pool whole while one partition lacked its second copy.** Losing the next machine lost 15 acknowledged values. | 2 runs of 13 of `repairs::a_loss_is_reported_…`. Each time, the partition had returned to a worker that lost it a second earlier, while a memory node was frozen. |
 | `repair --lost` with an empty disk at the node's address removed the node, and left a pool of two. | Every run of `repairs::every_machine_…` |
 | A full pool of two copies answered puts with `TRYAGAIN` for ever, never `OOM`. | `disks::a_full_pool_…`. One node had room, and no partner. |
-| With 15% loss both ways at every node and two copies, clients waited 19 s. | `scripts/audit-links.sh`, kind 20, on `f0176f7` |
+| With 15% loss both ways at every node, clients waited 21 s with two copies, and 7.3 s with one. | Three spells each of `scripts/audit-links.sh`, kind 20, on `1a53444`. The machine had three to six times as much work as cores. |
 | A handover waited 5.4 s for a checkpoint on a node that was cut off. | One run of `outages::any_one_…` |
 | One large node added to three small ones gave `OOM` with most of its space free. | The small ones pair with each other first. `scripts/audit-links.sh` gives them more room. |
 
