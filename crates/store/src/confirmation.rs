@@ -1,7 +1,7 @@
 //! C12: an answer that no saved append backs waits here, until the partition's seats show that this worker was still
 //! its owner after the request arrived. All that arrive between two frames share the two reads that show it.
 //!
-//! A partition's answers leave in the order that they were made. Those that were made before a batch left are
+//! A partition's answers leave in the order that their requests arrived. Those that were made before a batch left are
 //! released by that batch if it is saved first, and share its fate if it is not.
 
 use std::cell::RefCell;
@@ -21,7 +21,7 @@ use crate::tenancy::{Book, Finished, Tenancy};
 /// One partition's jobs that have been executed, and wrote nothing.
 pub(crate) struct Unconfirmed<O> {
     pub jobs: VecDeque<Job<O>>,
-    /// This many of the first were executed before the batch in flight left.
+    /// This many of the first arrived before the batch in flight left, and do not depend on it.
     before_flight: usize,
     is_listed: bool,
 }
@@ -29,6 +29,25 @@ pub(crate) struct Unconfirmed<O> {
 impl<O> Default for Unconfirmed<O> {
     fn default() -> Self {
         Unconfirmed { jobs: VecDeque::new(), before_flight: 0, is_listed: false }
+    }
+}
+
+impl<O: Operation> Unconfirmed<O> {
+    /// A job that had to load goes ahead of those that arrived meanwhile, or it would wait for their confirmation too.
+    fn insert(&mut self, job: Job<O>) {
+        let position = self.jobs.partition_point(|other| other.arrived <= job.arrived);
+        self.before_flight += usize::from(position < self.before_flight);
+        self.jobs.insert(position, job);
+    }
+
+    /// Asks for the confirmation of the first that is left.
+    fn release(&mut self, partition: &Partition, finished: &mut Finished<O>) {
+        while let Some(arrived) = self.jobs.front().map(|job| job.arrived).filter(|&at| partition.confirm(at)) {
+            while let Some(job) = self.jobs.pop_front_if(|job| job.arrived == arrived) {
+                self.before_flight = self.before_flight.saturating_sub(1);
+                finished.push(job);
+            }
+        }
     }
 }
 
@@ -90,10 +109,17 @@ impl<O: Operation> Tenancy<O> {
         job: Job<O>,
         finished: &mut Finished<O>,
     ) {
-        if (partition.confirm(job.arrived) || hooks::sabotaged("C12")) && book.unconfirmed.jobs.is_empty() {
+        let unconfirmed = &mut book.unconfirmed;
+        if unconfirmed.jobs.back().is_some_and(|last| last.arrived == job.arrived) {
+            return unconfirmed.jobs.push_back(job);
+        }
+        if partition.confirm(job.arrived) || hooks::sabotaged("C12") {
+            if unconfirmed.jobs.front().is_some_and(|first| first.arrived <= job.arrived) {
+                unconfirmed.release(partition, finished);
+            }
             return finished.push(job);
         }
-        book.unconfirmed.jobs.push_back(job);
+        unconfirmed.insert(job);
         if !std::mem::replace(&mut book.unconfirmed.is_listed, true)
             && let Some(confirmations) = self.confirmations.upgrade()
         {
@@ -109,19 +135,16 @@ impl<O: Operation> Tenancy<O> {
             self.depart_soon();
         }
         self.run_jobs(|book, finished| {
-            let Unconfirmed { jobs, before_flight, is_listed } = &mut book.unconfirmed;
+            let unconfirmed = &mut book.unconfirmed;
             if let Some(partition) = self.serving() {
-                while let Some(job) = jobs.pop_front_if(|job| partition.confirm(job.arrived)) {
-                    *before_flight = before_flight.saturating_sub(1);
-                    finished.push(job);
-                }
-                if let Some(job) = jobs.front().filter(|job| Some(job.arrived) <= slow) {
+                unconfirmed.release(partition, finished);
+                if let Some(job) = unconfirmed.jobs.front().filter(|job| Some(job.arrived) <= slow) {
                     hooks::probe("store: a confirmation was slow");
                     partition.hurry_confirmation(job.arrived);
                 }
             }
-            is_waiting = !jobs.is_empty();
-            *is_listed = is_waiting;
+            is_waiting = !unconfirmed.jobs.is_empty();
+            unconfirmed.is_listed = is_waiting;
         });
         is_waiting
     }
