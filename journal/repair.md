@@ -26,3 +26,14 @@ the member's segments as victims.
 
 By hand, on a loaded machine: an empty disk, an old disk, a lost node, a drain and a second loss in turn. Repair of 27 to 41 MiB took
 1.3 to 3.8 s, and every key read back right.
+
+## What failed
+
+**Repair said "whole" when it was not**, and the next loss lost 15 acknowledged values (the audit, 1 run of 7). A worker kept the bad copies
+that it had found under the partition's number, and dropped them with the partition. When a partition left and came back within a second, the
+earlier owner's object outlived the new one's check, and took its findings away; the check was not repeated, since it had been done. The
+simulator had never given a partition back to the same worker during a lack. Findings now last as long as any owner does, and an heir
+keeps the recorded lack until it has looked at that member itself.
+
+**`repair --lost` dropped the disk that it had just admitted.** It went on to look for empty disks, met its own stale refusal, and declared the member
+lost a second time. My first guess, a node that was slow to start, was wrong, though that race was real too. That search can now only replace.

@@ -173,7 +173,7 @@ async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
             }
             // The cleaner frees one copy before the other.
             Ok(_)
-                if segments.has_bad_copies(id)
+                if segments.bad_copies.has_any(id)
                     && !read_root(pool, id).await?.0.has_checkpoint_of(&root)
                     && attempt + 1 < ATTEMPTS => {}
             outcome => return outcome,
@@ -211,7 +211,7 @@ async fn verify_once(
     let is_single = |&segment: &Segment| {
         let sound =
             segment.members().into_iter().filter(|&member| segments.pool.health(member) != Health::Down);
-        sound.filter(|&member| segments.bad_copy(id, segment) != Some(member)).count() == 1
+        sound.filter(|&member| segments.bad_copies.find(id, segment) != Some(member)).count() == 1
     };
     let single: BTreeSet<_> =
         recovery.checkpoint.segments().chain(replay.chain.segments()).filter(is_single).collect();

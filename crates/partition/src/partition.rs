@@ -154,6 +154,6 @@ impl Partition {
 impl Drop for Partition {
     fn drop(&mut self) {
         self.authority.depose();
-        self.segments().bad_copies.borrow_mut().remove(&self.id);
+        self.segments().bad_copies.remove_owner(self.id);
     }
 }

@@ -42,7 +42,8 @@ impl<O: Operation> Unconfirmed<O> {
 
     /// Asks for the confirmation of the first that is left.
     fn release(&mut self, partition: &Partition, finished: &mut Finished<O>) {
-        while let Some(arrived) = self.jobs.front().map(|job| job.arrived).filter(|&at| partition.confirm(at)) {
+        while let Some(arrived) = self.jobs.front().map(|job| job.arrived).filter(|&at| partition.confirm(at))
+        {
             while let Some(job) = self.jobs.pop_front_if(|job| job.arrived == arrived) {
                 self.before_flight = self.before_flight.saturating_sub(1);
                 finished.push(job);

@@ -176,6 +176,7 @@ impl Partition {
             checkpoint: checkpoint.into(),
             shortcuts: Shortcuts::new(),
         };
+        site.segments.bad_copies.add_owner(id);
         Rc::new(Partition {
             id,
             site: site.clone(),

@@ -79,7 +79,7 @@ impl Partition {
         let may_differ = !recorded.is_current(|member| pool.boot(member), pool)
             || self.cleaner.borrow().checks.0.is_empty()
             || recorded.lack != Lack::None
-            || self.segments().has_bad_copies(self.id)
+            || self.segments().bad_copies.has_any(self.id)
             || pool.is_repair_wanted()
             || index.checkpoint.segments().chain(log.chain.segments()).any(is_new);
         may_differ && (self.unchecked_members().next().is_some() || self.copy_check() != recorded)
@@ -162,6 +162,16 @@ impl Partition {
             check.single_copy_bytes +=
                 if lack == Lack::None { 0 } else { segments.geometry.segment_bytes as u64 };
         }
+        // What an earlier owner found stands until this one has looked there too.
+        let recorded = self.authority.root().check;
+        if let Lack::On(member) = recorded.lack
+            && check.has(member)
+            && !checks.contains_key(&member)
+            && !is_gone(&segments.pool, member)
+        {
+            check.lack = check.lack.and(recorded.lack);
+            check.single_copy_bytes = check.single_copy_bytes.max(recorded.single_copy_bytes);
+        }
         check
     }
 
@@ -218,7 +228,7 @@ impl Partition {
             };
             if !is_whole && !hooks::sabotaged("C13.check") {
                 hooks::probe("copies: a copy was missing or short");
-                segments.note_bad_copy(self.id, end.segment(), member);
+                segments.bad_copies.note(self.id, end.segment(), member);
             }
             Ok(())
         };

@@ -48,7 +48,7 @@ impl Partition {
             return Lack::Several;
         }
         let gone = segment.members().into_iter().filter(|&member| is_gone(pool, member));
-        gone.chain(segments.bad_copy(self.id, segment)).map(Lack::On).fold(Lack::None, Lack::and)
+        gone.chain(segments.bad_copies.find(self.id, segment)).map(Lack::On).fold(Lack::None, Lack::and)
     }
 
     /// Whether repair should move the segment's records now. A disk that is only refused may yet be brought back.
@@ -57,7 +57,7 @@ impl Partition {
         pool.is_repair_wanted()
             && !segment.copies().is_empty()
             && (segment.copies().len() < pool.layout().copies as usize
-                || segments.bad_copy(self.id, segment).is_some()
+                || segments.bad_copies.find(self.id, segment).is_some()
                 || segment.copies().iter().any(|copy| !pool.is_active(copy.member)))
     }
 

@@ -57,7 +57,8 @@ pub async fn replace_empty_disks(pool: &Pool) -> Result<Vec<MemberId>, RepairErr
     let mut replaced = Vec::new();
     for member in pool.members() {
         if pool.link(member, Lane::Request).await.is_err_and(|failure| failure.is_empty_disk()) {
-            declare_lost(pool, member, None).await?;
+            // With an address it is replaced or left as it is, and never dropped from the pool.
+            declare_lost(pool, member, pool.address(member).as_deref()).await?;
             replaced.push(member);
         }
     }

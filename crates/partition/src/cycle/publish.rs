@@ -104,9 +104,7 @@ impl Partition {
         if dead.iter().any(|&segment| self.needs_repair(segment)) {
             hooks::probe("repair: two seats named the new copies");
         }
-        if let Some(bad_copies) = self.segments().bad_copies.borrow_mut().get_mut(&self.id) {
-            dead.iter().for_each(|segment| _ = bad_copies.remove(segment));
-        }
+        self.segments().bad_copies.forget(self.id, &dead);
         self.free_unless_pinned(dead);
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
@@ -135,7 +133,7 @@ impl Partition {
     /// Whether more pages may be written in a segment that an earlier cycle left room in.
     pub(super) fn may_go_on_at(&self, open: Cursor) -> bool {
         !self.segments().has_restarted(open)
-            && self.segments().bad_copy(self.id, open.segment).is_none()
+            && self.segments().bad_copies.find(self.id, open.segment).is_none()
             && open.segment.members().into_iter().all(|member| self.site.space.is_fit(member))
     }
 

@@ -34,7 +34,7 @@ impl Partition {
     ) -> Result<Survivors, Error> {
         let is_sound = |&open: &Cursor| {
             !self.segments().has_restarted(open)
-                && self.segments().bad_copy(self.id, open.segment).is_none()
+                && self.segments().bad_copies.find(self.id, open.segment).is_none()
                 && !self.needs_repair(open.segment)
         };
         self.cleaner.borrow_mut().survivors.retain(is_sound);

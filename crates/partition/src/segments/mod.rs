@@ -1,17 +1,18 @@
 //! Reading and writing inside segments. This is the one place that deals with a segment's two copies.
 
+mod bad_copies;
 mod read;
 mod write;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use tenure_pool::{MemberId, PartitionId, Pool};
+use tenure_pool::Pool;
 
+use self::bad_copies::BadCopies;
 pub(crate) use self::read::Checked;
 pub(crate) use self::write::{Cursor, Piece, Written};
-use crate::format::place::{Segment, SegmentCopy};
+use crate::format::place::SegmentCopy;
 use crate::geometry::Geometry;
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -37,8 +38,7 @@ pub(crate) struct Segments {
     pub counters: Counters,
     /// For a check that reads everything twice.
     pub prefers_second_copies: Cell<bool>,
-    /// Where a copy has proved missing, short or corrupt, for each partition's segments (C13).
-    pub bad_copies: RefCell<FxHashMap<PartitionId, FxHashMap<Segment, MemberId>>>,
+    pub bad_copies: BadCopies,
 }
 
 impl Segments {
@@ -49,18 +49,5 @@ impl Segments {
 
     pub fn address(&self, copy: SegmentCopy, offset: usize) -> u64 {
         self.pool.segment_address(copy.member, copy.index) + offset as u64
-    }
-
-    pub fn note_bad_copy(&self, partition: PartitionId, segment: Segment, member: MemberId) {
-        self.bad_copies.borrow_mut().entry(partition).or_default().insert(segment, member);
-    }
-
-    pub fn has_bad_copies(&self, partition: PartitionId) -> bool {
-        self.bad_copies.borrow().get(&partition).is_some_and(|bad| !bad.is_empty())
-    }
-
-    #[inline]
-    pub fn bad_copy(&self, partition: PartitionId, segment: Segment) -> Option<MemberId> {
-        self.bad_copies.borrow().get(&partition)?.get(&segment).copied()
     }
 }

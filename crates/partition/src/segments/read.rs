@@ -64,7 +64,7 @@ impl Segments {
         let &[first, second] = segment.copies() else { return (segment.copies()[0], None) };
         let (first, second) =
             if self.prefers_second_copies.get() { (second, first) } else { (first, second) };
-        let bad = self.bad_copy(partition, segment);
+        let bad = self.bad_copies.find(partition, segment);
         let drawbacks = |copy: SegmentCopy| (bad == Some(copy.member), self.pool.health(copy.member));
         let is_first_best =
             drawbacks(first) == (false, Health::Sound) || drawbacks(first) <= drawbacks(second);
@@ -106,7 +106,7 @@ impl Segments {
         match (failure, outcome) {
             (Ok(_), valid @ Ok(Checked::Valid(_))) => {
                 hooks::probe("segments: an invalid copy was made up for by the other");
-                self.note_bad_copy(partition, segment, failed.member);
+                self.bad_copies.note(partition, segment, failed.member);
                 valid
             }
             (_, valid @ Ok(Checked::Valid(_))) | (Ok(_), valid @ Ok(_)) => valid,

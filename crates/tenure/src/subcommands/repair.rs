@@ -46,12 +46,12 @@ pub fn run(args: Args) -> Result<()> {
         } else if !args.watch {
             join_all(pool.members().into_iter().map(|member| args.patience.finds_in_service(&pool, member)))
                 .await;
+            for member in replace_empty_disks(&pool).await? {
+                say(format_args!("Memory node {member} has a new disk."))?;
+            }
         }
         if args.watch {
             return watch(&pool).await;
-        }
-        for member in replace_empty_disks(&pool).await? {
-            say(format_args!("Memory node {member} has a new disk."))?;
         }
         repair_once(&pool).await
     })
