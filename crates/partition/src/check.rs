@@ -68,7 +68,7 @@ struct Verified {
     recovery: Recovery,
     replay: Replay,
     logged_records: usize,
-    single_copy_segments: usize,
+    single_copy_segments: BTreeSet<Segment>,
 }
 
 /// What the sound partitions hold.
@@ -140,7 +140,8 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                         report.space.entry(member.0).or_default().live_bytes += u64::from(holding.live_bytes);
                     }
                 }
-                report.single_copy_bytes += single_copy_segments as u64 * u64::from(report.segment_bytes);
+                report.single_copy_bytes +=
+                    single_copy_segments.len() as u64 * u64::from(report.segment_bytes);
                 report.checkpointed_keys += checkpoint.manifest.keys;
                 report.logged_records += logged_records as u64;
             }
@@ -161,8 +162,8 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
 }
 
 async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
-    let mut suspects = Vec::new();
-    for attempt in 0..ATTEMPTS {
+    let (mut suspects, mut seemed_single) = (Vec::new(), None);
+    for _ in 0..ATTEMPTS {
         let segments = &Segments::new(pool.clone());
         let (root, mut invalid) = (read_root(pool, id).await?.0, None);
         match verify(segments, id, root, &mut invalid).await {
@@ -171,11 +172,14 @@ async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
             Err(Error::Damaged { .. }) if !read_root(pool, id).await?.0.has_checkpoint_of(&root) => {
                 suspects.extend(invalid)
             }
-            // The cleaner frees one copy before the other.
-            Ok(_)
-                if segments.bad_copies.has_any(id)
-                    && !read_root(pool, id).await?.0.has_checkpoint_of(&root)
-                    && attempt + 1 < ATTEMPTS => {}
+            // A copy that is being written or freed looks bad, but not twice with a look at the root between.
+            Ok(mut verified) if segments.bad_copies.has_any(id) => match &seemed_single {
+                None => seemed_single = Some(verified.single_copy_segments),
+                Some(earlier) => {
+                    verified.single_copy_segments.retain(|segment| earlier.contains(segment));
+                    return Ok(verified);
+                }
+            },
             outcome => return outcome,
         }
     }
@@ -213,9 +217,9 @@ async fn verify_once(
             segment.members().into_iter().filter(|&member| segments.pool.health(member) != Health::Down);
         sound.filter(|&member| segments.bad_copies.find(id, segment) != Some(member)).count() == 1
     };
-    let single: BTreeSet<_> =
+    let single_copy_segments =
         recovery.checkpoint.segments().chain(replay.chain.segments()).filter(is_single).collect();
-    let (logged_records, single_copy_segments) = (logged.all().len(), single.len());
+    let logged_records = logged.all().len();
     Ok(Verified { epoch: root.rank.epoch, logged_records, single_copy_segments, recovery, replay })
 }
 
