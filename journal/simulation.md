@@ -144,6 +144,10 @@ a second guard, and moved to that guard.
 | 46 | A partition was called damaged | The worker had not heard of a replacement, so a root named a seat that it could not match | recipe `contest` |
 | 47 | Puts waited for a frozen memory node | A cycle chose victims on it. Work waits for a node that lagged already when it began, so the cycle hung until the tail reached its limit | recipe `nodes-in-turn` |
 | 48 | A read was answered ahead of an earlier, refused one of its connection | The first waited for a confirmation and was taken back. The second had read a write in flight, and stayed with that batch | recipes `moves`, `power-loss` |
+| 49 | **`repair` ended, and called the pool whole, while writes had one copy** | The log had moved to a member that the root's record of its last check did not list, so that member's restart did not outdate it. A root that names a new member now says that it is unchecked | drill `unchecked-newcomer` |
+
+Two `contest` seeds in 688 had the symptom of bug 49, and were overlooked among others. It came back as the reason why two breaks of C3 were "caught": a break changes a
+seed's history, and so can lead it to any other bug. So read why each was caught. Both have drills now.
 
 Bugs 43, 45 and 46 failed about one `contest` seed in 20 between them. Bug 48 took about 500 seeds, and was first put down to a pipeline that the network had split.
 

@@ -44,6 +44,8 @@ const SABOTAGES: &[&str] = &[
     "C1.one",
     "C2.lease",
     "C2.trust",
+    "C3.any",
+    "C3.look",
     "C3.revoke",
     "C4.run",
     "C4.unasked",
@@ -61,6 +63,7 @@ const SABOTAGES: &[&str] = &[
     "C12.untrusted",
     "C13.check",
     "C13.early",
+    "C13.newcomer",
 ];
 
 fn cores() -> usize {

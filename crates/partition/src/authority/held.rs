@@ -159,7 +159,10 @@ impl Authority {
     /// Both copies have `run` up to `saved`.
     pub fn open_run(&self, run: Run, saved: LogPosition) -> Rank {
         self.saved.set(saved);
-        self.amend(|root| root.run = run)
+        self.amend(|root| {
+            root.run = run;
+            root.check.extend_to(run.start);
+        })
     }
 
     pub fn close_run(&self) {

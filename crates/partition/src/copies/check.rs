@@ -49,6 +49,16 @@ impl CopyCheck {
         (0..256).map(MemberId).filter(move |&member| self.has(member))
     }
 
+    /// For a root that is about to name this segment. A check says nothing of a member that it did not look at.
+    pub(crate) fn extend_to(&mut self, segment: Segment) {
+        for member in segment.members() {
+            if !self.has(member) && !hooks::sabotaged("C13.newcomer") {
+                self.add(member);
+                self.boots = 0;
+            }
+        }
+    }
+
     /// Whether it was finished in the present `boot` of each of its members.
     pub(super) fn is_current(self, boot: impl Fn(MemberId) -> Option<u128>, pool: &Pool) -> bool {
         self.boots == hash_of_checked(self.members(), boot, pool) && self.boots != 0
@@ -98,7 +108,7 @@ impl Partition {
             Either::Right((member, _)) => Err(pool.why_unsound(member).into()),
         };
         let check = self.copy_check();
-        if check != self.authority.root().check {
+        if check != self.authority.root().check && self.is_log_published() {
             self.authority.amend(|root| root.check = check);
         }
         outcome

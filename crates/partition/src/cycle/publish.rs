@@ -78,7 +78,10 @@ impl Partition {
         let written = claimed.len();
         // S3: until this root counts, both checkpoints are kept.
         claimed.iter_mut().for_each(Claimed::keep);
-        let rank = self.authority.amend(|root| (root.manifest, root.replay) = (first_part, snapshot.end));
+        let rank = self.authority.amend(|root| {
+            (root.manifest, root.replay) = (first_part, snapshot.end);
+            claimed.iter().for_each(|claimed| root.check.extend_to(claimed.cursor().segment));
+        });
         if !hooks::sabotaged("C11.sent") {
             self.authority.counted(rank).await?;
         }

@@ -227,9 +227,12 @@ impl Partition {
         if self.open_cursor().is_some_and(|cursor| self.segments().has_restarted(cursor)) {
             self.authority.close_run();
         }
-        let is_published =
-            self.authority.opening().previous_end.without_copies() == self.log.borrow().end.without_copies();
-        if is_published { Ok(()) } else { Err(Error::TimedOut("a new run to be named")) }
+        if self.is_log_published() { Ok(()) } else { Err(Error::TimedOut("a new run to be named")) }
+    }
+
+    /// False while a root has been sent that names a run which the index lacks.
+    pub(crate) fn is_log_published(&self) -> bool {
+        self.authority.opening().previous_end.without_copies() == self.log.borrow().end.without_copies()
     }
 
     /// C7: never because all are slow, so only if some pair is fitter.

@@ -276,6 +276,9 @@ impl Recipe {
                 Recipe::Drill(Drill::ForgottenHeir)
             }
             "C13.early" => Recipe::Drill(Drill::TwoMajorities),
+            "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
+            "C3.any" => Recipe::Drill(Drill::ForgottenRoot),
+            "C3.look" => Recipe::Drill(Drill::ForgottenPromise),
             "C4.run" => Recipe::Drill(Drill::RestartThenLoss),
             "C10.short" | "C10.either" => Recipe::Drill(Drill::ShortCopy),
             "C8.untrusted" => Recipe::Drill(Drill::OldCopyAlone),

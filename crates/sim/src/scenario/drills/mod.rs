@@ -41,6 +41,10 @@ pub enum Drill {
     TalkativeGiver,
     /// A drill: an old disk forgets an heir, and meets the owner that it deposed
     ForgottenHeir,
+    /// A drill: an old disk forgets a root, and an heir holds that seat and one that never had it
+    ForgottenRoot,
+    /// A drill: an old disk forgets an heir's first promise before its second is answered
+    ForgottenPromise,
     /// A drill: a seat that is declared lost is taken by an heir, while the owner replaces it
     TwoMajorities,
     /// A drill: one copy restarts, and then the other dies with the owner
@@ -53,6 +57,8 @@ pub enum Drill {
     AnswerAfterTheCut,
     /// A drill: one copy refuses a write, and an heir finds it on the other
     RefusedByOne,
+    /// A drill: a member loses a write before any check has covered it
+    UncheckedNewcomer,
     /// A drill: a busy owner is deposed, and not yet fenced
     DeposedWriter,
     /// A drill: a log is handed over just after a rollback
@@ -87,8 +93,10 @@ impl Drill {
         match self {
             LateTakeover | LateConfirmation | TalkativeGiver | DeposedWriter | RottenRecords => None,
             WrongClock | StoppedClock => None,
-            ForgottenHeir | TwoMajorities | RestartThenLoss | ShortCopy | OldCopyAlone => Some(2),
-            AnswerAfterTheCut | RefusedByOne => Some(2),
+            ForgottenHeir | ForgottenRoot | TwoMajorities | RestartThenLoss | ShortCopy | OldCopyAlone => {
+                Some(2)
+            }
+            ForgottenPromise | AnswerAfterTheCut | RefusedByOne | UncheckedNewcomer => Some(2),
             _ => Some(1),
         }
     }
@@ -125,12 +133,15 @@ impl Drill {
             }
             Drill::LateConfirmation => told(seats::late_confirmation(cluster).await),
             Drill::TalkativeGiver => told(seats::talkative_giver(cluster).await),
+            Drill::ForgottenRoot => told(seats::forgotten_root(cluster).await),
+            Drill::ForgottenPromise => told(seats::forgotten_promise(cluster).await),
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::TwoMajorities => told(seats::two_majorities(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
             Drill::ShortCopy => told(runs::short_copy(cluster).await),
             Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),
             Drill::AnswerAfterTheCut => told(runs::answer_after_the_cut(cluster).await),
+            Drill::UncheckedNewcomer => told(runs::unchecked_newcomer(cluster).await),
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await

@@ -9,6 +9,7 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use tenure_host::{now, sleep, spawn, timeout};
 use tenure_partition::{Error, Partition};
+use tenure_pool::MemberId;
 
 use super::LATE;
 use super::actor::{Actor, Cues};
@@ -92,6 +93,11 @@ impl Puppet {
         self.order(async |stage| stage.hold(stage.actor.site.take_over(0, u32::MAX).await))
     }
 
+    /// So that its promise there needs no claim first.
+    pub async fn hold_lease(&self, member: u16) -> Result<(), Error> {
+        self.order(async move |stage| Ok(stage.actor.leases.hold(MemberId(member)).await.map(drop)?)).await
+    }
+
     pub async fn receive_from(&self, giver: &Puppet) -> Result<(), Error> {
         let received = self.order(async |stage| {
             let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
@@ -124,7 +130,7 @@ impl Puppet {
         self.cut_for(member, Duration::ZERO);
     }
 
-    fn cut_for(&self, member: usize, span: Duration) {
+    pub fn cut_for(&self, member: usize, span: Duration) {
         let (world, node) = (&self.cluster.world, self.cluster.memory_nodes().swap_remove(member));
         world.network.cut(world, self.process.machine, node.machine, span);
     }
@@ -134,7 +140,10 @@ impl Puppet {
     }
 
     pub fn die_at(&self, probe: &'static str) {
-        let (step, effect) = (Step::Probe(probe), Effect::Die(Death::Kill));
+        self.arm(Step::Probe(probe), Effect::Die(Death::Kill));
+    }
+
+    pub fn arm(&self, step: Step, effect: Effect) {
         self.cluster.world.arm(Trap { machines: vec![self.process.machine], step, spared: 0, effect });
     }
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::sleep;
-use tenure_partition::Error;
+use tenure_partition::{Error, survey};
 
 use super::actor::Outcome;
 use super::puppet::Puppet;
@@ -75,4 +75,20 @@ pub async fn refused_by_one(cluster: &Rc<Cluster>) -> Outcome {
     second.cut_from(&[1]);
     second.take_over().await?;
     Ok(second.read().await?)
+}
+
+/// C13: the log moves to a member that the last check did not cover, and that one loses a write before the next check.
+pub async fn unchecked_newcomer(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, nodes) = (Puppet::owner(cluster).await?, cluster.memory_nodes());
+    owner.order(async |stage| stage.partition()?.check_copies().await).await?;
+    let old_copy = nodes[2].drive.platters.borrow().clone();
+    cluster.afflict(&nodes[0], Ailment::Frozen);
+    owner.write().await?;
+    cluster.cure(&nodes[0]);
+    cluster.replace_disk(&nodes[2], old_copy);
+    cluster.trusts_every_seat().await?;
+    if survey(&cluster.open_pool().await?).await.is_whole() {
+        return Err("the pool was called whole, although a write has one copy".into());
+    }
+    read_afresh(cluster, &[&owner]).await
 }

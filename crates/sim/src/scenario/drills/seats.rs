@@ -11,6 +11,7 @@ use super::LATE;
 use super::actor::Outcome;
 use super::puppet::Puppet;
 use crate::scenario::cluster::Cluster;
+use crate::world::{Effect, Step};
 
 /// Longer than a worker takes to hear an operator's notice.
 const NOTICE: Duration = Duration::from_millis(600);
@@ -32,6 +33,41 @@ pub async fn forgotten_heir(cluster: &Rc<Cluster>) -> Outcome {
     let (read, written) = (owner.read(), owner.write());
     _ = (read.await, written.await);
     read_afresh(cluster, &[&owner]).await
+}
+
+/// C3: the first root that names a run is on two seats, and one forgets it. An heir that lacks the other must wait.
+pub async fn forgotten_root(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, heir) = (Puppet::start(cluster).await?, Puppet::start(cluster).await?);
+    let node = cluster.memory_nodes().swap_remove(0);
+    let old_copy = node.drive.platters.borrow().clone();
+    owner.cut_from(&[2]);
+    owner.take_over().await?;
+    owner.write().await?;
+    owner.kill();
+    cluster.replace_disk(&node, old_copy);
+    heir.cut_from(&[1]);
+    sleep(NOTICE / 6).await;
+    _ = (heir.take_over().await, heir.read().await);
+    read_afresh(cluster, &[&heir]).await
+}
+
+/// C3: an heir has two promises answered, but never held both seats at once. The owner wrote a root in between.
+pub async fn forgotten_promise(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    let node = cluster.memory_nodes().swap_remove(0);
+    heir.hold_lease(0).await?;
+    let old_copy = node.drive.platters.borrow().clone();
+    heir.cut_for(1, NOTICE * 3 / 2);
+    heir.arm(Step::SendRootSwap, Effect::Delay(Duration::ZERO));
+    let taken = heir.take_over();
+    cluster.world.until_sprung().await;
+    heir.cut_for(2, NOTICE);
+    sleep(NOTICE / 30).await;
+    cluster.replace_disk(&node, old_copy);
+    sleep(NOTICE / 3).await;
+    owner.cut_from(&[2]);
+    _ = (owner.write().await, taken.await, heir.read().await);
+    read_afresh(cluster, &[&owner, &heir]).await
 }
 
 /// C12: a confirmation is served just before the revocation, and its reply arrives after a later request.
@@ -60,7 +96,7 @@ pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
 pub async fn two_majorities(cluster: &Rc<Cluster>) -> Outcome {
     let world = &cluster.world;
     let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
-    heir.order(async |stage| Ok(stage.actor.leases.hold(MemberId(2)).await.map(drop)?)).await?;
+    heir.hold_lease(2).await?;
     // It has just looked for notices, and needs nothing but its promise of the disk that will stall.
     sleep(NOTICE / 12).await;
     heir.process.stop_clock(world, 100 * LATE);
