@@ -6,11 +6,11 @@ set -euo pipefail
 # shellcheck source=scripts/fixture.sh
 source "$(dirname "$0")/fixture.sh" releases "$1"
 
-pool=$host:15401,$host:15402
-for node in 0 1; do
+pool=$host:15401,$host:15402,$host:15403
+for node in 0 1 2; do
     "$tenure" memory --listen "$host:$((15401 + node))" --dir "memory-$node" --size 2MiB --log warn &
 done
-"$tenure" init --pool $pool --copies 1 --partitions 4 --segment-size 8KiB --cells 32
+"$tenure" init --pool $pool --partitions 4 --segment-size 8KiB --cells 32
 "$tenure" compute --listen $host:15400 --pool $pool --cache 64KiB --log warn &
 cli() { valkey-cli -e -h $host -p 15400 "$@"; }
 counter() { cli INFO | tr -d '\r' | sed -n "s/^$1://p"; }

@@ -106,7 +106,9 @@ fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
     for release in fixtures("releases") {
         let directory = unpack(&release);
         let config = Config {
-            memory_nodes: 2,
+            memory_nodes: (0..)
+                .take_while(|node| directory.path().join(format!("memory-{node}")).exists())
+                .count(),
             compute_nodes: 0,
             memory_bytes: 2 << 20,
             ..Config::new(BINARY, directory.path())
