@@ -21,6 +21,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from datetime import datetime
+from itertools import cycle
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -62,7 +63,7 @@ def seconds_until(reached: Callable[[], bool], began: float) -> float:
 class Cluster:
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options, self.directory = options, directory
-        self.next_port: int = options.port
+        self.ports = cycle(range(options.port, options.port + 200))
         self.memory: dict[int, subprocess.Popen[bytes]] = {}
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.started: list[subprocess.Popen[bytes]] = []
@@ -73,7 +74,8 @@ class Cluster:
         }
 
     def spawn(self, role: str, *flags: str) -> tuple[int, subprocess.Popen[bytes]]:
-        port, self.next_port = self.next_port, self.next_port + 1
+        taken = self.memory.keys() | self.nodes.keys()
+        port = next(port for port in self.ports if port not in taken)
         with (self.directory / f"{port}.log").open("wb") as log:
             command = [
                 self.options.tenure,

@@ -1,0 +1,75 @@
+# One rule for takeover
+
+## The problem
+
+At `062b37b` the planner judged every worker from the keepers. That is not where a partition lives, so each new fault needed a new way to
+tell it: complaints for a cut link, stall levels for a flapping one, flags and stand-ins for a split, outposts for a large fleet, vigils
+for no planner. There were six routes to a takeover and 64 timers. A split that came and went still made clients wait 8.2 s, and a kill took
+0.45 s.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Heirs judge by beats on the partition's own seats | Chosen. The evidence takes the path that serving does, so links, splits and scale need no case of their own. |
+| Keep the planner's verdicts, and port them to three seats | Not built. Every route would stay, and a planner's death would still come before a takeover. |
+| Beat from a thread that does not serve | Not built. Saturation could never look like death, but a stuck worker would need a second rule. |
+| Poll the seats for the owner | Not built. 683 partitions a worker, at 384 bytes on three seats, is 20 MB/s at 25 beats a second. The plan says whom to watch, and seats are read only in doubt. |
+| Put the lease's stamp in the beat, to tell a cell's occupants apart | Not built. A revoked owner would look silent until it had renamed every seat. Instead a worker takes whatever names its cell. |
+| A ring by node id | Not built. Each ward would bring three more memory nodes to beat on. The ring follows the partitions. |
+
+A busy worker beats every 40 ms, so a process that has ended cannot be told from a live one by beats within 50 ms. The evidence is a
+connection that breaks and a second that is refused. A firewall that does just that costs one needless takeover.
+
+## Takeovers from healthy owners
+
+The simulator counts takeovers from a node that no fault had touched for 3 s. `062b37b` was given the same counter. The seeds have the same
+numbers, but not the same schedules.
+
+| Recipe | Seeds | `062b37b` | One copy | Two copies |
+|---|---|---|---|---|
+| `slow-disks` | 100 | 0 | 0 | 1 |
+| `power-loss` | 60 | 30 | 48 | 48 |
+| `lossy` | 60 | 0 | 0 | 1 |
+| `flapping` | 60 | 0 | 0 | 0 |
+
+The last two rows predate the changes under [loss at every node](#loss-at-every-node). The one in `slow-disks` is a receiver that finished its own
+interrupted handover.
+
+The new rule is worse in `power-loss`, where a memory node dies and returns within 0.1 s, again and again. In the two seeds of one copy that were read,
+an owner's connection or handshake was lost without a reset, so it was really cut off for 2 s while its heir had reconnected. The old rule
+waited longer.
+
+## What failed
+
+- **An idle heir never went back to the idle beat.** It asked that every ward had moved in the last round, which at 40 ms they never all have.
+  That cost 116 frames a second, against 32.
+- **Marks deposed owners for a slow disk.** A memory node's heartbeats could be 0.8 s apart, so its link looked silent. They are now twice as frequent.
+- **A write that was given up on came back.** A worker dropped such requests after a pause of 250 ms, "shorter than any takeover". It now goes by
+  its own beat.
+- **One heir took all of an idle owner's partitions.** Heirs begin to count a beat of 240 ms up to six turns apart. Turns now stretch with the owner's beat.
+- **Probing a memory node whose beat was unanswered** was meant to find lost connections sooner. `power-loss` fell only from 67 to 53, and the probes
+  made TCP resend beats early, so a lossy heir thought its links sound. With 15% loss at every node, clients waited 14.8 s in both of two runs. It was taken out.
+
+## Loss at every node
+
+`scripts/audit-links.sh`, kind 20: 15% each way, three spells of 21 s, on a machine with a load average of 50 to 85 on 32 cores. A takeover then
+takes up to 15 s, because it reads the log over the same links, so every one is a mistake. Three changes made them rare.
+
+- An heir waits by its worst lateness on any memory node, not only the one in question.
+- For a mark it waits three times that, and its trial read must end within 0.75 s.
+- The planner holds moves while every node is late.
+
+With one copy, takeovers fell from over 40 in a run to 5. The longest wait did not fall: it was 13.4 s, and 10.5 s with two copies. No takeover
+fell within the waits that were examined in those runs. The likely cause, which was not isolated, is TCP's throughput at that loss, which is less than the audit's clients
+ask for. That stays a limit.
+
+## A split that comes and goes
+
+Kind 21 parts one node of 82 workers and a memory node from the rest, for up to 3.9 s at a time. With two copies the longest wait in three spells was
+2.1 s. Before the three changes above, and with other timings, it was 3.8 s with one copy, and 7.6 s with two in a run whose disks all lagged.
+
+## Not done
+
+- Outposts are gone, so the keepers take every busy worker's report and poll, eight of each a second. That was not measured at 1,000 workers.
+- The balancer waits 0.2 s for a group of joiners or leavers, and forgets unstarted goals when the fleet changes. The moves that this saves were not counted.
