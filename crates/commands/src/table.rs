@@ -82,6 +82,7 @@ const ROWS: &[Command] = &[
     keyed("generic", "pexpiretime", 2, First, Read, expire::pexpiretime, "Read a key's deadline in Unix milliseconds").using(Presence),
     keyed("generic", "tenure.dump", 2, First, Read, dump::dump, "Read a key's kind, deadline and stored value at one instant"),
     keyed("generic", "tenure.load", 5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned").using(Presence),
+    keyed("generic", "tenure.loadnx", 5, First, Update, dump::loadnx, "Write a key from what TENURE.DUMP returned, if it is absent").using(Presence),
 
     keyed("hash", "hset", -4, First, Update, hash_write::hset, "Write fields").using(Fields),
     keyed("hash", "hmset", -4, First, Update, hash_write::hmset, "Write fields").using(Fields),

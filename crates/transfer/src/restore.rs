@@ -23,6 +23,9 @@ pub struct Args {
     /// Write into a cluster that already holds keys, replacing those of the same name
     #[arg(long)]
     overwrite: bool,
+    /// Write into a cluster that already holds keys, adding only those that it lacks
+    #[arg(long, conflicts_with = "overwrite")]
+    only_missing: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -33,8 +36,9 @@ pub fn run(args: Args) -> Result<()> {
     if !args.check {
         file.rewind().context("it is read twice, so it cannot be a pipe").with_context(unusable)?;
     }
+    let may_hold_keys = args.overwrite || args.only_missing;
     // The destination is looked at first, because checking a large file takes a while.
-    let cluster = if args.check { None } else { Some(open_destination(&args.options, args.overwrite)?) };
+    let cluster = if args.check { None } else { Some(open_destination(&args.options, may_hold_keys)?) };
     let keys = check(&file).with_context(unusable)?;
     let Some(cluster) = cluster else {
         eprintln!("{} is whole, and holds {} keys", args.file.display(), HumanCount(keys));
@@ -42,11 +46,11 @@ pub fn run(args: Args) -> Result<()> {
     };
 
     file.rewind().with_context(unusable)?;
-    let loader = Loader::new(Pace::new(args.options.rate, keys));
+    let loader = Loader::new(Pace::new(args.options.rate, keys)).only_missing(args.only_missing);
     run_jobs(args.options.jobs, &cluster, Reader::new(file)?, |cluster, records| {
         loader.load(cluster, records)
     })?;
-    loader.finish("Restored")
+    loader.finish(if args.only_missing { "Offered" } else { "Restored" })
 }
 
 /// Reads the whole file, so that a bad one is refused before anything is written. Returns its number of keys.

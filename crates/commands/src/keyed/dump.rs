@@ -23,6 +23,22 @@ pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> 
 
 /// `TENURE.LOAD key kind deadline value`
 pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    let (kind, deadline_ms) = kind_and_deadline(request)?;
+    reply.ok();
+    store(keys, kind, deadline_ms, request.argument_bytes(4))
+}
+
+/// `TENURE.LOADNX key kind deadline value`, which answers null if the key exists.
+pub(crate) fn loadnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    if keys.get(0).is_none() {
+        return load(request, keys, reply);
+    }
+    kind_and_deadline(request)?;
+    reply.null();
+    Ok(())
+}
+
+fn kind_and_deadline(request: &Request) -> Result<(u8, Option<u64>), Failure> {
     let deadline_ms = u64::try_from(integer(request.argument(3))?);
     let deadline_ms = deadline_ms.map_err(|_| Failure::InvalidExpireTime("tenure.load"))?;
     let kind = match u8::try_from(integer(request.argument(2))?) {
@@ -31,6 +47,5 @@ pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
         Ok(HASH) => return Err(UnreadableHash.into()),
         _ => return Err(Failure::Other("this release does not know that kind of value")),
     };
-    reply.ok();
-    store(keys, kind, Some(deadline_ms).filter(|&deadline_ms| deadline_ms != 0), request.argument_bytes(4))
+    Ok((kind, Some(deadline_ms).filter(|&deadline_ms| deadline_ms != 0)))
 }

@@ -89,6 +89,28 @@ fn nothing_is_overwritten_unasked_or_from_a_bad_file() {
     assert_eq!(connection.say("GET trip"), Value::Bulk("old".into()));
 }
 
+#[test]
+fn a_restore_of_missing_keys_leaves_the_others_as_they_are() {
+    let cluster = Cluster::start(8);
+    let mut connection = cluster.connect();
+    for command in
+        ["SET newer old", "SET retyped old", "HSET lost rider ana", "PEXPIREAT lost 90000000000123"]
+    {
+        connection.say(command);
+    }
+    assert_ends(&cluster.run(&["backup", "saved"]), 0, "Saved 3 keys");
+    for command in ["SET newer new", "DEL retyped", "HSET retyped fare 12", "DEL lost"] {
+        connection.say(command);
+    }
+    assert_ends(&cluster.run(&["restore", "saved", "--only-missing", "--overwrite"]), 2, "cannot be used");
+    assert_ends(&cluster.run(&["restore", "saved", "--only-missing"]), 0, "2 of them existed");
+    for (question, answer) in [("GET newer", "new"), ("HGET retyped fare", "12"), ("HGET lost rider", "ana")]
+    {
+        assert_eq!(connection.say(question), Value::Bulk(answer.into()));
+    }
+    assert_eq!(connection.say("PEXPIRETIME lost"), Value::Integer(90_000_000_000_123));
+}
+
 /// The slot is far larger than a page, is rewritten and cleaned during the backup, and loses its owner part-way.
 #[test]
 fn a_slot_is_saved_as_it_was_at_one_instant() {
