@@ -85,3 +85,40 @@ fields at just that moment.
 Such a hash is read again, up to four times in all. Dropping only the missing field would be cheaper, but beside a writer it
 could give a hash that never existed. A script on the source could do both reads at once, but the importing user may not be
 allowed to run one. Neither was built.
+
+## Following a live source
+
+A team that tried 0.2.2 had to stop its writers for a whole import. Only the last option was built, so the others have no numbers.
+
+| How to learn of changes | Why not |
+|---|---|
+| Act as a replica (`PSYNC`) | Needs a reader for every RDB version, and every write command's exact effect. Hosted services often forbid it. |
+| Keyspace notifications | Need a change to the source's configuration, which anyone can undo unseen. `FLUSHALL` sends none. |
+| `MONITOR` | Sends every read too, and no expiry. |
+| **`CLIENT TRACKING ... BCAST`** | Chosen. It names each changed key, reports flushes, and lasts exactly as long as its connection. |
+
+Only names are reported, so each key is read again whole, by the code of a plain import. A hot key costs one copy a round. The
+price is that a large hash is copied for one field, and that the cluster has no consistent instant before the cut-over.
+[docs/backup.md](../docs/backup.md#speed) has the timings.
+
+| How a change could be missed | What prevents it |
+|---|---|
+| The subscription drops, or the source is flushed | An error |
+| `SWAPDB`, which names no key | Its count in `INFO commandstats` must not change |
+| A failover, a restart or a moved slot | Every node's role, run id and slot map are checked after each round |
+| A slot half moved to a node with no slots, which is in no map. A plain import missed those keys too | `CLUSTER NODES` must show no migration |
+| A replica that lags | Refused |
+| A write to the cluster that timed out runs after a newer one | Such keys are copied again in the last round. No test forces this order |
+| A writer is still running at the cut-over | The source's count of writes must stand still for a second |
+
+Waiting for a second without messages would never end on a source whose keys keep expiring. Expiry does not move
+`rdb_changes_since_last_save`, so the cut-over goes by that.
+
+A lost subscription could be mended by copying everything again and deleting what the source lacks. That saves the operator one
+command and no time, and it would delete the applications' keys if they had moved over early. For the same reason `--follow` takes only an
+empty cluster.
+
+## Restoring only what is missing
+
+`EXISTS` and then `TENURE.LOAD` would overwrite a key written in between, and `WATCH` costs a round trip for each slot. So it is one
+command, `TENURE.LOADNX`. It is not a flag of `TENURE.LOAD`, which is a blind write and would have had to look each key up.

@@ -70,15 +70,11 @@ impl Identity {
         let (chain_path, key_path) = (chain_path.to_owned(), key_path.to_owned());
         let load = move || {
             let certificates = read_certificates(&chain_path)?;
-            let key = PrivateKeyDer::from_pem_slice(&read_pem(&key_path)?)
-                .map_err(|_| anyhow!("{key_path:?} holds no unencrypted private key in PEM form"))?;
             let mut config = ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_single_cert(certificates.clone(), key)
-                .with_context(|| {
-                    format!("{key_path:?} is not a usable key for the first certificate in {chain_path:?}")
-                })?;
+                .with_single_cert(certificates.clone(), read_key(&key_path)?)
+                .with_context(|| unusable_key(&chain_path, &key_path))?;
             // So that AES-128, the cheapest, wins wherever the client has it.
             config.ignore_client_order = true;
             config.send_tls13_tickets = 0;
@@ -102,18 +98,32 @@ pub struct Trust {
 impl Trust {
     /// New connections follow changes to the file. `name` stands in for the host of every address.
     pub fn from_file(path: &Path, name: Option<&str>) -> Result<Trust> {
+        Trust::presenting(path, name, None)
+    }
+
+    /// As [`Self::from_file`], with the files of a chain and its key, for a listener that asks for a certificate.
+    pub fn presenting(path: &Path, name: Option<&str>, own: Option<(PathBuf, PathBuf)>) -> Result<Trust> {
         let path = path.to_owned();
         let load = move || {
-            let (certificates, mut roots) = (read_certificates(&path)?, RootCertStore::empty());
+            let (mut certificates, mut roots) = (read_certificates(&path)?, RootCertStore::empty());
             for certificate in &certificates {
                 roots
                     .add(certificate.clone())
                     .with_context(|| format!("a certificate in {path:?} is damaged"))?;
             }
-            let mut config = ClientConfig::builder_with_provider(provider())
+            let builder = ClientConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
-                .with_root_certificates(roots)
-                .with_no_client_auth();
+                .with_root_certificates(roots);
+            let mut config = match &own {
+                None => builder.with_no_client_auth(),
+                Some((chain_path, key_path)) => {
+                    let chain = read_certificates(chain_path)?;
+                    certificates.extend(chain.clone());
+                    builder
+                        .with_client_auth_cert(chain, read_key(key_path)?)
+                        .with_context(|| unusable_key(chain_path, key_path))?
+                }
+            };
             // A resumed session would not be checked against the authorities that are trusted now.
             config.resumption = Resumption::disabled();
             anyhow::Ok(Settings { certificates, config: Arc::new(config) })
@@ -158,6 +168,15 @@ fn provider() -> Arc<CryptoProvider> {
 fn read_pem(path: &Path) -> Result<Vec<u8>> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?} as PEM text"))?;
     Ok(text.trim_start_matches('\u{feff}').into())
+}
+
+fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_slice(&read_pem(path)?)
+        .map_err(|_| anyhow!("{path:?} holds no unencrypted private key in PEM form"))
+}
+
+fn unusable_key(chain_path: &Path, key_path: &Path) -> String {
+    format!("{key_path:?} is not a usable key for the first certificate in {chain_path:?}")
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

@@ -4,7 +4,7 @@
 //! and the simulator know nothing of TLS, and a node without it runs none of this code. Tools that use ordinary
 //! sockets wrap them in a [`Wire`].
 //!
-//! Certificates authenticate listeners only. Diallers prove themselves with the cluster secret or a password.
+//! Within a cluster, certificates authenticate listeners only. Diallers prove themselves with the cluster secret or a password.
 
 mod credentials;
 mod explain;

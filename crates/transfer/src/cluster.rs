@@ -12,8 +12,8 @@ use crate::connection::{Connection, Endpoint, printable};
 use crate::slot_map::SlotMap;
 
 /// How long one batch is retried.
-const PATIENCE: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRIED_ERRORS: [&[u8]; 4] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING"];
 const PEEKS_AT_ONCE: usize = 64;
 
@@ -30,6 +30,8 @@ pub(crate) struct Cluster {
     map: SlotMap,
     connections: BTreeMap<String, Connection>,
     refreshes: usize,
+    /// A request that was on one of them may still run.
+    pub lost_connections: u64,
 }
 
 /// A client of the same cluster, with connections of its own.
@@ -41,6 +43,7 @@ impl Clone for Cluster {
             map: self.map.clone(),
             connections: BTreeMap::new(),
             refreshes: 0,
+            lost_connections: 0,
         }
     }
 }
@@ -52,7 +55,7 @@ impl Cluster {
         ensure!(known != Value::Array(vec![Value::Null]), "{} is not a Tenure node", seed.address);
         let map = SlotMap::fetch(&mut connection, &seed.address)?;
         let pool = pool_of(&mut connection)?;
-        Ok(Cluster { seed, pool, map, connections: BTreeMap::new(), refreshes: 0 })
+        Ok(Cluster { seed, pool, map, connections: BTreeMap::new(), refreshes: 0, lost_connections: 0 })
     }
 
     /// The sum of the nodes' counts, which is approximate while partitions move.
@@ -187,7 +190,10 @@ impl Cluster {
                 entry.insert(connection)
             }
         };
-        action(connection).inspect_err(|_| drop(self.connections.remove(node)))
+        action(connection).inspect_err(|_| {
+            self.connections.remove(node);
+            self.lost_connections += 1;
+        })
     }
 }
 

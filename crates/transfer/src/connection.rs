@@ -1,5 +1,6 @@
 //! One blocking, pipelined connection.
 
+use std::fmt;
 use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
@@ -29,6 +30,16 @@ impl Endpoint {
     }
 }
 
+/// The cause of an error that a new connection may not meet.
+#[derive(Debug)]
+pub(crate) struct Disconnected(String);
+
+impl fmt::Display for Disconnected {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 /// After an error, a connection is out of step and must be dropped.
 pub(crate) struct Connection {
     address: String,
@@ -44,7 +55,7 @@ impl Connection {
         let address = endpoint.address.clone();
         let stream = connect(&address)
             .and_then(|socket| Wire::new(socket, &address, endpoint.trust.as_ref()))
-            .with_context(|| format!("cannot connect to {address}"))?;
+            .with_context(|| Disconnected(format!("cannot connect to {address}")))?;
         let (output, input, parser) = Default::default();
         let mut connection =
             Connection { address, stream, output, input, chunk: vec![0; READ_BYTES].into(), parser };
@@ -62,6 +73,11 @@ impl Connection {
         Ok(connection)
     }
 
+    /// Sets how long a reply may take.
+    pub fn wait_up_to(&mut self, timeout: Duration) -> Result<()> {
+        Ok(self.stream.socket.set_read_timeout(Some(timeout))?)
+    }
+
     pub fn queue(&mut self, command: &[impl AsRef<[u8]>]) {
         write_request(&mut self.output, command);
     }
@@ -73,7 +89,7 @@ impl Connection {
         self.stream
             .write_all(&self.output)
             .and_then(|()| self.stream.flush())
-            .map_err(|error| anyhow!("cannot send to {}: {error}", self.address))?;
+            .map_err(|error| anyhow!(Disconnected(format!("cannot send to {}: {error}", self.address))))?;
         self.output.clear();
         Ok(())
     }
@@ -90,10 +106,10 @@ impl Connection {
                 return Ok(value);
             }
             match self.stream.read(&mut self.chunk) {
-                Ok(0) => bail!("{} closed the connection", self.address),
+                Ok(0) => bail!(Disconnected(format!("{} closed the connection", self.address))),
                 Ok(received) => self.input.extend_from_slice(&self.chunk[..received]),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error).with_context(context),
+                Err(error) => return Err(error).context(Disconnected(context())),
             }
         }
     }

@@ -4,6 +4,7 @@ use std::io::{Write, stdout};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use indicatif::HumanCount;
 use tenure_resp::{Value, key_slot};
 
@@ -13,14 +14,31 @@ use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::{Omission, Record};
 
-/// Connects to the cluster, which must be empty unless `overwrite` is set.
-pub(crate) fn open_destination(options: &Options, overwrite: bool) -> Result<Cluster> {
+/// Connects to the cluster, which must be empty unless it `may_hold_keys`.
+pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
     let mut cluster = Cluster::open(options.endpoint()?)?;
-    ensure!(
-        overwrite || !cluster.has_keys()?,
-        "the cluster already holds keys; pass --overwrite to replace those of the same name"
-    );
+    ensure!(may_hold_keys || !cluster.has_keys()?, "the cluster already holds keys; {advice}");
     Ok(cluster)
+}
+
+pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
+    let slots: Vec<_> = keys.iter().map(|key| key_slot(key)).collect();
+    let replies =
+        cluster.pipeline(&slots, |index, connection| connection.queue(&[b"DEL", &keys[index][..]]))?;
+    for (key, reply) in keys.iter().zip(replies) {
+        match reply {
+            Value::Integer(_) => {}
+            // Such a key was never written.
+            Value::Error(text) if is_over_a_limit(&printable(&text)) => {}
+            Value::Error(text) => bail!("cannot delete \"{}\": {}", key.escape_ascii(), printable(&text)),
+            _ => bail!("the reply to DEL is malformed"),
+        }
+    }
+    Ok(())
+}
+
+fn is_over_a_limit(refusal: &str) -> bool {
+    refusal.starts_with("ERR ") && refusal.contains("limit")
 }
 
 pub(crate) struct Loader {
@@ -41,8 +59,8 @@ impl Loader {
         Loader { only_missing, ..self }
     }
 
-    /// A key that is over a limit is named and left out. Any other refusal, such as a full pool, is an error.
-    pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<()> {
+    /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
+    pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
         let command = if self.only_missing { "TENURE.LOADNX" } else { "TENURE.LOAD" };
         let slots: Vec<_> = records.iter().map(|record| key_slot(&record.key)).collect();
         let replies = cluster.pipeline(&slots, |index, connection| {
@@ -50,7 +68,7 @@ impl Loader {
             let (kind, deadline_ms) = (kind.to_string(), deadline_ms.to_string());
             connection.queue(&[command.as_bytes(), &key[..], kind.as_bytes(), deadline_ms.as_bytes(), value]);
         })?;
-        let mut loaded = Vec::with_capacity(records.len());
+        let (mut loaded, mut omissions) = (Vec::with_capacity(records.len()), Vec::new());
         for (record, reply) in records.into_iter().zip(replies) {
             let refusal = match reply {
                 Value::Status(_) => None,
@@ -63,32 +81,48 @@ impl Loader {
             };
             match refusal {
                 None => loaded.push(record),
-                Some(reason) if reason.starts_with("ERR ") && reason.contains("limit") => {
-                    self.omit(Omission { key: record.key, reason })?;
+                Some(reason) if is_over_a_limit(&reason) => {
+                    omissions.push(Omission { key: record.key, reason });
                 }
                 Some(reason) => bail!("cannot write \"{}\": {reason}", record.key.escape_ascii()),
             }
         }
         self.pace.record(&loaded);
-        Ok(())
+        Ok(omissions)
     }
 
-    pub fn omit(&self, Omission { key, reason }: Omission) -> Result<()> {
-        self.omit_keys(1, &format!("\"{}\"", key.escape_ascii()), &reason)
+    /// Names the keys, and counts them as left out.
+    pub fn omit(&self, omissions: Vec<Omission>) -> Result<()> {
+        self.count_omitted(omissions.len() as u64);
+        omissions.iter().try_for_each(|omission| self.name(omission))
+    }
+
+    pub fn count_omitted(&self, count: u64) {
+        self.omitted.fetch_add(count, Relaxed);
+    }
+
+    pub fn name(&self, Omission { key, reason }: &Omission) -> Result<()> {
+        self.name_keys(&format!("\"{}\"", key.escape_ascii()), reason)
     }
 
     /// Names what is left out on standard output, a line each.
-    pub fn omit_keys(&self, count: u64, what: &str, reason: &str) -> Result<()> {
-        self.omitted.fetch_add(count, Relaxed);
+    pub fn name_keys(&self, what: &str, reason: &str) -> Result<()> {
         let named = self.pace.without_bar(|| writeln!(stdout(), "{what}\t{reason}"));
         named.map_err(|error| anyhow!("stopped, as the keys that are left out cannot be named: {error}"))
     }
 
-    pub fn finish(self, verb: &str) -> Result<()> {
+    pub fn summarise(&self, verb: &str) {
         self.pace.finish(verb);
         if self.only_missing {
-            eprintln!("{} of them existed, and were left as they are", HumanCount(self.present.into_inner()));
+            eprintln!(
+                "{} of them existed, and were left as they are",
+                HumanCount(self.present.load(Relaxed))
+            );
         }
+    }
+
+    /// An error if any key was left out.
+    pub fn finish(self) -> Result<()> {
         let omitted = self.omitted.into_inner();
         ensure!(omitted == 0, "{omitted} keys were left out; standard output names them");
         Ok(())

@@ -1,24 +1,19 @@
 //! `tenure import`.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::path::PathBuf;
-use std::thread;
 
-use anyhow::{Result, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result};
 use tenure_tls::Trust;
 use tenure_verbs::read_password;
 
-use crate::cluster::Cluster;
-use crate::connection::{Connection, Endpoint};
+use crate::connection::Endpoint;
+use crate::copier::Copier;
 use crate::destination::{Loader, open_destination};
-use crate::listing::{Job, list_ahead};
+use crate::follow::{CutOver, Follower};
+use crate::node::Node;
 use crate::options::Options;
-use crate::pace::{Batcher, Pace};
-use crate::slot_map::SlotMap;
-use crate::source::Source;
-use crate::workers::run_jobs;
+use crate::pace::Pace;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,6 +32,15 @@ pub struct Args {
     /// The name that the source's certificates must have [default: the host in each address]
     #[arg(long, value_name = "NAME", requires = "from_tls_ca", help_heading = "TLS")]
     from_tls_name: Option<String>,
+    /// Show the source this certificate chain (PEM)
+    #[arg(long, value_name = "FILE", requires_all = ["from_tls_ca", "from_tls_key"], help_heading = "TLS")]
+    from_tls_cert: Option<PathBuf>,
+    /// That certificate's private key (PEM, not encrypted)
+    #[arg(long, value_name = "FILE", requires = "from_tls_cert", help_heading = "TLS")]
+    from_tls_key: Option<PathBuf>,
+    /// Keep copying the source's changes. To cut over, stop its writers and send SIGUSR1
+    #[arg(long, conflicts_with = "overwrite")]
+    follow: bool,
     /// Write into a cluster that already holds keys, replacing those of the same name
     #[arg(long)]
     overwrite: bool,
@@ -45,74 +49,48 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let cut_over = args.follow.then(CutOver::listen).transpose()?;
     let password = args.from_password_file.as_deref().map(read_password).transpose()?;
-    let trust =
-        args.from_tls_ca.map(|path| Trust::from_file(&path, args.from_tls_name.as_deref())).transpose()?;
-    let seed = Endpoint { address: args.from, user: args.from_user, password, trust };
-    let slots = slot_map(&seed)?;
-    let nodes: Vec<_> = match &slots {
-        Some(slots) => slots.nodes().into_iter().map(|node| seed.at(node)).collect(),
-        None => vec![seed.clone()],
+    let (name, own) = (args.from_tls_name.as_deref(), args.from_tls_cert.zip(args.from_tls_key));
+    let trust = args.from_tls_ca.map(|path| Trust::presenting(&path, name, own)).transpose()?;
+    let nodes = Node::discover(&Endpoint { address: args.from, user: args.from_user, password, trust })?;
+    let advice = match args.follow {
+        // A key that is here already could be one that the source has since deleted.
+        true => "--follow needs an empty one",
+        false => "pass --overwrite to replace those of the same name",
     };
-    let cluster = open_destination(&args.options, args.overwrite)?;
+    let mut copier = Copier::new(open_destination(&args.options, args.overwrite, advice)?, nodes);
 
-    let mut sources = nodes.iter().map(Source::open).collect::<Result<Vec<_>>>()?;
-    let data_sets: Vec<_> = sources.iter().map(|source| source.data_set.clone()).collect();
-    let mut databases = BTreeMap::<String, u64>::new();
-    for source in &mut sources {
-        source.databases()?.into_iter().for_each(|(name, keys)| *databases.entry(name).or_default() += keys);
-    }
+    let mut databases = copier.databases()?;
     let loader = Loader::new(Pace::new(args.options.rate, databases.remove("db0").unwrap_or(0)));
-    for (name, keys) in databases {
-        loader.omit_keys(keys, &format!("{keys} keys in {name}"), "Tenure has only database 0")?;
-    }
+    name_databases(&databases, &loader)?;
+    let Some(cut_over) = cut_over else {
+        loader.count_omitted(databases.values().sum());
+        copier
+            .for_all_keys(args.options.jobs, |copier, job| loader.omit(copier.copy(&job, &loader)?.omissions))
+            .and_then(|()| copier.confirm())
+            .context("the import is incomplete, and must be run again with --overwrite")?;
+        loader.summarise("Imported");
+        return loader.finish();
+    };
 
-    let worker = Worker { cluster, sources: BTreeMap::new(), batcher: Batcher::default() };
-    let copy = |worker: &mut Worker, Job { node, keys }| worker.copy(&nodes[node], &keys, &loader);
-    thread::scope(|scope| run_jobs(args.options.jobs, &worker, list_ahead(scope, sources), copy))?;
-    for (node, data_set) in nodes.iter().zip(data_sets) {
-        data_set.confirm(&mut Connection::open(node)?)?;
-    }
-    // SCAN misses keys that move to a node whose scan has passed them.
-    ensure!(slot_map(&seed)? == slots, "the source's slots moved meanwhile; import again, with --overwrite");
-    loader.finish("Imported")
+    let mut last_databases = Follower::subscribe(&copier, &loader, cut_over)?
+        .run(&mut copier, args.options.jobs)
+        .and_then(|()| copier.databases())
+        .context(
+            "do not cut over: the cluster is not a whole copy, and must be emptied for another import",
+        )?;
+    last_databases.remove("db0");
+    loader.count_omitted(last_databases.values().sum());
+    last_databases.retain(|name, _| !databases.contains_key(name));
+    name_databases(&last_databases, &loader)?;
+    loader.finish().context("every other key is up to date")?;
+    eprintln!("The cluster is a whole copy of the source. Point the applications at it.");
+    Ok(())
 }
 
-/// `None` if the source is not a cluster.
-fn slot_map(seed: &Endpoint) -> Result<Option<SlotMap>> {
-    let mut connection = Connection::open(seed)?;
-    let clustered = connection.report(&["INFO", "cluster"])?.field("cluster_enabled") == Some("1");
-    clustered.then(|| SlotMap::fetch(&mut connection, &seed.address)).transpose()
-}
-
-struct Worker {
-    cluster: Cluster,
-    sources: BTreeMap<String, Source>,
-    batcher: Batcher,
-}
-
-/// A worker with connections of its own.
-impl Clone for Worker {
-    fn clone(&self) -> Worker {
-        Worker { cluster: self.cluster.clone(), sources: BTreeMap::new(), batcher: Batcher::default() }
-    }
-}
-
-impl Worker {
-    fn copy(&mut self, node: &Endpoint, mut keys: &[Bytes], loader: &Loader) -> Result<()> {
-        let source = match self.sources.entry(node.address.clone()) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Source::open(node)?),
-        };
-        while let Some(batch) = self.batcher.take(&mut keys) {
-            let mut batch = source.read(batch)?;
-            if let Some(time) = source.time_of(&batch.records)? {
-                time.translate(&mut batch.records, &mut self.cluster)?;
-            }
-            self.batcher.observe(&batch.records);
-            batch.omissions.into_iter().try_for_each(|omission| loader.omit(omission))?;
-            loader.load(&mut self.cluster, batch.records)?;
-        }
-        Ok(())
-    }
+fn name_databases(databases: &BTreeMap<String, u64>, loader: &Loader) -> Result<()> {
+    let name =
+        |(name, keys)| loader.name_keys(&format!("{keys} keys in {name}"), "Tenure has only database 0");
+    databases.iter().try_for_each(name)
 }

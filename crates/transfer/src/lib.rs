@@ -5,12 +5,16 @@
 
 mod archive;
 pub mod backup;
+mod changes;
 mod cluster;
 mod connection;
+mod copier;
 mod deadlines;
 mod destination;
+mod follow;
 pub mod import;
 mod listing;
+mod node;
 mod options;
 mod pace;
 mod record;

@@ -11,12 +11,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use tenure_resp::key_slot;
 
-use crate::source::Source;
+use crate::node::Node;
 
 /// The memory for the names that are sorted together.
 const WINDOW_BYTES: usize = 32 * 1024 * 1024;
 /// What a listed key takes besides its name.
-const KEY_OVERHEAD_BYTES: usize = 96;
+pub(crate) const KEY_OVERHEAD_BYTES: usize = 96;
 const JOB_KEYS: usize = 256;
 
 /// Keys of neighbouring slots, all on one source.
@@ -26,12 +26,12 @@ pub(crate) struct Job {
 }
 
 /// Each source that has more keys, with its number and cursor.
-type Unfinished = VecDeque<(usize, Source, String)>;
+type Unfinished = VecDeque<(usize, Node, String)>;
 
 /// Lists the sources' keys on a thread of its own, a window ahead of whoever takes the jobs.
 pub(crate) fn list_ahead<'scope>(
     scope: &'scope Scope<'scope, '_>,
-    sources: Vec<Source>,
+    sources: Vec<Node>,
 ) -> IntoIter<Result<Job>> {
     let (sender, jobs) = sync_channel(WINDOW_BYTES / KEY_OVERHEAD_BYTES / JOB_KEYS);
     let mut unfinished: Unfinished =
@@ -39,7 +39,7 @@ pub(crate) fn list_ahead<'scope>(
     scope.spawn(move || {
         while !unfinished.is_empty() {
             match list_window(&mut unfinished) {
-                Ok(mut jobs) => jobs.try_for_each(|job| sender.send(Ok(job)))?,
+                Ok(jobs) => jobs.into_iter().try_for_each(|job| sender.send(Ok(job)))?,
                 Err(error) => return sender.send(Err(error)),
             }
         }
@@ -48,16 +48,22 @@ pub(crate) fn list_ahead<'scope>(
     jobs.into_iter()
 }
 
-fn list_window(unfinished: &mut Unfinished) -> Result<impl Iterator<Item = Job> + use<>> {
+fn list_window(unfinished: &mut Unfinished) -> Result<Vec<Job>> {
     let (mut window, mut bytes) = (Vec::new(), 0);
     while bytes < WINDOW_BYTES
         && let Some((node, mut source, cursor)) = unfinished.pop_front()
     {
-        let (keys, next) = source.scan(&cursor)?;
+        let (keys, next) = source.using(|source| source.scan(&cursor))?;
         bytes += keys.iter().map(|key| key.len() + KEY_OVERHEAD_BYTES).sum::<usize>();
-        window.extend(keys.into_iter().map(|key| (node, key_slot(&key), key)));
+        window.extend(keys.into_iter().map(|key| (node, key)));
         unfinished.extend(next.map(|next| (node, source, next)));
     }
+    Ok(jobs_of(window))
+}
+
+/// Cuts keys, each with the number of its node, into jobs.
+pub(crate) fn jobs_of(keys: Vec<(usize, Bytes)>) -> Vec<Job> {
+    let mut window = Vec::from_iter(keys.into_iter().map(|(node, key)| (node, key_slot(&key), key)));
     window.sort_unstable_by_key(|&(node, slot, _)| (node, slot));
 
     let runs = window.chunk_by(|one, other| one.0 == other.0).flat_map(|run| run.chunks(JOB_KEYS));
@@ -66,5 +72,5 @@ fn list_window(unfinished: &mut Unfinished) -> Result<impl Iterator<Item = Job> 
     // Bit-reversed order spreads the jobs in flight over the nodes of both sides.
     let mut jobs: Vec<_> = jobs.enumerate().collect();
     jobs.sort_unstable_by_key(|(index, _)| index.reverse_bits());
-    Ok(jobs.into_iter().map(|(_, job)| job))
+    jobs.into_iter().map(|(_, job)| job).collect()
 }

@@ -37,8 +37,10 @@ pub fn run(args: Args) -> Result<()> {
         file.rewind().context("it is read twice, so it cannot be a pipe").with_context(unusable)?;
     }
     let may_hold_keys = args.overwrite || args.only_missing;
+    let advice = "pass --only-missing to keep those of the same name, or --overwrite to replace them";
     // The destination is looked at first, because checking a large file takes a while.
-    let cluster = if args.check { None } else { Some(open_destination(&args.options, may_hold_keys)?) };
+    let cluster =
+        if args.check { None } else { Some(open_destination(&args.options, may_hold_keys, advice)?) };
     let keys = check(&file).with_context(unusable)?;
     let Some(cluster) = cluster else {
         eprintln!("{} is whole, and holds {} keys", args.file.display(), HumanCount(keys));
@@ -48,9 +50,10 @@ pub fn run(args: Args) -> Result<()> {
     file.rewind().with_context(unusable)?;
     let loader = Loader::new(Pace::new(args.options.rate, keys)).only_missing(args.only_missing);
     run_jobs(args.options.jobs, &cluster, Reader::new(file)?, |cluster, records| {
-        loader.load(cluster, records)
+        loader.omit(loader.load(cluster, records)?)
     })?;
-    loader.finish(if args.only_missing { "Offered" } else { "Restored" })
+    loader.summarise(if args.only_missing { "Offered" } else { "Restored" });
+    loader.finish()
 }
 
 /// Reads the whole file, so that a bad one is refused before anything is written. Returns its number of keys.

@@ -1,5 +1,6 @@
 //! Reading one Redis or Valkey server. Nothing here writes to it.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -24,7 +25,7 @@ const HASH_ATTEMPTS: usize = 4;
 const LASTING: Value = Value::Integer(-1);
 
 pub(crate) struct Source {
-    connection: Connection,
+    pub connection: Connection,
     pub data_set: DataSet,
     confirmed_at: Instant,
     /// Before Redis 7 there is only `PTTL`, which is added to [`RELATIVE_ORIGIN_MS`].
@@ -64,6 +65,14 @@ impl Source {
             Some((printable(name.as_bytes()), counts.strip_prefix("keys=")?.split(',').next()?.parse().ok()?))
         });
         Ok(databases.collect())
+    }
+
+    /// Differs after any write by a client, but not after an expiry or an eviction. The count restarts with each save.
+    pub fn write_count(&mut self) -> Result<(String, Option<String>)> {
+        let info = self.connection.report(&["INFO", "persistence"])?;
+        let count =
+            info.field("rdb_changes_since_last_save").context("the source does not count its writes")?;
+        Ok((count.to_owned(), info.field("rdb_last_save_time").map(str::to_owned)))
     }
 
     /// A page of keys, and the next cursor unless this is the last page.
@@ -232,7 +241,7 @@ impl Source {
     fn receive(&mut self) -> Result<Value> {
         match self.connection.receive()? {
             Value::Error(text) if text.starts_with(b"MOVED") || text.starts_with(b"ASK") => {
-                bail!("the source cluster is moving slots; import again when it has finished")
+                bail!("the source cluster is moving slots")
             }
             Value::Error(text) if !text.starts_with(b"WRONGTYPE") => {
                 bail!("the source answered: {}", printable(&text))
@@ -243,6 +252,13 @@ impl Source {
 }
 
 impl Batch {
+    /// Those of the keys that it was read for which the source did not have.
+    pub fn absent(&self, keys: &[Bytes]) -> Vec<Bytes> {
+        let omitted = self.omissions.iter().map(|omission| &omission.key);
+        let found: HashSet<_> = self.records.iter().map(|record| &record.key).chain(omitted).collect();
+        keys.iter().filter(|key| !found.contains(key)).cloned().collect()
+    }
+
     fn omit(&mut self, key: Bytes, reason: &str) {
         self.omissions.push(Omission { key, reason: reason.to_owned() });
     }

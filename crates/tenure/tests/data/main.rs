@@ -2,6 +2,8 @@
 
 mod backup;
 #[cfg(feature = "valkey")]
+mod follow;
+#[cfg(feature = "valkey")]
 mod valkey;
 
 use std::process::{Command, Output};

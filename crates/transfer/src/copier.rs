@@ -1,0 +1,80 @@
+//! One thread's share of an import: reading keys at the source and writing them to the cluster.
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use anyhow::Result;
+use bytes::Bytes;
+
+use crate::cluster::Cluster;
+use crate::destination::Loader;
+use crate::listing::{Job, list_ahead};
+use crate::node::Node;
+use crate::pace::Batcher;
+use crate::record::Omission;
+use crate::workers::run_jobs;
+
+/// A clone has connections of its own.
+#[derive(Clone)]
+pub(crate) struct Copier {
+    pub cluster: Cluster,
+    pub nodes: Vec<Node>,
+    batcher: Batcher,
+}
+
+/// What became of the keys that were not written.
+#[derive(Default)]
+pub(crate) struct Unwritten {
+    pub omissions: Vec<Omission>,
+    /// The source no longer has these.
+    pub gone: Vec<Bytes>,
+}
+
+impl Copier {
+    pub fn new(cluster: Cluster, nodes: Vec<Node>) -> Copier {
+        Copier { cluster, nodes, batcher: Batcher::default() }
+    }
+
+    /// Lists all the source's keys, and gives them to `work` on `threads` threads.
+    pub fn for_all_keys(
+        &self,
+        threads: u16,
+        work: impl Fn(&mut Copier, Job) -> Result<()> + Sync,
+    ) -> Result<()> {
+        thread::scope(|scope| run_jobs(threads, self, list_ahead(scope, self.nodes.clone()), work))
+    }
+
+    pub fn copy(&mut self, job: &Job, loader: &Loader) -> Result<Unwritten> {
+        let (mut keys, mut unwritten) = (&job.keys[..], Unwritten::default());
+        while let Some(names) = self.batcher.take(&mut keys) {
+            let (mut batch, time) = self.nodes[job.node].using(|source| {
+                let batch = source.read(names)?;
+                source.time_of(&batch.records).map(|time| (batch, time))
+            })?;
+            if let Some(time) = time {
+                time.translate(&mut batch.records, &mut self.cluster)?;
+            }
+            self.batcher.observe(&batch.records);
+            unwritten.gone.extend(batch.absent(names));
+            unwritten.omissions.extend(batch.omissions);
+            unwritten.omissions.extend(loader.load(&mut self.cluster, batch.records)?);
+        }
+        Ok(unwritten)
+    }
+
+    /// Each of the source's databases that holds keys, such as `db0`, and how many.
+    pub fn databases(&mut self) -> Result<BTreeMap<String, u64>> {
+        let mut databases = BTreeMap::new();
+        for node in &mut self.nodes {
+            for (name, keys) in node.using(|source| source.databases())? {
+                *databases.entry(name).or_default() += keys;
+            }
+        }
+        Ok(databases)
+    }
+
+    /// An error unless the source is whole, and is laid out as it was at the start.
+    pub fn confirm(&mut self) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(Node::confirm)
+    }
+}

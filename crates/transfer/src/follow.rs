@@ -1,0 +1,155 @@
+//! `tenure import --follow`: a first copy, and then rounds that each copy the keys that have changed.
+//!
+//! A key is read after its change was heard of, and a round starts when the last has ended, so an older value never
+//! follows a newer one. Changes are heard of from before the first copy.
+
+use std::collections::HashSet;
+use std::mem::take;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use indicatif::HumanCount;
+use signal_hook::consts::SIGUSR1;
+
+use crate::changes::Changes;
+use crate::copier::{Copier, Unwritten};
+use crate::destination::{Loader, delete};
+use crate::listing::{Job, jobs_of};
+use crate::source::Source;
+use crate::workers::run_jobs_on;
+
+/// Bounds what the checks after each round cost the source.
+const SHORTEST_ROUND: Duration = Duration::from_millis(100);
+/// How long the source must take no write before a cut-over ends.
+const STILLNESS: Duration = Duration::from_secs(1);
+const REPORT_PAUSE: Duration = Duration::from_secs(2);
+
+/// The operator's request to cut over, which is `SIGUSR1`.
+pub(crate) struct CutOver(Arc<AtomicBool>);
+
+impl CutOver {
+    pub fn listen() -> Result<CutOver> {
+        let asked = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(SIGUSR1, asked.clone())?;
+        Ok(CutOver(asked))
+    }
+
+    fn is_asked(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+pub(crate) struct Follower<'a> {
+    loader: &'a Loader,
+    changes: Changes,
+    cut_over: CutOver,
+    /// The keys of this round that are still to be copied.
+    unfinished: AtomicUsize,
+    /// The keys that could not be taken when they were last read.
+    left_out: Mutex<HashSet<Bytes>>,
+    /// Keys with a write that got no answer. It may have run after a later one, so they are copied again at the end.
+    doubtful: Mutex<HashSet<(usize, Bytes)>>,
+}
+
+impl Follower<'_> {
+    pub fn subscribe<'a>(copier: &Copier, loader: &'a Loader, cut_over: CutOver) -> Result<Follower<'a>> {
+        let changes = Changes::subscribe(&Vec::from_iter(copier.nodes.iter().map(|node| &node.endpoint)))?;
+        let (unfinished, left_out, doubtful) = Default::default();
+        Ok(Follower { loader, changes, cut_over, unfinished, left_out, doubtful })
+    }
+
+    /// Returns when the cluster has all that the source has, but for the keys that the loader counts as left out.
+    pub fn run(self, copier: &mut Copier, threads: u16) -> Result<()> {
+        let whole_at = Mutex::new(Instant::now());
+        copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;
+        self.loader.summarise("Imported");
+        eprintln!(
+            "Following. To cut over, stop the source's writers and run: kill -USR1 {}",
+            std::process::id()
+        );
+        thread::scope(|scope| {
+            let (_running, ended) = channel::<()>();
+            let (follower, whole_at) = (&self, &whole_at);
+            scope.spawn(move || {
+                while ended.recv_timeout(REPORT_PAUSE) == Err(RecvTimeoutError::Timeout) {
+                    let behind = lock(whole_at).elapsed();
+                    follower.report(behind);
+                }
+            });
+            self.follow(copier, threads, whole_at)
+        })?;
+        self.loader.count_omitted(lock(&self.left_out).len() as u64);
+        Ok(())
+    }
+
+    fn follow(&self, copier: &mut Copier, threads: u16, whole_at: &Mutex<Instant>) -> Result<()> {
+        let mut copiers = vec![copier.clone(); threads.into()];
+        // The source's counts of writes, and since when it has shown them with a cut-over asked for.
+        let (mut writes, mut still_since) = (Vec::new(), Instant::now());
+        loop {
+            let started = Instant::now();
+            let (mut keys, heard_until) = self.changes.take()?;
+            let may_end = heard_until >= still_since + STILLNESS;
+            if may_end {
+                keys.extend(take(&mut *lock(&self.doubtful)));
+            }
+            self.unfinished.store(keys.len(), Relaxed);
+            let jobs = jobs_of(keys);
+            let busy = jobs.len().min(copiers.len());
+            run_jobs_on(&mut copiers[..busy], jobs.into_iter().map(Ok), |copier, job| {
+                self.copy(copier, &job)?;
+                self.unfinished.fetch_sub(job.keys.len(), Relaxed);
+                Ok(())
+            })?;
+            copier.confirm()?;
+            *lock(whole_at) = heard_until;
+
+            let counts = copier.nodes.iter_mut().map(|node| node.using(Source::write_count));
+            let counts = counts.collect::<Result<Vec<_>>>()?;
+            if counts != writes || !self.cut_over.is_asked() {
+                (writes, still_since) = (counts, Instant::now());
+            } else if may_end && lock(&self.doubtful).is_empty() {
+                return self.changes.confirm();
+            }
+            sleep(SHORTEST_ROUND.saturating_sub(started.elapsed()));
+        }
+    }
+
+    /// Makes the cluster's keys what the source's are now. One that cannot be taken is removed, not left stale.
+    fn copy(&self, copier: &mut Copier, job: &Job) -> Result<()> {
+        self.changes.confirm()?;
+        let lost_connections = copier.cluster.lost_connections;
+        let Unwritten { omissions, mut gone } = copier.copy(job, self.loader)?;
+        gone.extend(omissions.iter().map(|omission| omission.key.clone()));
+        delete(&mut copier.cluster, &gone)?;
+        if copier.cluster.lost_connections != lost_connections {
+            lock(&self.doubtful).extend(job.keys.iter().map(|key| (job.node, key.clone())));
+        }
+
+        let mut left_out = lock(&self.left_out);
+        let named: HashSet<_> = job.keys.iter().filter_map(|key| left_out.take(key)).collect();
+        for omission in omissions {
+            if left_out.insert(Bytes::copy_from_slice(&omission.key)) && !named.contains(&omission.key) {
+                self.loader.name(&omission)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&self, behind: Duration) {
+        let waiting = HumanCount((self.changes.waiting() + self.unfinished.load(Relaxed)) as u64);
+        let left_out = HumanCount(lock(&self.left_out).len() as u64);
+        let stage =
+            if self.cut_over.is_asked() { "; cutting over once the source takes no writes" } else { "" };
+        eprintln!("{:.1} s behind, {waiting} keys to copy, {left_out} left out{stage}", behind.as_secs_f64());
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no worker panics")
+}
