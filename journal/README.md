@@ -73,7 +73,7 @@ Read these first, in order.
 | [clients](clients.md) | Who is slow after a crash, and what a leaving node owes each library |
 | [scanning-each-node](scanning-each-node.md) | Fixed shares, or holding balancing still |
 | [tls](tls.md) | Where TLS goes |
-| [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot |
+| [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
 
 ## Testing
 
