@@ -11,11 +11,13 @@
 //! single-threaded and deterministic, and knows nothing of the pool.
 
 mod footprint;
+mod prefetch;
 mod shortcuts;
 mod split;
 mod values;
 
 pub use footprint::{affordable, allocated};
+pub use prefetch::prefetch;
 pub use shortcuts::Shortcuts;
 pub use split::{Demand, Policy, Served, Shares, Split};
-pub use values::{Cached, Values};
+pub use values::{Cached, Foreseen, Values};

@@ -1,4 +1,4 @@
-//! Reused memory that all of a worker's connections read into, or have their replies encoded in.
+//! Reused memory that all of a worker's connections read into.
 //!
 //! Pieces are cut from the front of the current chunk and keep it alive. A chunk is reused once all its
 //! pieces are gone. One slow request can pin a whole chunk, so the number of chunks is capped: beyond it,

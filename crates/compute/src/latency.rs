@@ -76,10 +76,10 @@ pub fn note<'a>(
     worker: &Worker,
     connection: &Connection,
     timing: Timing,
-    reply: &[u8],
+    is_error: bool,
     request: impl FnOnce() -> Option<&'a Request>,
 ) {
-    let microseconds = worker.latencies.count(timing, reply);
+    let microseconds = worker.latencies.count(timing, is_error);
     if worker.slow_requests.takes(microseconds) {
         slow_log::log(worker, connection, timing, microseconds, request());
     }
@@ -88,12 +88,12 @@ pub fn note<'a>(
 impl Latencies {
     /// Returns the microseconds that the request took.
     #[inline]
-    fn count(&self, timing: Timing, reply: &[u8]) -> u64 {
+    fn count(&self, timing: Timing, is_error: bool) -> u64 {
         let nanoseconds = latest_reading().0.saturating_sub(timing.began().0);
         let (histogram, microseconds) = (&self.0[timing.number()], nanoseconds / 1000);
         histogram.buckets[bucket(nanoseconds)].update(|count| count + 1);
         histogram.microseconds.update(|sum| sum + microseconds);
-        if reply.first() == Some(&b'-') {
+        if is_error {
             histogram.errors.update(|count| count + 1);
         }
         microseconds

@@ -30,6 +30,7 @@ mod namesakes;
 mod node;
 mod operation;
 mod routing;
+mod scratch;
 mod slow_log;
 mod work;
 mod worker;

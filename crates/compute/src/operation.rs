@@ -69,6 +69,8 @@ pub(crate) struct Operation {
     pub timing: Timing,
     /// From the latest execution. `None` if that was skipped.
     reply: Option<Bytes>,
+    /// `reply` is no error. By the time that it is confirmed, looking would be a miss in the processor's cache.
+    has_succeeded: bool,
     /// The content of the bulk string that `reply` only begins.
     long_value: Option<Box<Bytes>>,
 }
@@ -96,6 +98,7 @@ impl Operation {
             held_since: None,
             timing: Timing::default(),
             reply: None,
+            has_succeeded: false,
             long_value: None,
         })
     }
@@ -108,7 +111,7 @@ impl Operation {
         matches!((&self.origin, &self.work), (Origin::Client(..), Work::Call(call)) if call.command().name == "get")
     }
 
-    /// Runs a later slice of an execution, whose reply has left the arena.
+    /// Runs a later slice of an execution, whose reply has left the scratch buffer.
     #[cold]
     fn resume(&self, worker: &Worker, keys: &mut Keys<'_>, mut progress: Box<Progress>) -> Bytes {
         let mut output = std::mem::take(&mut progress.reply);
@@ -129,7 +132,8 @@ impl Operation {
         if let (Origin::Client(connection, _), Answer::Reply(reply) | Answer::Refused(reply)) =
             (&self.origin, &answer)
         {
-            latency::note(worker, connection, self.timing, reply, || self.work.request());
+            let is_error = !self.has_succeeded && reply.starts_with(b"-");
+            latency::note(worker, connection, self.timing, is_error, || self.work.request());
         }
         match (&self.origin, answer) {
             (Origin::Client(connection, ticket), Answer::Reply(reply)) => match self.long_value {
@@ -195,15 +199,20 @@ impl tenure_store::Operation for Box<Operation> {
         self.session
     }
 
+    #[inline]
+    fn foresee(&self) {
+        tenure_store::prefetch::<Operation>(self);
+    }
+
     fn execute(&mut self, keys: &mut Keys<'_>) {
-        (self.reply, self.long_value) = (None, None);
+        (self.reply, self.has_succeeded, self.long_value) = (None, false, None);
         let progress = keys.resume();
         let Some(worker) = self.worker.upgrade().filter(|worker| !worker.lanes.is_closed(self.partition))
         else {
             return keys.undo();
         };
         // A connection that was closed for holding too much must not have more encoded for it.
-        self.reply = Some(if self.is_abandoned() && self.work.access() == Access::Read {
+        let reply = if self.is_abandoned() && self.work.access() == Access::Read {
             Bytes::new()
         } else if let Some((STRING, value)) = keys.share()
             && self.is_a_clients_get()
@@ -222,14 +231,17 @@ impl tenure_store::Operation for Box<Operation> {
                 None => reply,
                 Some(progress) => suspend(keys, progress, reply.into()),
             }
-        });
+        };
+        (self.has_succeeded, self.reply) = (!reply.starts_with(b"-"), Some(reply));
     }
 
     #[inline]
     fn finish(mut self, outcome: Outcome) {
         let Some(worker) = self.worker.upgrade() else { return };
         let reply = self.reply.take();
-        self.long_value.take_if(|_| !matches!(outcome, Outcome::Done));
+        if !matches!(outcome, Outcome::Done) {
+            (self.has_succeeded, self.long_value) = (false, None);
+        }
         let answer = match outcome {
             Outcome::Done => reply.map_or(Answer::Returned, Answer::Reply),
             Outcome::NotOwner => Answer::Returned,

@@ -12,7 +12,6 @@ use tenure_pool::{Leases, Pool};
 use tenure_resp::{Protocol, Reply};
 use tenure_store::Store;
 
-use crate::arena::Arena;
 use crate::client::{self, Clients};
 use crate::commands::Maps;
 use crate::forward::{self, Channels, Message};
@@ -24,11 +23,9 @@ use crate::namesakes;
 use crate::node::Shared;
 use crate::operation::Operation;
 use crate::routing::{self, Lanes, Placement};
+use crate::scratch::Scratch;
 use crate::slow_log::Sampler;
 
-const REPLY_ARENA_BYTES: usize = 2 << 20;
-/// Most replies fit in this, and so never have to be moved while they are encoded.
-const USUAL_REPLY_BYTES: usize = 2 << 10;
 const MANY_KEYS: usize = 1000;
 const LETTERS_PER_TURN: usize = 1024;
 const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
@@ -67,7 +64,7 @@ pub struct Worker {
     pub latencies: Latencies,
     pub slow_requests: Sampler,
     pub max_value_bytes: usize,
-    replies: RefCell<Arena>,
+    replies: RefCell<Scratch>,
 }
 
 impl Worker {
@@ -102,7 +99,7 @@ impl Worker {
             latencies: Latencies::default(),
             slow_requests: Sampler::new(config.slowlog_threshold),
             max_value_bytes: store.limits().value_bytes,
-            replies: RefCell::new(Arena::new(REPLY_ARENA_BYTES)),
+            replies: RefCell::default(),
             pool,
             store,
             control,
@@ -125,12 +122,9 @@ impl Worker {
         now() < self.exiled_until.get() && self.control.has_fallen_silent()
     }
 
-    /// Encodes a reply, in the worker's arena.
     #[inline]
     pub fn encode(&self, protocol: Protocol, write: impl FnOnce(&mut Reply<'_>)) -> Bytes {
-        let mut arena = self.replies.borrow_mut();
-        write(&mut Reply::new(arena.room(USUAL_REPLY_BYTES), protocol));
-        arena.cut().freeze()
+        self.replies.borrow_mut().fill(|buffer| write(&mut Reply::new(buffer, protocol)))
     }
 
     pub fn encode_error(&self, message: impl std::fmt::Display) -> Bytes {

@@ -46,6 +46,9 @@ impl<O> Default for Batch<O> {
 impl<O: Operation> Batch<O> {
     #[inline]
     pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<&Write> {
+        if self.positions.is_empty() {
+            return None;
+        }
         let position =
             self.positions.find(hash.full, |&position| self.writes[position as usize].key[..] == *key)?;
         Some(&self.writes[*position as usize])

@@ -42,7 +42,7 @@ impl<O: Operation> Tenancy<O> {
     fn consult<'a>(&self, cache: &'a mut Cache, job: &mut Job<O>) -> Cached<'a> {
         if std::mem::take(&mut job.is_news) {
             count(&self.shared.counters.reads, job.hashes.len());
-            if let [hash] = job.hashes[..] {
+            if let Some(hash) = job.only_hash() {
                 return Cached::Seen(cache.read(self.number, hash, job.work.key(0)));
             }
             job.keys().for_each(|(hash, key)| _ = cache.read(self.number, hash, key));

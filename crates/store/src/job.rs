@@ -87,6 +87,11 @@ impl<O: Operation> Job<O> {
         self.firsts.get(number).map_or(number, |&first| first as usize)
     }
 
+    #[inline]
+    pub fn only_hash(&self) -> Option<KeyHash> {
+        if let [hash] = self.hashes[..] { Some(hash) } else { None }
+    }
+
     /// Even looking its keys up is costly.
     #[inline]
     pub fn is_wide(&self) -> bool {
@@ -163,6 +168,13 @@ impl<O: Operation> Operation for Work<O> {
         match self {
             Work::Client(operation) => operation.session(),
             Work::Touch(_) => u64::MAX,
+        }
+    }
+
+    #[inline]
+    fn foresee(&self) {
+        if let Work::Client(operation) = self {
+            operation.foresee();
         }
     }
 

@@ -13,6 +13,7 @@ use std::rc::Rc;
 use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
+use tenure_cache::prefetch;
 use tenure_host::{hooks, next_turn, spawn};
 use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
 
@@ -97,6 +98,10 @@ impl<O> Default for Lines<O> {
 impl<O: Operation> Lines<O> {
     #[inline]
     fn find(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        // An empty table would still be read, and is seldom in the processor's cache.
+        if self.by_key.is_empty() {
+            return None;
+        }
         self.by_key
             .find(hash.full, |&line| self.lines[line as usize].key[..] == *key)
             .map(|&line| line as usize)
@@ -155,6 +160,28 @@ impl<O: Operation> Lines<O> {
     pub fn key_of(&self, line: usize) -> (&[u8], KeyHash) {
         let line = &self.lines[line];
         (&line.key, line.hash)
+    }
+
+    /// The steps from a line to its first job's work, in order. See [`prefetch`].
+    #[inline]
+    pub fn foresee(&self, line: usize) {
+        prefetch(&self.lines[line]);
+    }
+
+    #[inline]
+    pub fn foresee_first(&self, line: usize) {
+        self.first_in(line).inspect(|&waiting| prefetch(waiting));
+    }
+
+    #[inline]
+    pub fn foresee_work(&self, line: usize) {
+        self.first_in(line).inspect(|waiting| waiting.job.work.foresee());
+    }
+
+    #[inline]
+    fn first_in(&self, line: usize) -> Option<&Waiting<O>> {
+        let line = &self.lines[line];
+        self.waiting.get(*line.jobs.get(line.first)? as usize)
     }
 
     /// Whether a write has committed since this line's load began.
@@ -387,7 +414,7 @@ impl<O: Operation> Tenancy<O> {
                     .expect("the job stands in this line"),
             };
             lines.lines[line].loading = true;
-            self.want_load(line, job);
+            self.want_load(line, job.hashes[number as usize], job);
         }
     }
 

@@ -12,9 +12,10 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
-use tenure_cache::Served;
+use smallvec::SmallVec;
+use tenure_cache::{Served, prefetch};
 use tenure_host::{Signal, hooks, sleep, spawn};
-use tenure_partition::{Error, Found, Glance, Key, KeyHash, Nominee, Partition};
+use tenure_partition::{Clue, Error, Found, Glance, Key, KeyHash, Nominee, Partition};
 use tenure_pool::{Health, Pool, SECOND_CHOICE_AFTER};
 use tenure_verbs::Read;
 
@@ -26,12 +27,15 @@ use crate::tenancy::Tenancy;
 use crate::{Operation, Refusal};
 
 const WORK_OF_A_LOAD: usize = 2;
+/// About as many misses as a core can have under way.
+pub(crate) const LOOKUPS_AT_ONCE: usize = 16;
 /// A value that is not in fragments is no longer than this.
 pub(crate) const ONE_RECORD_BYTES: usize = 16 << 10;
 
 struct Load<O> {
     tenancy: Rc<Tenancy<O>>,
     line: usize,
+    hash: KeyHash,
     /// Whether the cache should learn from it.
     for_client: bool,
     /// A longer value is left out.
@@ -65,13 +69,13 @@ impl<O: Operation> Loads<O> {
         let (mut wanted, mut by_member) = (Vec::new(), Vec::<VecDeque<Reading<O>>>::new());
         loop {
             std::mem::swap(&mut wanted, &mut self.wanted.borrow_mut());
-            for reading in wanted.drain(..).filter_map(Load::begin) {
+            begin_all(&mut wanted, |reading| {
                 let member = usize::from(reading.nominee.member().0);
                 if member >= by_member.len() {
                     by_member.resize_with(member + 1, VecDeque::new);
                 }
                 by_member[member].push_back(reading);
-            }
+            });
             if next_look.is_none() && by_member.iter().any(|readings| !readings.is_empty()) {
                 next_look = Some(sleep(SECOND_CHOICE_AFTER));
             }
@@ -96,6 +100,25 @@ impl<O: Operation> Loads<O> {
     }
 }
 
+/// Takes a few loads at a time through each step of their lookups, so that they wait for memory together.
+fn begin_all<O: Operation>(wanted: &mut Vec<Load<O>>, mut keep: impl FnMut(Reading<O>)) {
+    let mut wanted = wanted.drain(..);
+    while wanted.len() > 0 {
+        let group = &wanted.as_slice()[..wanted.len().min(LOOKUPS_AT_ONCE)];
+        if group.len() > 1 {
+            for load in group {
+                load.partition().foresee_index();
+                load.tenancy.book.borrow().lines.foresee(load.line);
+            }
+            group.iter().for_each(|load| load.partition().foresee_tail(load.hash));
+            group.iter().for_each(|load| load.partition().foresee_directory(load.hash));
+            group.iter().for_each(|load| load.partition().foresee_page(load.hash));
+        }
+        let clues: SmallVec<[Clue; LOOKUPS_AT_ONCE]> = group.iter().map(Load::clue).collect();
+        clues.iter().zip(&mut wanted).filter_map(|(&clue, load)| load.begin(clue)).for_each(&mut keep);
+    }
+}
+
 /// C10: the reads that wait for a memory node go to the other copy, once it has proved far slower than that.
 fn leave_if_lagging<O: Operation>(pool: &Pool, readings: &mut VecDeque<Reading<O>>) {
     let Some(oldest) = readings.front_mut().filter(|oldest| oldest.nominee.holders().len() > 1) else {
@@ -112,6 +135,7 @@ fn leave_if_lagging<O: Operation>(pool: &Pool, readings: &mut VecDeque<Reading<O
 fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut Context<'_>) {
     while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
         let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
+        foresee_ends(readings);
         let found = answer.ok().and_then(|record| {
             load.partition().verify(load.tenancy.book.borrow().lines.key_of(load.line).0, nominee, record)
         });
@@ -122,9 +146,19 @@ fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut
     }
 }
 
+/// Takes each of the next readings one step towards its job. They have usually been answered too.
+#[inline]
+fn foresee_ends<O: Operation>(readings: &VecDeque<Reading<O>>) -> Option<()> {
+    let load = |distance| readings.get(distance).map(|reading| &reading.load);
+    load(0).map(|load| load.tenancy.book.borrow().lines.foresee_work(load.line))?;
+    load(1).map(|load| load.tenancy.book.borrow().lines.foresee_first(load.line))?;
+    load(2).map(|load| load.tenancy.book.borrow().lines.foresee(load.line))?;
+    load(3).map(|load| prefetch(&*load.tenancy))
+}
+
 impl<O: Operation> Tenancy<O> {
     #[inline]
-    pub fn want_load(self: &Rc<Self>, line: usize, job: &Job<O>) {
+    pub fn want_load(self: &Rc<Self>, line: usize, hash: KeyHash, job: &Job<O>) {
         let Some(loads) = self.loads.upgrade() else { return };
         self.count_load();
         let mut wanted = loads.wanted.borrow_mut();
@@ -133,7 +167,7 @@ impl<O: Operation> Tenancy<O> {
         }
         let most_bytes = ONE_RECORD_BYTES.max(CHEAP_BYTES >> job.hashes.len().ilog2()) as u32;
         let for_client = job.work.is_client_read(job.access);
-        wanted.push(Load { tenancy: self.clone(), line, for_client, most_bytes });
+        wanted.push(Load { tenancy: self.clone(), line, hash, for_client, most_bytes });
     }
 
     #[inline]
@@ -187,15 +221,15 @@ impl<O: Operation> Load<O> {
     }
 
     #[inline]
-    fn begin(self) -> Option<Reading<O>> {
+    fn clue(&self) -> Clue {
+        self.partition().clue(self.tenancy.book.borrow().lines.key_of(self.line).0, self.hash)
+    }
+
+    #[inline]
+    fn begin(self, clue: Clue) -> Option<Reading<O>> {
         // C12: the confirmation travels with the read.
         self.partition().confirm(self.tenancy.shared.pool.moment());
-        let glance = {
-            let book = self.tenancy.book.borrow();
-            let (key, hash) = book.lines.key_of(self.line);
-            self.partition().glance(key, hash)
-        };
-        match glance {
+        match self.partition().glance(clue) {
             Glance::Reading(nominee, read) => {
                 return Some(Reading { load: self, nominee, read, is_old: false });
             }

@@ -25,6 +25,8 @@ pub trait Operation: 'static {
         true
     }
     fn session(&self) -> u64;
+    /// A hint that it will soon be executed or finished, so it may [`prefetch`](crate::prefetch) itself.
+    fn foresee(&self) {}
     /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
     /// counts. It must not call the store. If it can take long, it must ask [`Keys::must_stop`] between steps.
     fn execute(&mut self, keys: &mut Keys<'_>);

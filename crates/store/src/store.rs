@@ -11,6 +11,7 @@ use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::budget::Cache;
 use crate::confirmation::Confirmations;
+use crate::intake::Intake;
 use crate::job::{Job, Work};
 use crate::loads::Loads;
 use crate::room::Rooms;
@@ -95,6 +96,7 @@ pub(crate) struct Inner<O> {
     pub tenancies: RefCell<FxHashMap<PartitionId, Rc<Tenancy<O>>>>,
     pub arrivals: Cell<u32>,
     submissions: Cell<u64>,
+    pub intake: Intake<O>,
 }
 
 /// One worker's partitions.
@@ -136,6 +138,7 @@ impl<O: Operation> Store<O> {
             tenancies: RefCell::default(),
             arrivals: Cell::new(0),
             submissions: Cell::new(0),
+            intake: Intake::default(),
         }));
         spawn(store.clone().keep_up());
         spawn(store.clone().keep_cycling());
@@ -154,13 +157,10 @@ impl<O: Operation> Store<O> {
         let Some(tenancy) = self.tenancy(partition) else { return work.finish(Outcome::NotOwner) };
         count(&tenancy.requests, 1);
         count(&self.0.submissions, 1);
-        tenancy.submit(Job::new(
-            work,
-            &self.0.shared.site,
-            self.0.submissions.get(),
-            self.0.shared.tick.get(),
-            self.0.shared.pool.moment(),
-        ));
+        let shared = &*self.0.shared;
+        let job =
+            Job::new(work, &shared.site, self.0.submissions.get(), shared.tick.get(), shared.pool.moment());
+        self.0.intake.take(shared, tenancy, job);
     }
 
     pub fn standing(&self, partition: PartitionId) -> Standing {

@@ -12,7 +12,7 @@ use crate::batch::Batch;
 use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::job::Job;
 use crate::lines::Lines;
-use crate::loads::Loads;
+use crate::loads::{LOOKUPS_AT_ONCE, Loads};
 use crate::store::{Inner, Shared};
 use crate::{Operation, Outcome, Standing};
 
@@ -80,6 +80,7 @@ impl<O: Operation> Finished<O> {
     #[inline(always)]
     pub fn tell(&mut self, outcome: &Outcome) {
         let Some(first) = self.first.take() else { return };
+        self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.foresee());
         first.finish(outcome.clone());
         if !self.rest.is_empty() {
             self.rest.drain(..).for_each(|job| job.finish(outcome.clone()));

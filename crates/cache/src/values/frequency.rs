@@ -4,6 +4,7 @@
 
 use super::table::{Name, linear_index, parent_index};
 use crate::footprint::allocated;
+use crate::prefetch;
 
 /// Counts halve each time that this many hits for each cached entry, or their equivalent, have gone by.
 const EPOCH_HITS_PER_ENTRY: usize = 128;
@@ -89,6 +90,10 @@ impl Ghosts {
         bucket.ways.copy_within(..found.unwrap_or(WAYS - 1), 1);
         bucket.ways[0] = fingerprint | u16::from(count);
         count
+    }
+
+    pub fn foresee(&self, name: Name) {
+        self.locate(name).inspect(|&(chunk, bucket, _)| prefetch(&self.chunks[chunk][bucket]));
     }
 
     pub fn count(&self, name: Name, epoch: u8) -> u8 {

@@ -15,6 +15,7 @@ use frequency::{Clock, Ghosts};
 use table::{Name, Tables};
 
 use crate::footprint::allocated;
+use crate::prefetch;
 
 const TABLE_AND_GHOST_BYTES: usize = 16;
 /// A key must be read this often before it may displace another, or be cached by a write.
@@ -23,6 +24,8 @@ const REPEATED: u8 = 2;
 const READS_PER_SHRINK_STEP: u32 = 64;
 /// Steps that `set_budget` takes itself.
 const IMMEDIATE_SHRINK_STEPS: usize = 4;
+/// Past this, the processor's own prefetcher has taken over.
+const MOST_PREFETCHED_BYTES: usize = 1280;
 
 /// About what the cache spends on a key and value of this length.
 pub(crate) fn entry_bytes(length: f64) -> f64 {
@@ -36,6 +39,16 @@ pub struct Cached<'a> {
     pub kind: u8,
     pub deadline_ms: Option<u64>,
     pub value: &'a [u8],
+}
+
+/// An entry that is probably a key's.
+pub struct Foreseen<'a>(entry::Entry<'a>);
+
+impl Foreseen<'_> {
+    #[inline]
+    pub fn foresee_value(&self) {
+        prefetch(&self.0.0[..self.0.span().min(MOST_PREFETCHED_BYTES)]);
+    }
 }
 
 /// Keys are filed under an `owner`, a number for one tenure of one partition, and a uniform `hash`.
@@ -76,6 +89,23 @@ impl Values {
         let bytes = self.arena.bytes_at(location);
         entry::count_read(bytes, self.clock.epoch);
         Some(entry::Entry(bytes).cached())
+    }
+
+    #[inline]
+    pub fn foresee_slot(&self, owner: u32, hash: u64) {
+        self.tables.foresee(Name::new(owner, hash));
+    }
+
+    #[inline]
+    pub fn foresee_entry(&self, owner: u32, hash: u64) -> Option<Foreseen<'_>> {
+        let name = Name::new(owner, hash);
+        let Some(location) = self.tables.find(name, |_| true) else {
+            self.ghosts.foresee(name);
+            return None;
+        };
+        let entry = self.arena.entry(location);
+        prefetch(&entry.0[..entry::HEADER_BYTES]);
+        Some(Foreseen(entry))
     }
 
     pub fn peek(&self, owner: u32, hash: u64, key: &[u8]) -> Option<Cached<'_>> {

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::arena::Location;
 use crate::footprint::allocated;
+use crate::prefetch;
 
 pub(super) const TAG_BITS: u32 = u64::BITS - Location::BITS;
 const SHARD_ENTRIES: usize = 4096;
@@ -32,6 +33,9 @@ impl Name {
 
 /// Linear hashing: which of `count` parts holds `hash`. A new part takes keys only from its parent.
 pub(super) fn linear_index(hash: usize, count: usize) -> usize {
+    if count == 1 {
+        return 0;
+    }
     let index = hash & (count.next_power_of_two() - 1);
     if index < count { index } else { parent_index(index) }
 }
@@ -168,9 +172,18 @@ pub(super) struct Tables {
 }
 
 impl Tables {
-    pub fn find(&self, name: Name, mut is_key: impl FnMut(Location) -> bool) -> Option<Location> {
+    #[inline(always)]
+    fn shard(&self, name: Name) -> Option<&Shard> {
         let table = self.by_owner.get(&name.owner)?;
-        let shard = &table.shards[table.shard_index(name.tag)];
+        Some(&table.shards[table.shard_index(name.tag)])
+    }
+
+    pub fn foresee(&self, name: Name) {
+        self.shard(name).inspect(|shard| prefetch(&shard.slots[shard.home(name.tag)]));
+    }
+
+    pub fn find(&self, name: Name, mut is_key: impl FnMut(Location) -> bool) -> Option<Location> {
+        let shard = self.shard(name)?;
         let index = shard.probe(name.tag, |slot| tag_in(slot) == name.tag && is_key(Location::unpack(slot)));
         Some(shard.slots[index]).filter(|&slot| slot != EMPTY).map(Location::unpack)
     }

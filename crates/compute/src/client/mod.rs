@@ -280,7 +280,7 @@ async fn read_requests(worker: Rc<Worker>) {
         clients.pauses.refresh_events().await;
         connection.awaits_visit.set(false);
         let before = connection.charged.get();
-        let requests = visit(&worker, &connection, &stint);
+        let requests = worker.store.together(|| visit(&worker, &connection, &stint));
         if requests > 0 {
             connection.output.borrow_mut().end_burst();
         }

@@ -20,6 +20,7 @@ const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
 /// A socket whose reader keeps up would take any amount, however long that held up the turn.
 const BYTES_PER_WRITE: usize = 2 << 20;
 const PIECES_PER_WRITE: usize = 256;
+const PREFETCHED_BYTES: usize = 128;
 /// A write of this much gains little from being larger.
 const AMPLE_WRITE_BYTES: usize = 64 << 10;
 /// A write copies replies out of the arena until it has copied this much, and leaves the rest to the next.
@@ -259,6 +260,8 @@ impl Output {
 fn fit<'a>(piece: &'a Bytes, room: &mut usize) -> IoSlice<'a> {
     let length = piece.len().min(*room);
     *room -= length;
+    // The kernel would wait for each piece in turn.
+    tenure_store::prefetch(&piece[..length.min(PREFETCHED_BYTES)]);
     IoSlice::new(&piece[..length])
 }
 

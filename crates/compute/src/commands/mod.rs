@@ -141,7 +141,7 @@ fn note_latency(worker: &Worker, connection: &Connection, call: &Call, reply: &[
     now();
     let may_hold_password = matches!(call.server_command(), Some(ServerCommand::Auth | ServerCommand::Hello));
     let request = || (!may_hold_password).then(|| call.request());
-    latency::note(worker, connection, connection.latest.get(), reply, request);
+    latency::note(worker, connection, connection.latest.get(), reply.starts_with(b"-"), request);
 }
 
 async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {

@@ -7,12 +7,17 @@
 //! Hashes are Elias-Fano coded as distances from the page's first hash, which the manifest holds. Each
 //! field takes only the bits that this page needs.
 
+use std::ops::Range;
+
+use tenure_cache::prefetch;
 use zerocopy::little_endian::U16;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::place::Pointer;
 
 pub const PAGE_ENTRIES: usize = 128;
+/// As many as one word holds, wherever in a byte they start.
+const WORD_BITS: usize = 56;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -78,38 +83,44 @@ pub fn encode(entries: &[Entry], output: &mut Vec<u8>) {
     };
     output.extend_from_slice(header.as_bytes());
     let unary_at = output.len();
-    output.resize(unary_at + unary_bytes, 0);
-    let mut pending = Pending::default();
+    let end = unary_at + unary_bytes + (entries.len() * header.entry_bits()).div_ceil(8);
+    output.resize(end + size_of::<u64>(), 0);
+    let (unary, bytes) = output[unary_at..].split_at_mut(unary_bytes);
+    let mut fields = Fields { bytes, at: 0, unfinished: 0 };
+    let low_bits = usize::from(low_bits);
     for (position, Entry { hash, pointer }) in entries.iter().enumerate() {
         let distance = (hash - first) >> shift;
         let bit = position + (distance >> low_bits) as usize;
-        output[unary_at + bit / 8] |= 1 << (bit % 8);
+        unary[bit / 8] |= 1 << (bit % 8);
         let class_and_unit =
             u64::from(pointer.class - least_class) << header.unit_bits | u64::from(pointer.unit);
-        pending.push(u64::from(distance) & mask(low_bits.into()), low_bits.into(), output);
-        pending.push(
-            class_and_unit << header.slot_bits | u64::from(pointer.slot),
-            header.pointer_bits(),
-            output,
-        );
-    }
-    output.extend_from_slice(&pending.bits.to_le_bytes()[..pending.count.div_ceil(8)]);
-}
-
-#[derive(Default)]
-struct Pending {
-    bits: u128,
-    count: usize,
-}
-
-impl Pending {
-    fn push(&mut self, value: u64, width: usize, output: &mut Vec<u8>) {
-        self.bits |= u128::from(value) << self.count;
-        self.count += width;
-        if self.count >= 64 {
-            output.extend_from_slice(&(self.bits as u64).to_le_bytes());
-            (self.bits, self.count) = (self.bits >> 64, self.count - 64);
+        let low = u64::from(distance) & mask(low_bits);
+        let packed = class_and_unit << header.slot_bits | u64::from(pointer.slot);
+        if header.entry_bits() <= WORD_BITS {
+            fields.push(packed << low_bits | low, header.entry_bits());
+        } else {
+            fields.push(low, low_bits);
+            fields.push(packed, header.pointer_bits());
         }
+    }
+    output.truncate(end);
+}
+
+/// Writes a whole word for each field, so `bytes` has one to spare.
+struct Fields<'a> {
+    bytes: &'a mut [u8],
+    at: usize,
+    /// The byte that bit `at` is in.
+    unfinished: u64,
+}
+
+impl Fields<'_> {
+    #[inline(always)]
+    fn push(&mut self, value: u64, width: usize) {
+        let (byte, used) = (self.at / 8, self.at % 8);
+        let word = self.unfinished | value << used;
+        self.bytes[byte..byte + size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
+        (self.at, self.unfinished) = (self.at + width, word >> ((used + width) / 8 * 8));
     }
 }
 
@@ -124,8 +135,22 @@ impl<'a> Page<'a> {
     pub fn new(bytes: &'a [u8], first_hash: u32) -> Option<Page<'a>> {
         let (header, rest) = Header::read_from_prefix(bytes).ok()?;
         let (unary, fields) = rest.split_at_checked(header.unary_bytes.get().into())?;
-        let fits = header.shift.max(header.low_bits) < 32 && header.pointer_bits() <= 56;
+        let fits = header.shift.max(header.low_bits) < 32 && header.pointer_bits() <= WORD_BITS;
         fits.then_some(Page { first_hash, header, unary, fields })
+    }
+
+    /// Fetches the parts that `find` will probably read of a page that covers `hashes`.
+    #[inline]
+    pub fn foresee(bytes: &[u8], hashes: Range<u32>, hash: u32) {
+        const USUAL_FRONT_BYTES: usize = 48;
+        const USUAL_DRIFT_BYTES: usize = 40;
+        let (front, fields) = bytes.split_at(USUAL_FRONT_BYTES.min(bytes.len()));
+        let expected = fields.len() * (hash - hashes.start) as usize / (hashes.len() + 1);
+        prefetch(front);
+        prefetch(
+            &fields
+                [expected.saturating_sub(USUAL_DRIFT_BYTES)..fields.len().min(expected + USUAL_DRIFT_BYTES)],
+        );
     }
 
     /// The pointers filed under `hash`.
@@ -140,37 +165,45 @@ impl<'a> Page<'a> {
     }
 
     pub fn decode_into(&self, entries: &mut Vec<Entry>) {
-        let mut position = 0;
-        entries.reserve(self.header.count.get().into());
-        for base in (0..self.unary.len() * 8).step_by(32) {
-            let mut word = bits(self.unary, base, 32);
-            while word != 0 {
-                entries.push(self.entry(position, base + word.trailing_zeros() as usize - position));
-                (position, word) = (position + 1, word & (word - 1));
+        let (mut base, mut word) = (0, bits(self.unary, 0, WORD_BITS));
+        let words = (0..self.unary.len() * 8).step_by(WORD_BITS).map(|at| bits(self.unary, at, WORD_BITS));
+        let count = words.map(u64::count_ones).sum::<u32>() as usize;
+        entries.extend((0..count).map(move |position| {
+            while word == 0 {
+                base += WORD_BITS;
+                word = bits(self.unary, base, WORD_BITS);
             }
-        }
+            let high = base + word.trailing_zeros() as usize - position;
+            word &= word - 1;
+            self.entry(position, high)
+        }));
     }
 
     /// The position in the unary part just after its first `zeros` zero bits.
     fn after_zeros(&self, mut zeros: usize) -> usize {
         let mut base = 0;
         while zeros > 0 && base < self.unary.len() * 8 {
-            let mut gaps = !bits(self.unary, base, 32) as u32;
+            let mut gaps = bits(self.unary, base, WORD_BITS) ^ mask(WORD_BITS);
             if zeros <= gaps.count_ones() as usize {
                 (1..zeros).for_each(|_| gaps &= gaps - 1);
                 return base + gaps.trailing_zeros() as usize + 1;
             }
-            (base, zeros) = (base + 32, zeros - gaps.count_ones() as usize);
+            (base, zeros) = (base + WORD_BITS, zeros - gaps.count_ones() as usize);
         }
         base
     }
 
-    #[inline]
+    #[inline(always)]
     fn entry(&self, position: usize, high: usize) -> Entry {
         let header = self.header;
         let (at, low_bits) = (position * header.entry_bits(), usize::from(header.low_bits));
-        let distance = (high as u32) << low_bits | bits(self.fields, at, low_bits) as u32;
-        let packed = bits(self.fields, at + low_bits, header.pointer_bits());
+        let (low, packed) = if header.entry_bits() <= WORD_BITS {
+            let both = bits(self.fields, at, header.entry_bits());
+            (both & mask(low_bits), both >> low_bits)
+        } else {
+            (bits(self.fields, at, low_bits), bits(self.fields, at + low_bits, header.pointer_bits()))
+        };
+        let distance = (high as u32) << low_bits | low as u32;
         let class_and_unit = packed >> header.slot_bits;
         let pointer = Pointer {
             slot: (packed & mask(header.slot_bits.into())) as u32,
@@ -185,15 +218,19 @@ fn mask(width: usize) -> u64 {
     (1 << width) - 1
 }
 
-/// Up to 56 bits from bit `at`. Bits past the end read as zero.
-#[inline]
+/// Up to [`WORD_BITS`] from bit `at`. Bits past the end read as zero.
+#[inline(always)]
 fn bits(bytes: &[u8], at: usize, width: usize) -> u64 {
-    let rest = bytes.get(at / 8..).unwrap_or_default();
-    let word = match rest.first_chunk() {
+    let word = match bytes.get(at / 8..at / 8 + size_of::<u64>()).and_then(<[u8]>::first_chunk) {
         Some(chunk) => u64::from_le_bytes(*chunk),
-        None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        None => last_word(bytes, at / 8),
     };
     word >> (at % 8) & mask(width)
+}
+
+#[cold]
+fn last_word(bytes: &[u8], start: usize) -> u64 {
+    bytes.iter().skip(start).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 #[cfg(test)]

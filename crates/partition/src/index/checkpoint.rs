@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use tenure_cache::prefetch;
 use tenure_host::Instant;
 use tenure_host::next_turn;
 use tenure_pool::{Lane, PartitionId};
@@ -20,6 +21,9 @@ use crate::segments::Segments;
 
 /// Bounds both the size of a read and the time between two turns.
 pub(crate) const PAGES_AT_ONCE: usize = 128;
+
+/// Hashes are uniform, so a page is nearly always within this many of where its hash would put it.
+const USUAL_DRIFT: usize = 3;
 
 pub(crate) type Pointers = SmallVec<[Pointer; 2]>;
 
@@ -122,7 +126,34 @@ impl Checkpoint {
 
     /// The only page that can hold `hash`.
     pub fn page_of(&self, hash: u32) -> Option<usize> {
-        self.manifest.pages.partition_point(|page| page.first_hash <= hash).checked_sub(1)
+        let (pages, near) = (&self.manifest.pages, self.pages_near(hash));
+        let has_begun = |page: &PageRef| page.first_hash <= hash;
+        let is_near =
+            pages.get(near.start).is_some_and(has_begun) && !pages.get(near.end).is_some_and(has_begun);
+        let searched = if is_near { near } else { 0..pages.len() };
+        (searched.start + pages[searched].partition_point(has_begun)).checked_sub(1)
+    }
+
+    #[inline]
+    fn pages_near(&self, hash: u32) -> Range<usize> {
+        let count = self.manifest.pages.len();
+        let expected = (hash as usize * count) >> u32::BITS;
+        expected.saturating_sub(USUAL_DRIFT)..count.min(expected + USUAL_DRIFT + 1)
+    }
+
+    #[inline]
+    pub fn foresee_directory(&self, hash: u32) {
+        let near = self.pages_near(hash);
+        prefetch(&self.starts[near.start..=near.end]);
+        prefetch(&self.manifest.pages[near]);
+    }
+
+    #[inline]
+    pub fn foresee_page(&self, hash: u32) -> Option<()> {
+        let (page, pages, resident) = (self.page_of(hash)?, &self.manifest.pages, self.resident.borrow());
+        let hashes = pages[page].first_hash..pages.get(page + 1).map_or(u32::MAX, |next| next.first_hash);
+        Page::foresee(resident.page(self.span(page..page + 1))?, hashes, hash);
+        Some(())
     }
 
     /// `None` if the page is not in memory.

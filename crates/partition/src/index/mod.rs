@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use checkpoint::{Checkpoint, PAGES_AT_ONCE};
-pub use glance::{Glance, Nominee};
+pub use glance::{Clue, Glance, Nominee};
 pub(crate) use inherited::Inherited;
 pub use listing::Listed;
 pub use lookup::Found;

@@ -2,7 +2,7 @@
 
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
-use tenure_cache::allocated;
+use tenure_cache::{allocated, prefetch};
 
 use crate::format::place::Pointer;
 
@@ -76,6 +76,12 @@ impl Tail {
 
     pub fn find(&self, hash: u32, key: &[u8]) -> Option<Newest<'_>> {
         self.index_of(hash, key).map(|index| self.view(index))
+    }
+
+    /// The table has no way to prefetch, so this reads it, in a way that later work does not wait for.
+    #[inline]
+    pub fn foresee(&self, hash: u32) {
+        self.by_hash.find(spread(hash), |_| true).inspect(|&&index| prefetch(&self.slots[index as usize]));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Newest<'_>> {
