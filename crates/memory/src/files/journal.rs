@@ -14,14 +14,14 @@ use super::{MIB, Part, create, free_bytes, open_direct};
 use crate::Pages;
 
 const DRAFT: &str = "journal.new";
-/// Growth takes at most a quarter of what the disk has free beyond this.
-const SPARED_BYTES: u64 = 4 << 30;
 const SHORTEST_GRANT: u64 = 64 * MIB;
 /// Short enough to delay no commit much.
 const ZEROS_BYTES: u64 = 512 << 10;
 
 pub struct Journal {
     directory: PathBuf,
+    /// Growth takes at most a quarter of what the disk has free beyond this.
+    spared_bytes: u64,
     pub parts: RefCell<Arc<[Part]>>,
 }
 
@@ -47,7 +47,11 @@ impl Journal {
             parts
                 .push(Part::new(open_direct(&path, false)?, parts.last().map_or(0, |last| last.extent.end))?);
         }
-        Ok(Journal { directory: directory.to_owned(), parts: RefCell::new(parts.into()) })
+        Ok(Journal {
+            directory: directory.to_owned(),
+            spared_bytes: 4 << 30,
+            parts: RefCell::new(parts.into()),
+        })
     }
 
     /// Adds a part of `wanted` bytes, or less if the disk is short of room.
@@ -64,9 +68,9 @@ impl Journal {
     }
 
     async fn build_part(&self, wanted: u64, number: usize, threads: &Threads) -> io::Result<Arc<File>> {
-        let directory = self.directory.clone();
+        let (directory, spared) = (self.directory.clone(), self.spared_bytes);
         let begin = move |_: &mut _| {
-            let granted = wanted.min(free_bytes(&directory)?.saturating_sub(SPARED_BYTES) / 4 / MIB * MIB);
+            let granted = wanted.min(free_bytes(&directory)?.saturating_sub(spared) / 4 / MIB * MIB);
             if granted < wanted.min(SHORTEST_GRANT) {
                 return Err(io::Error::new(
                     ErrorKind::StorageFull,
@@ -92,5 +96,42 @@ impl Journal {
             File::open(directory)?.sync_all().map(|()| file)
         };
         threads.run(finish).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::Files;
+    use crate::{Area, BLOCK_BYTES, Disk};
+
+    #[test]
+    fn the_parts_are_one_area_that_outlasts_a_restart_and_a_refusal_leaves_it_usable() {
+        let test = async {
+            let directory = tempfile::tempdir().unwrap();
+            let mut files = Files::open(directory.path(), MIB).unwrap();
+            let (first, block) = (files.length(Area::Journal), BLOCK_BYTES as u64);
+            files.journal.spared_bytes = u64::MAX;
+            let refusal = files.lengthen(Area::Journal, first + MIB).await.unwrap_err();
+            assert_eq!((refusal.kind(), files.length(Area::Journal)), (ErrorKind::StorageFull, first));
+            files.journal.spared_bytes = 0;
+            for length in [first + block, first + MIB] {
+                files.lengthen(Area::Journal, length).await.unwrap();
+            }
+            let extents = [first - block..first + 3 * block, 0..block];
+            let mut written = Pages::zeroed(5 * BLOCK_BYTES).unwrap();
+            written.chunks_mut(BLOCK_BYTES).zip(1..).for_each(|(block, fill)| block.fill(fill));
+            let written = Arc::new(written);
+            files.write(Area::Journal, &extents, &written).await.unwrap();
+            drop(files);
+
+            let draft = directory.path().join("disk").join(DRAFT);
+            fs::write(&draft, b"left by a crash").unwrap();
+            let files = Files::open(directory.path(), MIB).unwrap();
+            assert!(files.length(Area::Journal) == first + MIB && !draft.exists());
+            let read = files.read(Area::Journal, &extents, Pages::zeroed(written.len()).unwrap()).await;
+            assert!(read.unwrap()[..] == written[..]);
+        };
+        tenure_host::os::block_on(test).unwrap();
     }
 }

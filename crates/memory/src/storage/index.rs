@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use tenure_host::hooks;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -210,7 +211,7 @@ impl Index {
     /// Adds pages for the mutations in `positions`, and forgets earlier ones. `None`, with nothing changed, if they do
     /// not fit beside the pages that count.
     pub fn take_update(&mut self, positions: Range<u64>) -> Result<Option<Update>, Error> {
-        if !self.has_room_for(&positions) {
+        if !self.has_room_for(&positions) || hooks::provoke("memory: a full index") {
             return Ok(None);
         }
         let (Range { start, end }, page_count) = self.measure(&positions);

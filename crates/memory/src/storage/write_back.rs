@@ -13,7 +13,7 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks, now, timeout};
 
 use super::image::BLANKING_WORK_BYTES;
-use super::{CHUNK_BYTES, Storage, add_block, chunk_offset};
+use super::{CHUNK_BYTES, Storage, add_block, chunk_offset, chunk_range};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -68,7 +68,8 @@ impl Storage {
 
     /// Younger blocks are likely to be appended to.
     fn ripe_before(&self) -> u64 {
-        self.applied.get().position.saturating_sub(self.tail_bytes / 8)
+        let age = (self.journal_bytes() / 8).min(2 * self.tail_bytes);
+        self.applied.get().position.saturating_sub(age)
     }
 
     fn overdue_before(&self) -> u64 {
@@ -91,7 +92,7 @@ impl Storage {
     /// Keeps every chunk quick to load.
     async fn write_crowded(&self, disk: &impl Disk, buffer: &mut Arc<Pages>) -> Result<(), Error> {
         let mut crowded = self.image().backlog.take_crowded();
-        crowded.retain(|&chunk| self.is_loaded(&super::chunk_range(chunk)));
+        crowded.retain(|&chunk| self.is_loaded(&chunk_range(chunk)));
         while !crowded.is_empty() {
             hooks::probe("memory: wrote back a crowded chunk");
             let is_late = self.tail_length() >= self.tail_bytes / 2;
@@ -130,6 +131,7 @@ impl Storage {
 
     /// Cleans a chunk, and copies those of its dirty blocks that have content into `piece`.
     fn gather(&self, chunk: usize, piece: &mut Piece<'_>) -> usize {
+        assert!(self.is_loaded(&chunk_range(chunk)), "the mark would hide the rest of the chunk's replay");
         let (mut image, mut block_map) = (self.image(), self.block_map.borrow_mut());
         let (mut stored, mut work_bytes) = (block_map.get(chunk), 0);
         for (index, block) in image.clean(chunk) {

@@ -107,6 +107,33 @@ fn segments_that_are_refilled_in_turn_reach_the_disk_once() {
     });
 }
 
+#[test]
+fn checkpoints_leave_a_crowded_chunk_alone_while_it_is_replayed() {
+    run(async {
+        let (disk, model) = (new_disk(0), Rc::<Model>::default());
+        let crowd = async |storage: &Storage| {
+            for start in 0..400 {
+                model.write(storage, start..start + 1, &[1]).await;
+            }
+            model.answered.until(|| model.unanswered.borrow().is_empty()).await;
+        };
+        boot(&disk, crowd).await.unwrap();
+        let write_elsewhere = async |storage: &Storage| {
+            model.resume(storage);
+            while storage.image().read(&(100..101)) == [0] {
+                tenure_host::next_turn().await;
+            }
+            while !storage.is_loaded(&(0..1)) {
+                model.write(storage, SIZE - 9000..SIZE, &[2; 9000]).await;
+            }
+            assert!(storage.superblock.borrow().tail.position > 0, "no checkpoint came meanwhile");
+        };
+        boot(&disk, write_elsewhere).await.unwrap();
+        disk.lose_power();
+        model.check_all(&disk).await.unwrap();
+    });
+}
+
 /// Version 1 is version 2 without the extension and the index. The `tenure` crate's tests open real directories.
 #[test]
 fn a_crash_at_any_step_of_the_upgrade_loses_nothing() {
