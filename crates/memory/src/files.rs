@@ -1,7 +1,7 @@
 //! The real disk: preallocated files, and the threads that wait for them.
 //!
 //! All are opened for direct I/O. So the page cache holds no second copy, the kernel never throttles the
-//! node for dirty pages, and a commit changes no file-system metadata.
+//! node for dirty pages, and a commit changes no file-system metadata, except in the first lap of a part that was added.
 
 mod journal;
 mod scatter;

@@ -1,22 +1,19 @@
 //! The journal's files: `journal`, then `journal.1` and so on, which it gains as it grows.
 //!
-//! A new part is a file of its own, so that while its zeros are written no commit waits for a lock or for metadata.
+//! A new part is allocated but not written, so the first lap's commits there also sync metadata. To write its zeros
+//! first would cost more: it is added just when the disk has no time to spare.
 
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::threads::Threads;
 use super::{MIB, Part, create, free_bytes, open_direct};
-use crate::Pages;
 
 const DRAFT: &str = "journal.new";
 const SHORTEST_GRANT: u64 = 64 * MIB;
-/// Short enough to delay no commit much.
-const ZEROS_BYTES: u64 = 512 << 10;
 
 pub struct Journal {
     directory: PathBuf,
@@ -56,20 +53,9 @@ impl Journal {
 
     /// Adds a part of `wanted` bytes, or less if the disk is short of room.
     pub async fn grow(&self, wanted: u64, threads: &Threads) -> io::Result<()> {
-        let (parts, directory) = (self.parts.borrow().clone(), self.directory.clone());
-        match self.build_part(wanted, parts.len(), threads).await {
-            Ok(file) => {
-                let part = Part::new(file, parts[parts.len() - 1].extent.end)?;
-                self.parts.replace(parts.iter().cloned().chain([part]).collect());
-                Ok(())
-            }
-            Err(cause) => threads.run(move |_| discard_draft(&directory)).await.and(Err(cause)),
-        }
-    }
-
-    async fn build_part(&self, wanted: u64, number: usize, threads: &Threads) -> io::Result<Arc<File>> {
-        let (directory, spared) = (self.directory.clone(), self.spared_bytes);
-        let begin = move |_: &mut _| {
+        let (parts, directory, spared) =
+            (self.parts.borrow().clone(), self.directory.clone(), self.spared_bytes);
+        let build = move |_: &mut _| {
             let granted = wanted.min(free_bytes(&directory)?.saturating_sub(spared) / 4 / MIB * MIB);
             if granted < wanted.min(SHORTEST_GRANT) {
                 return Err(io::Error::new(
@@ -77,33 +63,29 @@ impl Journal {
                     "the disk has little more than 4 GiB free",
                 ));
             }
-            Ok((Arc::new(create(&directory.join(DRAFT), granted)?), granted))
+            let file = add_file(&directory, parts.len(), granted)
+                .or_else(|cause| discard_draft(&directory).and(Err(cause)))?;
+            let part = Part::new(file, parts[parts.len() - 1].extent.end)?;
+            Ok(parts.iter().cloned().chain([part]).collect())
         };
-        let (file, length) = threads.run(begin).await?;
-
-        // A job for each piece, so that the node can stop between them.
-        let zeros = Arc::new(Pages::zeroed(ZEROS_BYTES as usize).map_err(io::Error::other)?);
-        for offset in (0..length).step_by(zeros.len()) {
-            let (file, zeros, count) =
-                (file.clone(), zeros.clone(), ZEROS_BYTES.min(length - offset) as usize);
-            threads.run(move |_| file.write_all_at(&zeros[..count], offset)).await?;
-        }
-
-        let directory = self.directory.clone();
-        let finish = move |_: &mut _| {
-            file.sync_all()?;
-            fs::rename(directory.join(DRAFT), part_path(&directory, number))?;
-            File::open(directory)?.sync_all().map(|()| file)
-        };
-        threads.run(finish).await
+        self.parts.replace(threads.run(build).await?);
+        Ok(())
     }
+}
+
+/// Built aside and renamed, so that it has its whole length or is not there.
+fn add_file(directory: &Path, number: usize, length: u64) -> io::Result<File> {
+    let file = create(&directory.join(DRAFT), length)?;
+    file.sync_all()?;
+    fs::rename(directory.join(DRAFT), part_path(directory, number))?;
+    File::open(directory)?.sync_all().map(|()| file)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::files::Files;
-    use crate::{Area, BLOCK_BYTES, Disk};
+    use crate::{Area, BLOCK_BYTES, Disk, Pages};
 
     #[test]
     fn the_parts_are_one_area_that_outlasts_a_restart_and_a_refusal_leaves_it_usable() {

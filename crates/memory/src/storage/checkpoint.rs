@@ -14,7 +14,7 @@ use crate::{Area, BLOCK_BYTES, Disk, Error};
 
 /// The index could not list much more.
 const LONGEST_JOURNAL: u64 = 16 << 30;
-/// Writing the new part's zeros competes with commits, so it is done in few steps.
+/// Each step is taken up only at the end of a lap, in which every byte has gone to the disk twice.
 const GROWTH_FACTOR: u64 = 8;
 const GROWTH_RETRY: Duration = Duration::from_secs(60);
 
