@@ -4,5 +4,59 @@
 
 Half of all `GET`s on a multiplexed connection wait behind a `SET`, so a commit's latency is the store's. The disk commits in 0.2 ms,
 but commits were spaced 1 ms apart and carried the cleaner's bursts whole. And every byte went to a 64 MiB journal and at once again
-to the image: 3.8 bytes for each byte put, for each copy. At 800,000 puts a second with two copies that is 6.4 GB/s, on a disk
-that takes 4.
+to the image. With two copies, 800,000 puts a second would take over 6 GB/s.
+
+## The roofline
+
+| | The least | Before | Now |
+|---|---|---|---|
+| A frame | a wait, a receive, a send | the same | the same |
+| Copies of a short read's bytes | 1, to the socket | 2 | 2 |
+| A commit's system calls | 1 synchronous write, 2 wake-ups | a write, a sync, 2 wake-ups | the same |
+| Passes over a written byte | 2 copies | 4 copies, 1 checksum | 3 copies, 2 checksums; a fourth copy if it is written back |
+| Disk bytes for each byte sent | 1 | 2 | 1.06 to 1.5 |
+
+With `examples/load.rs` on a crowded machine, polling off, three runs: a frame with one read costs about 30 to 37 µs, wake-up
+included; each further 8-byte read in it 0.15 µs; and a commit with its frames about 0.2 ms. In a cluster's profile 81% of a node's time is
+in the kernel and 15% in its own code. So the read path was left alone: only fuller frames can make it much cheaper.
+
+## Options for the bytes
+
+1. **Write long appends in place**, and journal only a note of them. Not built. A scattered write costs this disk about 14 µs, as much
+   as 40 KB in sequence, and appends are 3 to 30 KB. Only the cleaner's share would have gained.
+2. **A log and no image.** Not built: cold data needs a second cleaner, and every directory would have to be rewritten.
+3. **A journal longer than the array, with lazy write-back.** A segment lives for about one array's worth of writes, so a journal of
+   1.5 arrays outlasts most. It costs disk space, and an index so that a start need not read it all.
+
+Option 3 was chosen. The journal grows only under load and where there is room, so no node needs much more disk than before.
+
+## Measurements
+
+Four memory nodes of 1.5 GiB and twelve compute nodes on 16 cores of a quiet virtual machine, with one disk; two copies of 2 million keys of
+1 KB in a pool of 1.5 times that. Uniform `SET`s, 8,192 outstanding, in steps of 3 s. The first step, before cleaning, is left out.
+`experiments/commit-variants.patch` has the switches.
+
+| Variant | Runs | Thousand puts/s, by step | Disk bytes for each byte put, a copy | Disk writes/s |
+|---|---|---|---|---|
+| Before (6c81301; another sitting, polling off) | 2 | 158, 162; 143, 153 | 4.7 to 5.4 | 27,000 to 30,000 |
+| No growth | 1 | 26, 203, 218, 189 | 4.7 to 4.8, but for the first | 27,000 to 32,000 |
+| No growth, no shares | 1 | 50, 15, 9, 34 | | |
+| **Growth and shares** | 2 | 85, 156, 142, 194; 224, 169, 198, 240 | 2.9 to 3.9 | 6,000 to 10,000 |
+| Growth, no shares | 2 | 298, 198, 203, 182; 234, 93, 199, 369 | 2.7 to 3.6 | 6,000 to 14,000 |
+| Growth that writes its zeros first (polling off) | 2 | 13, 236; 1, 57 | | |
+
+- **The aims, 800,000 puts a second and 2.5 bytes, were missed.** Compute nodes send 2.3 to 2.5 bytes for each byte put, where 1.9 was
+  expected, and in these first laps write-back still added 20 to 50%. On a pool a quarter the size, after more laps, it added 7 to 14%
+  (2.4 to 2.8 bytes, against 4.8 to 4.9).
+- **Fewer bytes did not make this disk faster.** It took 1.9 to 2.1 GB/s with the short journal, and mostly 1.0 to 1.5 with the long one.
+  Its host probably caches a small ring. Growth is kept for the bytes, which a disk that is really written pays for.
+- **Steps under 60,000 with quick commits are a collapse when the pool first fills.** Each memory node then gets up to 3.6 million reads a
+  second, twenty times the usual. It happened with and without growth, shares and zeros. Its cause was not traced.
+- A node of 1.5 GiB that was killed under 430 MB/s of appends answered after 124 ms (45 ms before), on the crowded machine.
+
+## What failed, and wrong guesses
+
+- The new part of the journal was first filled with zeros, as the first file is. On the quiet machine that ran at about 300 MB/s, commits
+  took 17 to 22 ms, and writes all but stopped. A busy machine's noise had hidden it.
+- Segments were taken to be aligned to chunks, so that one age for each chunk would do. They are aligned to blocks, so each block has one.
+- The smallest index had four pages. Each checkpoint starts a page, so it was the index that limited a small journal.
