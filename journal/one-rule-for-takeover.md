@@ -71,5 +71,8 @@ Kind 21 parts one node of 82 workers and a memory node from the rest, for up to 
 
 ## Not done
 
+- The targets of 50 ms after a kill and 250 ms after a freeze are for the 99th percentile. Only the medians met them, on a machine with two to three times
+  as much work as cores. Another run of 100, at a load average of 130 to 200, had medians of 131 and 199 ms, and 99th percentiles of 441 and 391.
+- The audit of 80 workers failed once at a load average near 200, with a wait of 8.8 s while handovers timed out. It passed at 100.
 - Outposts are gone, so the keepers take every busy worker's report and poll, eight of each a second. That was not measured at 1,000 workers.
 - The balancer waits 0.2 s for a group of joiners or leavers, and forgets unstarted goals when the fleet changes. The moves that this saves were not counted.
