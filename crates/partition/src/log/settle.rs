@@ -12,14 +12,14 @@ use std::pin::pin;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::StreamExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
 use super::replay::{Ending, Replay};
 use super::{Key, Write};
-use crate::format::place::Place;
+use crate::format::place::{Location, Place};
 use crate::format::record::{Kind, Marker, Record};
 use crate::format::root::Run;
 use crate::segments::{Cursor, Segments};
@@ -243,7 +243,16 @@ async fn read_writes(
     let listings = walk.replay.committed_after(boundary);
     let locations: Vec<_> =
         listings.iter().map(|&(slot, listing)| walk.replay.chain.locate(listing.pointer(slot))).collect();
-    let (records, _) = segments.read_many(partition, &locations, Lane::Bulk).await?;
+    // The other copy may never have got these, and must not be counted as short for that (C13).
+    let read = async |&location: &Location| {
+        let copy = location.segment.copy_on(walk.member).expect("it was read there");
+        let bytes = segments.read_copy(copy, location, Lane::Bulk).await?;
+        match Record::decode_indexed(&bytes, location.place(partition)).and_then(|record| record.value()) {
+            Some(_) => Ok(bytes),
+            None => segments.read(partition, location, Lane::Bulk).await,
+        }
+    };
+    let records = try_join_all(locations.iter().map(read)).await?;
     let mut writes: Vec<(Write, Vec<u8>)> = Vec::new();
     for (&location, bytes) in locations.iter().zip(&records) {
         let record = Record::decode_indexed(bytes, location.place(partition));

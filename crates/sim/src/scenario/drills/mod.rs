@@ -57,6 +57,8 @@ pub enum Drill {
     AnswerAfterTheCut,
     /// A drill: one copy refuses a write, and an heir finds it on the other
     RefusedByOne,
+    /// A drill: an heir appends again a batch that one sound copy never got
+    BatchInFlight,
     /// A drill: a member loses a write before any check has covered it
     UncheckedNewcomer,
     /// A drill: a busy owner is deposed, and not yet fenced
@@ -96,7 +98,9 @@ impl Drill {
             ForgottenHeir | ForgottenRoot | TwoMajorities | RestartThenLoss | ShortCopy | OldCopyAlone => {
                 Some(2)
             }
-            ForgottenPromise | AnswerAfterTheCut | RefusedByOne | UncheckedNewcomer => Some(2),
+            ForgottenPromise | AnswerAfterTheCut | RefusedByOne | UncheckedNewcomer | BatchInFlight => {
+                Some(2)
+            }
             _ => Some(1),
         }
     }
@@ -142,6 +146,7 @@ impl Drill {
             Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),
             Drill::AnswerAfterTheCut => told(runs::answer_after_the_cut(cluster).await),
             Drill::UncheckedNewcomer => told(runs::unchecked_newcomer(cluster).await),
+            Drill::BatchInFlight => told(runs::batch_in_flight(cluster).await),
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await

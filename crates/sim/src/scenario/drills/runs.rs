@@ -92,3 +92,24 @@ pub async fn unchecked_newcomer(cluster: &Rc<Cluster>) -> Outcome {
     }
     read_afresh(cluster, &[&owner]).await
 }
+
+/// C8 and C13: a batch in flight reached only the second copy. The first has lost nothing, and needs no repair.
+pub async fn batch_in_flight(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    owner.cut_from(&[0]);
+    drop(owner.write());
+    sleep(Duration::from_millis(20)).await;
+    owner.kill();
+    cluster.memory_nodes()[0].kill(&cluster.world, Death::Kill);
+    sleep(Duration::from_millis(200)).await;
+    heir.take_over().await?;
+    heir.order(async |stage| stage.partition()?.check_copies().await).await?;
+    cluster.trusts_every_seat().await?;
+    heir.write().await?;
+    match survey(&cluster.open_pool().await?).await.single_copy_bytes {
+        0 => Ok(heir.read().await?),
+        bytes => {
+            Err(format!("{bytes} bytes were said to have one copy, although no disk lost anything").into())
+        }
+    }
+}
