@@ -54,6 +54,27 @@ Four memory nodes of 1.5 GiB and twelve compute nodes on 16 cores of a quiet vir
   second, twenty times the usual. It happened with and without growth, shares and zeros. Its cause was not traced.
 - A node of 1.5 GiB that was killed under 430 MB/s of appends answered after 124 ms (45 ms before), on the crowded machine.
 
+## Latency
+
+400,000 requests a second, 90% `GET`s, multiplexed, straight after the steps above. Each figure is one run, in ms.
+
+| Variant | `SET` p50 | `GET` p99 | A commit |
+|---|---|---|---|
+| First sitting, polling off: before | 3.6; 2.9 | 12; 10 | |
+| The same: no spacing, shares, growth | 4.2; 3.0 | 13; 13 | 0.98; 0.76 |
+| Second sitting, later compute nodes: growth and shares | 8.4; 1.9 | 311; 8.7 | 2.0; 0.68 |
+| The same: growth, no shares | 9.2; 1.6 | 28; 3.8 | 2.1; 0.62 |
+| The same: no growth, with shares and without | 1.7; 4.0 | 3.7; 24 | 0.62; 1.3 |
+
+A prototype that does only the unavoidable work had 0.83 and 1.6 in the first sitting. So **no gain in latency was shown**, for the end of
+spacing or for shares: the runs differ more than the variants. The four nodes used 3.9 cores in every row, for about 150,000 reads and 18,000
+mutations a second each, so their frames were nearly empty. Both changes are kept because they remove waits that are there by construction.
+The two slowest runs had grown journals, so growth may cost latency on this disk.
+
+**Two commits in flight** was built, and is not settled. With `examples/load.rs` on the crowded machine, appends had a p50 of 16, 1.5 and 3.9 ms
+against 14, 5.5 and 4.0, for more CPU in each run. Four nodes on one disk already keep four commits in flight. And recovery could no longer tell a damaged
+batch from a torn one by the batch after it. So one is in flight; the next starts while the last is applied.
+
 ## What failed, and wrong guesses
 
 - The new part of the journal was first filled with zeros, as the first file is. On the quiet machine that ran at about 300 MB/s, commits
