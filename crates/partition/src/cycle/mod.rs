@@ -22,6 +22,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_host::{Instant, hooks, now};
+use tenure_pool::MemberId;
 
 use self::allowance::Allowance;
 pub(crate) use self::losses::Losses;
@@ -78,6 +79,12 @@ impl Default for Cleaner {
 impl Cleaner {
     fn is_filling(&self, segment: Segment) -> bool {
         self.survivors.iter().any(|open| open.segment == segment)
+    }
+
+    /// What survivors can fill on `pair` without a new segment.
+    fn room_on(&self, pair: &[MemberId], segment_bytes: usize) -> usize {
+        let open = self.survivors.iter().find(|open| open.segment.is_on(pair));
+        open.map_or(0, |open| segment_bytes - open.offset)
     }
 
     /// A segment with only unreadable records left looks like the best of victims, and would be cleaned for ever.

@@ -41,11 +41,13 @@ impl Partition {
         let clock = snapshot.chain.open_slot();
         // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
+        // Victims that found no room before promise nothing, or a full pool would never be called so.
+        let is_second_try = self.cleaner.borrow().sat_out;
         let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
         let mut victims = self.choose_victims(table, clock, replay_segment, snapshot.chain.links.len() - 1);
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
         self.cleaner.borrow_mut().allowance = victims.allowance;
-        if !victims.slots.is_empty() {
+        if !victims.slots.is_empty() && !is_second_try {
             self.site.space.note_gain(0);
         }
         let source = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.members());

@@ -50,7 +50,8 @@ impl Partition {
         log_segments: usize,
     ) -> Victims {
         let (size, cleaner) = (self.segments().geometry.segment_bytes, self.cleaner.borrow());
-        let worthy = self.rank(table, clock, open_log);
+        let mut worthy = self.rank(table, clock, open_log);
+        self.drop_fruitless(table, &mut worthy);
         let Some(&(_, best, starved)) = worthy.first() else { return Victims::default() };
 
         let pair = table[best as usize].segment.members();
@@ -84,6 +85,25 @@ impl Partition {
             victims.allowance = victims.allowance.without_savings();
         }
         victims
+    }
+
+    /// S10: a starved pair is cleaned out of its reserve, which deletes need too. So its victims wait until together
+    /// they would free a segment more than they take. Nor do they stand in the way of another pair's.
+    fn drop_fruitless(&self, table: &[Holding], worthy: &mut Vec<(f32, u32, bool)>) {
+        let (size, cleaner) = (self.segments().geometry.segment_bytes, self.cleaner.borrow());
+        let mut gains = SmallVec::<[(Members, usize); 3]>::new();
+        for &(_, slot, _) in worthy.iter().filter(|(_, _, starved)| *starved) {
+            let Holding { segment, live_bytes, .. } = table[slot as usize];
+            let known = gains.iter().position(|(pair, _)| segment.is_on(pair)).unwrap_or_else(|| {
+                gains.push((segment.members(), cleaner.room_on(&segment.members(), size)));
+                gains.len() - 1
+            });
+            gains[known].1 += size.saturating_sub(live_bytes as usize);
+        }
+        gains.retain(|(_, gain)| *gain < size);
+        worthy.retain(|&(_, slot, starved)| {
+            !starved || !gains.iter().any(|(pair, _)| table[slot as usize].segment.is_on(pair))
+        });
     }
 
     /// The segments that clear their node's bar, best first: how many times over, the slot, and whether the node

@@ -22,7 +22,7 @@ impl Partition {
 }
 
 impl Space {
-    fn copies(&self) -> usize {
+    pub(super) fn copies(&self) -> usize {
         self.segments.pool.layout().copies as usize
     }
 
@@ -44,7 +44,7 @@ impl Space {
     fn preferred_members(&self, partition: PartitionId) -> Vec<MemberId> {
         let (pool, usual) = (&self.segments.pool, self.usual_members(partition));
         let mut members = pool.members();
-        members.retain(|&member| pool.is_active(member) && pool.health(member) != Health::Down);
+        members.retain(|&member| self.is_usable(member));
         let preference =
             |member: MemberId| match (usual.iter().position(|&seat| seat == member), self.free_share(member))
             {
@@ -84,6 +84,10 @@ impl Space {
         self.pair_among(members)
     }
 
+    pub(super) fn is_usable(&self, member: MemberId) -> bool {
+        self.segments.pool.is_active(member) && self.segments.pool.health(member) != Health::Down
+    }
+
     #[inline]
     pub fn is_fit(&self, member: MemberId) -> bool {
         self.segments.pool.health(member) == Health::Sound && self.segments.pool.is_active(member)
@@ -117,10 +121,8 @@ impl Space {
 
     /// C11: where the survivors of a victim on `members` go. That is its own pair, unless part of that is missing or unfit.
     pub fn pair_for_survivors(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
-        let pool = &self.segments.pool;
-        let is_usable = |&member: &MemberId| pool.is_active(member) && pool.health(member) != Health::Down;
         if members.len() == self.copies()
-            && members.iter().all(is_usable)
+            && members.iter().all(|&member| self.is_usable(member))
             && !self.has_fitter_pair(partition, members)
         {
             return Some(members.into());

@@ -108,7 +108,19 @@ impl Space {
 
     pub(super) fn note_freed(&self, member: MemberId, index: u32, header: Header) {
         self.knowledge(member).candidates.borrow_mut().note_freed((index, header));
-        self.full.set(false);
+        self.note_room();
+    }
+
+    /// The last node with room has no partner, so the pool stays full until a whole pair has some.
+    fn note_room(&self) {
+        let has_room = |&member: &MemberId| {
+            self.is_usable(member) && self.knowledge(member).candidates.borrow().len() > 0
+        };
+        if self.is_full()
+            && self.segments.pool.members().into_iter().filter(has_room).count() >= self.copies()
+        {
+            self.full.set(false);
+        }
     }
 
     /// Keeps the estimate as fresh as this worker's own use of space demands.
@@ -149,7 +161,6 @@ impl Space {
                 State::Free => {
                     sample.free += 1;
                     knowledge.candidates.borrow_mut().note_seen((index, header));
-                    self.full.set(false);
                 }
                 State::Reserved => sample.reserved.push(index),
                 State::Claimed { epoch, .. } if self.is_orphan(SegmentCopy { member, index }, header) => {
@@ -168,6 +179,9 @@ impl Space {
             }
         }
         orphans.into_iter().for_each(|(epoch, orphans)| self.free(orphans, epoch));
+        if sample.free > 0 {
+            self.note_room();
+        }
 
         let count = indices.len() as u32;
         let sampled = (knowledge.sampled.get() + count).min(WINDOW.min(total).max(count));

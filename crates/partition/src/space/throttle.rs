@@ -166,7 +166,7 @@ impl Space {
         }
     }
 
-    /// After [`Error::Full`], puts are refused at once until a free segment is seen.
+    /// After [`Error::Full`], puts are refused at once until a pair is seen to have room.
     async fn claim_for_puts(
         self: &Rc<Self>,
         claimant: Claimant,

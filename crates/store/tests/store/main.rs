@@ -13,7 +13,7 @@ use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rig::{SEGMENT_BYTES, Worker, eventually, with_pool};
+use rig::{SEGMENT_BYTES, Worker, eventually, with_members, with_pool};
 use tenure_host::sleep;
 use tenure_pool::Lane;
 use tenure_store::{Access, Outcome, Refusal};
@@ -171,7 +171,17 @@ fn a_pool_that_is_four_fifths_full_can_be_overwritten_for_ever() {
 
 #[test]
 fn a_full_pool_refuses_puts_serves_the_rest_and_recovers() {
-    with_pool(100, 4, async |rig| {
+    fill_and_empty(2, 100);
+}
+
+#[test]
+fn so_does_a_full_pool_of_two_copies() {
+    fill_and_empty(3, 140);
+}
+
+/// The members have room for one copy of about 200 segments.
+fn fill_and_empty(members: usize, segments: u64) {
+    with_members(members, segments, 4, async |rig| {
         let (mut model, mut random) = (Model::new(), ChaCha8Rng::seed_from_u64(4));
         let owner = rig.owner(0, 30_000).await;
         for round in 0..3 {
