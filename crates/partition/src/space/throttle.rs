@@ -35,7 +35,7 @@ pub(crate) enum Purpose {
     Relief,
 }
 
-/// A time in which puts have wanted a segment and had none, and no cycle has had a victim.
+/// A time in which puts have wanted segments and no batch has had all of its own, and no cycle has had a victim.
 #[derive(Clone, Copy)]
 struct Famine {
     began: Instant,
@@ -63,10 +63,9 @@ impl Throttle {
 
     /// For a batch that is waiting.
     fn note_claim(&self, wanted: usize, claimed: usize) {
-        // A refused batch frees the part that it had, and the next one takes that again.
-        let may_be_leavings = claimed < wanted && self.is_hopeless();
+        // Part is not enough: a batch that gives up frees the part that it had, and the next one takes that again.
         let began = self.famine().map_or(now(), |famine| famine.began);
-        self.famine.set((claimed == 0 || may_be_leavings).then_some(Famine { began, last_met: now() }));
+        self.famine.set((claimed < wanted).then_some(Famine { began, last_met: now() }));
     }
 }
 
