@@ -4,12 +4,14 @@
 //! keeps sampling headers ([`survey`]), and that one activity finds free segments to claim, measures how
 //! full each memory node is, and sweeps up what crashes have left behind.
 
+mod balance;
 mod candidates;
 mod claim;
 mod free;
 mod headers;
 mod pairs;
 mod reserve;
+mod shares;
 mod stranding;
 mod survey;
 #[cfg(test)]
@@ -24,6 +26,7 @@ use rustc_hash::FxHashSet;
 use tenure_host::spawn;
 use tenure_pool::{MemberId, PartitionId};
 
+use self::balance::Balance;
 pub(crate) use self::claim::{Claimant, Claimed};
 pub(crate) use self::headers::all_headers;
 pub use self::headers::used_segments;
@@ -45,6 +48,7 @@ pub(crate) struct Space {
     members: RefCell<BTreeMap<MemberId, Rc<Knowledge>>>,
     /// The partitions whose orphans this worker may sweep: those it has fenced (S8).
     fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
+    balance: Balance,
     throttle: Throttle,
     full: Cell<bool>,
     /// The generation of each [`Claimed`].
@@ -57,6 +61,7 @@ impl Space {
             segments,
             members: RefCell::default(),
             fenced: RefCell::default(),
+            balance: Balance::default(),
             throttle: Throttle::default(),
             full: Cell::new(false),
             unreached: RefCell::default(),

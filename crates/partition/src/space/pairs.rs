@@ -7,7 +7,7 @@ use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError};
 use super::{Claimant, Claimed, Space};
 use crate::Partition;
 
-/// New segments leave a seat's memory node when it has less free than this and another node has plenty.
+/// New segments leave a usual memory node when it has less free than this and another node has plenty.
 const CROWDED: f32 = 0.04;
 const PLENTY: f32 = 0.2;
 /// More than the error of two estimates of the free share.
@@ -15,7 +15,7 @@ const ROOMIER: f32 = 0.08;
 
 impl Partition {
     /// Where its segments go while those are healthy and have room: to its first seats, so that a worker talks to few
-    /// nodes and its frames fill.
+    /// nodes and its frames fill, unless the pool's [balance](super::balance) calls for others.
     pub(crate) fn usual_members(&self) -> Members {
         self.site.space.usual_members(self.id)
     }
@@ -28,17 +28,22 @@ impl Space {
 
     pub(super) fn usual_members(&self, partition: PartitionId) -> Members {
         let pool = &self.segments.pool;
-        let mut seats = pool.seats(partition);
-        seats.sort_by_key(|&member| pool.health(member));
-        seats.truncate(self.copies());
-        seats
+        let mut members = pool.seats(partition);
+        if let Some(pair) = self.balanced_pair(partition, &members)
+            && pair.iter().all(|&member| self.is_fit(member))
+        {
+            return Members::from_slice(&pair);
+        }
+        members.sort_by_key(|&member| pool.health(member));
+        members.truncate(self.copies());
+        members
     }
 
     pub fn least_free_share(&self, members: &[MemberId]) -> f32 {
         members.iter().map(|&member| self.free_share(member)).fold(1.0, f32::min)
     }
 
-    /// Of those that take new segments and are not down: the sound first; of those the seats while they have room, and
+    /// Of those that take new segments and are not down: the sound first; of those the usual while they have room, and
     /// then the others, emptiest first. Those that have yet to be sampled tie, and then the newest goes first: members
     /// are added when the older ones fill.
     fn preferred_members(&self, partition: PartitionId) -> Vec<MemberId> {
@@ -136,6 +141,7 @@ impl Space {
     /// those with clearly more free. If puts took the others' last segments too, every partition would soon be spread
     /// over every node, and each would eat what the others' cleaning had won.
     pub(super) async fn claim_nearby(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        self.rebalance(claimant.partition, count);
         let (mut members, usual) =
             (self.preferred_members(claimant.partition), self.usual_members(claimant.partition));
         let is_usual_fit = usual.iter().all(|&member| self.is_fit(member));
@@ -146,6 +152,7 @@ impl Space {
 
     /// Up to `count` free segments on one pair.
     pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
+        self.rebalance(claimant.partition, count);
         self.claim_among(self.preferred_members(claimant.partition), claimant, count).await
     }
 

@@ -17,7 +17,7 @@ use crate::format::header::{Header, State};
 use crate::format::place::{Segment, SegmentCopy};
 
 /// The estimates rest on about this many of the latest headers.
-const WINDOW: u32 = 512;
+pub(super) const WINDOW: u32 = 512;
 const HEADERS_PER_CLAIM: u32 = 12;
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_TICKS: u32 = 10;
@@ -70,8 +70,12 @@ impl Space {
 
     /// The estimated share of the node's segments that are free. Until it is sampled, enough not to clean.
     pub fn free_share(&self, member: MemberId) -> f32 {
+        self.sampled_free_share(member).unwrap_or(0.15)
+    }
+
+    pub(super) fn sampled_free_share(&self, member: MemberId) -> Option<f32> {
         let knowledge = self.knowledge(member);
-        if knowledge.sampled.get() == 0 { 0.15 } else { knowledge.free_share.get() }
+        (knowledge.sampled.get() > 0).then(|| knowledge.free_share.get())
     }
 
     pub fn is_starved(&self, member: MemberId) -> bool {

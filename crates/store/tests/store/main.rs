@@ -1,5 +1,6 @@
 //! The store against real memory nodes.
 
+mod capacity;
 mod damage;
 mod floods;
 mod losses;

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use tenure_host::{os::block_on, sleep};
 use tenure_memory::testing::TestNode;
-use tenure_partition::{Report, check, found_member};
-use tenure_pool::{Leases, PartitionId, Pool, init};
+use tenure_partition::{Report, check, format_member, found_member};
+use tenure_pool::{Leases, PartitionId, Pool, add_member, init};
 use tenure_store::{Access, Keys, Operation, Options, Outcome, Store};
 use tenure_verbs::Secrets;
 
@@ -68,15 +68,22 @@ pub fn with_members(
     partitions: PartitionId,
     test: impl AsyncFnOnce(Rig) + 'static,
 ) {
-    let nodes =
-        (0..members).map(|_| TestNode::start((320 << 10) + segments * u64::from(SEGMENT_BYTES))).collect();
-    let rig = Rig { nodes, partitions };
+    with_sizes(&vec![segments; members], partitions, test);
+}
+
+fn start_node(segments: u64) -> TestNode {
+    TestNode::start((320 << 10) + segments * u64::from(SEGMENT_BYTES))
+}
+
+/// `sizes` has each member's segments.
+pub fn with_sizes(sizes: &[u64], partitions: PartitionId, test: impl AsyncFnOnce(Rig) + 'static) {
+    let rig = Rig { nodes: sizes.iter().copied().map(start_node).collect(), partitions };
     let options = tenure_pool::Options {
         partitions: Some(partitions.into()),
         segment_bytes: Some(SEGMENT_BYTES),
         cells: Some(16),
         member_limit: 4,
-        copies: if members < 3 { 1 } else { 2 },
+        copies: if sizes.len() < 3 { 1 } else { 2 },
         // Few enough that keys often share a hash.
         hash_bits: Some(10),
         ..Default::default()
@@ -115,6 +122,13 @@ impl Rig {
         let takeovers = (0..self.partitions).map(|partition| worker.store.take_over(partition, u32::MAX));
         futures_util::future::try_join_all(takeovers).await.unwrap();
         worker
+    }
+
+    /// Through `worker`, which therefore knows of it at once.
+    pub async fn add_member(&mut self, segments: u64, worker: &Worker) {
+        let node = start_node(segments);
+        add_member(&worker.pool, node.address(), None, format_member).await.unwrap();
+        self.nodes.push(node);
     }
 
     pub async fn check(&self) -> Report {
