@@ -47,13 +47,45 @@ unable to spare a node, with nobody whose job is to mend that.
 
 **Pools of one copy run the same code**, with a quorum of one in one. Only they keep S15's notes (`pool/src/witness/`).
 
+## Keeping free space even
+
+At first a partition left its seats only when one had under 4% free. By then the roomy node had no partners left. Now each node is due
+a share of new copies by size and free space, and a partition gives up a seat by a fixed draw against that share (`space/shares.rs`).
+One run each, with 3 compute nodes, 16 partitions and values of 8 KB, on a busy machine:
+
+| memory nodes, MiB | the rule allows | stored at `OOM`, before | after | cuts, before | after |
+|---|---|---|---|---|---|
+| 96, 96, 96 | 144 | 132 | 134 | 0 | 7 |
+| 64, 128, 192 | 192 | 149 | 182 | 21 | 15 |
+| 96, 96, 96, and 768 added | 288 | 140 | 273 | 21 | 196 |
+
+With 60 MiB overwritten three times on three nodes of 96 MiB and an added fourth, the fourth ended 2% used before and 85% after, against
+76 to 84% for the others. The price is in an even pool under steady cleaning: with 101 MiB on three such nodes, cuts rose from 69 to
+223, while about 13,000 segments were freed. Bytes written to the pool did not rise (894 and 852 MiB).
+
+The other ways were judged on paper:
+
+| way | why not |
+|---|---|
+| Always the two emptiest nodes | Free space is sampled, so the pair would change with nearly every segment, and all workers would pick the same two. |
+| Leave a seat when it is some points fuller than another node | An added node gets nothing while the pool is nearly empty, and a large one is found too late. |
+| In plain proportion to free space | Cleaning keeps busy nodes at about 8% free, so an empty one among twenty would be in three pairs of four. Hence the cap at twice its share. |
+| Give added nodes seats | Placement would need an agreement of its own, and stored segments would still stay where they are. |
+
 ## What failed
 
 - The replay point at the end of a closed run named a segment that cleaning then freed, and `check` reported a ghost. Such a position
   now carries no copies.
 - Claims that a silent node never answered left orphans of the owner's *own* epoch, which the old sweep would not touch. The owner keeps a list of them.
 - A deposed owner that only appended never looked at its lease word, and could outrun its heir's re-stamp for ever. Every append now carries a confirmation.
+- A full pool answered `TRYAGAIN` for ever and never `OOM`. The first guess, batches that traded one pair's last segments for another's, was
+  only part of it. A partition's few victims lay on three pairs, so its cycles gained nothing, ran the reserve down and then failed, and each
+  try counted as a sign of room to come. A starved pair is now cleaned only if that frees a segment, and a second try promises nothing.
 
 ## Not done
 
-A member that is added to a pool gets no seats until another departs, and takes writes only when the others are nearly full.
+- An added member gets no seats until another departs, so it takes no share of roots and confirmations. Nor does it get reads of values that
+  are never written again.
+- Pools of one copy do not balance: spreading a partition there would make its keys wait for more nodes.
+- Free space is kept even by node, not by zone. When only one zone has room, both copies go there.
+- Balancing was measured on at most four memory nodes, and not for its effect on throughput.
