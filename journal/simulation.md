@@ -145,7 +145,7 @@ a second guard, and moved to that guard.
 | 47 | Puts waited for a frozen memory node | A cycle chose victims on it. Work waits for a node that lagged already when it began, so the cycle hung until the tail reached its limit | recipe `nodes-in-turn` |
 | 48 | A read was answered ahead of an earlier, refused one of its connection | The first waited for a confirmation and was taken back. The second had read a write in flight, and stayed with that batch | recipes `moves`, `power-loss` |
 | 49 | **`repair` ended, and called the pool whole, while writes had one copy** | The log had moved to a member that the root's record of its last check did not list, so that member's restart did not outdate it. A root that names a new member now says that it is unchecked | drill `unchecked-newcomer` |
-| 50 | A loss could not be declared, because of "another loss" that had not happened | An heir read the batch in flight from either copy, and counted the one that had never got it as short. One seed in about 5,000 | drill `batch-in-flight` |
+| 50 | A loss could not be declared, because of "another loss" that had not happened | An heir read the batch in flight from either copy, and counted the one that had never got it as short. Two seeds in 4,304 | drill `batch-in-flight` |
 
 Two `contest` seeds in 688 had the symptom of bug 49, and were overlooked among others. It came back as the reason why two breaks of C3 were "caught": a break changes a
 seed's history, and so can lead it to any other bug. So read why each was caught. Both have drills now.
@@ -224,6 +224,8 @@ Long runs of fresh seeds before the releases:
 | 98f96ce | 108,000 | 6.8 | Bug 42 |
 | de6b2a3 | 229,000 | 15.7 | None; the longest wait was 4.9 s |
 | 5a85b60 | 144,000 | 11.8 | None |
+| 7c5a4e2 | 4,304 | 1.1 | Bug 50 twice. A fault struck at every row of C8, and every step of a cut and a repair |
+| b659f2b | 1,511 | 0.4 | A wait of over 5 s in a split (3000266), not yet explained |
 
 ## The model check
 
