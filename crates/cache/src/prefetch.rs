@@ -8,15 +8,19 @@ const LINE_BYTES: usize = 64;
 /// Starts to bring `value` in.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let (mut line, end) =
-        (start.map_addr(|at| at & !(LINE_BYTES - 1)), start.wrapping_add(size_of_val(value)));
-    while line < end {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(line);
-        }
-        line = line.wrapping_add(LINE_BYTES);
+    let (start, length) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
+    // For a sized value this is one instruction a line.
+    (0..length.div_ceil(LINE_BYTES)).for_each(|line| prefetch_line(start.wrapping_add(line * LINE_BYTES)));
+    if length > align_of_val(value) {
+        prefetch_line(start.wrapping_add(length - 1));
+    }
+}
+
+#[inline(always)]
+fn prefetch_line(_byte: *const i8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_byte);
     }
 }

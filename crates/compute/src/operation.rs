@@ -8,7 +8,7 @@ use tenure_commands::{Access, STRING};
 use tenure_host::{Instant, Signal, spawn};
 use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, Reply, ReplyParser, Value};
-use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError};
+use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError, prefetch};
 
 use crate::client::{self, Connection, Ticket};
 use crate::commands;
@@ -201,7 +201,15 @@ impl tenure_store::Operation for Box<Operation> {
 
     #[inline]
     fn foresee(&self) {
-        tenure_store::prefetch::<Operation>(self);
+        prefetch::<Operation>(self);
+    }
+
+    #[inline]
+    fn foresee_further(&self) {
+        if let (Origin::Client(connection, ticket), Work::Call(call)) = (&self.origin, &self.work) {
+            connection.foresee_place(*ticket);
+            prefetch(&call.request().frame()[0]);
+        }
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {

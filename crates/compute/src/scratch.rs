@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 use bytes::{Bytes, BytesMut};
 use tenure_store::prefetch;
 
-use crate::arena::CHUNK_BYTES;
-
+/// A longer reply is not copied, but keeps the buffer.
+const BUFFER_BYTES: usize = 16 << 10;
 /// A reply of such a length prepares the memory for the next.
 const PREPARED_BYTES: RangeInclusive<usize> = 256..=2048;
 
@@ -21,7 +21,7 @@ pub struct Scratch {
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        Scratch { buffer: BytesMut::with_capacity(CHUNK_BYTES), prepared: Vec::new() }
+        Scratch { buffer: BytesMut::with_capacity(BUFFER_BYTES), prepared: Vec::new() }
     }
 }
 
@@ -34,7 +34,7 @@ impl Scratch {
     }
 
     fn take(&mut self) -> Vec<u8> {
-        if self.buffer.capacity() > CHUNK_BYTES {
+        if self.buffer.capacity() > BUFFER_BYTES {
             return std::mem::take(self).buffer.into();
         }
         let (length, mut copy) = (self.buffer.len(), Vec::new());
@@ -61,11 +61,11 @@ mod tests {
     fn replies_of_every_size_are_whole_and_leave_nothing_behind() {
         let mut scratch = Scratch::default();
         for (fill, length) in
-            (0..).zip([10, 0, CHUNK_BYTES, 1000, 1000, 300, 2000, CHUNK_BYTES + 1, 10, 200_000, 1])
+            (0..).zip([10, 0, BUFFER_BYTES, 1000, 1000, 300, 2000, BUFFER_BYTES + 1, 10, 200_000, 1])
         {
             let reply = scratch.fill(|buffer| buffer.extend_from_slice(&vec![fill; length]));
             assert_eq!(reply, vec![fill; length]);
-            assert_eq!(scratch.buffer.capacity(), CHUNK_BYTES);
+            assert_eq!(scratch.buffer.capacity(), BUFFER_BYTES);
         }
     }
 }

@@ -146,6 +146,10 @@ impl<O: Operation> Tenancy<O> {
             }
             is_waiting = !unconfirmed.jobs.is_empty();
             unconfirmed.is_listed = is_waiting;
+            if !is_waiting {
+                // Rewinds the ring to the places that are in the processor's cache.
+                unconfirmed.jobs.clear();
+            }
         });
         is_waiting
     }

@@ -38,7 +38,7 @@ macro_rules! per_key {
 
 impl<O: Operation> Tenancy<O> {
     /// Tells the cache of a client's read, once. Keys that must go to the pool are counted when they are back.
-    #[inline]
+    #[inline(always)]
     fn consult<'a>(&self, cache: &'a mut Cache, job: &mut Job<O>) -> Cached<'a> {
         if std::mem::take(&mut job.is_news) {
             count(&self.shared.counters.reads, job.hashes.len());
@@ -60,7 +60,31 @@ impl<O: Operation> Tenancy<O> {
     pub fn execute(&self, book: &mut Book<O>, job: &mut Job<O>) -> Result<Dependency, Delay> {
         let cache = &mut *self.shared.cache.borrow_mut();
         let cached = self.consult(cache, job);
-        let key_count = job.hashes.len();
+        // One key gets a copy of the code to itself, which has no loops.
+        match job.hashes.len() {
+            1 => self.execute_with(book, job, cached, 1),
+            _ => self.execute_several(book, job, cached),
+        }
+    }
+
+    #[inline(never)]
+    fn execute_several(
+        &self,
+        book: &mut Book<O>,
+        job: &mut Job<O>,
+        cached: Cached<'_>,
+    ) -> Result<Dependency, Delay> {
+        self.execute_with(book, job, cached, job.hashes.len())
+    }
+
+    #[inline(always)]
+    fn execute_with(
+        &self,
+        book: &mut Book<O>,
+        job: &mut Job<O>,
+        cached: Cached<'_>,
+        key_count: usize,
+    ) -> Result<Dependency, Delay> {
         per_key!(let stored = [Stored::default(); key_count]);
         per_key!(let changes = [Change::None; key_count]);
         let (mut missing, time) = (Missing::new(), OnceCell::new());

@@ -178,6 +178,13 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
+    #[inline]
+    fn foresee_further(&self) {
+        if let Work::Client(operation) = self {
+            operation.foresee_further();
+        }
+    }
+
     fn execute(&mut self, keys: &mut Keys<'_>) {
         match self {
             Work::Client(operation) => operation.execute(keys),

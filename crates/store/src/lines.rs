@@ -98,13 +98,25 @@ impl<O> Default for Lines<O> {
 impl<O: Operation> Lines<O> {
     #[inline]
     fn find(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        self.find_by(hash, || key)
+    }
+
+    /// Most keys have no line, and then the hash alone tells.
+    #[inline]
+    fn find_by<'a>(&self, hash: KeyHash, key: impl Fn() -> &'a [u8]) -> Option<usize> {
         // An empty table would still be read, and is seldom in the processor's cache.
         if self.by_key.is_empty() {
             return None;
         }
         self.by_key
-            .find(hash.full, |&line| self.lines[line as usize].key[..] == *key)
+            .find(hash.full, |&line| self.lines[line as usize].key[..] == *key())
             .map(|&line| line as usize)
+    }
+
+    #[inline]
+    fn has_line_for(&self, job: &Job<O>) -> bool {
+        let mut hashes = job.hashes.iter().enumerate();
+        hashes.any(|(number, &hash)| self.find_by(hash, || job.work.key(number)).is_some())
     }
 
     #[inline]
@@ -162,7 +174,7 @@ impl<O: Operation> Lines<O> {
         (&line.key, line.hash)
     }
 
-    /// The steps from a line to its first job's work, in order. See [`prefetch`].
+    /// The steps from a line to its first job, in order. See [`prefetch`].
     #[inline]
     pub fn foresee(&self, line: usize) {
         prefetch(&self.lines[line]);
@@ -174,8 +186,8 @@ impl<O: Operation> Lines<O> {
     }
 
     #[inline]
-    pub fn foresee_work(&self, line: usize) {
-        self.first_in(line).inspect(|waiting| waiting.job.work.foresee());
+    pub fn first_job(&self, line: usize) -> Option<&Job<O>> {
+        self.first_in(line).map(|waiting| &waiting.job)
     }
 
     #[inline]
@@ -288,7 +300,7 @@ impl<O: Operation> Tenancy<O> {
             return self.advance(partition, book, book.lines.waiting[position].lines[0], finished);
         }
         let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;
-        if job.keys().any(|(hash, key)| book.lines.find(hash, key).is_some()) && !overtakes {
+        if book.lines.has_line_for(&job) && !overtakes {
             self.note_reads(&mut job);
             book.lines.join(job);
             return;

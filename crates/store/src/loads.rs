@@ -149,11 +149,13 @@ fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut
 /// Takes each of the next readings one step towards its job. They have usually been answered too.
 #[inline]
 fn foresee_ends<O: Operation>(readings: &VecDeque<Reading<O>>) -> Option<()> {
-    let load = |distance| readings.get(distance).map(|reading| &reading.load);
-    load(0).map(|load| load.tenancy.book.borrow().lines.foresee_work(load.line))?;
-    load(1).map(|load| load.tenancy.book.borrow().lines.foresee_first(load.line))?;
-    load(2).map(|load| load.tenancy.book.borrow().lines.foresee(load.line))?;
-    load(3).map(|load| prefetch(&*load.tenancy))
+    let at =
+        |distance| readings.get(distance).map(|Reading { load, .. }| (load.tenancy.book.borrow(), load.line));
+    at(0).map(|(book, line)| book.lines.first_job(line).map(|job| job.work.foresee_further()))?;
+    at(1).map(|(book, line)| book.lines.first_job(line).map(|job| job.work.foresee()))?;
+    at(2).map(|(book, line)| book.lines.foresee_first(line))?;
+    at(3).map(|(book, line)| book.lines.foresee(line))?;
+    readings.get(4).map(|reading| prefetch(&*reading.load.tenancy))
 }
 
 impl<O: Operation> Tenancy<O> {

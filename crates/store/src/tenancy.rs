@@ -16,6 +16,8 @@ use crate::loads::{LOOKUPS_AT_ONCE, Loads};
 use crate::store::{Inner, Shared};
 use crate::{Operation, Outcome, Standing};
 
+const USUAL_FINISHED: usize = 16;
+
 pub(crate) struct Tenancy<O> {
     pub id: PartitionId,
     /// Never recurs on this worker, so nothing cached during another stay can be found in this one (S6).
@@ -73,7 +75,12 @@ impl<O: Operation> Finished<O> {
     pub fn push(&mut self, job: Job<O>) {
         match self.first {
             None => self.first = Some(job),
-            Some(_) => self.rest.push(job),
+            Some(_) => {
+                if self.rest.is_empty() {
+                    self.rest.reserve(USUAL_FINISHED);
+                }
+                self.rest.push(job);
+            }
         }
     }
 
@@ -83,6 +90,7 @@ impl<O: Operation> Finished<O> {
         self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.foresee());
         first.finish(outcome.clone());
         if !self.rest.is_empty() {
+            self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.foresee_further());
             self.rest.drain(..).for_each(|job| job.finish(outcome.clone()));
         }
     }

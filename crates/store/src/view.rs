@@ -87,7 +87,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
     /// Puts each of the job's keys in `stored` or in `missing`, and refuses the job if one is unreadable.
     #[inline(always)]
     pub fn look_up(&self, job: &mut Job<O>, stored: &mut [Stored<'a>], missing: &mut Missing) -> Dependency {
-        let earlier = job.hashes.iter().map(|&hash| self.last_involving(job.session, hash));
+        let earlier = job.hashes[..stored.len()].iter().map(|&hash| self.last_involving(job.session, hash));
         let earlier = earlier.fold(Dependency::None, Ord::max);
         let may_precede = job.access == Access::Read && earlier == Dependency::None;
         let dependency = self.fill(job, stored, missing, may_precede).max(earlier);
@@ -125,7 +125,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
         may_precede: bool,
     ) -> Dependency {
         let mut dependency = Dependency::None;
-        for (number, (&hash, stored)) in job.hashes.iter().zip(stored).enumerate() {
+        for (number, (&hash, stored)) in job.hashes[..stored.len()].iter().zip(stored).enumerate() {
             stored.identity = Some(self.tenancy.identity(hash));
             if job.access == Access::Overwrite || !job.is_first(number) || job.refusal.is_some() {
                 continue;

@@ -46,6 +46,7 @@ struct Segment {
 pub(super) struct Arena {
     segments: Slab<Segment>,
     segment_bytes: usize,
+    slab_bytes: usize,
     /// The hole that is being filled.
     spare: Option<Location>,
     /// Goes round all segments, for eviction.
@@ -68,7 +69,7 @@ impl Arena {
     }
 
     pub fn bytes(&self) -> usize {
-        self.segment_bytes + allocated(self.segments.capacity() * size_of::<Segment>())
+        self.segment_bytes + self.slab_bytes
     }
 
     /// Adds a segment that is one hole, and returns that.
@@ -80,6 +81,7 @@ impl Arena {
         write_hole(&mut bytes);
         self.segment_bytes += size;
         let segment = self.segments.insert(Segment { bytes, free: size as u32, shared });
+        self.slab_bytes = allocated(self.segments.capacity() * size_of::<Segment>());
         Some(Location { segment, offset: 0 })
     }
 

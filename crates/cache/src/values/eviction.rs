@@ -135,6 +135,9 @@ impl Values {
         self.spare_room(span).or_else(|| {
             // The margin lets tables grow without the new segment having to be given straight back.
             let unspent = unspent.saturating_sub(self.reserved + self.tables.bytes() / 16);
+            if unspent < span {
+                return None;
+            }
             let size = self.segment_size().min(affordable(unspent));
             (size >= span.max(self.segment_size() / 4)).then(|| self.arena.grow(size, true))?
         })

@@ -167,6 +167,7 @@ pub(super) struct Tables {
     by_owner: FxHashMap<u32, Table>,
     /// The map's capacity when it was last allocated. It reports less once removals leave tombstones.
     owner_capacity: usize,
+    owner_bytes: usize,
     len: usize,
     table_bytes: usize,
 }
@@ -219,7 +220,7 @@ impl Tables {
         self.table_bytes -= table.bytes();
         if self.by_owner.len() * 4 < self.owner_capacity {
             self.by_owner.shrink_to_fit();
-            self.owner_capacity = self.by_owner.capacity();
+            self.note_owner_capacity();
         }
     }
 
@@ -232,9 +233,14 @@ impl Tables {
     }
 
     pub fn bytes(&self) -> usize {
+        self.table_bytes + self.owner_bytes
+    }
+
+    fn note_owner_capacity(&mut self) {
+        self.owner_capacity = self.by_owner.capacity();
         // The map fills seven buckets in eight, and has a control byte for each and a group to spare.
         let buckets = (self.owner_capacity * 8).div_ceil(7);
-        self.table_bytes + allocated(buckets * (size_of::<(u32, Table)>() + 1) + buckets.min(1) * 16)
+        self.owner_bytes = allocated(buckets * (size_of::<(u32, Table)>() + 1) + buckets.min(1) * 16);
     }
 
     fn edit<T>(&mut self, owner: u32, change: impl FnOnce(&mut Table) -> T) -> T {
@@ -249,7 +255,9 @@ impl Tables {
         self.len += table.len;
         self.table_bytes += table.bytes();
         let emptied = table.len == 0;
-        self.owner_capacity = self.owner_capacity.max(self.by_owner.capacity());
+        if self.by_owner.capacity() > self.owner_capacity {
+            self.note_owner_capacity();
+        }
         if emptied {
             self.forget(owner);
         }

@@ -102,6 +102,11 @@ impl Connection {
     }
 
     #[inline]
+    pub fn foresee_place(&self, ticket: Ticket) {
+        self.output.borrow().foresee_place(ticket);
+    }
+
+    #[inline]
     pub fn is_closed(&self) -> bool {
         self.stream.borrow().is_none()
     }

@@ -6,6 +6,7 @@ use std::io::{self, IoSlice};
 use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 use tenure_host::Stream;
+use tenure_store::prefetch;
 
 use crate::arena::CHUNK_BYTES;
 
@@ -149,6 +150,11 @@ impl Output {
         self.next_ticket() - 1
     }
 
+    #[inline]
+    pub fn foresee_place(&self, ticket: Ticket) {
+        self.places.get(ticket.wrapping_sub(self.first) as usize).inspect(|&place| prefetch(place));
+    }
+
     /// Returns whether there is now more to write.
     #[inline]
     pub fn fill(&mut self, ticket: Ticket, reply: Encoded) -> bool {
@@ -261,7 +267,7 @@ fn fit<'a>(piece: &'a Bytes, room: &mut usize) -> IoSlice<'a> {
     let length = piece.len().min(*room);
     *room -= length;
     // The kernel would wait for each piece in turn.
-    tenure_store::prefetch(&piece[..length.min(PREFETCHED_BYTES)]);
+    prefetch(&piece[..length.min(PREFETCHED_BYTES)]);
     IoSlice::new(&piece[..length])
 }
 
