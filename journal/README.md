@@ -15,6 +15,7 @@ Read these first, in order.
 | [03-fencing](03-fencing.md) | How a paused owner is stopped with only read, write and CAS |
 | [04-space-and-cleaning](04-space-and-cleaning.md) | Finding free space, and when to clean, with no allocator |
 | [05-cpu-per-request](05-cpu-per-request.md) | Where CPU time goes; epoll or io_uring |
+| [request-path](request-path.md) | What a hit, a miss and a put cost; prefetching in groups, and where replies are kept |
 | [06-baseline](06-baseline.md) | The commit that later work is measured against |
 
 ## The pool
