@@ -12,6 +12,10 @@ use super::journal::Ring;
 use super::superblock::Superblock;
 use crate::{Area, BLOCK_BYTES, Disk, Error};
 
+/// Growth saves a third of the bytes that go to the disk, and gave half as many pure writes again in the median. It is off
+/// because it doubled the p99 of mixed traffic on a virtual disk. Turn it on for disks that are as quick over gigabytes as over
+/// megabytes: see journal/writing-once.md. Tests keep it on.
+const JOURNAL_GROWS: bool = cfg!(test) || hooks::ENABLED;
 /// The index could not list much more.
 const LONGEST_JOURNAL: u64 = 16 << 30;
 /// Each step is taken up only at the end of a lap, in which every byte has gone to the disk twice.
@@ -93,7 +97,7 @@ impl Storage {
     pub(super) async fn grow_when_hurried(&self, disk: &impl Disk) -> Result<(), Error> {
         // A segment is reused after about one array's worth of writes.
         let longest = (self.size * 3 / 2).min(LONGEST_JOURNAL).next_multiple_of(BLOCK_BYTES as u64);
-        while disk.length(Area::Journal) < longest {
+        while JOURNAL_GROWS && disk.length(Area::Journal) < longest {
             let length = disk.length(Area::Journal);
             self.checkpointed.until(|| self.superblock.borrow().ring.bytes == length).await;
             self.hurried_bytes.set(0);

@@ -133,7 +133,9 @@ impl Space {
             return Some(members.into());
         }
         let mut preferred = self.preferred_members(partition);
-        preferred.sort_by_key(|&member| !(members.contains(&member) && self.is_fit(member)));
+        // Room comes before keeping a member, or a repair would wait for a full one while others stood empty.
+        preferred
+            .sort_by_key(|&member| (!self.is_fit(member), self.is_tight(member), !members.contains(&member)));
         self.pair_among(&preferred)
     }
 
