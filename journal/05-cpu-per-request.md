@@ -139,3 +139,15 @@ Three sets of three runs, on commits whose request paths are the same. Requests 
 | de6b2a3 | 3.51 (3.45 to 3.81) | 2.36 | 1.49 | 682 | 473 | 1.44 |
 
 The ratios differ because Valkey's figures do. None of it is a gain.
+
+## Tried with two copies
+
+Three runs each on a quiet machine, while the memory nodes' disk was the limit, so none of these is settled. None was kept.
+
+| change | result |
+|---|---|
+| No polling | At 100,000 a second, 10.1 to 10.4 cores against 14.3 to 14.7. `GET` p50 0.38 to 0.54 ms against 0.18 to 0.23. Pooled, 447 to 488 thousand against 470 to 545. |
+| That, with huge pages and no lingering of replies | Pooled, 455 to 545 thousand. Multiplexed was lost in the noise. |
+| `x86-64-v3`, fat LTO and one codegen unit | Multiplexed 0.95 to 1.33 million against 0.90 to 1.34; pooled 380 to 499 thousand against 398 to 484 |
+
+Even without polling, a lightly loaded worker sends about one frame for each request. Fuller frames, not less polling, are the way to 7 cores.

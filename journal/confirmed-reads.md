@@ -27,3 +27,16 @@ Three things keep the confirmation from costing a round trip of its own:
 
 The second has a trap. Such a read must then share the batch's fate: running it again, while a later write of
 its connection may yet apply, would let it see that write.
+
+## What it costs
+
+Against `experiments/timed-leases.patch`, at 8ed6c9f without journal growth. Timed leases had only one run, so this bounds little.
+
+| | confirmed | timed |
+|---|---|---|
+| Saturated, multiplexed, million a second | 2.04, 1.58, 1.70 | 1.67 |
+| Saturated, pooled, thousand a second | 483, 557, 504 | 593 |
+| `GET` p50 and p99 at 400,000, multiplexed, ms | 0.62; 4.2, 5.8, 5.8 | 0.29; 4.2 |
+
+A miss used to queue behind the hits that arrived while it loaded, and so took a second round trip. Answers now leave in order of arrival.
+I did not measure that change by itself.

@@ -37,3 +37,5 @@ keeps the recorded lack until it has looked at that member itself.
 
 **`repair --lost` dropped the disk that it had just admitted.** It went on to look for empty disks, met its own stale refusal, and declared the member
 lost a second time. My first guess, a node that was slow to start, was wrong, though that race was real too. That search can now only replace.
+
+**Repair of a migrated, full pool stalled** in 2 runs of 6. Survivors kept their victim's member as one of their pair even when that was full. Room now comes first.

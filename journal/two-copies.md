@@ -89,3 +89,19 @@ The other ways were judged on paper:
 - Pools of one copy do not balance: spreading a partition there would make its keys wait for more nodes.
 - Free space is kept even by node, not by zone. When only one zone has room, both copies go there.
 - Balancing was measured on at most four memory nodes, and not for its effect on throughput.
+
+## What the second copy costs
+
+At 8ed6c9f without journal growth, on 16 cores of a quiet machine, where both copies share one disk. One copy had only one run.
+
+| | two copies | one |
+|---|---|---|
+| Saturated, multiplexed, million a second | 2.04, 1.58, 1.70 | 2.72 |
+| Saturated, pooled, thousand a second | 483, 557, 504 | 533 |
+| `GET` p50 and p99 at 400,000, multiplexed, ms | 0.62; 4.2, 5.8, 5.8 | 0.38; 3.8 |
+| Pure writes, thousand a second | 252, 202, 211 | 371 |
+
+I had expected under a tenth, as a prototype without a cleaner shows. It is about a third when multiplexed, and the memory nodes use all their four cores.
+
+**The first build seen to pass the `pool-faults` workload** is 8ed6c9f with growth off, as the next commit has it: longest wait 161 ms, and no wrong answer in 8.8
+million. fcca0fa gave no wrong answer either, but ran on an overloaded machine and missed the latency limits.

@@ -81,3 +81,17 @@ batch from a torn one by the batch after it. So one is in flight; the next start
   took 17 to 22 ms, and writes all but stopped. A busy machine's noise had hidden it.
 - Segments were taken to be aligned to chunks, so that one age for each chunk would do. They are aligned to blocks, so each block has one.
 - The smallest index had four pages. Each checkpoint starts a page, so it was the index that limited a small journal.
+
+## Growth is off
+
+On the whole cluster (8ed6c9f, 12 compute and 4 memory nodes on one quiet machine and one disk, three alternating runs of 3 s):
+
+| | growth | none |
+|---|---|---|
+| Pure writes, thousand a second | 132, 382, 341 | 252, 202, 211 |
+| Saturated, multiplexed, million a second | 0.59, 1.94, 2.17 | 2.04, 1.58, 1.70 |
+| `GET` p99 at 400,000, ms | 29, 9.2, 12.8 | 4.2, 5.8, 5.8 |
+| Saturated, pooled, thousand a second | 494, 564, 559 | 483, 557, 504 |
+
+Growth wins throughput in two runs of three and collapses in the other, and it loses p99 in all. The main job is judged by p99, so `JOURNAL_GROWS` is
+off. These runs lie within the journal's first laps, which are its slowest; a run of minutes might judge otherwise.
