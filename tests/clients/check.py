@@ -21,6 +21,7 @@ from cluster import (
     Cluster,
     dev_cluster,
     output_of,
+    reserve_ports,
     wait_until,
 )
 from traffic import Traffic, through_cli, through_driver
@@ -158,10 +159,11 @@ def check_faults(stack: ExitStack, cluster: Cluster, freeze_seconds: float) -> N
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tenure", required=True, help="the binary")
-    parser.add_argument("--port", type=int, default=12600, help="the first of five free ports")
     parser.add_argument("--freeze", type=float, default=3, help="how many seconds a node stays frozen")
     arguments = parser.parse_args()
-    with TemporaryDirectory() as directory, dev_cluster(arguments.tenure, arguments.port, Path(directory)) as cluster:
+    with ExitStack() as outer:
+        directory = Path(outer.enter_context(TemporaryDirectory()))
+        cluster = outer.enter_context(dev_cluster(arguments.tenure, reserve_ports(outer), directory))
         with ExitStack() as stack:
             check_join_and_leave(stack, cluster)
         with ExitStack() as stack:

@@ -10,7 +10,14 @@ from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from cluster import COMPUTE_NODES, Cluster, dev_cluster, output_of, wait_until
+from cluster import (
+    COMPUTE_NODES,
+    Cluster,
+    dev_cluster,
+    output_of,
+    reserve_ports,
+    wait_until,
+)
 from traffic import through_driver
 
 GATEWAY = COMPUTE_NODES + 1
@@ -29,11 +36,10 @@ def start_gateway(stack: ExitStack, tenure: str, cluster: Cluster, pool: str) ->
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tenure", required=True, help="the binary")
-    parser.add_argument("--port", type=int, default=12610, help="the first of seven free ports")
     arguments = parser.parse_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(TemporaryDirectory()))
-        cluster = stack.enter_context(dev_cluster(arguments.tenure, arguments.port, directory))
+        cluster = stack.enter_context(dev_cluster(arguments.tenure, reserve_ports(stack), directory))
         any_key = start_gateway(stack, arguments.tenure, cluster, (directory / "pool").read_text().strip())
         drivers = [through_driver(stack, *program, cluster.seed, any_key) for program in PROGRAMS]
 

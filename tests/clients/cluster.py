@@ -5,11 +5,13 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 COMPUTE_NODES = 4
 PATIENCE_SECONDS = 60
+# For the first nodes, one that joins, and a gateway with two.
+PORTS = COMPUTE_NODES + 3
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
@@ -53,6 +55,19 @@ class Cluster:
     def listens(self, node: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self.port + node)) == 0
+
+
+def reserve_ports(stack: ExitStack) -> int:
+    """The first of a row. They are bound but not listening, which keeps out everyone but the nodes."""
+    for first in range(30_000, 32_000, PORTS):
+        with suppress(OSError), ExitStack() as row:
+            for port in range(first, first + PORTS):
+                reservation = row.enter_context(socket.socket())
+                reservation.bind(("", port))
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            stack.push(row.pop_all())
+            return first
+    raise AssertionError("no row of ports is free")
 
 
 @contextmanager

@@ -9,11 +9,10 @@ use tenure_fleet::Port;
 
 use crate::support::{Tenure, check_keys, eventually, fails, succeeds, write_keys};
 
-/// The first of three ports in a row, below the range that the kernel hands out, with one series for each test.
-fn first_port(series: u16) -> SocketAddr {
-    let start = 20_000 + series * 2000 + (std::process::id() % 200) as u16 * 4;
-    let is_free = |&first: &u16| (first..first + 3).all(|port| Port::reserve(port).is_ok());
-    ([127, 0, 0, 1], (start..).step_by(4).find(is_free).unwrap()).into()
+/// The first of three ports in a row, and what keeps them free.
+fn first_port() -> (SocketAddr, Vec<Port>) {
+    let row = Port::reserve_row(3).unwrap();
+    (row[0].address, row)
 }
 
 fn line(seed: SocketAddr, directory: &Path) -> String {
@@ -37,7 +36,7 @@ fn survivors(dev: &Tenure) -> usize {
 
 #[test]
 fn data_is_kept_and_nothing_is_left_running_however_it_ends() {
-    let (directory, seed) = (TempDir::new().unwrap(), first_port(0));
+    let (directory, (seed, _row)) = (TempDir::new().unwrap(), first_port());
     let mut written: Option<String> = None;
     for signal in [Signal::INT, Signal::KILL, Signal::TERM] {
         let mut dev = start(seed, directory.path(), Stdio::null());
@@ -57,7 +56,7 @@ fn data_is_kept_and_nothing_is_left_running_however_it_ends() {
 
 #[test]
 fn nodes_can_be_added_removed_killed_and_frozen() {
-    let (directory, seed) = (TempDir::new().unwrap(), first_port(1));
+    let (directory, (seed, _row)) = (TempDir::new().unwrap(), first_port());
     let mut dev = start(seed, directory.path(), Stdio::piped());
     write_keys(seed, "before");
     let by_port = format!("restart {}", seed.port() + 1);
@@ -89,10 +88,11 @@ fn nodes_can_be_added_removed_killed_and_frozen() {
 
 #[test]
 fn a_second_cluster_cannot_take_the_first_one_s_port_or_directory() {
-    let (directory, other, seed) = (TempDir::new().unwrap(), TempDir::new().unwrap(), first_port(2));
+    let ([directory, other], (seed, _row)) = ([(); 2].map(|()| TempDir::new().unwrap()), first_port());
     let _dev = start(seed, directory.path(), Stdio::null());
     write_keys(seed, "kept");
     fails(&line(seed, other.path()), &format!("port {}", seed.port()));
-    fails(&line(first_port(3), directory.path()), "another");
+    let (elsewhere, _other_row) = first_port();
+    fails(&line(elsewhere, directory.path()), "another");
     check_keys(seed, "kept");
 }

@@ -137,8 +137,9 @@ fn a_bad_certificate_is_refused_with_its_reason() {
     fails(&misnamed.0, "--tls-name");
     succeeds(&format!("{} --tls-name tenure.internal", misnamed.0));
 
+    let unused = port();
     let (memory, [foreign, expired]) = (
-        memory_line(port().address, directory.path()),
+        memory_line(unused.address, directory.path()),
         ["foreign", "expired"].map(|name| directory.path().join(name)),
     );
     let (foreign, expired, junk) = (foreign.display(), expired.display(), file(&directory, "junk", "junk"));

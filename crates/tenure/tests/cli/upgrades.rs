@@ -53,7 +53,8 @@ fn nodes_of_another_version_are_refused_by_name() {
             stream.write_all(&hello_from_the_future).and_then(|()| stream.read_to_end(&mut Vec::new())).ok();
         }
     });
-    let compute = format!("compute --listen {}", port().address);
+    let port = port();
+    let compute = format!("compute --listen {}", port.address);
     for command in [&compute, "init", "status"] {
         fails(&format!("{command} --pool {pool}"), "speaks version 99");
     }
@@ -86,9 +87,9 @@ pub fn check_expected(seed: SocketAddr, fixture: &TempDir) {
 }
 
 fn expect_advice_to_migrate(old: &Fleet) {
-    let spare = format!("--address {}", old.address(Memory(0)).unwrap());
+    let (spare, port) = (format!("--address {}", old.address(Memory(0)).unwrap()), port());
     let (compute, add, moved) = (
-        format!("compute --listen {}", port().address),
+        format!("compute --listen {}", port.address),
         format!("add-memory {spare}"),
         format!("move-memory {spare}"),
     );
