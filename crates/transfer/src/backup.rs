@@ -22,6 +22,8 @@ use crate::workers::run_jobs;
 
 const PAGE_KEYS: usize = 128;
 const ATTEMPTS: usize = 20;
+/// An owner keeps no snapshot for a second after it has run out of room, so the attempts must last longer.
+const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 /// Of one job. The rest of a larger partition waits on disk.
 const SPOOL_MEMORY_BYTES: usize = 4 << 20;
 /// Well within the time that an owner keeps a snapshot which nobody reads.
@@ -86,6 +88,7 @@ fn save_partition(
             }
         }
         pace.retract(tally);
+        sleep(PAUSE_BETWEEN_ATTEMPTS);
     }
     bail!(
         "the partition of slot {slot} could not be read whole in {ATTEMPTS} attempts: it kept changing owner, or the \

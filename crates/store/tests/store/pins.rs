@@ -38,28 +38,57 @@ fn a_pin_shows_one_instant_through_cycles_and_sweeps_and_then_frees_its_space() 
     });
 }
 
+async fn rewrite(owner: &Worker, byte: u8) {
+    for key in 0..300 {
+        eventually("room for a write", async || owner.set(key, Some(vec![byte; 2000])).await.is_ok()).await;
+    }
+}
+
+/// Makes a pin, and returns where its second page begins.
+async fn begin(owner: &Worker, pin: u64) -> u32 {
+    read(owner, pin, 0, &mut Model::new()).await.flatten().expect("the pin is kept")
+}
+
+/// The pool has room for the keys twice, but not for a third time.
 #[test]
-fn pins_are_limited_and_are_lost_to_a_full_pool_or_a_new_owner() {
+fn pins_are_lost_to_a_full_pool_and_can_be_made_again() {
     with_pool(60, 1, async |rig| {
         let owner = rig.owner(0, 1 << 20).await;
-        let rewrite = async |byte| {
-            for key in 0..300 {
-                let set = async || owner.set(key, Some(vec![byte; 2000])).await.is_ok();
-                eventually("room for a write", set).await;
-            }
-        };
-        let (mut cursors, mut seen) = (Vec::new(), Model::new());
-        for pin in 0..4 {
-            rewrite(pin as u8).await;
-            cursors.push(read(&owner, pin, 0, &mut Model::new()).await.flatten().unwrap());
+        rewrite(&owner, 0).await;
+        let cursor = begin(&owner, 0).await;
+        for round in 1..4 {
+            rewrite(&owner, round).await;
+            // Cleaning may have run out of room already, and then this pin is lost at once.
+            read(&owner, round.into(), 0, &mut Model::new()).await;
         }
-        assert_eq!(read(&owner, 0, cursors[0], &mut seen).await, None);
+        assert_eq!(read(&owner, 0, cursor, &mut Model::new()).await, None);
 
+        let is_read_whole = async || {
+            let (mut seen, mut from) = (Model::new(), Some(0));
+            while let Some(hash) = from {
+                let Some(next) = read(&owner, 0, hash, &mut seen).await else { return false };
+                from = next;
+            }
+            assert!(seen == (0..300).map(|key| (key, vec![3; 2000])).collect());
+            true
+        };
+        eventually("a whole reading", is_read_whole).await;
+    });
+}
+
+#[test]
+fn pins_are_limited_and_are_lost_to_a_new_owner() {
+    with_pool(600, 1, async |rig| {
+        let (owner, mut cursors) = (rig.owner(0, 1 << 20).await, Vec::new());
         for pin in 0..4 {
-            cursors[pin as usize] = read(&owner, pin, 0, &mut Model::new()).await.flatten().unwrap();
+            rewrite(&owner, pin).await;
+            cursors.push(begin(&owner, pin.into()).await);
         }
         let fifth = owner.store.read_pinned(0, 4, 0, 1).await;
         assert!(matches!(fifth, Err(ScanError::Refused(Refusal::Busy(_)))));
-        assert_eq!(read(&rig.owner(1, 0).await, 0, cursors[0], &mut seen).await, None);
+        // One that is made again takes its own place.
+        cursors[3] = begin(&owner, 3).await;
+        assert!(read(&owner, 0, cursors[0], &mut Model::new()).await.is_some());
+        assert_eq!(read(&rig.owner(1, 0).await, 0, cursors[0], &mut Model::new()).await, None);
     });
 }
