@@ -7,11 +7,6 @@ use std::time::Duration;
 
 use tenure_commands::{Command, commands};
 use tenure_host::{Instant, latest_reading};
-use tenure_resp::Request;
-
-use crate::client::Connection;
-use crate::slow_log;
-use crate::worker::Worker;
 
 /// Each bucket's bound is twice the one before, and the last has none.
 pub const BUCKETS: usize = 19;
@@ -70,25 +65,10 @@ impl Default for Latencies {
     }
 }
 
-/// Notes that a client's request has its reply. `request` is what the slow log may show of it.
-#[inline]
-pub fn note<'a>(
-    worker: &Worker,
-    connection: &Connection,
-    timing: Timing,
-    is_error: bool,
-    request: impl FnOnce() -> Option<&'a Request>,
-) {
-    let microseconds = worker.latencies.count(timing, is_error);
-    if worker.slow_requests.takes(microseconds) {
-        slow_log::log(worker, connection, timing, microseconds, request());
-    }
-}
-
 impl Latencies {
     /// Returns the microseconds that the request took.
     #[inline]
-    fn count(&self, timing: Timing, is_error: bool) -> u64 {
+    pub fn count(&self, timing: Timing, is_error: bool) -> u64 {
         let nanoseconds = latest_reading().0.saturating_sub(timing.began().0);
         let (histogram, microseconds) = (&self.0[timing.number()], nanoseconds / 1000);
         histogram.buckets[bucket(nanoseconds)].update(|count| count + 1);

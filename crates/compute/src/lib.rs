@@ -1,40 +1,41 @@
 //! The compute node: everything between a client's socket and the store.
 //!
-//! A node is one [`Seed`] a thread. Each grows into a worker with its own runtime, pool links, store and share
-//! of the client connections. Workers share only their mailboxes and a few tables (`node`).
+//! A node has one [`Seed`] for each thread, which runs a worker with its own runtime, pool links, store and share of
+//! the client connections. Workers share only their mailboxes and a few tables.
 //!
-//! A request's path:
+//! The modules are layers, and each uses only those below it:
 //!
-//! 1. `client` reads it, and gives it a place in its connection's order of replies.
-//! 2. `commands` answers it if it is about the connection, the node or the cluster. If it has keys,
-//!    `routing::placement` either redirects the client or admits it, as an `Operation`.
-//! 3. `routing::lanes` gives the operation to this worker's store, or to a `forward` channel that leads to a
-//!    sibling thread or another node, or holds it until someone serves its partition.
-//! 4. `tenure_store` executes it, which encodes the reply. `client` writes the turn's replies in one system call.
+//! | Module | Job |
+//! |---|---|
+//! | `node` | Starts the threads, and leaves the cluster |
+//! | `serving` | Accepts connections, reads their requests and writes their replies |
+//! | `commands`, `metrics` | Answers a request about the node; redirects one that has keys, or admits it as an operation |
+//! | `forward` | Carries channels to sibling threads and other nodes, and admits the operations that come on them |
+//! | `routing` | Gives an operation to this worker's store or to a channel, or holds it until its partition is served |
+//! | `execution` | Runs it when the store calls back, which encodes the reply |
+//! | `replies` | Puts the reply in its connection's or its channel's queue, which the layer that owns the socket empties |
+//! | `worker` | One thread's state, for all the layers above |
+//! | `operation`, `channel`, `client`, `shared` | The parts of that state |
+//! | `work`, `heat`, `latency`, `config` | Plain data |
 
-mod arena;
+mod channel;
 mod client;
 mod commands;
 mod config;
-mod exile;
-mod farewell;
+mod execution;
 mod forward;
-mod guesses;
 mod heat;
-mod holder;
-mod http;
 mod latency;
-mod lifecycle;
 mod metrics;
-mod namesakes;
 mod node;
 mod operation;
+mod replies;
 mod routing;
-mod scratch;
-mod slow_log;
+mod serving;
+mod shared;
 mod work;
 mod worker;
 
 pub use config::Config;
-pub use lifecycle::{Error, LONGEST_LEAVE};
-pub use node::{Handle, Node, PlannerSeed, Seed};
+pub use node::{Error, LONGEST_LEAVE, Node, PlannerSeed, Seed};
+pub use shared::Handle;

@@ -1,46 +1,12 @@
 //! The node's counters and gauges. `INFO` and `/metrics` show the same readings.
 
-use std::cell::Cell;
-
 use tenure_commands::commands;
 use tenure_host::{monitoring, time_busy};
 use tenure_store::MOST_KEYS;
 
 use crate::latency::{BUCKETS, FIRST_BOUND, Histogram};
-use crate::node::traffic_counts;
+use crate::shared::traffic_counts;
 use crate::worker::Worker;
-
-#[derive(Default)]
-pub struct Counter(Cell<u64>);
-
-impl Counter {
-    #[inline]
-    pub fn add(&self) {
-        self.0.set(self.0.get() + 1);
-    }
-
-    pub fn get(&self) -> u64 {
-        self.0.get()
-    }
-}
-
-/// One worker's. What each counts is said where it is read.
-#[derive(Default)]
-pub struct Counters {
-    pub connections: Counter,
-    pub rejected_connections: Counter,
-    pub shed_connections: Counter,
-    pub failed_logins: Counter,
-    pub login_timeouts: Counter,
-    pub denied_commands: Counter,
-    pub commands: Counter,
-    pub cluster_requests: Counter,
-    pub redirects: Counter,
-    pub refusals: Counter,
-    pub unknown_outcomes: Counter,
-    pub forwarded: Counter,
-    pub shared_reads: Counter,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {

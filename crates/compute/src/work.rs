@@ -53,6 +53,19 @@ impl Question {
     }
 }
 
+/// How an attempt at some work ended.
+#[derive(Clone)]
+pub enum Answer {
+    /// It ran, or failed for a reason that another try would not cure.
+    Reply(Bytes),
+    /// Not applied, and the client should be told to try again with this error.
+    Refused(Bytes),
+    /// Not applied, because it went to the wrong place or would have overtaken work that did.
+    Returned,
+    /// It may or may not have been applied.
+    Unknown,
+}
+
 /// Work that names no keys.
 #[derive(Clone, Copy)]
 pub enum Chore {
@@ -196,6 +209,10 @@ impl Work {
             Work::Eval(eval) => eval.call.key_count() == 0,
             _ => false,
         }
+    }
+
+    pub fn is_watched_transaction(&self) -> bool {
+        matches!(self, Work::Transaction(transaction) if !transaction.watched.is_empty())
     }
 
     /// What a store keeps about its keys, beyond what it keeps for any request.

@@ -10,12 +10,12 @@ use tenure_commands::Call;
 use tenure_host::{Ends, Instant, Stream, now};
 use tenure_resp::{Limits, ParseError, Request};
 
+use super::arena::Arena;
 use super::backlog::{Backlog, READ_AHEAD_BYTES, Search};
 use super::input::Input;
 use super::output::{Output, Ticket};
 use super::refusals::{EVERY_SLOT, Refusals};
-use crate::arena::Arena;
-use crate::commands::{Role, Session};
+use super::session::{Role, Session};
 use crate::latency::Timing;
 use crate::work::Work;
 
@@ -41,30 +41,30 @@ pub struct Connection {
     /// Has sent a key to the cluster port, so its client's slot map names this node.
     pub follows_map: Cell<bool>,
     stream: RefCell<Option<Stream>>,
-    pub(super) input: RefCell<Input>,
-    pub(super) output: RefCell<Output>,
+    pub input: RefCell<Input>,
+    pub output: RefCell<Output>,
     pub refusals: RefCell<Refusals>,
     /// The socket was dry when last looked at, and its next bytes will bring a visit.
     is_in_gap: Cell<bool>,
-    pub(super) backlog: Backlog,
+    pub backlog: Backlog,
     /// No request is taken until every earlier one has been answered.
     barrier: Cell<bool>,
     /// The request that waits at the barrier.
-    pub(super) parked: Cell<Option<Box<Call>>>,
-    pub(super) ending: Cell<bool>,
+    pub parked: Cell<Option<Box<Call>>>,
+    pub ending: Cell<bool>,
     /// Wants a visit when writing has made room.
-    pub(super) paused: Cell<bool>,
-    pub(super) awaits_visit: Cell<bool>,
-    pub(super) awaits_write: Cell<bool>,
+    pub paused: Cell<bool>,
+    pub awaits_visit: Cell<bool>,
+    pub awaits_write: Cell<bool>,
     /// When the replies that are ready stop waiting for the rest of their burst.
-    pub(super) lingers_until: Cell<Option<Instant>>,
-    pub(super) charged: Cell<usize>,
+    pub lingers_until: Cell<Option<Instant>>,
+    pub charged: Cell<usize>,
     /// Of the task that passes on this socket's events.
-    pub(super) waker: RefCell<Waker>,
+    pub waker: RefCell<Waker>,
 }
 
 impl Connection {
-    pub(super) fn new(id: u64, stream: Stream, address: IpAddr, port: Port) -> Connection {
+    pub fn new(id: u64, stream: Stream, address: IpAddr, port: Port) -> Connection {
         let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
         Connection {
             id,
@@ -168,7 +168,7 @@ impl Connection {
 
     /// Marks a gap if the socket is dry. A client whose own socket is full has not seen its replies.
     #[inline]
-    pub(super) fn look_for_gap(&self) {
+    pub fn look_for_gap(&self) {
         if !self.refusals.borrow().is_empty() && !self.is_readable() {
             self.is_in_gap.set(self.mark_gap());
         }
@@ -176,7 +176,7 @@ impl Connection {
 
     /// At the start of a visit: a gap that was open has lasted until now.
     #[inline]
-    pub(super) fn extend_gap(&self) {
+    pub fn extend_gap(&self) {
         if self.is_in_gap.take() {
             self.is_in_gap.set(self.mark_gap() && !self.is_readable());
         }
@@ -192,7 +192,7 @@ impl Connection {
     }
 
     #[inline]
-    pub(super) fn next_request(&self) -> Result<Option<Request>, ParseError> {
+    pub fn next_request(&self) -> Result<Option<Request>, ParseError> {
         let mut input = self.input.borrow_mut();
         if let Some(gap) = input.take_gap() {
             self.refusals.borrow_mut().pass(gap, self.output.borrow().next_ticket());
@@ -209,7 +209,7 @@ impl Connection {
     }
 
     #[inline]
-    pub(super) fn takes_requests(&self) -> bool {
+    pub fn takes_requests(&self) -> bool {
         let output = self.output.borrow();
         if output.is_empty() {
             self.barrier.set(false);
@@ -217,7 +217,7 @@ impl Connection {
         !self.ending.get() && !self.barrier.get() && !self.backlog.is_searched() && output.has_room()
     }
 
-    pub(super) fn should_read_ahead(&self) -> bool {
+    pub fn should_read_ahead(&self) -> bool {
         let input = self.input.borrow();
         (self.output.borrow().socket_is_full() || self.backlog.is_searched() || input.is_dropping())
             && !input.has_ended()
@@ -226,12 +226,12 @@ impl Connection {
 
     /// Neither end may be able to send.
     #[inline]
-    pub(super) fn is_backed_up(&self) -> bool {
+    pub fn is_backed_up(&self) -> bool {
         let input = self.input.borrow();
         input.bytes() >= READ_AHEAD_BYTES && !input.has_ended() && self.output.borrow().socket_is_full()
     }
 
-    pub(super) fn is_finished(&self) -> bool {
+    pub fn is_finished(&self) -> bool {
         // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
         self.ending.get()
             && !self.owes_replies()
@@ -239,12 +239,12 @@ impl Connection {
     }
 
     /// If not, the connection's task is woken when it is.
-    pub(super) fn is_readable(&self) -> bool {
+    pub fn is_readable(&self) -> bool {
         self.poll(Stream::poll_readable)
     }
 
     /// If not, the connection's task is woken when it is.
-    pub(super) fn is_writable(&self) -> bool {
+    pub fn is_writable(&self) -> bool {
         self.poll(Stream::poll_writable)
     }
 
@@ -256,7 +256,7 @@ impl Connection {
             .is_some_and(|stream| poll(stream, &Context::from_waker(&waker)).is_ready())
     }
 
-    pub(super) fn read(&self, arena: &mut Arena) -> io::Result<()> {
+    pub fn read(&self, arena: &mut Arena) -> io::Result<()> {
         self.with_stream(|stream| match self.takes_requests() {
             true => self.input.borrow_mut().read_from(stream, arena),
             false => self.input.borrow_mut().read_ahead_from(stream),
@@ -266,7 +266,7 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn write(&self) -> io::Result<()> {
+    pub fn write(&self) -> io::Result<()> {
         self.with_stream(|stream| self.output.borrow_mut().write_to(stream))?;
         if !self.refusals.borrow().is_empty() {
             self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), now());

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use super::Ticket;
+use super::output::Ticket;
 
 /// Longer than a round trip, and than the 40 ms for which Nagle's algorithm can hold a request back.
 pub const GRACE: Duration = Duration::from_millis(50);

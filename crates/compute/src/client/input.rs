@@ -7,9 +7,9 @@ use bytes::BytesMut;
 use tenure_host::{Instant, Stream};
 use tenure_resp::{Limits, ParseError, Parser, Request};
 
-use super::Ticket;
+use super::arena::{Arena, CHUNK_BYTES};
 use super::gaps::{Gap, Gaps};
-use crate::arena::{Arena, CHUNK_BYTES};
+use super::output::Ticket;
 
 /// The start of a request is carried over to the arena for the next read, unless it is larger than this.
 const CARRIED_BYTES: usize = 8 << 10;

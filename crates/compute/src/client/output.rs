@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tenure_host::Stream;
 use tenure_store::prefetch;
 
-use crate::arena::CHUNK_BYTES;
+use super::arena::CHUNK_BYTES;
 
 /// A connection's requests wait in its socket while this many are unanswered...
 const WINDOW_REQUESTS: usize = 1024;

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHasher};
 use tenure_host::Instant;
 
-use super::Ticket;
 use super::gaps::{GRACE, Gap};
+use super::output::Ticket;
 use crate::work::{Step, Work};
 
 /// A connection that has shown no pause for this long after a refusal is searched for one.

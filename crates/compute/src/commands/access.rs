@@ -8,19 +8,10 @@ use tenure_host::now;
 use tenure_resp::Request;
 use tenure_verbs::Secrets;
 
-use super::is;
-use crate::client::Connection;
-use crate::guesses::Account;
+use super::common::is;
+use crate::client::{Connection, Role};
+use crate::shared::login_delays::Account;
 use crate::worker::Worker;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Role {
-    /// Has yet to log in.
-    #[default]
-    Stranger,
-    Client,
-    Admin,
-}
 
 /// Makes the connection what a new one is.
 pub fn log_out(worker: &Worker, connection: &Connection) {

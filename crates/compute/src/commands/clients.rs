@@ -9,8 +9,7 @@ use tenure_commands::{Call, Rejection};
 use tenure_host::{Instant, now};
 use tenure_resp::parse_integer;
 
-use super::session::protocol_number;
-use super::{OK, Replied, SYNTAX_ERROR, THREAD_IS_SILENT, encode, subcommand};
+use super::common::{OK, Replied, SYNTAX_ERROR, THREAD_IS_SILENT, encode, protocol_number, subcommand};
 use crate::client::Connection;
 use crate::worker::Worker;
 

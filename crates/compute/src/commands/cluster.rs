@@ -3,7 +3,6 @@
 //! A map names, for each slot, the node that serves it, or for a hot slot this client's relay. It is the same
 //! from every node that has the same plan.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::IpAddr;
@@ -12,70 +11,18 @@ use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
 use tenure_resp::{Protocol, Reply, Request, key_slot};
 
-use super::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
+use super::common::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::routing::relay_for;
 use crate::worker::Worker;
-
-const MOST_CACHED_BYTES: usize = 2 << 20;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Form {
-    Slots,
-    Nodes,
-    Shards,
-    /// The body of an [`announcement`].
-    Moves,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct MapKey {
-    form: Form,
-    is_resp3: bool,
-    /// The client's relay for each hot slot.
-    relays: Vec<(u16, NodeId)>,
-}
-
-/// The current view's maps, encoded, because after a move every client asks at once.
-#[derive(Default)]
-pub struct Maps(RefCell<BTreeMap<MapKey, Bytes>>);
-
-impl Maps {
-    pub fn forget(&self) {
-        self.0.borrow_mut().clear();
-    }
-
-    fn get(&self, worker: &Worker, form: Form, protocol: Protocol, client: IpAddr) -> Bytes {
-        let view = worker.placement.view();
-        let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
-        let relays = view.hot_slots().filter_map(relay).collect();
-        let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
-        let mut maps = self.0.borrow_mut();
-        if let Some(map) = maps.get(&key) {
-            return map.clone();
-        }
-        let ranges = ranges(worker, &view, &key.relays);
-        let mut map = BytesMut::new();
-        let reply = &mut Reply::new(&mut map, protocol);
-        match form {
-            Form::Slots => write_slots(&ranges, reply),
-            Form::Nodes => reply.verbatim(&nodes_text(worker, &view, &ranges)),
-            Form::Shards => write_shards(&view, &ranges, reply),
-            Form::Moves => write_moves(&worker.node.config.advertise, &ranges, reply),
-        }
-        if maps.values().map(Bytes::len).sum::<usize>() > MOST_CACHED_BYTES {
-            maps.clear();
-        }
-        maps.entry(key).or_insert(map.freeze()).clone()
-    }
-}
+use crate::worker::maps::{Form, MapKey};
 
 pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
     if connection.port == Port::AnyKey {
         return worker.encode_error("ERR This instance has cluster support disabled");
     }
     let protocol = connection.session.borrow().protocol;
-    let map = |form| worker.maps.get(worker, form, protocol, connection.address);
+    let map = |form| encoded_map(worker, form, protocol, connection.address);
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
         (b"slots", []) => map(Form::Slots),
@@ -91,6 +38,25 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
     }
 }
 
+fn encoded_map(worker: &Worker, form: Form, protocol: Protocol, client: IpAddr) -> Bytes {
+    let view = worker.placement.view();
+    let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
+    let relays = view.hot_slots().filter_map(relay).collect();
+    let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
+    worker.maps.get_or_encode(key, |key| {
+        let ranges = ranges(worker, &view, &key.relays);
+        let mut map = BytesMut::new();
+        let reply = &mut Reply::new(&mut map, protocol);
+        match form {
+            Form::Slots => write_slots(&ranges, reply),
+            Form::Nodes => reply.verbatim(&nodes_text(worker, &view, &ranges)),
+            Form::Shards => write_shards(&view, &ranges, reply),
+            Form::Moves => write_moves(&worker.node.config.advertise, &ranges, reply),
+        }
+        map.freeze()
+    })
+}
+
 /// Whether a client's map can lead it to this node's address.
 pub fn is_in_map(worker: &Worker) -> bool {
     let view = worker.placement.view();
@@ -101,7 +67,7 @@ pub fn is_in_map(worker: &Worker) -> bool {
 
 /// The `SMIGRATED` push of a node that has no slots left. It gives every slot, because the client's map may be of any age.
 pub fn announcement(worker: &Worker, connection: &Connection) -> Bytes {
-    let moves = worker.maps.get(worker, Form::Moves, Protocol::Resp3, connection.address);
+    let moves = encoded_map(worker, Form::Moves, Protocol::Resp3, connection.address);
     worker.encode(Protocol::Resp3, |reply| {
         reply.raw(b">3\r\n");
         reply.status("SMIGRATED");

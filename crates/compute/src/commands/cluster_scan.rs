@@ -9,8 +9,9 @@ use std::sync::LazyLock;
 use tenure_commands::Call;
 use tenure_resp::{SLOT_COUNT, key_slot};
 
-use super::pages::{self, Position, Query};
-use super::{Replied, SYNTAX_ERROR};
+use super::common::{Replied, SYNTAX_ERROR};
+use super::pages;
+use super::pages::{Position, Query};
 use crate::client::Connection;
 use crate::worker::Worker;
 

@@ -6,18 +6,20 @@ use bytes::Bytes;
 use tenure_commands::{Access, Call};
 use tenure_host::{hooks, random_below};
 
-use super::{Replied, watch};
-use crate::client::{self, Connection, EVERY_SLOT, Port, Ticket};
-use crate::operation::{Operation, Origin};
+use super::cluster::host_and_port;
+use super::common::Replied;
+use crate::client::{Connection, EVERY_SLOT, Port, Ticket};
+use crate::operation::Origin;
+use crate::replies::refuse;
 use crate::work::{Question, Work};
 use crate::worker::Worker;
-use crate::{farewell, routing};
+use crate::{replies, routing};
 
 #[inline]
 pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     match call.slot() {
         Ok(slot) => admit(worker, connection, slot, call.request().frame().len(), Work::Call(call)),
-        Err(rejection) => client::answer_now(worker, connection, worker.encode_error(rejection)),
+        Err(rejection) => replies::answer_now(worker, connection, worker.encode_error(rejection)),
     }
 }
 
@@ -37,14 +39,14 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     let ticket = connection.reserve(request_bytes + work.bookkeeping_bytes(), access != Access::Overwrite);
     if let Some(refusal) = refusal(worker, connection, slot, ticket, &work) {
         let reply = refuse(worker, connection, slot, ticket, &work, refusal);
-        return client::answer(worker, connection, ticket, reply);
+        return replies::answer(worker, connection, ticket, reply);
     }
     if matches!(work, Work::Call(_) | Work::Transaction(_) | Work::Eval(_)) && !work.is_keyless() {
         worker.heat.count(slot, work.key(0), access == Access::Read);
     }
     let protocol = connection.session.borrow().protocol;
     let origin = Origin::Client(connection.clone(), ticket);
-    let mut operation = Operation::new(worker, origin, work, protocol, slot, session);
+    let mut operation = worker.operation(origin, work, protocol, slot, session);
     operation.may_share = may_share;
     operation.timing = connection.latest.get();
     routing::submit(worker, operation);
@@ -66,22 +68,6 @@ pub fn refusal(
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
         earlier => earlier,
     }
-}
-
-/// The reply to a client's request that was not applied. Every such reply passes through here.
-#[cold]
-pub fn refuse(
-    worker: &Worker,
-    connection: &Connection,
-    slot: u16,
-    ticket: Ticket,
-    work: &Work,
-    refusal: Bytes,
-) -> Bytes {
-    watch::instead_of(worker, connection, slot, work, &refusal).unwrap_or_else(|| {
-        connection.refusals.borrow_mut().note(slot, ticket, &refusal, work);
-        refusal
-    })
 }
 
 /// Runs a deferred command that changes every slot. It neither overtakes a refused request, nor is overtaken if
@@ -117,12 +103,11 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
     }
     worker.counters.cluster_requests.add();
     connection.follows_map.set(true);
-    match worker.placement.redirect(worker, slot, connection.address) {
+    match routing::redirect(worker, slot, connection.address) {
         Some(address) => {
             worker.control.doubt(worker.pool.partition_of(slot));
-            let stays = work.is_keyless()
-                || watch::is_under_way(connection, work)
-                || farewell::is_owed_announcement(worker, connection);
+            let stays =
+                work.is_keyless() || is_watching(connection, work) || worker.owes_announcement(connection);
             (!stays).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
@@ -131,7 +116,7 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
 
 fn moved(worker: &Worker, slot: u16, address: &str) -> Bytes {
     worker.counters.redirects.add();
-    let (host, port) = super::cluster::host_and_port(address);
+    let (host, port) = host_and_port(address);
     worker.encode_error(format_args!("MOVED {slot} {host}:{port}"))
 }
 
@@ -156,4 +141,10 @@ fn is_worth_sharing(worker: &Worker, slot: u16, call: &Call) -> bool {
         && (worker.heat.is_hot(slot)
             || !worker.placement.view().relays(slot).is_empty()
             || hooks::provoke("compute: share a read of a cool key"))
+}
+
+/// Whether `work` is a watched transaction, or comes between a `WATCH` and its end. A redirect for any slot would
+/// make the client fetch the whole map.
+fn is_watching(connection: &Connection, work: &Work) -> bool {
+    work.is_watched_transaction() || connection.session.borrow().watched_slot().is_some()
 }

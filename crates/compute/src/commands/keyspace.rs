@@ -9,10 +9,11 @@ use tenure_control::{NoShares, Share, Shares};
 use tenure_pool::PartitionId;
 use tenure_resp::Request;
 
-use super::pages::{self, Position, Query, first_slot, read_page};
-use super::{OK, Replied, SYNTAX_ERROR, encode, is};
+use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
+use super::pages;
+use super::pages::{Position, Query, first_slot, read_page};
 use crate::client::{Connection, Port};
-use crate::operation::{MALFORMED_REPLY, ask};
+use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{Chore, Work};
 use crate::worker::Worker;
 

@@ -7,9 +7,11 @@ use tenure_commands::{HASH, Pattern, STRING};
 use tenure_pool::PartitionId;
 use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
 
-use super::{NOT_AN_INTEGER, SYNTAX_ERROR, encode, keyed};
-use crate::client::{self, Connection};
-use crate::operation::{MALFORMED_REPLY, ask};
+use super::common::{NOT_AN_INTEGER, SYNTAX_ERROR, encode};
+use super::keyed;
+use crate::client::Connection;
+use crate::replies;
+use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{Chore, Work};
 use crate::worker::Worker;
 
@@ -163,7 +165,7 @@ fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request, ch
         Ok((slot, chore)) => {
             keyed::admit(worker, connection, slot, request.frame().len(), Work::Chore(chore))
         }
-        Err(error) => client::answer_now(worker, connection, error),
+        Err(error) => replies::answer_now(worker, connection, error),
     }
 }
 

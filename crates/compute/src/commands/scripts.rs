@@ -6,14 +6,15 @@ use tenure_commands::Call;
 use tenure_resp::SLOT_COUNT;
 
 use super::keyed;
-use crate::client::{self, Connection};
+use crate::client::Connection;
+use crate::replies;
 use crate::work::Work;
 use crate::worker::Worker;
 
 pub fn eval(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     let slot = match slot_of(&call) {
         Ok(slot) => slot.unwrap_or_else(|| any_slot(worker)),
-        Err(rejection) => return client::answer_now(worker, connection, worker.encode_error(rejection)),
+        Err(rejection) => return replies::answer_now(worker, connection, worker.encode_error(rejection)),
     };
     let eval = worker.node.scripts.prepare(call);
     keyed::admit(worker, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));

@@ -8,11 +8,12 @@ use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
 use tenure_resp::{Limits, Reply, Request, parse_integer};
 
 use super::cluster::host_and_port;
-use super::{OK, Replied, THREAD_IS_SILENT, encode, is, subcommand, unknown_subcommand};
+use super::common::{OK, Replied, THREAD_IS_SILENT, encode, is, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
+use crate::metrics;
+use crate::shared::slow_log;
 use crate::worker::Worker;
-use crate::{metrics, slow_log};
 
 /// The Redis version whose protocol this is, for clients that choose features by it.
 pub const COMPATIBLE_VERSION: &str = "7.2.4";

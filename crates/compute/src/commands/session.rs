@@ -4,41 +4,14 @@ use bytes::Bytes;
 use tenure_host::now;
 use tenure_resp::{Protocol, Request, parse_integer};
 
-use super::access::{Role, log_in, log_out};
+use super::access::{log_in, log_out};
 use super::clients::describe;
+use super::common::{OK, SYNTAX_ERROR, encode, protocol_number, subcommand, unknown_subcommand};
 use super::server::COMPATIBLE_VERSION;
-use super::transaction::Pending;
-use super::{OK, SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
-use crate::client::{Connection, Port};
+use crate::client::{Connection, Port, Role, Session};
 use crate::worker::Worker;
 
 const MAX_LABEL_BYTES: usize = 256;
-
-#[derive(Default)]
-pub struct Session {
-    pub role: Role,
-    pub protocol: Protocol,
-    pub(super) transaction: Pending,
-    pub name: String,
-    pub library: String,
-    pub library_version: String,
-    /// Wants to be told where the slots went when the node leaves. See [`crate::farewell`].
-    pub awaits_announcement: bool,
-}
-
-impl Session {
-    pub fn user(&self) -> &'static str {
-        if self.role == Role::Admin { "admin" } else { "default" }
-    }
-
-    pub fn watched_slot(&self) -> Option<u16> {
-        self.transaction.watched_slot()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.transaction.bytes()
-    }
-}
 
 pub fn auth(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
     let outcome = match request.arguments_from(1).collect::<Vec<_>>()[..] {
@@ -157,10 +130,6 @@ fn takes_announcements(connection: &Connection) -> bool {
     connection.port == Port::Cluster
         && session.protocol == Protocol::Resp3
         && session.library.starts_with("node-redis")
-}
-
-pub(super) fn protocol_number(protocol: Protocol) -> i64 {
-    if protocol == Protocol::Resp2 { 2 } else { 3 }
 }
 
 /// Labels go into lines of space-separated fields.

@@ -7,64 +7,12 @@ use bytes::{Bytes, BytesMut};
 use tenure_commands::{Call, Rejection, ServerCommand};
 use tenure_resp::{Reply, Request};
 
-use super::{OK, encode, keyed, reject, scripts, server};
-use crate::client::{self, Connection};
+use super::common::{OK, encode, reject};
+use super::{keyed, scripts, server};
+use crate::client::{Connection, Pending};
+use crate::replies;
 use crate::work::{Step, Transaction, Work};
 use crate::worker::Worker;
-
-/// Limits on the queued commands and the watched keys together.
-const MAX_BYTES: usize = 16 << 20;
-const MAX_KEYS: usize = 64 << 10;
-const TOO_LARGE: &str = "ERR a transaction is limited to 16 MiB and 65536 keys, watched ones included";
-/// What a command or a watched key is charged beyond its bytes.
-const ITEM_BYTES: usize = 128;
-
-/// A connection's watched keys and queued commands.
-#[derive(Default)]
-pub struct Pending {
-    slot: Option<u16>,
-    pub(super) watched: Vec<(Bytes, u128)>,
-    /// A further `WATCH` failed, so not all that the client means to watch is watched.
-    pub(super) is_watch_broken: bool,
-    /// Present after `MULTI`.
-    steps: Option<Vec<Step>>,
-    doomed: bool,
-    crosses_slots: bool,
-    bytes: usize,
-    keys: usize,
-}
-
-impl Pending {
-    #[inline]
-    pub fn is_open(&self) -> bool {
-        self.steps.is_some()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub fn watched_slot(&self) -> Option<u16> {
-        self.slot.filter(|_| !self.watched.is_empty())
-    }
-
-    pub fn doom(&mut self) {
-        self.doomed |= self.is_open();
-    }
-
-    pub(super) fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
-        let (bytes, keys) = (self.bytes + bytes + ITEM_BYTES * keys.max(1), self.keys + keys);
-        if bytes > MAX_BYTES || keys > MAX_KEYS {
-            return Err(TOO_LARGE);
-        }
-        (self.bytes, self.keys) = (bytes, keys);
-        Ok(())
-    }
-
-    pub(super) fn touch(&mut self, slot: u16) {
-        self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
-    }
-}
 
 pub fn begin_or_drop(worker: &Worker, connection: &Connection, command: ServerCommand) -> Bytes {
     let pending = &mut connection.session.borrow_mut().transaction;
@@ -123,7 +71,7 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         })
     };
     match queued {
-        Ok(()) => client::answer_now(worker, connection, Bytes::from_static(b"+QUEUED\r\n")),
+        Ok(()) => replies::answer_now(worker, connection, Bytes::from_static(b"+QUEUED\r\n")),
         Err(error) => reject(worker, connection, error),
     }
 }
@@ -142,7 +90,7 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         return reject(worker, connection, Rejection::CrossSlot);
     }
     if watch_has_failed {
-        return client::answer_now(
+        return replies::answer_now(
             worker,
             connection,
             encode(worker, connection, |reply| reply.null_array()),
@@ -162,5 +110,5 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
             }
         }
     });
-    client::answer_now(worker, connection, reply);
+    replies::answer_now(worker, connection, reply);
 }

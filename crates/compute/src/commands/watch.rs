@@ -9,9 +9,11 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use tenure_commands::Call;
 
-use super::{OK, Replied, encode, keyed};
+use super::common::{OK, Replied};
+use super::keyed;
 use crate::client::Connection;
-use crate::operation::{MALFORMED_REPLY, ask};
+use crate::replies::refuse;
+use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{VERSION_BYTES, Work};
 use crate::worker::Worker;
 
@@ -32,7 +34,7 @@ pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) ->
         }
     }
     Err(if keyed::is_refusal(&error) {
-        keyed::refuse(worker, connection, slot, ticket, &work, error)
+        refuse(worker, connection, slot, ticket, &work, error)
     } else {
         error
     })
@@ -57,34 +59,4 @@ async fn add(
         pending.watched.push((Bytes::copy_from_slice(call.key(key)), versions.get_u128_le()));
     }
     Ok(())
-}
-
-/// Whether `work` is a watched transaction, or comes between a `WATCH` and its end. A redirect for any slot would
-/// make the client fetch the whole map.
-pub fn is_under_way(connection: &Connection, work: &Work) -> bool {
-    is_watched_transaction(work) || connection.session.borrow().watched_slot().is_some()
-}
-
-/// What to say in place of a refusal that would lead the client away from its watch.
-pub fn instead_of(
-    worker: &Worker,
-    connection: &Connection,
-    slot: u16,
-    work: &Work,
-    refusal: &[u8],
-) -> Option<Bytes> {
-    if is_watched_transaction(work) {
-        return Some(encode(worker, connection, |reply| reply.null_array()));
-    }
-    let cause = refusal.strip_prefix(b"-TRYAGAIN ").unwrap_or(b"another node serves it").trim_ascii_end();
-    (connection.session.borrow().watched_slot() == Some(slot)).then(|| {
-        let cause = String::from_utf8_lossy(cause);
-        worker.encode_error(format_args!(
-            "ERR the watched slot is out of reach; UNWATCH and start again: {cause}"
-        ))
-    })
-}
-
-fn is_watched_transaction(work: &Work) -> bool {
-    matches!(work, Work::Transaction(transaction) if !transaction.watched.is_empty())
 }

@@ -21,9 +21,10 @@ use tenure_pool::Pool;
 use tenure_resp::{Request, parse_integer, write_request};
 use tenure_verbs::{Proof, Secrets};
 
-use super::peer::Failure;
-use super::wire::{self, Malformed};
-use crate::node::Shared;
+use super::failure::Failure;
+use super::wire;
+use super::wire::Malformed;
+use crate::shared::Shared;
 use crate::worker::Worker;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);

@@ -12,10 +12,11 @@ use tenure_control::NodeId;
 use tenure_host::{Stream, hooks, next_turn, now, sleep, timeout};
 use tenure_resp::Request;
 
-use super::Channel;
-use super::handshake::{self, Callee};
-use super::wire::{self, Malformed};
-use crate::exile;
+use super::failure::Failure;
+use super::handshake::Callee;
+use super::receive::{close, receive};
+use super::{cut_off, handshake, wire};
+use crate::operation::Channel;
 use crate::worker::Worker;
 
 /// A node that owes answers is given up after this much silence...
@@ -30,26 +31,6 @@ const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
 /// No more orders are read while this much waits to be sent.
 const BACKLOG_BYTES: usize = 4 << 20;
 
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Failure {
-    #[error(transparent)]
-    Broken(#[from] io::Error),
-    #[error(transparent)]
-    Malformed(#[from] Malformed),
-    #[error("it does not answer")]
-    Silent,
-    #[error("it said: {0}")]
-    Refused(String),
-    #[error("it has a different cluster secret")]
-    WrongSecret,
-    #[error("another node has its address")]
-    WrongNode,
-    #[error("it speaks another version of the peer protocol")]
-    WrongVersion,
-    #[error("it is not reading its answers")]
-    NotReading,
-}
-
 /// Carries `channel` until that fails, and returns when the node may be dialled again.
 pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, address: &str) {
     let mut reached = false;
@@ -60,7 +41,7 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
             let introduction = handshake::introduce(&stream, worker.node.config.peer_secrets(), callee);
             timeout(handshake::PATIENCE, introduction).await.ok_or(Failure::Silent)??;
             reached = true;
-            let announce = async { exile::announce(worker, channel, node).await };
+            let announce = async { cut_off::announce(worker, channel, node).await };
             select(pin!(carry(worker, channel, &stream)), pin!(announce)).await.factor_first().0
         };
         let (converse, silence) = (pin!(converse), pin!(notice_silence(worker, channel, node)));
@@ -68,7 +49,7 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
         failure
     };
     hooks::probe("compute: a channel to another node failed");
-    channel.close(worker, reached);
+    close(worker, channel, reached);
     let pause = match failure {
         Failure::Broken(_) if reached => {
             worker.control.note_break(node);
@@ -103,16 +84,16 @@ pub async fn admit(worker: Rc<Worker>, stream: Stream, hello: Request) {
 
 /// For a caller that has passed [`handshake::examine`].
 pub async fn serve(worker: &Rc<Worker>, stream: &Stream) {
-    let channel = Rc::new(Channel::default());
+    let channel = Rc::new(Channel::to_peer());
     let Err(failure) = carry(worker, &channel, stream).await;
     tracing::debug!("a node that forwarded to this one is gone: {failure}");
-    channel.close(worker, true);
+    close(worker, &channel, true);
 }
 
 type Never = std::convert::Infallible;
 
 async fn carry(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
-    select(pin!(send(channel, stream)), pin!(receive(worker, channel, stream))).await.factor_first().0
+    select(pin!(send(channel, stream)), pin!(read(worker, channel, stream))).await.factor_first().0
 }
 
 async fn send(channel: &Channel, stream: &Stream) -> Result<Never, Failure> {
@@ -150,7 +131,7 @@ async fn write_in_pieces(stream: &Stream, bytes: &[u8]) -> Result<(), Failure> {
     Ok(())
 }
 
-async fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
+async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
     let (mut input, mut since_yield, stint) = (BytesMut::new(), 0, &worker.channels.receiving);
     loop {
         if input.capacity() - input.len() < wire::ROOM_TO_READ_BYTES {
@@ -161,7 +142,7 @@ async fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) ->
             if stint.seems_over() {
                 stint.next().await;
             }
-            channel.receive(worker, message);
+            receive(worker, channel, message);
             channel.activity.until(|| channel.outgoing_bytes() < BACKLOG_BYTES).await;
         }
         if since_yield >= READ_BYTES {

@@ -21,9 +21,8 @@ use tenure_commands::{Call, ServerCommand};
 use tenure_resp::{Parser, Protocol, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 
-use super::message::{Message, Order};
-use crate::operation::Answer;
-use crate::work::{Chore, Question, Step, Transaction, Work};
+use crate::channel::message::{Message, Order};
+use crate::work::{Answer, Chore, Question, Step, Transaction, Work};
 
 /// Nodes with different versions refuse each other.
 pub const VERSION: u32 = 2;

@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures_util::future::select;
 use tenure_host::{Instant, Stint, end_of_turn, now, sleep_until};
 
-use super::{Connection, backlog, charge};
+use super::backlog;
+use crate::client::Connection;
+use crate::replies::charge;
 use crate::worker::Worker;
 
 /// About a read from the pool under load.

@@ -1,6 +1,7 @@
 //! Callers that come when the node has no room for another client. Other nodes use the clients' port, and must
 //! get in all the same, so each caller is heard out before it is turned away.
 
+use std::io::IoSlice;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,7 +10,6 @@ use bytes::BytesMut;
 use tenure_host::{Lobby, Room, Stream, room, spawn};
 use tenure_resp::{Parser, Request};
 
-use super::turn_away;
 use crate::forward;
 use crate::worker::Worker;
 
@@ -55,4 +55,8 @@ async fn first_request(stream: &Stream) -> Option<Request> {
         }
     }
     None
+}
+
+pub fn turn_away(stream: &Stream, notice: &str) {
+    drop(stream.try_write(&[IoSlice::new(notice.as_bytes())]));
 }

@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures_util::future::join;
 use tenure_host::{Instant, now, sleep};
 
-use crate::client::{self, Connection};
-use crate::commands::{Session, announcement, is_in_map};
+use crate::client::{Connection, Session};
+use crate::commands::{announcement, is_in_map};
+use crate::replies;
 use crate::worker::Worker;
 
 /// The node stays until cluster clients have sent it no key for this long...
@@ -35,18 +36,13 @@ const ANNOUNCEMENT_PAUSE: Duration = Duration::from_secs(1);
 const SIBLING_PATIENCE: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Whether to forward this client's requests, because a redirect would make it fetch a map.
-pub fn is_owed_announcement(worker: &Worker, connection: &Connection) -> bool {
-    worker.leaving.get() && connection.session.borrow().awaits_announcement
-}
-
 /// Returns when the ports may close. The leave started at `began`.
 pub async fn linger(worker: &Worker, began: Instant) {
     join(announce(worker), wait_for_clients(worker, began)).await;
 }
 
 async fn announce(worker: &Worker) {
-    let awaiting = || worker.clients.all().into_iter().filter(|each| is_owed_announcement(worker, each));
+    let awaiting = || worker.clients.all().into_iter().filter(|each| worker.owes_announcement(each));
     let deadline = now() + SIBLING_PATIENCE;
     while is_in_map(worker) && now() < deadline && !worker.node.has_successor() && awaiting().next().is_some()
     {
@@ -57,7 +53,7 @@ async fn announce(worker: &Worker) {
             break;
         }
         for connection in awaiting().filter(|connection| !is_watching(connection)) {
-            client::answer_now(worker, &connection, announcement(worker, &connection));
+            replies::answer_now(worker, &connection, announcement(worker, &connection));
         }
         sleep(ANNOUNCEMENT_PAUSE).await;
     }

@@ -16,7 +16,7 @@ use tenure_host::{sleep, timeout};
 use tenure_pool::Pool;
 
 use crate::forward;
-use crate::node::Shared;
+use crate::shared::Shared;
 use crate::worker::Worker;
 
 /// A node that is starting accepts nothing yet, so silence is the answer that it hopes for.

@@ -2,8 +2,7 @@
 
 use tenure_resp::Protocol;
 
-use crate::operation::Answer;
-use crate::work::Work;
+use crate::work::{Answer, Work};
 
 pub struct Order {
     /// Names it until it is answered.

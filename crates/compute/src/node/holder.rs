@@ -8,10 +8,10 @@ use tenure_pool::PartitionId;
 use tenure_store::{MoveError, Standing, Store};
 
 use crate::heat::Heat;
-use crate::operation::Operation;
+use crate::worker::Submitted;
 
 pub struct StoreHolder {
-    pub store: Store<Box<Operation>>,
+    pub store: Store<Submitted>,
     pub heat: Rc<Heat>,
 }
 

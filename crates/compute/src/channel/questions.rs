@@ -1,4 +1,4 @@
-//! A relay's economy: the reads of a hot key that wait together share one question to its owner, and the
+//! On a relay, the reads of a hot key that wait together share one question to its owner, and the
 //! owner sends the value only if it has changed.
 //!
 //! S16: a read joins only a question that has not been sent, so its answer was true at a moment after it
@@ -12,8 +12,7 @@ use tenure_commands::Call;
 use tenure_host::hooks;
 use tenure_resp::Protocol;
 
-use crate::operation::{Answer, Operation, Operations};
-use crate::work::{Question, VERSION_BYTES, Work};
+use crate::work::{Answer, Question, VERSION_BYTES, Work};
 
 const REMEMBERED_BYTES: usize = 256 << 10;
 const REMEMBERED_KEYS: usize = 256;
@@ -24,18 +23,17 @@ struct Known {
     reply: Bytes,
 }
 
-/// A question, and the reads that its answer is for.
+/// A question that awaits its answer.
 pub struct Asked {
     key: Bytes,
     session: u64,
     protocol: Protocol,
     known: Option<Known>,
-    pub readers: Operations,
 }
 
 impl Asked {
-    pub fn is_for(&self, read: &Operation) -> bool {
-        (self.session, self.protocol, &self.key[..]) == (read.session, read.protocol, read.work.key(0))
+    pub fn is_for(&self, session: u64, protocol: Protocol, key: &[u8]) -> bool {
+        (self.session, self.protocol, &self.key[..]) == (session, protocol, key)
     }
 }
 
@@ -48,25 +46,24 @@ pub struct Questions {
 }
 
 impl Questions {
-    /// The id of a question that `read` may be able to join.
-    pub fn unsent(&self, read: &Operation) -> Option<usize> {
-        self.unsent.get(&topic(read, 0)).copied()
+    /// The id of a question that a read of `key` may be able to join.
+    pub fn unsent(&self, session: u64, key: &[u8]) -> Option<usize> {
+        self.unsent.get(&topic(session, key)).copied()
     }
 
-    pub fn ask(&mut self, id: usize, get: &Call, read: &Operation) -> (Work, Asked) {
-        self.unsent.insert(topic(read, 0), id);
+    pub fn ask(&mut self, id: usize, get: &Call, session: u64, protocol: Protocol) -> (Work, Asked) {
+        self.unsent.insert(topic(session, get.key(0)), id);
         let known = self.known.get(get.key(0)).cloned();
         let question = Question { get: get.clone(), known: known.as_ref().map(|known| known.version) };
-        let Operation { session, protocol, .. } = *read;
-        let asked = Asked { key: get.key_bytes(0), session, protocol, known, readers: Vec::new() };
+        let asked = Asked { key: get.key_bytes(0), session, protocol, known };
         (Work::Question(Box::new(question)), asked)
     }
 
-    /// Reads that come after `operation` in its session must not join a question that is ahead of it.
-    pub fn close_before(&mut self, operation: &Operation) {
+    /// Reads that come after `work` in its session must not join a question that is ahead of it.
+    pub fn close_before(&mut self, session: u64, work: &Work) {
         if !self.unsent.is_empty() {
-            for key in 0..operation.work.key_count() {
-                self.unsent.remove(&topic(operation, key));
+            for key in 0..work.key_count() {
+                self.unsent.remove(&topic(session, work.key(key)));
             }
         }
     }
@@ -112,6 +109,6 @@ impl Questions {
     }
 }
 
-fn topic(operation: &Operation, key: usize) -> u64 {
-    FxBuildHasher.hash_one((operation.session, operation.work.key(key)))
+fn topic(session: u64, key: &[u8]) -> u64 {
+    FxBuildHasher.hash_one((session, key))
 }

@@ -8,10 +8,6 @@ use std::time::Duration;
 use tenure_host::{Instant, latest_reading};
 use tenure_resp::Request;
 
-use crate::client::Connection;
-use crate::latency::Timing;
-use crate::worker::Worker;
-
 pub const MOST_ENTRIES: usize = 128;
 const MOST_ARGUMENTS: usize = 32;
 const ARGUMENT_BYTES: usize = 128;
@@ -38,6 +34,14 @@ pub struct Entries {
 pub struct SlowLog(Mutex<Entries>);
 
 impl SlowLog {
+    /// Gives the entry its id.
+    pub fn add(&self, mut entry: Entry) {
+        let Entries { newest_first, next_id } = &mut *self.entries();
+        entry.id = std::mem::replace(next_id, *next_id + 1);
+        newest_first.truncate(MOST_ENTRIES - 1);
+        newest_first.push_front(entry);
+    }
+
     pub fn entries(&self) -> MutexGuard<'_, Entries> {
         self.0.lock().expect("no thread panics while it logs")
     }
@@ -81,31 +85,8 @@ impl Sampler {
     }
 }
 
-/// Without the `request`, only the command's name is logged.
-#[cold]
-pub fn log(
-    worker: &Worker,
-    connection: &Connection,
-    timing: Timing,
-    microseconds: u64,
-    request: Option<&Request>,
-) {
-    let mut entry = Entry {
-        id: 0,
-        unix_seconds: worker.store.clock().time().latest_ms / 1000,
-        microseconds,
-        arguments: request.map_or_else(|| vec![timing.command().name.to_uppercase().into()], abridge),
-        address: connection.ends.remote.to_string(),
-        client_name: connection.session.borrow().name.clone(),
-    };
-    let Entries { newest_first, next_id } = &mut *worker.node.slow_log.entries();
-    entry.id = std::mem::replace(next_id, *next_id + 1);
-    newest_first.truncate(MOST_ENTRIES - 1);
-    newest_first.push_front(entry);
-}
-
 /// As Valkey does.
-fn abridge(request: &Request) -> Vec<Vec<u8>> {
+pub fn abridge(request: &Request) -> Vec<Vec<u8>> {
     let count = request.argument_count();
     let kept = if count > MOST_ARGUMENTS { MOST_ARGUMENTS - 1 } else { count };
     let shorten = |argument: &[u8]| match argument.split_at_checked(ARGUMENT_BYTES) {

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -12,10 +13,12 @@ use tenure_control::AddressTooLong;
 use tenure_host::{Listener, Mailbox, now, sleep, spawn, timeout};
 use tenure_pool::{Pool, PoolError};
 
-use crate::client::{self, Port};
-use crate::node::Shared;
-use crate::worker::Worker;
-use crate::{Seed, farewell, http, namesakes};
+use super::start::start_worker;
+use super::{address_conflicts, http, leaving};
+use crate::client::Port;
+use crate::serving;
+use crate::shared::Shared;
+use crate::worker::{Letter, Postboxes, Worker};
 
 /// A start is usually quick, so early clients wait this long in the listener's queue before they hear of it.
 const START_PATIENCE: Duration = Duration::from_secs(1);
@@ -24,7 +27,7 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_secs(20);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 /// Whatever stops a node should allow it this long.
 pub const LONGEST_LEAVE: Duration = HAND_OVER_PATIENCE
-    .saturating_add(farewell::LONGEST_LINGER)
+    .saturating_add(leaving::LONGEST_LINGER)
     .saturating_add(DRAIN_PATIENCE.saturating_mul(2));
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,48 +41,62 @@ pub enum Error {
     Address(#[from] AddressTooLong),
 }
 
-pub(crate) async fn run(Seed { node, thread, letters, leave }: Seed) -> Result<(), Error> {
-    let config = &node.config;
-    let mut listeners = vec![(bind(&config.listen)?, Port::Cluster)];
-    if let Some(address) = &config.any_key_listen {
-        listeners.push((bind(address)?, Port::AnyKey));
-    }
-    let started = Rc::new(OnceCell::new());
-    if let Some(address) = config.metrics_listen.as_ref().filter(|_| thread == 0) {
-        spawn(http::serve(bind(address)?, started.clone()));
-    }
+/// One worker, ready to be sent to its thread.
+pub struct Seed {
+    pub(super) node: Arc<Shared>,
+    pub(super) thread: u16,
+    pub(super) postboxes: Postboxes,
+    pub(super) letters: Mailbox<Letter>,
+    pub(super) leave: Mailbox<()>,
+}
 
-    let Some(pool) = open_pool(&node, &listeners[0].0, &leave).await? else {
-        node.still_needed.fetch_sub(1, Ordering::SeqCst);
-        node.still_draining.fetch_sub(1, Ordering::SeqCst);
+impl Seed {
+    /// Serves until the node has left. After an error, end the whole node.
+    pub async fn run(self) -> Result<(), Error> {
+        let Seed { node, thread, postboxes, letters, leave } = self;
+        let config = &node.config;
+        let mut listeners = vec![(bind(&config.listen)?, Port::Cluster)];
+        if let Some(address) = &config.any_key_listen {
+            listeners.push((bind(address)?, Port::AnyKey));
+        }
+        let started = Rc::new(OnceCell::new());
+        if let Some(address) = config.metrics_listen.as_ref().filter(|_| thread == 0) {
+            spawn(http::serve(bind(address)?, started.clone()));
+        }
+
+        let Some(pool) = open_pool(&node, &listeners[0].0, &leave).await? else {
+            node.still_needed.fetch_sub(1, Ordering::SeqCst);
+            node.still_draining.fetch_sub(1, Ordering::SeqCst);
+            node.planner.stop();
+            return Ok(());
+        };
+        let worker = start_worker(node.clone(), thread, pool, postboxes, letters)?;
+        started.get_or_init(|| worker.clone());
+        // Some clients give up on an empty slot map.
+        timeout(START_PATIENCE, worker.control.changed().until(|| worker.control.view().is_complete())).await;
+        if thread == 0 {
+            tracing::info!(address = config.advertise, id = %node.id(), threads = config.threads, "serving");
+        }
+
+        let accepting =
+            listeners.into_iter().map(|(listener, port)| serving::accept(&worker, listener, port));
+        let until_unneeded = async {
+            leave.receive(&mut Vec::new()).await;
+            hand_over_and_linger(&worker).await;
+            meet(&node.still_needed).await;
+        };
+        select(pin!(futures_util::future::join_all(accepting)), pin!(until_unneeded)).await;
+
+        worker.clients.end_all();
+        timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
+        timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
+        meet(&node.still_draining).await;
         node.planner.stop();
-        return Ok(());
-    };
-    let worker = Worker::start(node.clone(), thread, pool, letters)?;
-    started.get_or_init(|| worker.clone());
-    // Some clients give up on an empty slot map.
-    timeout(START_PATIENCE, worker.control.changed().until(|| worker.control.view().is_complete())).await;
-    if thread == 0 {
-        tracing::info!(address = config.advertise, id = %node.id(), threads = config.threads, "serving");
+        if thread == 0 {
+            tracing::info!("left the cluster");
+        }
+        Ok(())
     }
-
-    let accepting = listeners.into_iter().map(|(listener, port)| client::accept(&worker, listener, port));
-    let until_unneeded = async {
-        leave.receive(&mut Vec::new()).await;
-        hand_over_and_linger(&worker).await;
-        meet(&node.still_needed).await;
-    };
-    select(pin!(futures_util::future::join_all(accepting)), pin!(until_unneeded)).await;
-
-    worker.clients.end_all();
-    timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
-    timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
-    meet(&node.still_draining).await;
-    node.planner.stop();
-    if thread == 0 {
-        tracing::info!("left the cluster");
-    }
-    Ok(())
 }
 
 fn bind(address: &str) -> Result<Listener, Error> {
@@ -91,8 +108,8 @@ async fn open_pool(node: &Shared, listener: &Listener, leave: &Mailbox<()>) -> R
     let turn_clients_away = async {
         sleep(START_PATIENCE).await;
         loop {
-            let (stream, _) = client::next_connection(listener).await;
-            client::turn_away(
+            let (stream, _) = serving::next_connection(listener).await;
+            serving::turn_away(
                 &stream,
                 "-CLUSTERDOWN this node is waiting for its pool; its log says for what\r\n",
             );
@@ -105,7 +122,7 @@ async fn open_pool(node: &Shared, listener: &Listener, leave: &Mailbox<()>) -> R
         if *node.pool_id.get_or_init(|| pool.layout().pool_id) != pool.layout().pool_id {
             return Err(PoolError::Misconfigured("the nodes at --pool belong to different pools".into()));
         }
-        namesakes::wait_for_address(node, &pool).await;
+        address_conflicts::wait_for_address(node, &pool).await;
         Ok(pool)
     });
     match select(opening, select(asked_to_leave, turn_clients_away)).await {
@@ -120,7 +137,7 @@ async fn hand_over_and_linger(worker: &Worker) {
     if timeout(HAND_OVER_PATIENCE, worker.control.leave()).await.is_none() {
         tracing::warn!(partitions = worker.store.held().len(), "leaving without handing everything over");
     }
-    farewell::linger(worker, began).await;
+    leaving::linger(worker, began).await;
 }
 
 /// Waits until every thread has come this far.

@@ -4,9 +4,6 @@ use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tenure_pool::{PartitionId, SLOTS};
-use tenure_store::Standing;
-
-use crate::worker::{Letter, Worker};
 
 const NOBODY: u16 = u16::MAX;
 
@@ -25,29 +22,19 @@ impl Servers {
         Some(self.0[usize::from(partition)].load(Relaxed)).filter(|&thread| thread != NOBODY)
     }
 
-    /// `served` is what this worker published last, in order.
-    pub(super) fn publish(&self, worker: &Worker, served: &mut Vec<PartitionId>) {
-        let mut serving = worker.store.held();
-        serving.retain(|&partition| {
-            matches!(worker.store.standing(partition), Standing::Serving | Standing::Leaving)
-        });
+    /// `served` is what `thread` published last, and both lists are in order. Returns whether a partition was left
+    /// without a server.
+    pub fn publish(&self, thread: u16, served: &[PartitionId], serving: &[PartitionId]) -> bool {
         let mut vacated = false;
         for &gone in served.iter().filter(|partition| serving.binary_search(partition).is_err()) {
-            vacated |=
-                self.0[usize::from(gone)].compare_exchange(worker.thread, NOBODY, Relaxed, Relaxed).is_ok();
+            vacated |= self.0[usize::from(gone)].compare_exchange(thread, NOBODY, Relaxed, Relaxed).is_ok();
         }
-        if vacated {
-            // This worker may have been deposed before it began to serve, and displaced the true owner here.
-            for postbox in &worker.node.postboxes {
-                postbox.send([Letter::Errand(Box::new(|worker| worker.store.changed().notify()))]);
-            }
-        }
-        for &partition in &serving {
+        for &partition in serving {
             // A sibling that has not yet noticed its loss must not displace the new owner.
             if self.thread_of(partition).is_none() || served.binary_search(&partition).is_err() {
-                self.0[usize::from(partition)].store(worker.thread, Relaxed);
+                self.0[usize::from(partition)].store(thread, Relaxed);
             }
         }
-        *served = serving;
+        vacated
     }
 }

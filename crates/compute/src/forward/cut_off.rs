@@ -11,7 +11,8 @@ use std::time::Duration;
 use tenure_control::NodeId;
 use tenure_host::{hooks, now, sleep, spawn, timeout};
 
-use crate::forward::{Channel, Message};
+use crate::channel::message::Message;
+use crate::operation::Channel;
 use crate::worker::{Letter, Worker};
 
 /// A node that was only slow reads a new plan within this time.
@@ -32,7 +33,7 @@ pub async fn announce(worker: &Worker, channel: &Channel, node: NodeId) -> ! {
 }
 
 pub fn hear(worker: &Worker, plan_version: u64) {
-    for postbox in &worker.node.postboxes {
+    for postbox in worker.postboxes.iter() {
         postbox.send([Letter::Errand(Box::new(move |worker| spawn(consider(worker.clone(), plan_version))))]);
     }
 }

@@ -1,0 +1,148 @@
+//! One end of an ordered, two-way stream of orders and answers between two workers.
+
+pub mod message;
+pub mod questions;
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tenure_host::{Instant, Signal, end_of_turn, hooks};
+use tenure_pool::PartitionId;
+
+use self::message::Message;
+use self::questions::{Asked, Questions};
+use crate::work::Answer;
+
+/// What waits for one answer.
+pub enum Pending<O> {
+    One(O),
+    /// With the reads that share it.
+    Question(Asked, Vec<O>),
+}
+
+/// `O` is an operation, which a channel keeps until its answer comes.
+pub struct Channel<O> {
+    outgoing: RefCell<Vec<Message>>,
+    /// The size of the replies in `outgoing`.
+    outgoing_bytes: Cell<usize>,
+    /// Notified when `outgoing` gains its first message, and when it is taken.
+    pub activity: Signal,
+    pub pending: RefCell<Slab<Pending<O>>>,
+    pub questions: RefCell<Questions>,
+    /// For each partition, the last generation of the other end's lane that had work not applied.
+    shut_out: RefCell<FxHashMap<PartitionId, u32>>,
+    answers_received: Cell<u64>,
+    /// Since when the other end has owed answers and given none, as of the last check.
+    pub quiet_since: Cell<Option<Instant>>,
+    closed: Cell<bool>,
+    to_sibling: bool,
+    /// Asks whoever dialled it to close it.
+    pub given_up: Cell<bool>,
+}
+
+/// The other end of a channel, waiting for the answer to one order.
+pub struct Requester<O> {
+    channel: Weak<Channel<O>>,
+    id: u32,
+    generation: u32,
+    pub is_sibling: bool,
+}
+
+impl<O> Requester<O> {
+    #[inline]
+    pub fn new(channel: &Rc<Channel<O>>, id: u32, generation: u32) -> Requester<O> {
+        Requester { channel: Rc::downgrade(channel), id, generation, is_sibling: channel.to_sibling }
+    }
+
+    /// S16: whether running this order could overtake an earlier one that will be sent again.
+    #[inline]
+    pub fn is_shut_out(&self, partition: PartitionId) -> bool {
+        self.channel.upgrade().is_none_or(|channel| {
+            channel.shut_out.borrow().get(&partition) == Some(&self.generation)
+                && !hooks::sabotaged("S16.order")
+        })
+    }
+
+    #[inline]
+    pub fn answer(&self, partition: PartitionId, answer: Answer) {
+        let Some(channel) = self.channel.upgrade().filter(|channel| channel.is_open()) else { return };
+        match &answer {
+            Answer::Reply(reply) => channel.outgoing_bytes.set(channel.outgoing_bytes.get() + reply.len()),
+            _ => drop(channel.shut_out.borrow_mut().insert(partition, self.generation)),
+        }
+        channel.push(Message::Answer { id: self.id, answer });
+    }
+}
+
+impl<O> Channel<O> {
+    pub fn to_sibling() -> Channel<O> {
+        Channel { to_sibling: true, ..Channel::to_peer() }
+    }
+
+    pub fn to_peer() -> Channel<O> {
+        Channel {
+            outgoing: RefCell::default(),
+            outgoing_bytes: Cell::new(0),
+            activity: Signal::default(),
+            pending: RefCell::default(),
+            questions: RefCell::default(),
+            shut_out: RefCell::default(),
+            answers_received: Cell::new(0),
+            quiet_since: Cell::new(None),
+            closed: Cell::new(false),
+            to_sibling: false,
+            given_up: Cell::new(false),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.closed.get()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.pending.borrow().is_empty()
+    }
+
+    pub fn answers_received(&self) -> u64 {
+        self.answers_received.get()
+    }
+
+    pub fn outgoing_bytes(&self) -> usize {
+        self.outgoing_bytes.get()
+    }
+
+    pub fn push(&self, message: Message) {
+        let mut outgoing = self.outgoing.borrow_mut();
+        outgoing.push(message);
+        if outgoing.len() == 1 {
+            self.activity.notify();
+        }
+    }
+
+    /// Waits for messages, and then for the end of the turn, so that they travel together.
+    pub async fn next_batch(&self, batch: &mut Vec<Message>) {
+        self.activity.until(|| !self.outgoing.borrow().is_empty()).await;
+        end_of_turn().await;
+        self.questions.borrow_mut().mark_sent();
+        std::mem::swap(batch, &mut self.outgoing.borrow_mut());
+        self.outgoing_bytes.set(0);
+        self.activity.notify();
+    }
+
+    /// What waited for the answer that has come.
+    #[inline]
+    pub fn take_answered(&self, id: u32) -> Option<Pending<O>> {
+        self.answers_received.set(self.answers_received.get() + 1);
+        self.pending.borrow_mut().try_remove(id as usize)
+    }
+
+    /// Returns what still waited.
+    pub fn close(&self) -> Slab<Pending<O>> {
+        self.closed.set(true);
+        self.outgoing.take();
+        self.questions.take();
+        self.pending.take()
+    }
+}

@@ -1,0 +1,95 @@
+//! What a client has told its connection: who it is, its protocol, and its open transaction.
+
+use bytes::Bytes;
+use tenure_resp::Protocol;
+
+use crate::work::Step;
+
+/// Limits on the queued commands and the watched keys together.
+const MAX_BYTES: usize = 16 << 20;
+const MAX_KEYS: usize = 64 << 10;
+const TOO_LARGE: &str = "ERR a transaction is limited to 16 MiB and 65536 keys, watched ones included";
+/// What a command or a watched key is charged beyond its bytes.
+const ITEM_BYTES: usize = 128;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Role {
+    /// Has yet to log in.
+    #[default]
+    Stranger,
+    Client,
+    Admin,
+}
+
+#[derive(Default)]
+pub struct Session {
+    pub role: Role,
+    pub protocol: Protocol,
+    pub transaction: Pending,
+    pub name: String,
+    pub library: String,
+    pub library_version: String,
+    /// Wants to be told where the slots went when the node leaves. See `node::leaving`.
+    pub awaits_announcement: bool,
+}
+
+impl Session {
+    pub fn user(&self) -> &'static str {
+        if self.role == Role::Admin { "admin" } else { "default" }
+    }
+
+    pub fn watched_slot(&self) -> Option<u16> {
+        self.transaction.watched_slot()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.transaction.bytes()
+    }
+}
+
+/// A connection's watched keys and queued commands.
+#[derive(Default)]
+pub struct Pending {
+    pub slot: Option<u16>,
+    pub watched: Vec<(Bytes, u128)>,
+    /// A further `WATCH` failed, so not all that the client means to watch is watched.
+    pub is_watch_broken: bool,
+    /// Present after `MULTI`.
+    pub steps: Option<Vec<Step>>,
+    pub doomed: bool,
+    pub crosses_slots: bool,
+    pub bytes: usize,
+    keys: usize,
+}
+
+impl Pending {
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.steps.is_some()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn watched_slot(&self) -> Option<u16> {
+        self.slot.filter(|_| !self.watched.is_empty())
+    }
+
+    pub fn doom(&mut self) {
+        self.doomed |= self.is_open();
+    }
+
+    pub fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
+        let (bytes, keys) = (self.bytes + bytes + ITEM_BYTES * keys.max(1), self.keys + keys);
+        if bytes > MAX_BYTES || keys > MAX_KEYS {
+            return Err(TOO_LARGE);
+        }
+        (self.bytes, self.keys) = (bytes, keys);
+        Ok(())
+    }
+
+    pub fn touch(&mut self, slot: u16) {
+        self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
+    }
+}

@@ -1,0 +1,25 @@
+//! Why a connection to another node ended.
+
+use std::io;
+
+use super::wire::Malformed;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Broken(#[from] io::Error),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("it does not answer")]
+    Silent,
+    #[error("it said: {0}")]
+    Refused(String),
+    #[error("it has a different cluster secret")]
+    WrongSecret,
+    #[error("another node has its address")]
+    WrongNode,
+    #[error("it speaks another version of the peer protocol")]
+    WrongVersion,
+    #[error("it is not reading its answers")]
+    NotReading,
+}

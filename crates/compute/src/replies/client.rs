@@ -1,0 +1,84 @@
+//! Putting a reply in its place among a connection's, and charging the connection for it.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_host::hooks;
+use tenure_resp::Reply;
+
+use crate::client::{Connection, Encoded, Ticket};
+use crate::worker::Worker;
+
+/// Gives the reply that `ticket` reserved a place for.
+#[inline]
+pub fn answer(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Bytes) {
+    give(worker, connection, ticket, Encoded::Whole(reply));
+}
+
+/// As [`answer`], for a bulk string whose content is sent from where it is.
+pub fn answer_in_parts(
+    worker: &Worker,
+    connection: &Rc<Connection>,
+    ticket: Ticket,
+    header: Bytes,
+    content: Bytes,
+) {
+    give(
+        worker,
+        connection,
+        ticket,
+        Encoded::Parts(Box::new([header, content, Bytes::from_static(Reply::BULK_END)])),
+    );
+}
+
+#[inline]
+fn give(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Encoded) {
+    if connection.is_closed() {
+        return;
+    }
+    let charged = connection.charged.get() + reply.len();
+    if connection.output.borrow_mut().fill(ticket, reply) {
+        worker.clients.want_write(connection);
+    }
+    charge(worker, connection, charged);
+}
+
+/// Answers the request that has just been read.
+pub fn answer_now(worker: &Worker, connection: &Rc<Connection>, reply: Bytes) {
+    answer(worker, connection, connection.reserve(0, false), reply);
+}
+
+/// S3, S16: a client is never told that a write failed when it may have happened. It loses its connection.
+#[cold]
+pub fn abandon(worker: &Worker, connection: &Connection) {
+    hooks::probe("compute: closed a connection over an unknown outcome");
+    worker.counters.unknown_outcomes.add();
+    // The replies that are ready come before the unknown one, and are still true.
+    drop(connection.write());
+    worker.clients.close(connection);
+}
+
+#[inline]
+pub fn charge(worker: &Worker, connection: &Connection, bytes: usize) {
+    let clients = &worker.clients;
+    clients.bytes.set(clients.bytes.get() + bytes - connection.charged.replace(bytes));
+    if clients.bytes.get() > clients.most_bytes {
+        shed(worker);
+    }
+}
+
+#[cold]
+fn shed(worker: &Worker) {
+    let clients = &worker.clients;
+    let mut connections = clients.all();
+    connections.sort_by_key(|connection| connection.charged.get());
+    // Going well below the limit makes the sort rare.
+    while clients.bytes.get() > clients.most_bytes / 8 * 7
+        && let Some(largest) = connections.pop()
+    {
+        let bytes = largest.charged.get();
+        tracing::warn!(client = %largest.address, bytes, "closing a connection: client buffers are full");
+        worker.counters.shed_connections.add();
+        clients.close(&largest);
+    }
+}

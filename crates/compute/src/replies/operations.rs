@@ -1,0 +1,63 @@
+//! Taking an operation back from its lane, and giving its answer to whoever waits for it.
+
+use tenure_host::hooks;
+
+use super::client;
+use super::refusals::refuse;
+use super::timing::note_latency;
+use crate::operation::{Operation, Origin};
+use crate::work::Answer;
+use crate::worker::Worker;
+
+/// Takes back an operation that was in flight.
+#[inline]
+pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
+    let (lanes, partition) = (&worker.lanes, operation.partition);
+    let not_applied = matches!(answer, Answer::Returned | Answer::Refused(_));
+    let closes = not_applied && !hooks::sabotaged("S16.order");
+    let is_drained = lanes.with(partition, |lane| {
+        lane.in_flight -= 1;
+        lane.closed |= closes;
+        lane.stalled && lane.in_flight == 0
+    });
+    if is_drained {
+        lanes.attention_wanted.notify();
+    }
+    if matches!(answer, Answer::Returned) {
+        hooks::probe("compute: work came back from the wrong place");
+        return lanes.stall(partition, Some(operation));
+    }
+    if not_applied {
+        lanes.stall(partition, None);
+    }
+    conclude(worker, operation, answer);
+}
+
+/// Gives the final answer to whoever waits for it.
+#[inline]
+pub fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
+    if let (Origin::Client(connection, _), Answer::Reply(reply) | Answer::Refused(reply)) =
+        (&operation.origin, &answer)
+    {
+        let is_error = !operation.has_succeeded && reply.starts_with(b"-");
+        note_latency(worker, connection, operation.timing, is_error, || operation.work.request());
+    }
+    match (&operation.origin, answer) {
+        (Origin::Client(connection, ticket), Answer::Reply(reply)) => match operation.long_value {
+            None => client::answer(worker, connection, *ticket, reply),
+            Some(value) => client::answer_in_parts(worker, connection, *ticket, reply, *value),
+        },
+        (Origin::Client(connection, ticket), Answer::Refused(reply)) => {
+            worker.counters.refusals.add();
+            let reply = refuse(worker, connection, operation.slot, *ticket, &operation.work, reply);
+            client::answer(worker, connection, *ticket, reply);
+        }
+        (Origin::Client(connection, _), Answer::Unknown) => client::abandon(worker, connection),
+        (Origin::Client(..), Answer::Returned) => unreachable!("a client's returned work is sent again"),
+        (Origin::Remote(requester), answer) => requester.answer(operation.partition, answer),
+        (Origin::Task(awaited), answer) => {
+            awaited.answer.set(Some(answer));
+            awaited.answered.notify();
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! What a client is told when its request was not applied.
+
+use bytes::Bytes;
+
+use crate::client::{Connection, Ticket};
+use crate::work::Work;
+use crate::worker::Worker;
+
+/// The reply to a client's request that was not applied. Every such reply passes through here.
+#[cold]
+pub fn refuse(
+    worker: &Worker,
+    connection: &Connection,
+    slot: u16,
+    ticket: Ticket,
+    work: &Work,
+    refusal: Bytes,
+) -> Bytes {
+    refusal_while_watching(worker, connection, slot, work, &refusal).unwrap_or_else(|| {
+        connection.refusals.borrow_mut().note(slot, ticket, &refusal, work);
+        refusal
+    })
+}
+
+/// What to say in place of a refusal that would lead the client away from its watch.
+fn refusal_while_watching(
+    worker: &Worker,
+    connection: &Connection,
+    slot: u16,
+    work: &Work,
+    refusal: &[u8],
+) -> Option<Bytes> {
+    if work.is_watched_transaction() {
+        return Some(worker.encode(connection.session.borrow().protocol, |reply| reply.null_array()));
+    }
+    let cause = refusal.strip_prefix(b"-TRYAGAIN ").unwrap_or(b"another node serves it").trim_ascii_end();
+    (connection.session.borrow().watched_slot() == Some(slot)).then(|| {
+        let cause = String::from_utf8_lossy(cause);
+        worker.encode_error(format_args!(
+            "ERR the watched slot is out of reach; UNWATCH and start again: {cause}"
+        ))
+    })
+}

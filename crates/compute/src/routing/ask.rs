@@ -1,0 +1,29 @@
+//! Operations that a command sends on its own behalf, and waits for.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_resp::{Protocol, ReplyParser, Value};
+
+use super::submit::submit;
+use crate::operation::{Awaited, Origin};
+use crate::work::{Answer, Work};
+use crate::worker::Worker;
+
+pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
+/// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.
+pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, Bytes> {
+    let awaited = Rc::new(Awaited::default());
+    let answered = awaited.answered.notified();
+    let session = tenure_host::random() as u64;
+    let origin = Origin::Task(awaited.clone());
+    submit(worker, worker.operation(origin, work, Protocol::Resp2, slot, session));
+    answered.await;
+    match awaited.answer.take() {
+        Some(Answer::Reply(reply)) if !reply.starts_with(b"-") => {
+            ReplyParser::default().parse(&mut reply.into()).ok().flatten().ok_or(MALFORMED_REPLY)
+        }
+        Some(Answer::Reply(error) | Answer::Refused(error)) => Err(error),
+        _ => Err(worker.encode_error("ERR an owner failed during the command, which may be partly done")),
+    }
+}

@@ -1,0 +1,50 @@
+//! Following changes of the plan, and of what this worker's store serves.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::future::select;
+use tenure_pool::PartitionId;
+use tenure_store::Standing;
+
+use crate::worker::{Letter, Worker};
+
+/// Keeps routing up to date with the plan and with the worker's own store.
+pub async fn follow_changes(worker: Rc<Worker>) {
+    let mut served = Vec::new();
+    loop {
+        let changes = (worker.control.changed().notified(), worker.store.changed().notified());
+        publish_served(&worker, &mut served);
+        if worker.placement.follow(worker.control.view(), &worker.pool) {
+            worker.maps.forget();
+            worker.exiled_until.take();
+            keep_watch(&worker);
+        }
+        worker.lanes.retry_now();
+        select(pin!(changes.0), pin!(changes.1)).await;
+    }
+}
+
+/// `served` is what this worker published last.
+fn publish_served(worker: &Worker, served: &mut Vec<PartitionId>) {
+    let mut serving = worker.store.held();
+    serving.retain(|&partition| {
+        matches!(worker.store.standing(partition), Standing::Serving | Standing::Leaving)
+    });
+    if worker.node.servers.publish(worker.thread, served, &serving) {
+        // This worker may have been deposed before it began to serve, and displaced the true owner here.
+        for postbox in worker.postboxes.iter() {
+            postbox.send([Letter::Errand(Box::new(|worker| worker.store.changed().notify()))]);
+        }
+    }
+    *served = serving;
+}
+
+/// Keeps channels open to a few nodes, because a connection that breaks is the quickest sign of a death.
+pub fn keep_watch(worker: &Worker) {
+    if !worker.leaving.get() {
+        for node in worker.control.watched() {
+            worker.channels.peer(node, &worker.placement);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Lanes that hold operations: when those are sent again, and when they are refused. `worker::lanes` has the rules.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_host::{Instant, hooks, now, timeout};
+use tenure_pool::PartitionId;
+
+use super::destination::{Outlook, outlook};
+use super::submit::{must_go_back, submit, way_for};
+use crate::operation::{Operation, Origin};
+use crate::replies::conclude;
+use crate::work::Answer;
+use crate::worker::Worker;
+use crate::worker::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
+
+/// Long enough for a takeover, and short enough to leave a retry within the promised 5 s.
+const HOLD_ALONE: Duration = Duration::from_secs(3);
+/// While the home is out of reach, the owner's lane and its store may each hold the request again.
+const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
+/// Replies are in order, so a held request also holds up those pipelined behind it. That is better than an
+/// error for the moment that a planned move takes...
+const HOLD_DURING_MOVE: Duration = Duration::from_secs(1);
+/// ...but not for the length of a takeover.
+const HOLD_DURING_TAKEOVER: Duration = Duration::ZERO;
+/// How long a lane that has a new destination waits for the answers that the old one owes.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(1);
+const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
+
+pub async fn tend_stalled_lanes(worker: Rc<Worker>) {
+    let lanes = &worker.lanes;
+    loop {
+        lanes.attention_wanted.until(|| !lanes.stalls.borrow().is_empty()).await;
+        let stalled: Vec<PartitionId> = lanes.stalls.borrow().keys().copied().collect();
+        let soonest = stalled.into_iter().map(|partition| tend(&worker, partition)).min();
+        timeout(soonest.unwrap_or(TICK), lanes.attention_wanted.notified()).await;
+    }
+}
+
+/// Returns how soon the lane needs tending again, if it is still stalled.
+fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
+    let (lanes, now) = (&worker.lanes, now());
+    let Some(mut stall) = lanes.stalls.borrow_mut().remove(&partition) else { return TICK };
+    stall.held.sort_by_key(|operation| operation.serial);
+    let outlook = outlook(worker, partition);
+    worker.control.doubt(partition);
+    let mut held = Vec::with_capacity(stall.held.len());
+    for operation in stall.held {
+        match verdict(worker, &operation, now, outlook) {
+            Some(answer) => conclude(worker, operation, answer),
+            None => held.push(operation),
+        }
+    }
+
+    stop_waiting_for_a_former_owner(worker, partition, stall.began);
+    let is_ready = lanes.with(partition, |lane| lane.in_flight == 0) && now >= stall.not_before;
+    if !is_ready || !held.is_empty() && way_for(worker, partition).is_none() {
+        lanes.stalls.borrow_mut().insert(partition, Stall { held, ..stall });
+        return if now < stall.not_before { TICK.min(stall.not_before - now) } else { TICK };
+    }
+    lanes.with(partition, |lane| {
+        let (generation, try_receiver) = (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
+        *lane = Lane { generation, try_receiver, ..Lane::default() };
+    });
+    for operation in held {
+        // One that is refused at once passes that on to those behind it.
+        match inherited_refusal(&operation) {
+            Some(refusal) => conclude(worker, operation, refusal),
+            None => submit(worker, operation),
+        }
+    }
+    SHORTEST_PAUSE
+}
+
+/// One that is cut off from a memory node may take seconds to answer, and its heir's clients would wait too.
+fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId, stalled_at: Instant) {
+    let awaited = worker.lanes.with(partition, |lane| (lane.in_flight > 0).then(|| lane.way.clone()));
+    if let Some(awaited @ Way::Through(channel)) = &awaited
+        && channel.quiet_since.get().map_or(stalled_at, |since| since.min(stalled_at)).elapsed()
+            >= DRAIN_PATIENCE
+        && way_for(worker, partition).is_some_and(|way| !way.is(awaited))
+    {
+        channel.given_up.set(true);
+    }
+}
+
+/// Why a held operation should wait no longer, if it should not.
+fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outlook) -> Option<Answer> {
+    if must_go_back(worker, operation) {
+        return Some(Answer::Returned);
+    }
+    let patience = match &operation.origin {
+        // It may have sent the request elsewhere since, and newer ones after it.
+        Origin::Client(connection, _)
+            if connection.is_closed() || connection.has_hung_up() && !outlook.is_expected_here =>
+        {
+            Duration::ZERO
+        }
+        // A request for a watched slot cannot be tried again, so it gets the full wait.
+        Origin::Client(connection, ticket)
+            if connection.has_requests_after(*ticket)
+                && connection.session.borrow().watched_slot() != Some(operation.slot) =>
+        {
+            if outlook.is_expected_soon { HOLD_DURING_MOVE } else { HOLD_DURING_TAKEOVER }
+        }
+        _ if worker.pool.seat_failure(operation.partition).is_some() => HOLD_WITHOUT_HOME,
+        _ => HOLD_ALONE,
+    };
+    if operation.held_since.is_some_and(|since| now - since >= patience) {
+        hooks::probe("compute: a request was held for too long");
+        return Some(Answer::Refused(explain_wait(worker, operation.partition)));
+    }
+    inherited_refusal(operation)
+}
+
+/// S15: a partition that has no owner because of a memory node says so. Its log may be on any of them.
+fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
+    let pool = &worker.pool;
+    let refused = || {
+        pool.members().into_iter().find_map(|member| {
+            pool.failure(member).filter(|failure| failure.is_permanent() && pool.needs_witnesses())
+        })
+    };
+    match pool.seat_failure(partition).or_else(refused).or_else(|| pool.silence(partition)) {
+        Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
+        None => TRY_AGAIN,
+    }
+}
+
+fn inherited_refusal(operation: &Operation) -> Option<Answer> {
+    let Origin::Client(connection, ticket) = &operation.origin else { return None };
+    connection.refusals.borrow().inherited_by(operation.slot, *ticket).map(Answer::Refused)
+}

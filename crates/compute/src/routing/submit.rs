@@ -1,0 +1,91 @@
+//! Sending an operation down its partition's lane: to this worker's store, or to a channel.
+
+use std::rc::Rc;
+
+use tenure_pool::PartitionId;
+
+use super::destination::remote_server;
+use crate::channel::Pending;
+use crate::channel::message::{Message, Order};
+use crate::execution::run_here;
+use crate::operation::{Channel, Operation, Origin};
+use crate::replies::conclude;
+use crate::work::{Answer, Work};
+use crate::worker::Worker;
+use crate::worker::lanes::Way;
+
+/// A question has room for this many reads from the start.
+const FIRST_READERS: usize = 4;
+
+/// Sends an operation on its way, or holds it. It is concluded exactly once, perhaps before this returns.
+#[inline]
+pub fn submit(worker: &Rc<Worker>, operation: Box<Operation>) {
+    let partition = operation.partition;
+    if must_go_back(worker, &operation) {
+        return conclude(worker, operation, Answer::Returned);
+    }
+    let way = way_for(worker, partition);
+    let admitted = worker.lanes.with(partition, |lane| {
+        let way = way.filter(|way| !lane.stalled && (lane.in_flight == 0 || lane.way.is(way)))?;
+        lane.way = way.clone();
+        lane.in_flight += 1;
+        Some((way, lane.generation))
+    });
+    match admitted {
+        Some((Way::Here, _)) => run_here(worker, operation),
+        Some((Way::Through(channel), generation)) => send(worker, &channel, operation, generation),
+        None => worker.lanes.stall(partition, Some(operation)),
+    }
+}
+
+#[inline]
+pub fn way_for(worker: &Rc<Worker>, partition: PartitionId) -> Option<Way> {
+    match worker.node.servers.thread_of(partition) {
+        Some(thread) if thread == worker.thread => Some(Way::Here),
+        Some(thread) => Some(Way::Through(worker.channels.sibling(thread).clone())),
+        None => {
+            let try_receiver = worker.lanes.with(partition, |lane| lane.try_receiver);
+            let node = remote_server(worker, partition, try_receiver)?;
+            worker.channels.peer(node, &worker.placement).map(Way::Through)
+        }
+    }
+}
+
+/// Only the worker that has the client looks beyond its own node, and a sibling's work is not passed on. So
+/// forwarding cannot loop, and two lanes cannot each wait for work that the other holds.
+#[inline]
+pub fn must_go_back(worker: &Worker, operation: &Operation) -> bool {
+    let Origin::Remote(requester) = &operation.origin else { return false };
+    let server = worker.node.servers.thread_of(operation.partition);
+    server.is_none_or(|thread| thread != worker.thread && requester.is_sibling)
+        || requester.is_shut_out(operation.partition)
+}
+
+/// Has the other end run `operation`, and settles it when the answer comes.
+fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generation: u32) {
+    worker.counters.forwarded.add();
+    let (mut pending, mut questions) = (channel.pending.borrow_mut(), channel.questions.borrow_mut());
+    let id = pending.vacant_key();
+    let Operation { slot, session, protocol, .. } = *operation;
+    let (work, waiting) = match &operation.work {
+        Work::Call(get) if operation.may_share => {
+            if let Some(Pending::Question(asked, readers)) =
+                questions.unsent(session, get.key(0)).and_then(|id| pending.get_mut(id))
+                && asked.is_for(session, protocol, get.key(0))
+            {
+                worker.counters.shared_reads.add();
+                return readers.push(operation);
+            }
+            let (work, asked) = questions.ask(id, get, session, protocol);
+            let mut readers = Vec::with_capacity(FIRST_READERS);
+            readers.push(operation);
+            (work, Pending::Question(asked, readers))
+        }
+        work => {
+            questions.close_before(session, work);
+            (work.clone(), Pending::One(operation))
+        }
+    };
+    pending.insert(waiting);
+    channel.push(Message::Order(Order { id: id as u32, generation, slot, session, protocol, work }));
+}

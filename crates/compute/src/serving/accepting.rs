@@ -1,0 +1,73 @@
+//! Accepting connections, and each one's own task.
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use tenure_host::{Listener, Stream, next_turn, sleep, spawn};
+
+use super::overflow::turn_away;
+use super::{anonymous, overflow};
+use crate::client::{Connection, Port};
+use crate::commands;
+use crate::worker::Worker;
+
+const ACCEPTS_PER_TURN: usize = 64;
+
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+pub async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_RETRY).await;
+    }
+}
+
+pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
+    let lobby = overflow::lobby();
+    loop {
+        for _ in 0..ACCEPTS_PER_TURN {
+            lobby.make_room().await;
+            let (stream, address) = next_connection(&listener).await;
+            if worker.is_exiled() {
+                worker.counters.rejected_connections.add();
+                turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
+                continue;
+            } else if overflow::is_full(worker) && !anonymous::make_room(worker) {
+                overflow::admit_if_peer(worker, &lobby, stream);
+                continue;
+            }
+            worker.node.clients.fetch_add(1, Ordering::Relaxed);
+            worker.counters.connections.add();
+            let id = worker.counters.connections.get() * worker.node.config.threads as u64;
+            let connection = Connection::new(id + u64::from(worker.thread), stream, address, port);
+            spawn(attend(worker.clone(), Rc::new(connection)));
+        }
+        next_turn().await;
+    }
+}
+
+async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
+    worker.clients.connections.borrow_mut().insert(connection.id, connection.clone());
+    commands::log_out(&worker, &connection);
+    // By then it is known whether the client has already hung up.
+    next_turn().await;
+    poll_fn(|context| {
+        if connection.is_closed() {
+            return Poll::Ready(());
+        }
+        connection.waker.borrow_mut().clone_from(context.waker());
+        if connection.output.borrow().socket_is_full() {
+            worker.clients.want_write(&connection);
+        }
+        worker.clients.want_visit(&connection);
+        Poll::Pending
+    })
+    .await;
+    worker.node.clients.fetch_sub(1, Ordering::Relaxed);
+}

@@ -1,0 +1,102 @@
+//! Reading requests from the connections that have some, in rotation.
+
+use std::rc::Rc;
+
+use tenure_host::{Stint, hooks, next_turn};
+
+use super::backlog;
+use crate::client::Connection;
+use crate::commands;
+use crate::replies::charge;
+use crate::worker::Worker;
+
+const REQUESTS_PER_VISIT: usize = 128;
+/// About a millisecond's work, after which pool replies and lease renewals get their chance.
+const REQUESTS_PER_TURN: usize = 512;
+/// Moving this many bytes costs about as much as a request does.
+const BYTES_PER_REQUEST: usize = 4 << 10;
+pub async fn read_requests(worker: Rc<Worker>) {
+    let clients = &worker.clients;
+    let (mut effort, stint) = (0, Stint::default());
+    loop {
+        let next = clients.to_visit.borrow_mut().pop_front();
+        let Some(connection) = next else {
+            clients.visit_wanted.notified().await;
+            continue;
+        };
+        if stint.is_over() {
+            stint.next().await;
+        }
+        clients.pauses.refresh_events().await;
+        connection.awaits_visit.set(false);
+        let before = connection.charged.get();
+        let requests = worker.store.together(|| visit(&worker, &connection, &stint));
+        if requests > 0 {
+            connection.output.borrow_mut().end_burst();
+        }
+        backlog::tend(&worker, &connection);
+        charge(&worker, &connection, connection.bytes());
+        effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
+        if effort >= REQUESTS_PER_TURN {
+            effort = 0;
+            next_turn().await;
+        }
+    }
+}
+
+/// Takes a fair share of one connection's requests, with at most one read, and sees that it is visited again
+/// when there is a reason. Returns how many it took.
+fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usize {
+    let clients = &worker.clients;
+    if connection.has_hung_up() && clients.pauses.has_just_woken(&worker.control) {
+        hooks::probe("compute: dropped the requests of a client that gave up during a pause");
+        clients.close(connection);
+        return 0;
+    }
+    connection.extend_gap();
+    let (mut taken, mut has_read) = (0, false);
+    while taken < REQUESTS_PER_VISIT {
+        if connection.takes_requests() {
+            if let Some(call) = connection.parked.take() {
+                commands::run(worker, connection, *call);
+                continue;
+            }
+            if let Some(request) = connection.next_request().transpose() {
+                commands::dispatch(worker, connection, request);
+                taken += 1;
+                if stint.seems_over() {
+                    break;
+                }
+                continue;
+            }
+            if connection.input.borrow_mut().catch_up() {
+                break;
+            }
+            if connection.input.borrow().has_ended() {
+                clients.end(connection);
+                return taken;
+            }
+        } else {
+            connection.paused.set(true);
+            if !connection.should_read_ahead() {
+                return taken;
+            }
+        }
+        if !connection.is_readable() {
+            connection.input.borrow_mut().let_go_of_arena();
+            return taken;
+        }
+        if std::mem::replace(&mut has_read, true) {
+            break;
+        }
+        if connection.read(&mut clients.arena.borrow_mut()).is_err() {
+            clients.close(connection);
+            return taken;
+        }
+        if clients.pauses.events_are_stale(&worker.control) {
+            break;
+        }
+    }
+    clients.want_visit(connection);
+    taken
+}

@@ -1,0 +1,94 @@
+//! What a node's threads have in common.
+
+pub mod login_delays;
+mod servers;
+pub mod slow_log;
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+
+use tenure_control::{NodeId, PlannerHandle};
+use tenure_host::Postbox;
+use tenure_pool::Pool;
+use tenure_scripts::Library;
+
+use self::login_delays::Guesses;
+use self::servers::Servers;
+use self::slow_log::SlowLog;
+use crate::config::Config;
+
+pub(crate) struct Shared {
+    pub config: Config,
+    /// Drawn by the first thread to start, because randomness comes from a runtime.
+    id: OnceLock<NodeId>,
+    /// Of the pool that the first thread found. Addresses can change hands before the next one looks.
+    pub pool_id: OnceLock<u128>,
+    pub servers: Servers,
+    pub planner: PlannerHandle,
+    /// The planning thread's frames, verbs, bytes in and bytes out.
+    pub planner_traffic: [AtomicU64; 4],
+    pub clients: AtomicUsize,
+    pub scripts: Library,
+    pub guesses: Guesses,
+    pub slow_log: SlowLog,
+    pub handle: Handle,
+    has_successor: AtomicBool,
+    /// Threads that have not yet reached each stage of leaving.
+    pub still_needed: AtomicUsize,
+    pub still_draining: AtomicUsize,
+}
+
+impl Shared {
+    /// `leaves` has one postbox for each thread.
+    pub fn new(config: Config, planner: PlannerHandle, leaves: Vec<Postbox<()>>) -> Shared {
+        Shared {
+            handle: Handle(leaves),
+            has_successor: AtomicBool::new(false),
+            id: OnceLock::new(),
+            pool_id: OnceLock::new(),
+            servers: Servers::default(),
+            planner,
+            scripts: Library::default(),
+            planner_traffic: Default::default(),
+            clients: AtomicUsize::new(0),
+            guesses: Guesses::default(),
+            slow_log: SlowLog::default(),
+            still_needed: AtomicUsize::new(config.threads),
+            still_draining: AtomicUsize::new(config.threads),
+            config,
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.id.get().copied().unwrap_or_else(|| {
+            let drawn = NodeId(tenure_host::random());
+            *self.id.get_or_init(|| drawn)
+        })
+    }
+
+    /// See `node::address_conflicts`.
+    pub fn leave_to_successor(&self) {
+        self.has_successor.store(true, Ordering::SeqCst);
+        self.handle.leave();
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.has_successor.load(Ordering::SeqCst)
+    }
+}
+
+/// Asks a node to leave, from any thread.
+#[derive(Clone)]
+pub struct Handle(Vec<Postbox<()>>);
+
+impl Handle {
+    /// The node hands its partitions over, lets its clients move on, and then every thread's `run` returns.
+    pub fn leave(&self) {
+        self.0.iter().for_each(|postbox| postbox.send([()]));
+    }
+}
+
+pub(crate) fn traffic_counts(pool: &Pool) -> [u64; 4] {
+    let traffic = pool.traffic();
+    [&traffic.round_trips, &traffic.verbs, &traffic.bytes_in, &traffic.bytes_out].map(|count| count.get())
+}

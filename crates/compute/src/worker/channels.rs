@@ -1,0 +1,80 @@
+//! A worker's channels to its sibling threads and to other nodes.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use tenure_control::NodeId;
+use tenure_host::{Signal, Stint};
+
+use super::placement::Placement;
+use crate::operation::Channel;
+
+pub struct Channels {
+    /// By thread.
+    siblings: Vec<Rc<Channel>>,
+    /// Those that this worker dialled. One that has failed stays for a while, to pace redialling.
+    peers: RefCell<BTreeMap<NodeId, Rc<Channel>>>,
+    to_dial: RefCell<VecDeque<Dial>>,
+    dial_wanted: Signal,
+    /// The store session of reads that are asked for several connections.
+    pub shared_session: u64,
+    /// One for all peers, so that a turn does not grow with the fleet.
+    pub receiving: Stint,
+}
+
+impl Channels {
+    pub fn new(threads: u16) -> Channels {
+        Channels {
+            siblings: (0..threads).map(|_| Rc::new(Channel::to_sibling())).collect(),
+            peers: RefCell::default(),
+            to_dial: RefCell::default(),
+            dial_wanted: Signal::default(),
+            shared_session: tenure_host::random() as u64,
+            receiving: Stint::default(),
+        }
+    }
+
+    #[inline]
+    pub fn sibling(&self, thread: u16) -> &Rc<Channel> {
+        &self.siblings[usize::from(thread)]
+    }
+
+    pub fn has_failed(&self, node: NodeId) -> bool {
+        self.peers.borrow().get(&node).is_some_and(|channel| !channel.is_open())
+    }
+
+    /// The channel to a node, dialled if need be. `None` just after one has failed.
+    pub fn peer(&self, node: NodeId, placement: &Placement) -> Option<Rc<Channel>> {
+        if let Some(channel) = self.peers.borrow().get(&node) {
+            return channel.is_open().then(|| channel.clone());
+        }
+        let address = placement.view().node(node)?.address.clone();
+        let channel = Rc::new(Channel::to_peer());
+        self.peers.borrow_mut().insert(node, channel.clone());
+        self.to_dial.borrow_mut().push_back(Dial { node, address, channel: channel.clone() });
+        self.dial_wanted.notify();
+        Some(channel)
+    }
+
+    pub async fn next_to_dial(&self) -> Dial {
+        loop {
+            if let Some(dial) = self.to_dial.borrow_mut().pop_front() {
+                return dial;
+            }
+            self.dial_wanted.notified().await;
+        }
+    }
+
+    /// Lets the node be dialled again.
+    pub fn forget(&self, node: NodeId) {
+        self.peers.borrow_mut().remove(&node);
+    }
+}
+
+/// A channel that has no connection yet.
+pub struct Dial {
+    pub node: NodeId,
+    pub address: String,
+    pub channel: Rc<Channel>,
+}

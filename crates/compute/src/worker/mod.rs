@@ -1,0 +1,137 @@
+//! The state of one thread of a node. Its parts know nothing of each other: the layers above connect them.
+
+pub mod channels;
+pub mod counters;
+pub mod lanes;
+pub mod maps;
+pub mod placement;
+mod scratch;
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_control::Control;
+use tenure_host::{Instant, Mailbox, Postbox, now, timeout};
+use tenure_pool::Pool;
+use tenure_resp::{Protocol, Reply};
+use tenure_store::Store;
+
+use self::channels::Channels;
+use self::counters::Counters;
+use self::lanes::Lanes;
+use self::maps::Maps;
+use self::placement::Placement;
+use self::scratch::Scratch;
+use crate::channel::message::Message;
+use crate::client::{Clients, Connection};
+use crate::heat::Heat;
+use crate::latency::Latencies;
+use crate::operation::{Operation, Origin};
+use crate::shared::Shared;
+use crate::shared::slow_log::Sampler;
+use crate::work::Work;
+
+const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
+
+type Errand = Box<dyn FnOnce(&Rc<Worker>) + Send>;
+
+pub enum Letter {
+    Forwarded { from: u16, message: Message },
+    Errand(Errand),
+}
+
+/// Of each of the node's threads.
+pub type Postboxes = Arc<[Postbox<Letter>]>;
+
+/// An operation that the worker's own store has. The store calls back into `execution`.
+pub struct Submitted {
+    pub worker: Weak<Worker>,
+    pub operation: Box<Operation>,
+}
+
+pub struct Worker {
+    pub node: Arc<Shared>,
+    pub thread: u16,
+    pub postboxes: Postboxes,
+    pub started: Instant,
+    pub leaving: Cell<bool>,
+    pub exiled_until: Cell<Instant>,
+    pub pool: Pool,
+    pub store: Store<Submitted>,
+    pub control: Control,
+    pub clients: Clients,
+    pub placement: Placement,
+    pub lanes: Lanes,
+    pub channels: Channels,
+    pub maps: Maps,
+    pub heat: Rc<Heat>,
+    pub counters: Counters,
+    pub latencies: Latencies,
+    pub slow_requests: Sampler,
+    pub max_value_bytes: usize,
+    pub scratch: RefCell<Scratch>,
+}
+
+impl Worker {
+    /// See `forward::cut_off`.
+    pub fn is_exiled(&self) -> bool {
+        now() < self.exiled_until.get() && self.control.has_fallen_silent()
+    }
+
+    /// Whether to forward this client's requests, because a redirect would make it fetch a map.
+    pub fn owes_announcement(&self, connection: &Connection) -> bool {
+        self.leaving.get() && connection.session.borrow().awaits_announcement
+    }
+
+    /// Takes work on.
+    #[inline]
+    pub fn operation(
+        &self,
+        origin: Origin,
+        work: Work,
+        protocol: Protocol,
+        slot: u16,
+        session: u64,
+    ) -> Box<Operation> {
+        Operation::new(
+            origin,
+            work,
+            protocol,
+            slot,
+            self.pool.partition_of(slot),
+            session,
+            self.lanes.next_serial(),
+        )
+    }
+
+    #[inline]
+    pub fn encode(&self, protocol: Protocol, write: impl FnOnce(&mut Reply<'_>)) -> Bytes {
+        self.scratch.borrow_mut().fill(|buffer| write(&mut Reply::new(buffer, protocol)))
+    }
+
+    pub fn encode_error(&self, message: impl std::fmt::Display) -> Bytes {
+        self.encode(Protocol::Resp2, |reply| reply.error(message))
+    }
+
+    /// Asks every thread of the node, this one included. `None` if one of them does not answer.
+    pub async fn gather<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Worker) -> T + Clone + Send + 'static,
+    ) -> Option<Vec<T>> {
+        let mailbox = Mailbox::default();
+        for postbox in self.postboxes.iter() {
+            let (sender, question) = (mailbox.postbox(), question.clone());
+            postbox.send([Letter::Errand(Box::new(move |worker| sender.send([question(worker)])))]);
+        }
+        let mut answers = Vec::new();
+        let collect = async {
+            while answers.len() < self.postboxes.len() {
+                mailbox.receive(&mut answers).await;
+            }
+        };
+        timeout(ERRAND_PATIENCE, collect).await.map(|()| answers)
+    }
+}
