@@ -14,7 +14,7 @@ between nodes, and at the any-key port.
 | Sequence numbers for each connection and key | State at the owner for every remote client, which has to move with the partition. |
 | One lane for each partition in each worker | A refusal briefly holds that partition's other clients too. |
 
-We weighed these on paper and built the third (`crates/compute/src/routing/lanes.rs`). It costs a counter on the usual
+We weighed these on paper and built the third (`crates/compute/src/worker/lanes.rs`). It costs a counter on the usual
 path. Clients are redirected only when a request is admitted; after that it follows its partition. So one rule covers
 threads, moves, relays and the any-key port.
 

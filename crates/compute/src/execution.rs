@@ -11,7 +11,7 @@ use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError, prefetch};
 
 use crate::operation::{Operation, Origin};
 use crate::replies::settle;
-use crate::work::{Answer, Chore, Progress, Work};
+use crate::work::{Answer, Listing, Progress, Work};
 use crate::worker::{Submitted, Worker};
 
 const LONG_REPLY_BYTES: usize = 8 << 20;
@@ -19,14 +19,14 @@ const LONG_REPLY_BYTES: usize = 8 << 20;
 /// Runs on this worker's own partitions.
 #[inline]
 pub fn run_here(worker: &Rc<Worker>, operation: Box<Operation>) {
-    let Work::Chore(chore) = operation.work else {
+    let Work::Listing(listing) = operation.work else {
         return worker
             .store
             .submit(operation.partition, Submitted { worker: Rc::downgrade(worker), operation });
     };
     let worker = worker.clone();
     spawn(async move {
-        let answer = match run_chore(&worker, operation.partition, chore).await {
+        let answer = match run_listing(&worker, operation.partition, listing).await {
             Ok(reply) => Answer::Reply(reply),
             Err(ScanError::NotOwner) => Answer::Returned,
             Err(ScanError::Refused(refusal)) => answer_to(&worker, &refusal),
@@ -164,14 +164,14 @@ fn answer_to(worker: &Worker, refusal: &Refusal) -> Answer {
     if matches!(refusal, Refusal::Busy(_)) { Answer::Refused(reply) } else { Answer::Reply(reply) }
 }
 
-async fn run_chore(worker: &Worker, partition: PartitionId, chore: Chore) -> Result<Bytes, ScanError> {
+async fn run_listing(worker: &Worker, partition: PartitionId, listing: Listing) -> Result<Bytes, ScanError> {
     let cursor = |next_hash: Option<u32>| next_hash.map_or(-1, i64::from);
-    Ok(match chore {
-        Chore::Count => {
+    Ok(match listing {
+        Listing::Count => {
             let count = worker.store.key_count(partition).await?;
             worker.encode(Protocol::Resp2, |reply| reply.integer(count as i64))
         }
-        Chore::Scan { from_hash, count, kind } => {
+        Listing::Scan { from_hash, count, kind } => {
             let (mut keys, next_hash) = worker.store.scan(partition, from_hash, count as usize).await?;
             keys.retain(|(_, found)| kind.is_none_or(|kind| kind == *found));
             worker.encode(Protocol::Resp2, |reply| {
@@ -182,7 +182,7 @@ async fn run_chore(worker: &Worker, partition: PartitionId, chore: Chore) -> Res
                 keys.iter().for_each(|(key, _)| reply.bulk(key));
             })
         }
-        Chore::Snapshot { id, from_hash, count } => {
+        Listing::Snapshot { id, from_hash, count } => {
             let page = worker.store.read_pinned(partition, id, from_hash, count as usize).await?;
             worker.encode(Protocol::Resp2, |reply| {
                 let Some((entries, next_hash)) = page else { return reply.null() };

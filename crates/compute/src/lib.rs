@@ -1,6 +1,6 @@
 //! The compute node: everything between a client's socket and the store.
 //!
-//! A node has one [`Seed`] for each thread, which runs a worker with its own runtime, pool links, store and share of
+//! A node has one [`WorkerTask`] for each thread, which runs a worker with its own runtime, pool links, store and share of
 //! the client connections. Workers share only their mailboxes and a few tables.
 //!
 //! The modules are layers, and each uses only those below it:
@@ -37,5 +37,5 @@ mod work;
 mod worker;
 
 pub use config::Config;
-pub use node::{Error, LONGEST_LEAVE, Node, PlannerSeed, Seed};
+pub use node::{Error, LONGEST_LEAVE, Node, PlannerTask, WorkerTask};
 pub use shared::Handle;

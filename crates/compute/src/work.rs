@@ -28,7 +28,7 @@ pub enum Work {
     Versions(Box<Call>),
     Transaction(Arc<Transaction>),
     Eval(Box<Eval>),
-    Chore(Chore),
+    Listing(Listing),
 }
 
 const _: () = assert!(
@@ -66,9 +66,9 @@ pub enum Answer {
     Unknown,
 }
 
-/// Work that names no keys.
+/// Work that lists or counts a partition's keys, and so names none.
 #[derive(Clone, Copy)]
-pub enum Chore {
+pub enum Listing {
     /// Replies as `TENURE.SCAN` does.
     Scan { from_hash: u32, count: u32, kind: Option<u8> },
     /// Replies as `TENURE.SNAPSHOT` does.
@@ -174,7 +174,7 @@ impl Work {
             Work::Versions(watch) => watch.key_count(),
             Work::Transaction(transaction) => transaction.keys.len().max(1),
             Work::Eval(eval) => eval.call.key_count().max(1),
-            Work::Chore(_) => 0,
+            Work::Listing(_) => 0,
         }
     }
 
@@ -187,7 +187,7 @@ impl Work {
             Work::Transaction(_) | Work::Eval(_) if self.is_keyless() => return STAND_IN_KEY,
             Work::Transaction(transaction) => return &transaction.keys[key],
             Work::Eval(eval) => &eval.call,
-            Work::Chore(_) => unreachable!("a chore has no keys"),
+            Work::Listing(_) => unreachable!("a listing has no keys"),
         };
         call.key(key)
     }
@@ -228,7 +228,7 @@ impl Work {
             _ if self.is_keyless() => false,
             Work::Transaction(transaction) => transaction.needs_values[key],
             Work::Eval(eval) => eval.source.is_ok(),
-            Work::Versions(_) | Work::Chore(_) => false,
+            Work::Versions(_) | Work::Listing(_) => false,
         }
     }
 
@@ -238,7 +238,7 @@ impl Work {
             Work::Call(call) => call.access(),
             Work::Transaction(transaction) => transaction.access,
             Work::Eval(eval) => eval.access(),
-            Work::Question(_) | Work::Versions(_) | Work::Chore(_) => Access::Read,
+            Work::Question(_) | Work::Versions(_) | Work::Listing(_) => Access::Read,
         }
     }
 
@@ -288,7 +288,7 @@ impl Work {
                         .collect::<Vec<_>>(),
                 );
             }
-            Work::Chore(_) => unreachable!("a chore is not given to the store"),
+            Work::Listing(_) => unreachable!("a listing is not given to the store"),
         }
         None
     }

@@ -9,23 +9,23 @@ use super::connection::Connection;
 
 /// Each one's id, after the time since which it has not been logged in.
 #[derive(Default)]
-pub struct Strangers(RefCell<BTreeSet<(Instant, u64)>>);
+pub struct AnonymousClients(RefCell<BTreeSet<(Instant, u64)>>);
 
-impl Strangers {
+impl AnonymousClients {
     pub fn oldest(&self) -> Option<(Instant, u64)> {
         self.0.borrow().first().copied()
     }
 
     pub fn add(&self, connection: &Connection) {
-        if connection.stranger_since.get().is_none() && !connection.is_closed() {
+        if connection.anonymous_since.get().is_none() && !connection.is_closed() {
             let since = now();
-            connection.stranger_since.set(Some(since));
+            connection.anonymous_since.set(Some(since));
             self.0.borrow_mut().insert((since, connection.id));
         }
     }
 
     pub fn remove(&self, connection: &Connection) {
-        if let Some(since) = connection.stranger_since.take() {
+        if let Some(since) = connection.anonymous_since.take() {
             self.0.borrow_mut().remove(&(since, connection.id));
         }
     }

@@ -22,7 +22,7 @@ pub struct Backlog {
     pub search: Cell<Option<Search>>,
     /// What had been received when the last search ended.
     pub searched_bytes: Cell<u64>,
-    pub is_overseen: Cell<bool>,
+    pub is_checked_for_deadlock: Cell<bool>,
     pub is_stuck: Cell<bool>,
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use tenure_host::{Signal, Stream};
 
-use super::anonymous::Strangers;
+use super::anonymous::AnonymousClients;
 use super::arena::Arena;
 use super::connection::Connection;
 use super::pauses::Pauses;
@@ -23,7 +23,7 @@ pub struct Clients {
     pub bytes: Cell<usize>,
     pub most_bytes: usize,
     pub pauses: Pauses,
-    pub strangers: Strangers,
+    pub anonymous: AnonymousClients,
 }
 
 impl Clients {
@@ -37,7 +37,7 @@ impl Clients {
             arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
             bytes: Cell::new(0),
             most_bytes,
-            strangers: Strangers::default(),
+            anonymous: AnonymousClients::default(),
             pauses: Pauses::default(),
         }
     }
@@ -67,7 +67,7 @@ impl Clients {
     /// Closes at once. Returns the socket, for a caller that has another use for it.
     pub fn close(&self, connection: &Connection) -> Option<Stream> {
         self.connections.borrow_mut().remove(&connection.id);
-        self.strangers.remove(connection);
+        self.anonymous.remove(connection);
         self.bytes.set(self.bytes.get() - connection.charged.take());
         connection.shut()
     }

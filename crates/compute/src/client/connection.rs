@@ -36,7 +36,7 @@ pub struct Connection {
     pub opened: Instant,
     /// Of the request that was taken last.
     pub latest: Cell<Timing>,
-    pub(super) stranger_since: Cell<Option<Instant>>,
+    pub(super) anonymous_since: Cell<Option<Instant>>,
     pub session: RefCell<Session>,
     /// Has sent a key to the cluster port, so its client's slot map names this node.
     pub follows_map: Cell<bool>,
@@ -74,7 +74,7 @@ impl Connection {
             port,
             opened: now(),
             latest: Cell::default(),
-            stranger_since: Cell::new(None),
+            anonymous_since: Cell::new(None),
             session: RefCell::default(),
             follows_map: Cell::new(false),
             stream: RefCell::new(Some(stream)),
@@ -97,7 +97,7 @@ impl Connection {
 
     pub fn set_role(&self, role: Role) {
         self.session.borrow_mut().role = role;
-        let limits = if role == Role::Stranger { Limits::UNAUTHENTICATED } else { Limits::DEFAULT };
+        let limits = if role == Role::Anonymous { Limits::UNAUTHENTICATED } else { Limits::DEFAULT };
         self.input.borrow_mut().set_limits(limits);
     }
 

@@ -16,7 +16,7 @@ const ITEM_BYTES: usize = 128;
 pub enum Role {
     /// Has yet to log in.
     #[default]
-    Stranger,
+    Anonymous,
     Client,
     Admin,
 }
@@ -56,7 +56,7 @@ pub struct Pending {
     pub is_watch_broken: bool,
     /// Present after `MULTI`.
     pub steps: Option<Vec<Step>>,
-    pub doomed: bool,
+    pub is_aborted: bool,
     pub crosses_slots: bool,
     pub bytes: usize,
     keys: usize,
@@ -76,8 +76,8 @@ impl Pending {
         self.slot.filter(|_| !self.watched.is_empty())
     }
 
-    pub fn doom(&mut self) {
-        self.doomed |= self.is_open();
+    pub fn abort(&mut self) {
+        self.is_aborted |= self.is_open();
     }
 
     pub fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {

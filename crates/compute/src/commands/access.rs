@@ -10,25 +10,25 @@ use tenure_verbs::Secrets;
 
 use super::common::is;
 use crate::client::{Connection, Role};
-use crate::shared::login_delays::Account;
+use crate::shared::login_delays::LoginDelay;
 use crate::worker::Worker;
 
 /// Makes the connection what a new one is.
 pub fn log_out(worker: &Worker, connection: &Connection) {
     let config = &worker.node.config;
     let role = match (config.passwords.is_empty(), config.admin_passwords.is_empty()) {
-        (false, _) => Role::Stranger,
+        (false, _) => Role::Anonymous,
         (true, false) => Role::Client,
         (true, true) => Role::Admin,
     };
-    assume(worker, connection, role);
+    set_role(worker, connection, role);
 }
 
-fn assume(worker: &Worker, connection: &Connection, role: Role) {
+fn set_role(worker: &Worker, connection: &Connection, role: Role) {
     connection.set_role(role);
     match role {
-        Role::Stranger => worker.clients.strangers.add(connection),
-        _ => worker.clients.strangers.remove(connection),
+        Role::Anonymous => worker.clients.anonymous.add(connection),
+        _ => worker.clients.anonymous.remove(connection),
     }
 }
 
@@ -46,11 +46,11 @@ pub(super) fn log_in(
         b"default" if is_among(password, &config.passwords) => Role::Client,
         _ => {
             worker.counters.failed_logins.add();
-            account(worker, connection).note_failure(now());
+            login_delay(worker, connection).note_failure(now());
             return Err(worker.encode_error("WRONGPASS invalid username-password pair or user is disabled."));
         }
     };
-    assume(worker, connection, role);
+    set_role(worker, connection, role);
     Ok(())
 }
 
@@ -66,11 +66,11 @@ fn is_among(password: &[u8], passwords: &Secrets) -> bool {
 /// How long an `AUTH` or a `HELLO` must wait before it is answered, if it must.
 pub(super) fn wait_before(worker: &Worker, connection: &Connection, request: &Request) -> Option<Duration> {
     let has_password = (0..request.argument_count()).any(|index| is(request, index, "auth"));
-    has_password.then(|| account(worker, connection).wait(now())).filter(|wait| !wait.is_zero())
+    has_password.then(|| login_delay(worker, connection).wait(now())).filter(|wait| !wait.is_zero())
 }
 
-fn account<'a>(worker: &'a Worker, connection: &Connection) -> Account<'a> {
-    worker.node.guesses.account(connection.address, worker.node.id().0)
+fn login_delay<'a>(worker: &'a Worker, connection: &Connection) -> LoginDelay<'a> {
+    worker.node.login_delays.of(connection.address, worker.node.id().0)
 }
 
 /// The refusal, if the command destroys data wholesale or reaches other clients, and the connection is no admin's.

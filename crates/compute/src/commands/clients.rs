@@ -121,11 +121,11 @@ pub async fn kill(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         _ => Filter { skipped_id: Some(caller), ..Filter::default() }.parse(worker, connection, &words)?,
     };
     let close = move |worker: &Worker| {
-        let doomed = filter.select(worker);
-        for each in &doomed {
+        let chosen = filter.select(worker);
+        for each in &chosen {
             if each.id == caller { worker.clients.end(each) } else { drop(worker.clients.close(each)) }
         }
-        doomed.len()
+        chosen.len()
     };
     let count: usize = worker.gather(close).await.ok_or(THREAD_IS_SILENT)?.into_iter().sum();
     match (words.len(), count) {

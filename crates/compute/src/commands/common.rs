@@ -20,10 +20,10 @@ pub const THREAD_IS_SILENT: Bytes =
 /// A command's reply, or the error reply that cut it short.
 pub type Replied = Result<Bytes, Bytes>;
 
-/// Refuses a request that cannot be run. Inside `MULTI`, that dooms the transaction.
+/// Refuses a request that cannot be run. Inside `MULTI`, that aborts the transaction.
 #[cold]
 pub fn reject(worker: &Worker, connection: &Rc<Connection>, error: impl Display) {
-    connection.session.borrow_mut().transaction.doom();
+    connection.session.borrow_mut().transaction.abort();
     replies::answer_now(worker, connection, worker.encode_error(error));
 }
 

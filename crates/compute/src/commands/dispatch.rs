@@ -45,7 +45,7 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Quit, Reset};
     let (logged_in, is_queueing) = {
         let session = connection.session.borrow();
-        (session.role != Role::Stranger, session.transaction.is_open())
+        (session.role != Role::Anonymous, session.transaction.is_open())
     };
     let command = call.server_command();
     connection.latest.set(Timing::begin(call.command()));

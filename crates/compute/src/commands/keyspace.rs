@@ -14,7 +14,7 @@ use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
 use crate::client::{Connection, Port};
 use crate::routing::{MALFORMED_REPLY, ask};
-use crate::work::{Chore, Work};
+use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
 const KEYS_PER_DELETE: u32 = 128;
@@ -108,7 +108,7 @@ pub async fn count(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Re
         connection.port == Port::AnyKey || owner == Some(&worker.node.config.advertise)
     };
     let counts = stream::iter(Vec::from_iter(pages::partitions_from(worker, 0).filter(is_counted)))
-        .map(|partition| ask(worker, first_slot(worker, partition), Work::Chore(Chore::Count)))
+        .map(|partition| ask(worker, first_slot(worker, partition), Work::Listing(Listing::Count)))
         .buffer_unordered(PARTITIONS_AT_ONCE);
     let add = async |total, count: tenure_resp::Value| Ok(total + count.as_integer().ok_or(MALFORMED_REPLY)?);
     let total = counts.try_fold(0, add).await?;

@@ -12,7 +12,7 @@ use super::keyed;
 use crate::client::Connection;
 use crate::replies;
 use crate::routing::{MALFORMED_REPLY, ask};
-use crate::work::{Chore, Work};
+use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
 const MAX_PAGE_KEYS: i64 = 10_000;
@@ -47,8 +47,8 @@ pub async fn read_page(
     count: u32,
     kind: Option<u8>,
 ) -> Result<Page, Bytes> {
-    let scan = Chore::Scan { from_hash: from.hash, count, kind };
-    let reply = ask(worker, first_slot(worker, from.partition), Work::Chore(scan)).await?;
+    let scan = Listing::Scan { from_hash: from.hash, count, kind };
+    let reply = ask(worker, first_slot(worker, from.partition), Work::Listing(scan)).await?;
     let Some([_, Value::Integer(next_hash), keys]) = reply.as_array() else { return Err(MALFORMED_REPLY) };
     let keys = keys.as_array().and_then(|keys| keys.iter().map(|key| key.as_bytes().cloned()).collect());
     Ok(Page { keys: keys.ok_or(MALFORMED_REPLY)?, next_hash: u32::try_from(*next_hash).ok() })
@@ -143,7 +143,11 @@ pub fn reply(worker: &Worker, connection: &Connection, cursor: Option<String>, k
 /// next hash or -1, and the keys.
 pub fn scan_partition(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request) {
     let scan = || {
-        Ok(Chore::Scan { from_hash: number(request, 2)?, count: page_size(request.argument(3))?, kind: None })
+        Ok(Listing::Scan {
+            from_hash: number(request, 2)?,
+            count: page_size(request.argument(3))?,
+            kind: None,
+        })
     };
     admit(worker, connection, request, scan());
 }
@@ -154,16 +158,21 @@ pub fn scan_partition(worker: &Rc<Worker>, connection: &Rc<Connection>, request:
 pub fn snapshot(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request) {
     let snapshot = || {
         let count = number::<u32>(request, 4)?.min(MAX_PAGE_KEYS as u32);
-        Ok(Chore::Snapshot { id: number(request, 2)?, from_hash: number(request, 3)?, count })
+        Ok(Listing::Snapshot { id: number(request, 2)?, from_hash: number(request, 3)?, count })
     };
     admit(worker, connection, request, snapshot());
 }
 
-/// Routes the chore as a key of the slot in argument 1 would be.
-fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request, chore: Result<Chore, Bytes>) {
-    match parse_slot(request.argument(1)).ok_or(NOT_AN_INTEGER).and_then(|slot| Ok((slot, chore?))) {
-        Ok((slot, chore)) => {
-            keyed::admit(worker, connection, slot, request.frame().len(), Work::Chore(chore))
+/// Routes the listing as a key of the slot in argument 1 would be.
+fn admit(
+    worker: &Rc<Worker>,
+    connection: &Rc<Connection>,
+    request: &Request,
+    listing: Result<Listing, Bytes>,
+) {
+    match parse_slot(request.argument(1)).ok_or(NOT_AN_INTEGER).and_then(|slot| Ok((slot, listing?))) {
+        Ok((slot, listing)) => {
+            keyed::admit(worker, connection, slot, request.frame().len(), Work::Listing(listing))
         }
         Err(error) => replies::answer_now(worker, connection, error),
     }

@@ -72,7 +72,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
         log_in(worker, connection, user, password)?;
     }
     let mut session = connection.session.borrow_mut();
-    if session.role == Role::Stranger {
+    if session.role == Role::Anonymous {
         return Err(
             worker.encode_error("NOAUTH HELLO needs an earlier AUTH, or the option AUTH <user> <pass>")
         );

@@ -83,7 +83,7 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     }
     let pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
     let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;
-    if pending.doomed {
+    if pending.is_aborted {
         return reject(worker, connection, "EXECABORT Transaction discarded because of previous errors.");
     }
     if pending.crosses_slots {

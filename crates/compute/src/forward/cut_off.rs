@@ -13,32 +13,34 @@ use tenure_host::{hooks, now, sleep, spawn, timeout};
 
 use crate::channel::message::Message;
 use crate::operation::Channel;
-use crate::worker::{Letter, Worker};
+use crate::worker::{ThreadMessage, Worker};
 
 /// A node that was only slow reads a new plan within this time.
 const CATCH_UP: Duration = Duration::from_millis(200);
 const REPEAT: Duration = Duration::from_secs(1);
-/// An exile ends with a new plan, with a beat that lands, or when the news is not repeated.
-const TERM: Duration = Duration::from_secs(3);
+/// Turning clients away ends with a new plan, with a beat that lands, or when the news is not repeated.
+const NEWS_LIFETIME: Duration = Duration::from_secs(3);
 
 /// Tells `node`, at the other end of `channel`, whenever the plan does not have it alive.
 pub async fn announce(worker: &Worker, channel: &Channel, node: NodeId) -> ! {
     let control = &worker.control;
-    let is_vacant = || !control.view().node(node).is_some_and(|node| node.alive);
+    let is_listed_dead = || !control.view().node(node).is_some_and(|node| node.alive);
     loop {
-        control.changed().until(is_vacant).await;
+        control.changed().until(is_listed_dead).await;
         channel.push(Message::Replaced { plan_version: control.view().version() });
         sleep(REPEAT).await;
     }
 }
 
-pub fn hear(worker: &Worker, plan_version: u64) {
+pub fn note_replacement(worker: &Worker, plan_version: u64) {
     for postbox in worker.postboxes.iter() {
-        postbox.send([Letter::Errand(Box::new(move |worker| spawn(consider(worker.clone(), plan_version))))]);
+        postbox.send([ThreadMessage::Run(Box::new(move |worker| {
+            spawn(turn_clients_away_if_cut_off(worker.clone(), plan_version))
+        }))]);
     }
 }
 
-async fn consider(worker: Rc<Worker>, plan_version: u64) {
+async fn turn_clients_away_if_cut_off(worker: Rc<Worker>, plan_version: u64) {
     let has_caught_up = || worker.control.view().version() >= plan_version;
     if worker.leaving.get()
         || timeout(CATCH_UP, worker.control.changed().until(has_caught_up)).await.is_some()
@@ -49,11 +51,11 @@ async fn consider(worker: Rc<Worker>, plan_version: u64) {
     if !worker.control.has_fallen_silent() {
         return;
     }
-    if !worker.is_exiled() {
+    if !worker.is_cut_off() {
         hooks::probe("compute: a node that was cut off turned its clients away");
         tracing::warn!(thread = worker.thread, "cut off from the pool and replaced: turning clients away");
     }
-    worker.exiled_until.set(now() + TERM);
+    worker.cut_off_until.set(now() + NEWS_LIFETIME);
     for connection in worker.clients.all() {
         worker.clients.close(&connection);
     }

@@ -10,7 +10,7 @@
 //! An address can pass to any other node, of a cluster with the same secret too. So the dialler names the node that
 //! it wants, nobody else answers, and both proofs hold only for that pool and node.
 //!
-//! The dialler proves itself first, so a stranger learns nothing to test guesses of the secret against.
+//! The dialler proves itself first, so an outsider learns nothing to test guesses of the secret against.
 
 use std::time::Duration;
 
@@ -55,9 +55,9 @@ pub(super) async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee
     let body = [mine, callee.pool, callee.node.0].map(u128::to_le_bytes);
     write_request(&mut hello, &[HELLO, wire::VERSION.to_string().as_bytes(), body.as_flattened()]);
     stream.write_all(&hello).await?;
-    let challenges = [mine, read_consent(stream, size_of::<u128>()).await?.get_u128_le()];
+    let challenges = [mine, read_acceptance(stream, size_of::<u128>()).await?.get_u128_le()];
     stream.write_all(&secrets.prove(&dialler, challenges)).await?;
-    let proof = read_consent(stream, size_of::<Proof>()).await?;
+    let proof = read_acceptance(stream, size_of::<Proof>()).await?;
     if secrets.accepts(&listener, challenges, &proof) { Ok(()) } else { Err(Failure::WrongSecret) }
 }
 
@@ -73,7 +73,7 @@ pub fn is_hello(request: &Request) -> bool {
 }
 
 /// Whether the caller that sent `hello` is a node of this cluster, and wants this one. If not, it has been told.
-pub async fn examine(worker: &Worker, stream: &Stream, hello: &Request) -> bool {
+pub async fn authenticate(worker: &Worker, stream: &Stream, hello: &Request) -> bool {
     let me = Callee::new(&worker.pool, worker.node.id());
     let handshake = challenge(stream, worker.node.config.peer_secrets(), me, hello);
     let failure = match timeout(PATIENCE, handshake).await {
@@ -112,7 +112,7 @@ async fn challenge(stream: &Stream, secrets: &Secrets, me: Callee, hello: &Reque
 }
 
 /// Reads `+` and `length` bytes more, or an error.
-async fn read_consent(stream: &Stream, length: usize) -> Result<BytesMut, Failure> {
+async fn read_acceptance(stream: &Stream, length: usize) -> Result<BytesMut, Failure> {
     let mut input = BytesMut::with_capacity(256);
     loop {
         stream.read(&mut input).await?;

@@ -17,9 +17,9 @@ use tenure_host::spawn;
 
 use crate::routing;
 use crate::worker::channels::Dial;
-use crate::worker::{Letter, Worker};
+use crate::worker::{ThreadMessage, Worker};
 
-pub use handshake::{examine as examine_peer, is_hello, leads_to_another_node};
+pub use handshake::{authenticate as authenticate_peer, is_hello, leads_to_another_node};
 pub use peer::{admit as admit_peer, serve as serve_peer};
 pub use receive::receive;
 
@@ -37,7 +37,7 @@ fn start_sibling_channels(worker: &Rc<Worker>) {
             let mut batch = Vec::new();
             loop {
                 channel.next_batch(&mut batch).await;
-                postbox.send(batch.drain(..).map(|message| Letter::Forwarded { from, message }));
+                postbox.send(batch.drain(..).map(|message| ThreadMessage::Forwarded { from, message }));
             }
         });
     }
@@ -50,7 +50,7 @@ async fn dial_peers(worker: Rc<Worker>) {
         spawn(async move {
             peer::dial(&worker, &channel, node, &address).await;
             worker.channels.forget(node);
-            routing::keep_watch(&worker);
+            routing::connect_to_watched_nodes(&worker);
         });
     }
 }

@@ -77,12 +77,12 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
 
 /// Serves a node that has sent `hello` on what was until then a client's connection.
 pub async fn admit(worker: Rc<Worker>, stream: Stream, hello: Request) {
-    if handshake::examine(&worker, &stream, &hello).await {
+    if handshake::authenticate(&worker, &stream, &hello).await {
         serve(&worker, &stream).await;
     }
 }
 
-/// For a caller that has passed [`handshake::examine`].
+/// For a caller that has passed [`handshake::authenticate`].
 pub async fn serve(worker: &Rc<Worker>, stream: &Stream) {
     let channel = Rc::new(Channel::to_peer());
     let Err(failure) = carry(worker, &channel, stream).await;

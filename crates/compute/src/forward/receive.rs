@@ -20,7 +20,7 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message) {
             let origin = Origin::Remote(Requester::new(channel, id, generation));
             routing::submit(worker, worker.operation(origin, work, protocol, slot, session));
         }
-        Message::Replaced { plan_version } => cut_off::hear(worker, plan_version),
+        Message::Replaced { plan_version } => cut_off::note_replacement(worker, plan_version),
         Message::Answer { id, answer } => match channel.take_answered(id) {
             Some(Pending::One(operation)) => settle(worker, operation, answer),
             Some(Pending::Question(asked, readers)) => {

@@ -22,7 +22,7 @@ use tenure_resp::{Parser, Protocol, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 
 use crate::channel::message::{Message, Order};
-use crate::work::{Answer, Chore, Question, Step, Transaction, Work};
+use crate::work::{Answer, Listing, Question, Step, Transaction, Work};
 
 /// Nodes with different versions refuse each other.
 pub const VERSION: u32 = 2;
@@ -146,19 +146,19 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             }
             TRANSACTION
         }
-        Work::Chore(Chore::Scan { from_hash, count, kind }) => {
+        Work::Listing(Listing::Scan { from_hash, count, kind }) => {
             output.put_u32_le(*from_hash);
             output.put_u32_le(*count);
             output.put_slice(&[u8::from(kind.is_some()), kind.unwrap_or_default()]);
             SCAN
         }
-        Work::Chore(Chore::Snapshot { id, from_hash, count }) => {
+        Work::Listing(Listing::Snapshot { id, from_hash, count }) => {
             output.put_u64_le(*id);
             output.put_u32_le(*from_hash);
             output.put_u32_le(*count);
             SNAPSHOT
         }
-        Work::Chore(Chore::Count) => COUNT,
+        Work::Listing(Listing::Count) => COUNT,
     }
 }
 
@@ -228,14 +228,14 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
         SCAN => {
             let (from_hash, count) = (body.try_get_u32_le()?, body.try_get_u32_le()?);
             let kind = (body.try_get_u8()? != 0).then_some(body.try_get_u8()?);
-            return Ok(Work::Chore(Chore::Scan { from_hash, count, kind }));
+            return Ok(Work::Listing(Listing::Scan { from_hash, count, kind }));
         }
         SNAPSHOT => {
             let (id, from_hash, count) =
                 (body.try_get_u64_le()?, body.try_get_u32_le()?, body.try_get_u32_le()?);
-            return Ok(Work::Chore(Chore::Snapshot { id, from_hash, count }));
+            return Ok(Work::Listing(Listing::Snapshot { id, from_hash, count }));
         }
-        COUNT => return Ok(Work::Chore(Chore::Count)),
+        COUNT => return Ok(Work::Listing(Listing::Count)),
         _ => return Err(Malformed),
     };
     if work.key_count() == 0 { Err(Malformed) } else { Ok(work) }
@@ -280,9 +280,9 @@ mod tests {
             Work::Question(Box::new(Question { get: call(&["GET", "k"]), known: Some(7) })),
             Work::Versions(Box::new(call(&["WATCH", "k"]))),
             Work::Transaction(Arc::new(Transaction::new(vec![(Bytes::from("k"), 9)], steps))),
-            Work::Chore(Chore::Scan { from_hash: 1, count: 2, kind: Some(0) }),
-            Work::Chore(Chore::Snapshot { id: 1, from_hash: 2, count: 3 }),
-            Work::Chore(Chore::Count),
+            Work::Listing(Listing::Scan { from_hash: 1, count: 2, kind: Some(0) }),
+            Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3 }),
+            Work::Listing(Listing::Count),
         ];
         let order =
             |work| Order { id: 1, generation: 2, slot: 3, session: 4, protocol: Protocol::Resp3, work };
@@ -343,7 +343,7 @@ mod tests {
                 damaged[position] = value;
                 if let Ok(Some(Message::Order(order))) = decode(&mut damaged) {
                     assert!(order.slot < SLOT_COUNT);
-                    assert!(matches!(order.work, Work::Chore(_)) || order.work.key_count() > 0);
+                    assert!(matches!(order.work, Work::Listing(_)) || order.work.key_count() > 0);
                 }
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Neither can send clients to the other, so each would refuse the other's keys. Therefore:
 //! - a node does not join while its address leads to another node;
-//! - a node that has a namesake leaves if it finds that its address leads to another; and
+//! - a node that shares its address leaves if it finds that its address leads to another; and
 //! - failing that, the one that saw the other join leaves, since a machine often resolves its own name to itself.
 
 use std::collections::BTreeSet;
@@ -47,7 +47,11 @@ async fn leads_elsewhere(node: &Shared, pool: &Pool) -> bool {
 
 async fn until_address_is_lost(worker: &Worker) {
     loop {
-        worker.control.changed().until(|| namesakes(worker).iter().any(|&(_, is_active)| is_active)).await;
+        worker
+            .control
+            .changed()
+            .until(|| others_at_our_address(worker).iter().any(|&(_, is_active)| is_active))
+            .await;
         if leads_elsewhere(&worker.node, &worker.pool).await {
             return;
         }
@@ -60,12 +64,12 @@ async fn until_succeeded(worker: &Worker) {
     let is_listed = || control.view().node(node.id()).is_some_and(|me| me.alive);
     let mut earlier = BTreeSet::new();
     let has_joined = || {
-        earlier.extend(namesakes(worker).into_iter().map(|(id, _)| id));
+        earlier.extend(others_at_our_address(worker).into_iter().map(|(id, _)| id));
         is_listed()
     };
     control.changed().until(has_joined).await;
     let has_successor =
-        || namesakes(worker).iter().any(|(id, is_active)| *is_active && !earlier.contains(id));
+        || others_at_our_address(worker).iter().any(|(id, is_active)| *is_active && !earlier.contains(id));
     loop {
         control.changed().until(has_successor).await;
         let patience =
@@ -77,7 +81,7 @@ async fn until_succeeded(worker: &Worker) {
 }
 
 /// The other nodes that the plan has at this one's address, and whether each is active.
-fn namesakes(worker: &Worker) -> Vec<(NodeId, bool)> {
+fn others_at_our_address(worker: &Worker) -> Vec<(NodeId, bool)> {
     let (view, node) = (worker.control.view(), &worker.node);
     let others =
         view.nodes().iter().filter(|other| other.id != node.id() && other.address == node.config.advertise);

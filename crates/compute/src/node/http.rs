@@ -36,7 +36,7 @@ impl Monitored for Subject {
         let view = worker.placement.view();
         if worker.leaving.get() {
             Err("leaving")
-        } else if worker.is_exiled() {
+        } else if worker.is_cut_off() {
             Err("cut off from the pool")
         } else if !view.node(worker.node.id()).is_some_and(|node| node.alive) {
             Err("not yet in the plan")

@@ -18,7 +18,7 @@ use super::{address_conflicts, http, leaving};
 use crate::client::Port;
 use crate::serving;
 use crate::shared::Shared;
-use crate::worker::{Letter, Postboxes, Worker};
+use crate::worker::{Postboxes, ThreadMessage, Worker};
 
 /// A start is usually quick, so early clients wait this long in the listener's queue before they hear of it.
 const START_PATIENCE: Duration = Duration::from_secs(1);
@@ -42,18 +42,18 @@ pub enum Error {
 }
 
 /// One worker, ready to be sent to its thread.
-pub struct Seed {
+pub struct WorkerTask {
     pub(super) node: Arc<Shared>,
     pub(super) thread: u16,
     pub(super) postboxes: Postboxes,
-    pub(super) letters: Mailbox<Letter>,
+    pub(super) inbox: Mailbox<ThreadMessage>,
     pub(super) leave: Mailbox<()>,
 }
 
-impl Seed {
+impl WorkerTask {
     /// Serves until the node has left. After an error, end the whole node.
     pub async fn run(self) -> Result<(), Error> {
-        let Seed { node, thread, postboxes, letters, leave } = self;
+        let WorkerTask { node, thread, postboxes, inbox, leave } = self;
         let config = &node.config;
         let mut listeners = vec![(bind(&config.listen)?, Port::Cluster)];
         if let Some(address) = &config.any_key_listen {
@@ -70,7 +70,7 @@ impl Seed {
             node.planner.stop();
             return Ok(());
         };
-        let worker = start_worker(node.clone(), thread, pool, postboxes, letters)?;
+        let worker = start_worker(node.clone(), thread, pool, postboxes, inbox)?;
         started.get_or_init(|| worker.clone());
         // Some clients give up on an empty slot map.
         timeout(START_PATIENCE, worker.control.changed().until(|| worker.control.view().is_complete())).await;
@@ -83,14 +83,14 @@ impl Seed {
         let until_unneeded = async {
             leave.receive(&mut Vec::new()).await;
             hand_over_and_linger(&worker).await;
-            meet(&node.still_needed).await;
+            wait_for_all_threads(&node.still_needed).await;
         };
         select(pin!(futures_util::future::join_all(accepting)), pin!(until_unneeded)).await;
 
         worker.clients.end_all();
         timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
         timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
-        meet(&node.still_draining).await;
+        wait_for_all_threads(&node.still_draining).await;
         node.planner.stop();
         if thread == 0 {
             tracing::info!("left the cluster");
@@ -141,7 +141,7 @@ async fn hand_over_and_linger(worker: &Worker) {
 }
 
 /// Waits until every thread has come this far.
-async fn meet(missing: &AtomicUsize) {
+async fn wait_for_all_threads(missing: &AtomicUsize) {
     missing.fetch_sub(1, Ordering::SeqCst);
     poll_until(|| missing.load(Ordering::SeqCst) == 0).await;
 }

@@ -17,13 +17,13 @@ use tenure_pool::Pool;
 
 use crate::config::Config;
 use crate::shared::{Handle, Shared, traffic_counts};
-use crate::worker::{Letter, Postboxes};
+use crate::worker::{Postboxes, ThreadMessage};
 
-pub use lifecycle::{Error, LONGEST_LEAVE, Seed};
+pub use lifecycle::{Error, LONGEST_LEAVE, WorkerTask};
 
 /// A compute node that has not started.
 pub struct Node {
-    seeds: Vec<Seed>,
+    workers: Vec<WorkerTask>,
     planner: PlannerThread,
 }
 
@@ -31,40 +31,41 @@ impl Node {
     /// `config.threads` must be from 1 to 1024.
     pub fn new(config: Config) -> Node {
         assert!((1..=1024).contains(&config.threads), "a node has from 1 to 1024 threads");
-        let mailboxes: Vec<Mailbox<Letter>> = (0..config.threads).map(|_| Mailbox::default()).collect();
+        let mailboxes: Vec<Mailbox<ThreadMessage>> =
+            (0..config.threads).map(|_| Mailbox::default()).collect();
         let leaves: Vec<Mailbox<()>> = (0..config.threads).map(|_| Mailbox::default()).collect();
         let planner = PlannerThread::default();
         let node =
             Arc::new(Shared::new(config, planner.handle(), leaves.iter().map(Mailbox::postbox).collect()));
         let postboxes: Postboxes = mailboxes.iter().map(Mailbox::postbox).collect();
-        let seed = |(thread, (letters, leave))| Seed {
+        let worker = |(thread, (inbox, leave))| WorkerTask {
             node: node.clone(),
             thread,
             postboxes: postboxes.clone(),
-            letters,
+            inbox,
             leave,
         };
-        Node { seeds: (0..).zip(mailboxes.into_iter().zip(leaves)).map(seed).collect(), planner }
+        Node { workers: (0..).zip(mailboxes.into_iter().zip(leaves)).map(worker).collect(), planner }
     }
 
     pub fn handle(&self) -> Handle {
-        self.seeds[0].node.handle.clone()
+        self.workers[0].node.handle.clone()
     }
 
-    /// Every seed must be run, each on a runtime of its own.
-    pub fn into_seeds(self) -> (Vec<Seed>, PlannerSeed) {
-        let planner = PlannerSeed { node: self.seeds[0].node.clone(), thread: self.planner };
-        (self.seeds, planner)
+    /// Every worker must be run, each on a runtime of its own.
+    pub fn into_tasks(self) -> (Vec<WorkerTask>, PlannerTask) {
+        let planner = PlannerTask { node: self.workers[0].node.clone(), thread: self.planner };
+        (self.workers, planner)
     }
 }
 
 /// The thread that plans if one of the node's workers is elected, so that planning delays no request.
-pub struct PlannerSeed {
+pub struct PlannerTask {
     node: Arc<Shared>,
     thread: PlannerThread,
 }
 
-impl PlannerSeed {
+impl PlannerTask {
     /// Returns once the node has left.
     pub async fn run(self) {
         let config = &self.node.config;

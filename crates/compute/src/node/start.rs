@@ -22,18 +22,18 @@ use crate::worker::counters::Counters;
 use crate::worker::lanes::Lanes;
 use crate::worker::maps::Maps;
 use crate::worker::placement::Placement;
-use crate::worker::{Letter, Postboxes, Worker};
+use crate::worker::{Postboxes, ThreadMessage, Worker};
 use crate::{forward, routing, serving};
 
 const MANY_KEYS: usize = 1000;
-const LETTERS_PER_TURN: usize = 1024;
+const MESSAGES_PER_TURN: usize = 1024;
 
 pub fn start_worker(
     node: Arc<Shared>,
     thread: u16,
     pool: Pool,
     postboxes: Postboxes,
-    letters: Mailbox<Letter>,
+    inbox: Mailbox<ThreadMessage>,
 ) -> Result<Rc<Worker>, AddressTooLong> {
     let config = &node.config;
     let threads = config.threads as u16;
@@ -50,7 +50,7 @@ pub fn start_worker(
         thread,
         started: now(),
         leaving: Cell::new(false),
-        exiled_until: Cell::default(),
+        cut_off_until: Cell::default(),
         clients: Clients::new(config.client_buffer_bytes),
         placement: Placement::new(control.view(), partitions),
         lanes: Lanes::new(partitions),
@@ -70,31 +70,31 @@ pub fn start_worker(
     });
     serving::start(&worker);
     spawn(routing::follow_changes(worker.clone()));
-    spawn(routing::tend_stalled_lanes(worker.clone()));
+    spawn(routing::retry_stalled_lanes(worker.clone()));
     forward::start(&worker);
-    spawn(read_letters(worker.clone(), letters));
+    spawn(read_inbox(worker.clone(), inbox));
     if thread == 0 && worker.node.config.advertise_is_indirect {
         spawn(address_conflicts::leave_when_replaced(worker.clone()));
     }
     Ok(worker)
 }
 
-async fn read_letters(worker: Rc<Worker>, mailbox: Mailbox<Letter>) {
-    let (mut letters, mut since_yield, stint) = (Vec::new(), 0, Stint::default());
+async fn read_inbox(worker: Rc<Worker>, mailbox: Mailbox<ThreadMessage>) {
+    let (mut received, mut since_yield, stint) = (Vec::new(), 0, Stint::default());
     loop {
-        mailbox.receive(&mut letters).await;
-        for letter in letters.drain(..) {
-            if stint.seems_over() || names_many_keys(&letter) && stint.is_over() {
+        mailbox.receive(&mut received).await;
+        for item in received.drain(..) {
+            if stint.seems_over() || names_many_keys(&item) && stint.is_over() {
                 stint.next().await;
             }
-            match letter {
-                Letter::Forwarded { from, message } => {
+            match item {
+                ThreadMessage::Forwarded { from, message } => {
                     forward::receive(&worker, worker.channels.sibling(from), message)
                 }
-                Letter::Errand(errand) => errand(&worker),
+                ThreadMessage::Run(callback) => callback(&worker),
             }
             since_yield += 1;
-            if since_yield == LETTERS_PER_TURN {
+            if since_yield == MESSAGES_PER_TURN {
                 since_yield = 0;
                 next_turn().await;
             }
@@ -104,6 +104,6 @@ async fn read_letters(worker: Rc<Worker>, mailbox: Mailbox<Letter>) {
 
 /// Then even taking it on is slow.
 #[inline]
-fn names_many_keys(letter: &Letter) -> bool {
-    matches!(letter, Letter::Forwarded { message: Message::Order(order), .. } if order.work.key_count() > MANY_KEYS)
+fn names_many_keys(item: &ThreadMessage) -> bool {
+    matches!(item, ThreadMessage::Forwarded { message: Message::Order(order), .. } if order.work.key_count() > MANY_KEYS)
 }

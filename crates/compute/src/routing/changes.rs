@@ -7,7 +7,7 @@ use futures_util::future::select;
 use tenure_pool::PartitionId;
 use tenure_store::Standing;
 
-use crate::worker::{Letter, Worker};
+use crate::worker::{ThreadMessage, Worker};
 
 /// Keeps routing up to date with the plan and with the worker's own store.
 pub async fn follow_changes(worker: Rc<Worker>) {
@@ -17,8 +17,8 @@ pub async fn follow_changes(worker: Rc<Worker>) {
         publish_served(&worker, &mut served);
         if worker.placement.follow(worker.control.view(), &worker.pool) {
             worker.maps.forget();
-            worker.exiled_until.take();
-            keep_watch(&worker);
+            worker.cut_off_until.take();
+            connect_to_watched_nodes(&worker);
         }
         worker.lanes.retry_now();
         select(pin!(changes.0), pin!(changes.1)).await;
@@ -34,14 +34,14 @@ fn publish_served(worker: &Worker, served: &mut Vec<PartitionId>) {
     if worker.node.servers.publish(worker.thread, served, &serving) {
         // This worker may have been deposed before it began to serve, and displaced the true owner here.
         for postbox in worker.postboxes.iter() {
-            postbox.send([Letter::Errand(Box::new(|worker| worker.store.changed().notify()))]);
+            postbox.send([ThreadMessage::Run(Box::new(|worker| worker.store.changed().notify()))]);
         }
     }
     *served = serving;
 }
 
 /// Keeps channels open to a few nodes, because a connection that breaks is the quickest sign of a death.
-pub fn keep_watch(worker: &Worker) {
+pub fn connect_to_watched_nodes(worker: &Worker) {
     if !worker.leaving.get() {
         for node in worker.control.watched() {
             worker.channels.peer(node, &worker.placement);

@@ -60,11 +60,11 @@ pub fn outlook(worker: &Worker, partition: PartitionId) -> Outlook {
 }
 
 fn live_route<'a>(worker: &Worker, view: &'a View, partition: PartitionId) -> Option<Route<'a>> {
-    view.route(partition).filter(|route| !route.failed && !is_namesake(worker, &route.owner.identity))
+    view.route(partition).filter(|route| !route.failed && !has_our_address(worker, &route.owner.identity))
 }
 
 /// Of two nodes with one address, one is dead or about to leave, whatever the plan says.
-fn is_namesake(worker: &Worker, other: &Identity) -> bool {
+fn has_our_address(worker: &Worker, other: &Identity) -> bool {
     other.node != worker.node.id() && other.address == worker.node.config.advertise
 }
 

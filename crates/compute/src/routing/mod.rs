@@ -7,7 +7,7 @@ mod stalls;
 mod submit;
 
 pub use ask::{MALFORMED_REPLY, ask};
-pub use changes::{follow_changes, keep_watch};
+pub use changes::{connect_to_watched_nodes, follow_changes};
 pub use destination::{redirect, relay_for};
-pub use stalls::tend_stalled_lanes;
+pub use stalls::retry_stalled_lanes;
 pub use submit::submit;

@@ -29,18 +29,18 @@ const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(1);
 const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
 
-pub async fn tend_stalled_lanes(worker: Rc<Worker>) {
+pub async fn retry_stalled_lanes(worker: Rc<Worker>) {
     let lanes = &worker.lanes;
     loop {
         lanes.attention_wanted.until(|| !lanes.stalls.borrow().is_empty()).await;
         let stalled: Vec<PartitionId> = lanes.stalls.borrow().keys().copied().collect();
-        let soonest = stalled.into_iter().map(|partition| tend(&worker, partition)).min();
+        let soonest = stalled.into_iter().map(|partition| retry(&worker, partition)).min();
         timeout(soonest.unwrap_or(TICK), lanes.attention_wanted.notified()).await;
     }
 }
 
-/// Returns how soon the lane needs tending again, if it is still stalled.
-fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
+/// Returns how soon the lane must be looked at again, if it is still stalled.
+fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     let (lanes, now) = (&worker.lanes, now());
     let Some(mut stall) = lanes.stalls.borrow_mut().remove(&partition) else { return TICK };
     stall.held.sort_by_key(|operation| operation.serial);
@@ -48,7 +48,7 @@ fn tend(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     worker.control.doubt(partition);
     let mut held = Vec::with_capacity(stall.held.len());
     for operation in stall.held {
-        match verdict(worker, &operation, now, outlook) {
+        match reason_to_give_up(worker, &operation, now, outlook) {
             Some(answer) => conclude(worker, operation, answer),
             None => held.push(operation),
         }
@@ -87,7 +87,12 @@ fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId, 
 }
 
 /// Why a held operation should wait no longer, if it should not.
-fn verdict(worker: &Worker, operation: &Operation, now: Instant, outlook: Outlook) -> Option<Answer> {
+fn reason_to_give_up(
+    worker: &Worker,
+    operation: &Operation,
+    now: Instant,
+    outlook: Outlook,
+) -> Option<Answer> {
     if must_go_back(worker, operation) {
         return Some(Answer::Returned);
     }

@@ -34,7 +34,7 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
         for _ in 0..ACCEPTS_PER_TURN {
             lobby.make_room().await;
             let (stream, address) = next_connection(&listener).await;
-            if worker.is_exiled() {
+            if worker.is_cut_off() {
                 worker.counters.rejected_connections.add();
                 turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
                 continue;
@@ -46,13 +46,13 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
             worker.counters.connections.add();
             let id = worker.counters.connections.get() * worker.node.config.threads as u64;
             let connection = Connection::new(id + u64::from(worker.thread), stream, address, port);
-            spawn(attend(worker.clone(), Rc::new(connection)));
+            spawn(pass_on_events(worker.clone(), Rc::new(connection)));
         }
         next_turn().await;
     }
 }
 
-async fn attend(worker: Rc<Worker>, connection: Rc<Connection>) {
+async fn pass_on_events(worker: Rc<Worker>, connection: Rc<Connection>) {
     worker.clients.connections.borrow_mut().insert(connection.id, connection.clone());
     commands::log_out(&worker, &connection);
     // By then it is known whether the client has already hung up.

@@ -14,7 +14,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Closing thousands at once would hold up the turn.
 const CLOSES_PER_TURN: usize = 64;
 
-/// False if no stranger has been here for long enough to give way.
+/// False if no anonymous connection has been here for long enough to give way.
 pub(super) fn make_room(worker: &Worker) -> bool {
     close_oldest(worker, LEAST_STAY)
 }
@@ -30,7 +30,7 @@ pub(super) async fn close_overdue(worker: Rc<Worker>) {
 
 fn close_oldest(worker: &Worker, least_stay: Duration) -> bool {
     let clients = &worker.clients;
-    let oldest = clients.strangers.oldest();
+    let oldest = clients.anonymous.oldest();
     let Some((_, id)) = oldest.filter(|(since, _)| since.elapsed() >= least_stay) else { return false };
     let connection = clients.connections.borrow()[&id].clone();
     worker.counters.login_timeouts.add();

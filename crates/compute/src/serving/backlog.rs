@@ -17,13 +17,13 @@ const TOO_LONG: &str = "ERR a pipeline is limited to 128 MiB while its replies a
                         this request and all after it were dropped";
 /// Starts whatever the connection's backlog calls for.
 #[inline]
-pub(super) fn tend(worker: &Rc<Worker>, connection: &Rc<Connection>) {
+pub(super) fn check(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     let backlog = &connection.backlog;
     if backlog.wants_pause.take() && connection.input.borrow().parsed_bytes() > backlog.searched_bytes.get() {
         backlog.search.set(Some(Search::Draining));
         spawn(search_for_pause(worker.clone(), connection.clone()));
     }
-    if connection.is_backed_up() && !backlog.is_overseen.replace(true) {
+    if connection.is_backed_up() && !backlog.is_checked_for_deadlock.replace(true) {
         spawn(prevent_deadlock(worker.clone(), connection.clone()));
     }
     if connection.is_finished() {
@@ -66,5 +66,5 @@ async fn prevent_deadlock(worker: Rc<Worker>, connection: Rc<Connection>) {
         worker.clients.want_visit(&connection);
     }
     connection.backlog.is_stuck.set(false);
-    connection.backlog.is_overseen.set(false);
+    connection.backlog.is_checked_for_deadlock.set(false);
 }

@@ -1,5 +1,5 @@
 //! Callers that come when the node has no room for another client. Other nodes use the clients' port, and must
-//! get in all the same, so each caller is heard out before it is turned away.
+//! get in all the same, so each caller's first request is read before it is turned away.
 
 use std::io::IoSlice;
 use std::rc::Rc;
@@ -29,7 +29,7 @@ pub fn is_full(worker: &Worker) -> bool {
 
 pub fn admit_if_peer(worker: &Rc<Worker>, lobby: &Lobby, stream: Stream) {
     let (worker, stream) = (worker.clone(), Rc::new(stream));
-    let introduction = lobby.attend(PATIENCE, hear_out(worker.clone(), stream.clone()));
+    let introduction = lobby.attend(PATIENCE, identify_peer(worker.clone(), stream.clone()));
     spawn(async move {
         if introduction.await.flatten().is_some() {
             return forward::serve_peer(&worker, &stream).await;
@@ -40,9 +40,9 @@ pub fn admit_if_peer(worker: &Rc<Worker>, lobby: &Lobby, stream: Stream) {
 }
 
 /// `None` unless the caller has proved to be a node.
-async fn hear_out(worker: Rc<Worker>, stream: Rc<Stream>) -> Option<()> {
+async fn identify_peer(worker: Rc<Worker>, stream: Rc<Stream>) -> Option<()> {
     let hello = first_request(&stream).await.filter(forward::is_hello)?;
-    forward::examine_peer(&worker, &stream, &hello).await.then_some(())
+    forward::authenticate_peer(&worker, &stream, &hello).await.then_some(())
 }
 
 async fn first_request(stream: &Stream) -> Option<Request> {

@@ -34,7 +34,7 @@ pub async fn read_requests(worker: Rc<Worker>) {
         if requests > 0 {
             connection.output.borrow_mut().end_burst();
         }
-        backlog::tend(&worker, &connection);
+        backlog::check(&worker, &connection);
         charge(&worker, &connection, connection.bytes());
         effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
         if effort >= REQUESTS_PER_TURN {

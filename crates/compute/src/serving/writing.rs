@@ -66,7 +66,7 @@ fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         clients.close(connection);
         return;
     }
-    backlog::tend(worker, connection);
+    backlog::check(worker, connection);
     charge(worker, connection, connection.bytes());
     let output = connection.output.borrow();
     let can_go_on = || !output.socket_is_full() || connection.is_writable() || output.has_more_to_copy();

@@ -12,7 +12,7 @@ use tenure_host::Postbox;
 use tenure_pool::Pool;
 use tenure_scripts::Library;
 
-use self::login_delays::Guesses;
+use self::login_delays::LoginDelays;
 use self::servers::Servers;
 use self::slow_log::SlowLog;
 use crate::config::Config;
@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub planner_traffic: [AtomicU64; 4],
     pub clients: AtomicUsize,
     pub scripts: Library,
-    pub guesses: Guesses,
+    pub login_delays: LoginDelays,
     pub slow_log: SlowLog,
     pub handle: Handle,
     has_successor: AtomicBool,
@@ -51,7 +51,7 @@ impl Shared {
             scripts: Library::default(),
             planner_traffic: Default::default(),
             clients: AtomicUsize::new(0),
-            guesses: Guesses::default(),
+            login_delays: LoginDelays::default(),
             slow_log: SlowLog::default(),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),

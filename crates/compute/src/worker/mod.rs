@@ -1,4 +1,4 @@
-//! The state of one thread of a node. Its parts know nothing of each other: the layers above connect them.
+//! The state of one thread of a node. The layers above act on it.
 
 pub mod channels;
 pub mod counters;
@@ -34,17 +34,17 @@ use crate::shared::Shared;
 use crate::shared::slow_log::Sampler;
 use crate::work::Work;
 
-const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
+const GATHER_PATIENCE: Duration = Duration::from_secs(2);
 
-type Errand = Box<dyn FnOnce(&Rc<Worker>) + Send>;
+type Callback = Box<dyn FnOnce(&Rc<Worker>) + Send>;
 
-pub enum Letter {
+pub enum ThreadMessage {
     Forwarded { from: u16, message: Message },
-    Errand(Errand),
+    Run(Callback),
 }
 
 /// Of each of the node's threads.
-pub type Postboxes = Arc<[Postbox<Letter>]>;
+pub type Postboxes = Arc<[Postbox<ThreadMessage>]>;
 
 /// An operation that the worker's own store has. The store calls back into `execution`.
 pub struct Submitted {
@@ -58,7 +58,7 @@ pub struct Worker {
     pub postboxes: Postboxes,
     pub started: Instant,
     pub leaving: Cell<bool>,
-    pub exiled_until: Cell<Instant>,
+    pub cut_off_until: Cell<Instant>,
     pub pool: Pool,
     pub store: Store<Submitted>,
     pub control: Control,
@@ -77,8 +77,8 @@ pub struct Worker {
 
 impl Worker {
     /// See `forward::cut_off`.
-    pub fn is_exiled(&self) -> bool {
-        now() < self.exiled_until.get() && self.control.has_fallen_silent()
+    pub fn is_cut_off(&self) -> bool {
+        now() < self.cut_off_until.get() && self.control.has_fallen_silent()
     }
 
     /// Whether to forward this client's requests, because a redirect would make it fetch a map.
@@ -96,15 +96,8 @@ impl Worker {
         slot: u16,
         session: u64,
     ) -> Box<Operation> {
-        Operation::new(
-            origin,
-            work,
-            protocol,
-            slot,
-            self.pool.partition_of(slot),
-            session,
-            self.lanes.next_serial(),
-        )
+        let (partition, serial) = (self.pool.partition_of(slot), self.lanes.next_serial());
+        Operation::new(origin, work, protocol, slot, partition, session, serial)
     }
 
     #[inline]
@@ -124,7 +117,7 @@ impl Worker {
         let mailbox = Mailbox::default();
         for postbox in self.postboxes.iter() {
             let (sender, question) = (mailbox.postbox(), question.clone());
-            postbox.send([Letter::Errand(Box::new(move |worker| sender.send([question(worker)])))]);
+            postbox.send([ThreadMessage::Run(Box::new(move |worker| sender.send([question(worker)])))]);
         }
         let mut answers = Vec::new();
         let collect = async {
@@ -132,6 +125,6 @@ impl Worker {
                 mailbox.receive(&mut answers).await;
             }
         };
-        timeout(ERRAND_PATIENCE, collect).await.map(|()| answers)
+        timeout(GATHER_PATIENCE, collect).await.map(|()| answers)
     }
 }

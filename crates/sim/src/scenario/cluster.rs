@@ -233,12 +233,12 @@ impl Cluster {
         let running = Rc::new(Cell::new(config.threads));
         let node = tenure_compute::Node::new(config);
         let handle = node.handle();
-        let (seeds, planner) = node.into_seeds();
-        for seed in seeds {
+        let (workers, planner) = node.into_tasks();
+        for worker in workers {
             let (world, own, running) = (self.world.clone(), process.clone(), running.clone());
             let workload = self.workload.clone();
             process.spawn_thread(&self.world, async move {
-                match seed.run().await {
+                match worker.run().await {
                     Err(_) if workload.damaged.get() => own.kill(&world, Death::Kill),
                     Err(error) if own.is_alive() => {
                         world.fail(format_args!("a compute node stopped: {error}"))

@@ -101,12 +101,12 @@ pub fn run(args: Args) -> Result<()> {
     running.get_or_init(|| node.handle());
 
     let (ended, endings) = mpsc::channel();
-    let ((seeds, planner), planner_ended, planner_tls) = (node.into_seeds(), ended.clone(), tls.clone());
+    let ((workers, planner), planner_ended, planner_tls) = (node.into_tasks(), ended.clone(), tls.clone());
     let plan = move || planner_ended.send(planner_tls.block_on(planner.run()).map(Ok));
     thread::Builder::new().name("planner".into()).spawn(plan)?;
-    for (index, seed) in seeds.into_iter().enumerate() {
+    for (index, worker) in workers.into_iter().enumerate() {
         let (ended, tls) = (ended.clone(), tls.clone());
-        let work = move || ended.send(tls.block_on(seed.run()));
+        let work = move || ended.send(tls.block_on(worker.run()));
         thread::Builder::new().name(format!("worker-{index}")).spawn(work)?;
     }
     drop(ended);
