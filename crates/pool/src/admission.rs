@@ -55,7 +55,11 @@ impl Pool {
             Some(previous) => previous.reconnect(&address, secrets).await,
             None => Link::connect(&address, secrets, self.0.traffic.clone()).await,
         };
-        link.map_err(|error| member.unreachable(error))
+        let link = link.map_err(|error| member.unreachable(error))?;
+        if member.only_boot.get().is_some_and(|boot| boot != link.greeting().boot) {
+            return Err(member.unreachable("it has restarted during the migration"));
+        }
+        Ok(link)
     }
 
     async fn check_superblock(&self, member: &Member, link: &Link) -> Result<(), PoolError> {

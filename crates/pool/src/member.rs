@@ -32,6 +32,8 @@ pub(crate) struct Member {
     pub witness: Witness,
     /// Set only inside `accept_loss`, which must reach the disk that everybody else refuses.
     pub excused: Cell<bool>,
+    /// Set only inside a migration, which checks the history of one boot and so may use no other.
+    pub only_boot: Cell<Option<u128>>,
 }
 
 impl Member {
@@ -49,6 +51,7 @@ impl Member {
             is_being_tested: Cell::default(),
             witness: Witness::default(),
             excused: Cell::default(),
+            only_boot: Cell::default(),
         }
     }
 

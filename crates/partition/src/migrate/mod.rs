@@ -9,6 +9,7 @@ mod seating;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tenure_host::hooks;
 use tenure_pool::{AdminError, Layout, Migration, MigrationOptions, PartitionId, Phase};
 use tenure_verbs::Secrets;
 
@@ -43,11 +44,8 @@ pub async fn migrate(
             }
             Phase::Raised if migration.raise_the_rest().await? => {}
             Phase::Raised => {
-                let tables =
-                    pool.members().into_iter().map(|member| room::make_table(&migration, &segments, member));
-                try_join_all(tables).await?;
-                for_each_partition(&migration, async |id| seating::seat(&migration, &segments, id).await)
-                    .await?;
+                hooks::probe("migrate: every member was raised");
+                migration.while_all_are_up(give_seats(&migration, &segments)).await?;
                 migration.retire_owners().await?;
                 migration.finish().await?;
             }
@@ -56,6 +54,12 @@ pub async fn migrate(
         }
         has_changed = true;
     }
+}
+
+async fn give_seats(migration: &Migration, segments: &Segments) -> Result<(), AdminError> {
+    let members = migration.pool.members().into_iter();
+    try_join_all(members.map(|member| room::make_table(migration, segments, member))).await?;
+    for_each_partition(migration, async |id| seating::seat(migration, segments, id).await).await.map(drop)
 }
 
 async fn for_each_partition<T>(

@@ -7,6 +7,10 @@
 //! 4. The superblocks are **finished**.
 //!
 //! The superblocks alone say what is left to do, and no step changes what a rival or an earlier run has done.
+//!
+//! A pool of two copies has no witnesses (S15), and needs none for what still has one copy. That is never written again,
+//! and it reached its disk before the finished superblock did. So a disk that lacks any of it is refused by its superblock.
+//! Until then the migration is the witness: it checks and notes each disk's history, and uses that boot alone.
 
 mod homes;
 mod steps;
@@ -15,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use tenure_host::hooks;
 use tenure_verbs::Secrets;
 
 use crate::disk::Disk;
@@ -60,7 +65,8 @@ pub struct Migration {
     /// With the new layout. It uses disks of any format.
     pub pool: Pool,
     origin: Origin,
-    old_layout: Layout,
+    /// As it was, with one copy.
+    old: Pool,
     members: BTreeMap<MemberId, Found>,
 }
 
@@ -102,7 +108,7 @@ impl Migration {
                 insist_on_latest_disks(&old, origin).await?;
             }
             let pool = new_pool(&old, layout, phase, &zones_of(addresses, &members, options)?, options)?;
-            return Ok(Migration { phase, pool, origin, old_layout: *old.layout(), members });
+            return Ok(Migration { phase, pool, origin, old, members });
         }
     }
 
@@ -113,7 +119,7 @@ impl Migration {
 
     /// The member that has the partition's root, and its address there in an earlier format.
     pub fn home(&self, partition: PartitionId) -> (MemberId, u64) {
-        homes::home(&self.old_layout, self.origin.version, partition)
+        homes::home(self.old.layout(), self.origin.version, partition)
     }
 }
 
@@ -158,7 +164,9 @@ async fn find_members(
     // One that `add-memory` did not finish holds nothing.
     members.retain(|id, _| old.members().contains(id));
     for (&id, found) in &members {
-        old.member(id)?.address.replace(found.disk.address.as_str().into());
+        let (member, boot) = (old.member(id)?, found.disk.link.greeting().boot);
+        member.address.replace(found.disk.address.as_str().into());
+        member.only_boot.set(Some(boot).filter(|_| !hooks::sabotaged("C2.migrate")));
     }
     (0..layout.founders as u16).try_for_each(|id| old.member(MemberId(id)).map(drop))?;
     Ok((old, members))
@@ -182,7 +190,7 @@ async fn read_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
     Ok(())
 }
 
-/// S15: a pool of two copies has no witnesses, so this is the last chance to notice an old disk.
+/// S15: this is the last chance to notice an old disk.
 async fn insist_on_latest_disks(old: &Pool, origin: Origin) -> Result<(), AdminError> {
     match try_join_all(old.members().into_iter().map(|id| old.link(id, Lane::Request))).await {
         Err(error) if error.is_permanent() && origin.version != FORMAT_VERSION => Err(AdminError::Invalid(
@@ -230,6 +238,7 @@ fn new_pool(
         is_as_asked &= zone.is_none() || entry.domain == domain;
         pool.learn(member.id, entry);
         pool.member(member.id)?.address.replace(member.address());
+        pool.member(member.id)?.only_boot.set(member.only_boot.get());
     }
     is_as_asked.then_some(pool).ok_or_else(|| {
         let copies = layout.copies;

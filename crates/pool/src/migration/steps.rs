@@ -1,9 +1,11 @@
 //! The changes that a migration makes to the pool's own words.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
-use tenure_host::sleep;
+use futures_util::FutureExt;
+use futures_util::future::{Either, select, select_all, try_join_all};
+use tenure_host::{hooks, sleep};
 
 use super::{Found, Migration};
 use crate::disk::Disk;
@@ -34,8 +36,28 @@ impl Migration {
         Err(AdminError::Invalid("a compute node is running; stop them all first".into()))
     }
 
+    /// Runs `steps` for as long as every member stays in the boot that was checked. A CAS of unknown outcome would wait
+    /// for ever otherwise.
+    pub async fn while_all_are_up<T>(
+        &self,
+        steps: impl Future<Output = Result<T, AdminError>>,
+    ) -> Result<T, AdminError> {
+        let losses =
+            self.members.iter().map(|(&id, found)| Box::pin(found.disk.link.lost().map(move |()| id)));
+        match select(pin!(steps), select_all(losses)).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(((id, ..), _)) => {
+                Err(self.pool.unreachable(id, "its connection has broken").into())
+            }
+        }
+    }
+
     /// Fixes the new layout, unless a rival has fixed another. The pool must be found again afterwards.
     pub async fn begin(self) -> Result<(), AdminError> {
+        // S15: the notes may lack the last writes of workers that were killed, and the next run must not.
+        if !hooks::sabotaged("S15.migrate") && !self.old.note_alone().await {
+            return Err(AdminError::Invalid("a memory node could not be written to; run this again".into()));
+        }
         self.raise(&self.members[&MemberId(0)]).await
     }
 

@@ -51,6 +51,16 @@ impl Pool {
         self.note(&seen).await
     }
 
+    /// The same when no worker is running, so that a new run's note can shut out no witness.
+    pub(crate) async fn note_alone(&self) -> bool {
+        self.0.members.borrow().values().for_each(|member| member.witness.probation_began.set(None));
+        let (seen, keepers) = (self.witnessed(), self.keepers());
+        let note = async |keeper: &Rc<Member>| {
+            self.persist(keeper, &seen, async || self.side_link(keeper).await.ok()).await
+        };
+        join_all(keepers.iter().map(note)).await.into_iter().all(|has_all| has_all)
+    }
+
     /// For a worker whose partitions may be taken over while it cannot reach `member` to object.
     pub(crate) fn note_soon(&self, member: MemberId) {
         let (pool, mut seen, began) = (self.clone(), self.witnessed(), now());

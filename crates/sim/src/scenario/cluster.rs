@@ -58,6 +58,8 @@ pub struct Cluster {
     pub slowest_recovery: Cell<Duration>,
     /// An operator is declaring the bad node lost.
     pub is_declaring: Cell<bool>,
+    /// No compute node is started.
+    pub is_fleet_stopped: Cell<bool>,
     /// Deadlines, and nothing else, may be wrong by this much more.
     pub clocks_stopped: Cell<Duration>,
     machines: Cell<u16>,
@@ -95,6 +97,7 @@ impl Cluster {
             unlisted: Cell::new(None),
             slowest_recovery: Cell::default(),
             is_declaring: Cell::new(false),
+            is_fleet_stopped: Cell::new(false),
             clocks_stopped: Cell::default(),
             machines: Cell::new(0),
         })
@@ -197,7 +200,7 @@ impl Cluster {
     }
 
     pub fn start_compute_node(&self, machine: Option<MachineId>) {
-        if self.staying_nodes().len() >= MOST_COMPUTE_NODES {
+        if self.is_fleet_stopped.get() || self.staying_nodes().len() >= MOST_COMPUTE_NODES {
             return;
         }
         let process = self.new_process("compute", machine.unwrap_or_else(|| self.new_machine()));

@@ -7,6 +7,7 @@ mod contest;
 mod damage;
 mod drills;
 mod faults;
+mod migration;
 mod promises;
 mod raw_verbs;
 mod recipe;
@@ -174,6 +175,7 @@ impl Cluster {
             Theme::BadNode => self.serves_without_the_bad_node().await?,
             Theme::NodesInTurn => self.serves_while_nodes_fail_in_turn().await?,
             Theme::Losses => self.repairs_losses_in_turn().await?,
+            Theme::Migrated => self.migrates_and_repairs().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }
         self.calm();
@@ -221,14 +223,11 @@ impl Cluster {
         spawn(self.clone().supervise_forever());
         (0..self.setup.compute_nodes).for_each(|_| self.start_compute_node(None));
         sleep(Duration::from_millis(100)).await;
-        tenure_pool::init(
-            &self.founders(),
-            &Secrets::none(),
-            &self.setup.pool,
-            tenure_partition::found_member,
-        )
-        .await
-        .map_err(|error| format!("init failed: {error}"))?;
+        let copies = if self.setup.theme == Theme::Migrated { 1 } else { self.setup.pool.copies };
+        let options = tenure_pool::Options { copies, ..self.setup.pool.clone() };
+        tenure_pool::init(&self.founders(), &Secrets::none(), &options, tenure_partition::found_member)
+            .await
+            .map_err(|error| format!("init failed: {error}"))?;
         spawn(self.clone().race_on_a_spare_word());
         let pool = self.open_pool().await?;
         let segment = |index| pool.segment_address(MemberId(0), index);

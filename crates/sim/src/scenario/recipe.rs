@@ -69,6 +69,8 @@ pub enum Recipe {
     NodesInTurn,
     /// Two copies: three memory nodes are lost in turn, each repaired while compute nodes fail
     Losses,
+    /// Two copies: a pool of one is migrated, and a disk goes back during that and before its repair
+    Migrated,
     /// Workers with no control plane take partitions from each other at whim, under any faults
     Contest,
     FullPool,
@@ -91,6 +93,7 @@ impl Recipe {
     pub(super) fn only_copies(self) -> Option<u32> {
         match self {
             Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn | Recipe::Losses => Some(2),
+            Recipe::Migrated => Some(2),
             Recipe::Drill(drill) => drill.only_copies(),
             _ => None,
         }
@@ -226,6 +229,10 @@ impl Recipe {
                 press([[RollBack; 6], others].as_flattened(), 250, &[RIVALS]);
                 (setup.outage_ms, setup.stubborn_odds) = (1..=300, 2);
             }
+            Recipe::Migrated => {
+                Recipe::Rollbacks.apply(setup);
+                (setup.theme, setup.fill_percent) = (Theme::Migrated, setup.fill_percent.min(25));
+            }
             Recipe::BadNode => setup.theme = Theme::BadNode,
             Recipe::NodesInTurn => {
                 (setup.theme, setup.clients, setup.pause_ms) = (Theme::NodesInTurn, 2, 20..=200);
@@ -263,6 +270,7 @@ impl Recipe {
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,
+            "C2.migrate" | "S15.migrate" => Recipe::Migrated,
             "S15.giver" | "S15.heir" => Recipe::Drill(Drill::ShortLog),
             "S15.afresh" | "S15.keepers" | "S15.probation" | "S15.prompt" | "S15.twice" => {
                 Recipe::Drill(Drill::CutWitness)

@@ -35,6 +35,8 @@ pub struct Workload {
     histories: RefCell<Vec<Vec<Operation>>>,
     /// Writes that were in only one journal when they were acknowledged, each with its group.
     seen_once: RefCell<Vec<(usize, Operation)>>,
+    /// When the pool was migrated to two copies, if it began with one.
+    pub had_one_copy_until: Cell<Duration>,
     serial: Cell<u64>,
 }
 
@@ -48,6 +50,7 @@ impl Workload {
             damaged: Cell::new(false),
             journals: Journals::new(copies),
             seen_once: RefCell::default(),
+            had_one_copy_until: Cell::default(),
             serial: Cell::new(0),
         }
     }
@@ -87,7 +90,8 @@ impl Workload {
     /// An attempt that was given up may have reached one journal. That is all that is seen of a write which another
     /// then replaced in its batch. And a token that was split between two records is seen only when its key is rewritten.
     fn check_copies(&self) -> Result<(), String> {
-        for (group, suspect) in self.seen_once.borrow().iter() {
+        let needs_two = |(_, suspect): &&(usize, Operation)| suspect.called >= self.had_one_copy_until.get();
+        for (group, suspect) in self.seen_once.borrow().iter().filter(needs_two) {
             let overlaps = |other: &&Operation| {
                 Some(other.called) <= suspect.returned
                     && other.returned.is_none_or(|end| end >= suspect.called)
