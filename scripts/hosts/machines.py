@@ -1,0 +1,101 @@
+"""The list of hosts, and the processes that one of them runs."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+ROLES = ("memory", "compute", "valkey", "load")
+
+
+def read_hosts(path: Path) -> dict[str, list[str]]:
+    """By role. A line is `ROLE HOST`, and a host may have a line for each role."""
+    hosts: dict[str, list[str]] = {role: [] for role in ROLES}
+    for number, line in enumerate(path.read_text().splitlines(), 1):
+        match line.partition("#")[0].split():
+            case []:
+                pass
+            case [role, host] if role in ROLES and host not in hosts[role]:
+                hosts[role].append(host)
+            case _:
+                raise SystemExit(f"{path}:{number}: expected one of {', '.join(ROLES)}, and a host that is new to it")
+    if not hosts["load"]:
+        raise SystemExit(f"{path} has no load host")
+    return hosts
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+@dataclass(frozen=True)
+class Machine:
+    """This host. Its nodes outlive the step that started them, so they are known by files in `directory`."""
+
+    name: str
+    hosts: dict[str, list[str]]
+    directory: Path
+    out: Path
+    secrets: Path
+
+    def place(self, role: str) -> int | None:
+        return self.hosts[role].index(self.name) if self.name in self.hosts[role] else None
+
+    def password(self) -> str:
+        return (self.secrets / "password").read_text().split()[0]
+
+    def start(self, node: str, command: Sequence[object]) -> None:
+        """Does nothing if it is running."""
+        if self.pid(node) is not None:
+            return
+        with (self.out / f"{node}.log").open("a") as log:
+            process = subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+        (self.directory / f"{node}.pid").write_text(f"{process.pid} {status_of(process.pid)[STARTED]}")
+
+    def pid(self, node: str) -> int | None:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            pid, started = (self.directory / f"{node}.pid").read_text().split()
+            status = status_of(int(pid))
+            # The number may have passed to another process.
+            if status[STARTED] == started and status[STATE] != "Z":
+                return int(pid)
+        return None
+
+    def running(self) -> dict[str, int]:
+        return {file.stem: pid for file in self.directory.glob("*.pid") if (pid := self.pid(file.stem)) is not None}
+
+    def send(self, node: str, number: signal.Signals) -> None:
+        if (pid := self.pid(node)) is not None:
+            os.kill(pid, number)
+
+    def usage(self) -> dict[str, float]:
+        """Running totals: CPU seconds of the machine and of its nodes, and TCP's segments."""
+        tick = os.sysconf("SC_CLK_TCK")
+        user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+        tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)))
+        nodes = 0
+        for pid in self.running().values():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                nodes += sum(map(int, status_of(pid)[CPU_TICKS]))
+        return {
+            "time": round(time.time(), 2),
+            "cpu": (user + nice + system + hard + soft) / tick,
+            "stolen": stolen / tick,
+            "nodes_cpu": nodes / tick,
+            "sent": int(tcp["OutSegs"]),
+            "resent": int(tcp["RetransSegs"]),
+        }
+
+
+# Fields of /proc/PID/stat, counted from after the command's name.
+STATE, CPU_TICKS, STARTED = 0, slice(11, 13), 19
+
+
+def status_of(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

@@ -1,0 +1,119 @@
+#!/usr/bin/env python3
+"""Merges the hosts' files of one run, and prints a row for the time from each of its events to the next."""
+
+import argparse
+import json
+import subprocess
+import sys
+from collections.abc import Iterable
+from datetime import datetime
+from itertools import groupby, pairwise
+from math import inf
+from pathlib import Path
+from statistics import mean, median
+from typing import Any
+
+HEADINGS = (
+    "at", "event", "nodes", "answered/s", "failed", "GET p50", "p99", "worst p99", "SET p99", "longest",
+    "B/request", "worst", "verbs/read", "frames", "confirms", "moves", "takeovers", "last after",
+)  # fmt: skip
+
+
+def readings(path: Path) -> dict[int, Any]:
+    return dict(json.loads(line) for line in path.read_text().splitlines())
+
+
+def takeover_times(out: Path) -> list[float]:
+    lines = (line for log in out.rglob("compute-*.log") for line in log.read_text().splitlines())
+    stamps = (json.loads(line)["timestamp"] for line in lines if "took over a partition" in line)
+    return [datetime.fromisoformat(stamp).timestamp() for stamp in stamps]
+
+
+def figures(seconds: list[Any]) -> list[str]:
+    """Latencies are in milliseconds, and those of the median second unless they are the worst."""
+
+    def waits(kind: str, name: str) -> list[float]:
+        return [inf if second[kind][name] is None else second[kind][name] for second in seconds]
+
+    def counts(*names: str) -> list[float]:
+        return [sum(second["servers"]["counters"].get(name, 0) for name in names) for second in seconds]
+
+    answered = [max(second["answered"], 1) for second in seconds]
+    reads = max(sum(second["get"]["count"] for second in seconds), 1)
+    pool_bytes = counts("pool_bytes_in", "pool_bytes_out")
+    return [
+        f"{seconds[-1]['nodes']}",
+        f"{mean(answered):,.0f}",
+        f"{sum(second['failed'] for second in seconds)}",
+        f"{median(waits('get', 'p50_ms')):.1f}",
+        f"{median(waits('get', 'p99_ms')):.1f}",
+        f"{max(waits('get', 'p99_ms')):.1f}",
+        f"{median(waits('set', 'p99_ms')):.1f}",
+        f"{max(waits('get', 'longest_ms') + waits('set', 'longest_ms')):.0f}",
+        f"{sum(pool_bytes) / sum(answered):.0f}",
+        f"{max(size / count for size, count in zip(pool_bytes, answered)):.0f}",
+        f"{sum(counts('pool_read_verbs')) / reads:.3f}",
+        f"{sum(counts('pool_round_trips')) / sum(answered):.3f}",
+        f"{sum(counts('pool_confirmations')) / sum(answered):.3f}",
+        f"{sum(counts('moves_in')):.0f}",
+    ]
+
+
+def print_table(rows: Iterable[Iterable[str]]) -> None:
+    table = [list(row) for row in rows]
+    widths = [max(map(len, column)) for column in zip(*table)]
+    print("\n" + "\n".join("  ".join(map(str.rjust, row, widths)) for row in table))
+
+
+def print_events(run: Any, seconds: list[Any], takeovers: list[float]) -> None:
+    def row(event: Any, end: int) -> list[str]:
+        at, since = event["second"], run["start"] + event["second"]
+        # An heir's clock may be a little behind the victim's.
+        delays = [time - since for time in takeovers if -0.1 <= time - since < end - at - 0.1]
+        last = f"{max(delays):.3f} s" if delays else ""
+        return [f"{at} s", event["action"], *figures(seconds[at:end]), str(len(delays)), last]
+
+    ends = [event["second"] for event in run["events"][1:]] + [run["seconds"]]
+    print_table([HEADINGS, *map(row, run["events"], ends)])
+
+
+def print_usage(run: Any, usage: dict[str, dict[int, Any]]) -> None:
+    """For each role, the median host and the highest, each in its own busiest five seconds."""
+
+    def peak(totals: dict[int, Any], name: str) -> float:
+        spans = pairwise(list(totals.values())[::5])
+        return max(((last[name] - first[name]) / (last["time"] - first["time"]) for first, last in spans), default=0.0)
+
+    rows = [["role", "cores", "in nodes", "stolen", "segments/s", "resent"]]
+    for role, hosts in run["hosts"].items():
+        if known := [usage[host] for host in hosts if host in usage]:
+            peaks = ([peak(totals, name) for totals in known] for name in ("cpu", "nodes_cpu", "stolen", "sent", "resent"))
+            rows.append([role, *(f"{median(values):.2f}, {max(values):.2f}" for values in peaks)])
+    print_table(rows)
+
+
+def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
+    """Returns whether every answer was right."""
+    parts = sorted(out.rglob(f"{name}/part-*.json.gz"))
+    merged = out / name
+    merge = subprocess.run([tenure, "bench", "merge", "--clock-skew", clock_skew, "--out", merged, *parts], check=False)
+    if not (merged / "timeline.json").exists():
+        return False
+    description = next(out.rglob(f"{name}/run.json"))
+    run = json.loads(description.read_text())
+    print_events(run, json.loads((merged / "timeline.json").read_text())["seconds"], takeover_times(out))
+    print_usage(run, {path.parents[1].name: readings(path) for path in out.rglob(f"{name}/usage.jsonl")})
+    print()
+    health = readings(description.with_name("health.jsonl"))
+    for _, alike in groupby(health.items(), lambda reading: [bool(value) for value in reading[1].values()]):
+        print("status from {} s: {}".format(*next(alike)))
+    return merge.returncode == 0
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="holds every host's directory of results, at any depth")
+    parser.add_argument("name", help="the run's, as STEP-TIME")
+    parser.add_argument("--tenure", default="tenure", help="the binary")
+    parser.add_argument("--clock-skew", default="50ms", help="the most that two hosts' clocks differed")
+    sys.exit(not show(**vars(parser.parse_args())))

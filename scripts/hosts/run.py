@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Runs a cluster and its load generators on a list of hosts. See docs/scale.md.
+
+Every host needs Python 3.11, and this directory, the list, tenure and the secrets at the same paths.
+A step runs on all of them at once, through --reach. They share only its start time, so any other way of starting
+`run.py HOSTS STEP --host NAME --at TIME` on each will do. Their clocks must agree within 50 ms.
+"""
+
+import argparse
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+from signal import SIGKILL
+from subprocess import PIPE
+
+import report
+from machines import Machine, read_hosts, sleep_until
+from scenarios import SCENARIOS, WARMUP, Event, Scenario, Size
+from tenure_nodes import Tenure
+from valkey_nodes import Valkey
+
+KEYS_FOR_A_REQUEST_A_SECOND = 200
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("hosts", type=Path, help="a file with lines of ROLE HOST; the roles are memory, compute, load and valkey")
+    add("step", choices=["start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
+    add("--keys", type=int, default=400_000_000, help="of 1 KB; the same for every step")
+    add("--rate", type=int, help="requests a second (default: 2 million for 400 million keys)")
+    add("--nodes", type=int, help="compute nodes, or Valkey hosts, at the most (default: one a host)")
+    add("--overwrite", type=float, default=1.0, help="load writes random keys this many times their number")
+    add("--member", type=int, default=3, help="the memory node or Valkey host that fails; an evening destroys the next")
+    add("--machines-fail", action="store_true", help="you power off, restart and destroy machines, so kill no process")
+    add("--valkey", action="store_true", help="run Valkey Cluster instead of Tenure")
+    add("--bench-flags", default="", help="more flags for tenure bench")
+    add("--tenure", default="tenure", help="the binary")
+    add("--secrets", type=Path, default="/etc/tenure", help="holds the files `secret` and `password`")
+    add("--dir", type=Path, default="/var/tmp/tenure-hosts", help="for the nodes' data, on a disk")
+    add("--out", type=Path, default="bench-results", help="for results and logs, on every host and here")
+    add("--port", type=int, default=6000, help="the first that nodes listen on")
+    add("--lead", type=int, default=20, help="seconds for the fleet to reach its size before the traffic")
+    add("--reach", default="ssh", help="is given a host and a shell command, and runs the command there")
+    add("--host", help="do only this host's part, here")
+    add("--at", type=int, help="the Unix time at which the warm-up starts (default: soon)")
+    return parser.parse_args()
+
+
+def drive(options: argparse.Namespace) -> None:
+    hosts = sorted({host for hosts in read_hosts(options.hosts).values() for host in hosts})
+    at = options.at or int(time.time()) + options.lead + 5
+    reach, out = shlex.split(options.reach), options.out.resolve()
+    out.mkdir(parents=True, exist_ok=True)
+
+    def part(host: str) -> bool:
+        command = shlex.join([*sys.argv, "--host", host, "--at", str(at)])
+        status = subprocess.run([*reach, host, f"cd {shlex.quote(str(Path.cwd()))} && {command}"], check=False)
+        files = subprocess.run([*reach, host, shlex.join(["tar", "cC", str(out), host])], stdout=PIPE, check=False)
+        subprocess.run(["tar", "xC", out], input=files.stdout, check=False)
+        return status.returncode == 0
+
+    with ThreadPoolExecutor(len(hosts)) as threads:
+        failed = [host for host, is_done in zip(hosts, threads.map(part, hosts)) if not is_done]
+    is_correct = options.step not in SCENARIOS or report.show(out, f"{options.step}-{at}", options.tenure)
+    if failed or not is_correct:
+        raise SystemExit(f"the step failed on {', '.join(failed) or 'no host, but the check did'}")
+
+
+class Part:
+    """What one host does in a step."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        directory, out = options.dir / options.host, options.out / options.host
+        for path in (directory, out):
+            path.mkdir(parents=True, exist_ok=True)
+        self.machine = machine = Machine(options.host, read_hosts(options.hosts), directory, out, options.secrets)
+        self.system: Tenure | Valkey = Tenure(machine, options.tenure, options.keys, options.port)
+        if options.valkey:
+            self.system = Valkey(machine, options.port)
+        self.nodes: int = options.nodes or self.system.full_fleet()
+
+    def run(self) -> None:
+        options = self.options
+        match options.step:
+            case "start":
+                self.system.start(self.nodes)
+            case "load":
+                self.bench("load", self.machine.out, ["--overwrite", str(options.overwrite)])
+            case "stop":
+                for node in self.machine.running():
+                    self.machine.send(node, SIGKILL)
+                shutil.rmtree(self.machine.directory)
+            case step if options.at:
+                rate = options.rate or options.keys // KEYS_FOR_A_REQUEST_A_SECOND
+                self.measure(SCENARIOS[step](Size(self.nodes, rate, options.member, options.at)))
+            case _:
+                raise SystemExit("--host needs --at, the same on every host")
+
+    def bench(self, workload: str, out: Path, flags: list[str]) -> None:
+        options, machine = self.options, self.machine
+        if (place := machine.place("load")) is not None:
+            command = [options.tenure, "bench", workload, "--address", ",".join(self.system.seeds()), "--out", out]
+            command += ["--password-file", machine.secrets / "password", "--keys", str(options.keys)]
+            command += ["--part", f"{place}/{len(machine.hosts['load'])}", *flags, *shlex.split(options.bench_flags)]
+            with (out / f"{workload}.txt").open("w") as log:
+                subprocess.run(command, stdout=log, stderr=log, check=True)
+
+    def measure(self, scenario: Scenario) -> None:
+        options, machine = self.options, self.machine
+        (out := machine.out / f"{options.step}-{options.at}").mkdir()
+        start = options.at + WARMUP
+
+        def carry_out(event: Event) -> None:
+            sleep_until(start + event.second)
+            if not (options.machines_fail and event.action in ("power-off", "destroy")):
+                self.system.carry_out(event)
+
+        def record(name: str, reading: Callable[[], object]) -> None:
+            with (out / f"{name}.jsonl").open("w", buffering=1) as file:
+                for second in range(scenario.seconds + 1):
+                    if time.time() < start + second:
+                        sleep_until(start + second)
+                        print(json.dumps([second, reading()]), file=file)
+
+        sleep_until(options.at - options.lead)
+        self.system.resize(scenario.nodes)
+        # A generator opens its connections as it starts, so it waits for most of the resizing.
+        sleep_until(options.at - min(options.lead, 5))
+        flags = ["--skip-load", "--read-back-written", "--start-at", str(options.at), *scenario.bench_flags()]
+        with ThreadPoolExecutor(len(scenario.events) + 3) as threads:
+            work = [threads.submit(carry_out, event) for event in scenario.events]
+            work += [threads.submit(self.bench, "steady", out, flags), threads.submit(record, "usage", machine.usage)]
+            if machine.place("load") == 0:
+                (out / "run.json").write_text(json.dumps(asdict(scenario) | {"start": start, "hosts": machine.hosts}))
+                work.append(threads.submit(record, "health", self.system.health))
+            for task in work:
+                task.result()
+
+
+if __name__ == "__main__":
+    arguments = parse()
+    if arguments.host:
+        Part(arguments).run()
+    else:
+        drive(arguments)
