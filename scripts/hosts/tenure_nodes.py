@@ -94,4 +94,5 @@ class Tenure:
     def health(self) -> dict[str, object]:
         status = subprocess.run(self.command("status", "--json"), capture_output=True, check=False)
         fields = json.loads(status.stdout or "{}")
-        return {name: fields.get(name) for name in ("ok", "safe_to_stop_a_memory_node", "single_copy_bytes")}
+        names = ("ok", "safe_to_stop_a_memory_node", "single_copy_bytes", "memory_pairs_in_use")
+        return {name: fields.get(name) for name in names}

@@ -148,6 +148,7 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Pool", Counter, "pool_bytes_in", bytes_in, "Bytes received from memory nodes"),
         ("Pool", Counter, "pool_bytes_out", bytes_out, "Bytes sent to memory nodes"),
         ("Pool", Counter, "pool_read_verbs", store.read_verbs, "Verbs issued to answer reads"),
+        ("Pool", Counter, "pool_confirmations", pool.lease_reads(), "Verbs that confirmed ownership"),
         ("Pool", Counter, "pool_bytes_written", store.bytes_written, "Bytes of records, survivors and checkpoints"),
         ("Pool", Counter, "survivor_bytes", store.survivor_bytes, "Bytes of live records that cleaning copied"),
         ("Pool", Counter, "relocated_bytes", store.relocated_bytes, "Of those, the bytes that went to other memory nodes than they came from"),

@@ -129,6 +129,7 @@ impl Lease {
         let is_own = |link: &Link| link.greeting().boot == self.boot || hooks::sabotaged("C2.lease");
         let Some(link) = link.filter(|link| is_own(link) && !self.has_ended()) else { return false };
         let read = link.read(self.pool.layout().lease_words().at(self.id.word), STAMP_BYTES);
+        self.pool.0.lease_reads.update(|count| count + 1);
         self.asked.set(self.pool.moment());
         let mut looks = self.looks.borrow_mut();
         if looks.is_empty() {

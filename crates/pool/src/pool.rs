@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     /// Only a migration uses disks whatever their superblocks say, and before they have seats.
     pub takes_any_format: Cell<bool>,
     pub traffic: Rc<Traffic>,
+    pub lease_reads: Cell<u64>,
     /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
     pub urgent_news: Rc<Signal>,
     pub found_lagging: Signal,
@@ -67,6 +68,7 @@ impl Pool {
             secrets: secrets.clone(),
             takes_any_format: Cell::default(),
             traffic: Rc::default(),
+            lease_reads: Cell::default(),
             urgent_news: Rc::default(),
             found_lagging: Signal::default(),
             repair_wanted_until: Cell::default(),
@@ -89,6 +91,11 @@ impl Pool {
 
     pub fn traffic(&self) -> &Traffic {
         &self.0.traffic
+    }
+
+    /// The verbs that this worker has sent to confirm its leases (C12).
+    pub fn lease_reads(&self) -> u64 {
+        self.0.lease_reads.get()
     }
 
     /// The members known so far, in order. One that is added appears within about a second, or as soon as

@@ -15,10 +15,11 @@ use crate::plan::Plan;
 
 const TIMEOUT: Duration = Duration::from_millis(200);
 const ASKING_THREADS: usize = 256;
-const COUNTERS: [&str; 14] = [
+const COUNTERS: [&str; 15] = [
     "pool_round_trips",
     "pool_verbs",
     "pool_read_verbs",
+    "pool_confirmations",
     "pool_bytes_in",
     "pool_bytes_out",
     "pool_bytes_written",

@@ -25,6 +25,9 @@ pub struct Wholeness {
     /// Those that hold a seat or a copy.
     #[serde(skip)]
     pub members_in_use: BTreeSet<MemberId>,
+    /// The pairs of those that some partition uses both of, the lower first.
+    #[serde(skip)]
+    pub pairs_in_use: BTreeSet<[MemberId; 2]>,
     /// For each member, a partition there that has a loss elsewhere which has not been repaired.
     #[serde(skip)]
     pub other_losses: BTreeMap<MemberId, PartitionId>,
@@ -51,8 +54,10 @@ impl Wholeness {
         }
         self.single_copy_bytes += root.check.single_copy_bytes;
         self.unchecked += u32::from(!root.check.is_current(|member| boots.get(&member).copied(), pool));
-        for member in root.seats.members().into_iter().chain(root.check.members()) {
+        let used = BTreeSet::from_iter(root.seats.members().into_iter().chain(root.check.members()));
+        for &member in &used {
             self.members_in_use.insert(member);
+            self.pairs_in_use.extend(used.range(..member).map(|&lower| [lower, member]));
             if has_loss_apart_from(pool, &root, member) {
                 self.other_losses.entry(member).or_insert(id);
             }

@@ -39,6 +39,8 @@ pub struct Survey {
     single_copy_bytes: u64,
     /// Any one memory node can be stopped now, and every key will still be served.
     safe_to_stop_a_memory_node: bool,
+    /// The pairs of memory nodes that some partition uses both of. Any other two can be lost together.
+    memory_pairs_in_use: usize,
     format_version: u32,
     partitions: Partitions,
     memory_nodes: Vec<MemoryNode>,
@@ -121,6 +123,7 @@ impl Surveyor {
             copies,
             single_copy_bytes: if copies == 1 { used_bytes } else { wholeness.single_copy_bytes },
             safe_to_stop_a_memory_node: copies > 1 && is_all_up && wholeness.is_whole(),
+            memory_pairs_in_use: wholeness.pairs_in_use.len(),
             format_version: pool.layout().format_version(),
             partitions: Partitions {
                 total: pool.layout().partitions,
