@@ -4,7 +4,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +30,14 @@ def read_hosts(path: Path) -> dict[str, list[str]]:
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
+
+
+def wait_until(what: str, holds: Callable[[], bool], seconds: float = 120) -> None:
+    deadline = time.monotonic() + seconds
+    while not holds():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"gave up waiting until {what}")
+        time.sleep(0.1)
 
 
 @dataclass(frozen=True)

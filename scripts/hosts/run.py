@@ -58,18 +58,19 @@ def drive(options: argparse.Namespace) -> None:
     hosts = sorted({host for hosts in read_hosts(options.hosts).values() for host in hosts})
     at = options.at or int(time.time()) + options.lead + 5
     reach, out = shlex.split(options.reach), options.out.resolve()
-    out.mkdir(parents=True, exist_ok=True)
+    # Apart from `out`, since this machine may be one of the hosts, and have logs open there.
+    (gathered := out / "gathered").mkdir(parents=True, exist_ok=True)
 
     def part(host: str) -> bool:
         command = shlex.join([*sys.argv, "--host", host, "--at", str(at)])
         status = subprocess.run([*reach, host, f"cd {shlex.quote(str(Path.cwd()))} && {command}"], check=False)
         files = subprocess.run([*reach, host, shlex.join(["tar", "cC", str(out), host])], stdout=PIPE, check=False)
-        subprocess.run(["tar", "xC", out], input=files.stdout, check=False)
+        subprocess.run(["tar", "xC", gathered], input=files.stdout, check=False)
         return status.returncode == 0
 
     with ThreadPoolExecutor(len(hosts)) as threads:
         failed = [host for host, is_done in zip(hosts, threads.map(part, hosts)) if not is_done]
-    is_correct = options.step not in SCENARIOS or report.show(out, f"{options.step}-{at}", options.tenure)
+    is_correct = options.step not in SCENARIOS or report.show(gathered, f"{options.step}-{at}", options.tenure)
     if failed or not is_correct:
         raise SystemExit(f"the step failed on {', '.join(failed) or 'no host, but the check did'}")
 

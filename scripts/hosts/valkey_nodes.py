@@ -8,11 +8,10 @@ import os
 import socket
 import subprocess
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
 from signal import SIGKILL
 
-from machines import Machine
+from machines import Machine, wait_until
 from scenarios import SEEDS, Event
 
 SLOTS = 16384
@@ -21,14 +20,6 @@ SETTINGS = """--appendonly yes --appendfsync always --auto-aof-rewrite-percentag
     --cluster-require-full-coverage no --cluster-allow-replica-migration no --latency-tracking no --activerehashing no
     --tcp-backlog 4096 --repl-diskless-sync-delay 0 --client-output-buffer-limit replica 0 0 0
     --cluster-node-timeout 2000"""
-
-
-def wait_until(what: str, holds: Callable[[], bool], seconds: float = 120) -> None:
-    deadline = time.monotonic() + seconds
-    while not holds():
-        if time.monotonic() > deadline:
-            raise SystemExit(f"gave up waiting until {what}")
-        time.sleep(0.1)
 
 
 @dataclass(frozen=True)

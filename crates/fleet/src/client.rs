@@ -70,7 +70,7 @@ impl Client {
         let mut client = Self { stream: BufReader::new(wire) };
         if let Some(password) = &options.password {
             let reply = client.call(&["AUTH", password])?;
-            ensure!(matches!(reply, Reply::Status(_)), "{address} refused the password");
+            ensure!(matches!(reply, Reply::Status(_)), "{address} did not accept the password: {reply:?}");
         }
         Ok(client)
     }
