@@ -21,7 +21,7 @@ impl Pool {
     /// Takes in one copy of a member's entry, unless a later one is known.
     pub(crate) fn learn(&self, id: MemberId, entry: Entry) {
         let new = || {
-            self.0.seats.take();
+            self.0.placement.take();
             Rc::new(Member::new(id, entry.clone()))
         };
         let member = self.0.members.borrow_mut().entry(id).or_insert_with(new).clone();
@@ -33,7 +33,7 @@ impl Pool {
             tracing::info!(member = %id, address = entry.address, "a memory node has moved");
             member.address.replace(entry.address.as_str().into());
         }
-        self.0.seats.take();
+        self.0.placement.take();
         if entry.incarnation != known.incarnation || entry.stage == Stage::Lost {
             member.doubt();
         }

@@ -2,21 +2,50 @@
 //!
 //! The first members stand in a ring, ordered so that neighbours are in different failure domains. Each is the
 //! first seat of one run of partitions, whose other seats follow it in the ring. Workers own runs too, so each
-//! talks to few members and its frames fill; and a member shares segments with only its two neighbours, so two
+//! talks to few members and its frames fill; and a member shares partitions only with those near it, so two
 //! losses at once seldom share one. When a member departs, its seats are dealt out to the others.
 
 use std::collections::BTreeMap;
 
 use crate::records::{Departure, Entry, Stage};
-use crate::{Layout, MemberId, Members};
+use crate::{Layout, MemberId, Members, PartitionId};
 
 /// A departed member's run of seats is dealt out in this many pieces.
 const PIECES: u32 = 8;
 
 type Directory = BTreeMap<MemberId, Entry>;
 
-/// By partition. The directory has an entry for each member of the ring.
-pub(crate) fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
+pub(crate) struct Placement {
+    /// By partition.
+    pub seats: Vec<Members>,
+    /// By member of the ring, its place there.
+    places: Vec<usize>,
+}
+
+impl Placement {
+    /// The directory has an entry for each member of the ring.
+    pub fn new(layout: &Layout, directory: &Directory) -> Placement {
+        let mut places = vec![0; layout.ring as usize];
+        for (place, member) in ring(layout, directory).into_iter().enumerate() {
+            places[usize::from(member.0)] = place;
+        }
+        Placement { seats: seats(layout, directory), places }
+    }
+
+    /// Steps round the ring from the partition's three places there. Zero for its seats, and for a member that was
+    /// added, which has no place.
+    pub fn distance(&self, partition: PartitionId, member: MemberId) -> usize {
+        let (partition, length) = (usize::from(partition), self.places.len());
+        let place = self.places.get(usize::from(member.0));
+        let Some(place) = place.filter(|_| !self.seats[partition].contains(&member)) else { return 0 };
+        let middle = (self.places[partition * length / self.seats.len()] + 1) % length;
+        let steps = place.abs_diff(middle);
+        steps.min(length - steps).saturating_sub(1)
+    }
+}
+
+/// By partition.
+fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
     let by_first_seat = ring_seats(layout, directory);
     let mut departures: Vec<_> =
         directory.iter().filter_map(|(&member, entry)| Some((entry.departure?, member))).collect();
@@ -35,7 +64,7 @@ pub(crate) fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
     (0..layout.partitions).map(seats_of).collect()
 }
 
-fn ring_seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
+fn ring(layout: &Layout, directory: &Directory) -> Vec<MemberId> {
     let members = || (0..layout.ring as u16).map(MemberId);
     let domain = |member| directory[&member].domain;
     let mut ring: Vec<_> = members().collect();
@@ -43,6 +72,11 @@ fn ring_seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
         let peers = || members().filter(|&other| domain(other) == domain(member));
         (peers().position(|peer| peer == member), peers().next())
     });
+    ring
+}
+
+fn ring_seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
+    let ring = ring(layout, directory);
     let seats_from = |first: MemberId| {
         let mut seats = Members::from_slice(&[first]);
         while seats.len() < layout.seats() {
@@ -53,7 +87,7 @@ fn ring_seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
         }
         seats
     };
-    members().map(seats_from).collect()
+    (0..layout.ring as u16).map(MemberId).map(seats_from).collect()
 }
 
 fn substitute(
@@ -116,6 +150,32 @@ mod tests {
             assert!(seats.iter().all(|&seat| sharing(&directory, seats, seat) == 1), "{seats:?}");
         }
         assert!(counts(&seats, 2).iter().all(|count| count.abs_diff(2 * 1024 / 6) <= 2));
+    }
+
+    #[test]
+    fn distance_goes_round_the_ring_of_alternating_domains() {
+        let (layout, mut directory) = pool(&[1, 1, 1, 2, 2, 2, 3, 3, 3]);
+        directory.insert(MemberId(9), directory[&MemberId(0)].clone());
+        let placement = Placement::new(&layout, &directory);
+        let distances = [0, 3, 6, 1, 4, 7, 2, 5, 8, 9].map(|member| placement.distance(0, MemberId(member)));
+        assert_eq!(distances, [0, 0, 0, 1, 2, 3, 3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn of_112_members_few_pairs_share_a_partition() {
+        let (layout, directory) = pool(&Vec::from_iter(0..112));
+        let placement = Placement::new(&layout, &directory);
+        let pairs_within = |distance| {
+            let mut pairs = std::collections::BTreeSet::new();
+            for partition in 0..layout.partitions as PartitionId {
+                let near = || directory.keys().filter(|&&id| placement.distance(partition, id) <= distance);
+                near().for_each(|one| {
+                    pairs.extend(near().filter(|other| one < *other).map(|other| (one, other)))
+                });
+            }
+            pairs.len()
+        };
+        assert_eq!([0, 1].map(pairs_within), [2 * 112, 4 * 112]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! One worker's handle on the pool.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::{Rc, Weak};
@@ -12,8 +12,9 @@ use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
 use crate::member::Member;
+use crate::placement::Placement;
 use crate::records::Stage;
-use crate::{Layout, MemberId, Members, PartitionId, PoolError, placement};
+use crate::{Layout, MemberId, Members, PartitionId, PoolError};
 
 /// The first members keep the board, the notes on all members, and the copies of the directory that
 /// running workers follow.
@@ -36,8 +37,8 @@ pub struct Pool(pub(crate) Rc<Shared>);
 
 pub(crate) struct Shared {
     layout: Layout,
-    /// By partition. Computed when first needed after a change of the directory.
-    pub seats: RefCell<Option<Vec<Members>>>,
+    /// Computed when first needed after a change of the directory.
+    pub placement: RefCell<Option<Placement>>,
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
     pub secrets: Secrets,
     /// Only a migration uses disks whatever their superblocks say, and before they have seats.
@@ -63,7 +64,7 @@ impl Pool {
     pub(crate) fn new(layout: Layout, secrets: &Secrets) -> Pool {
         Pool(Rc::new(Shared {
             layout,
-            seats: RefCell::default(),
+            placement: RefCell::default(),
             members: RefCell::default(),
             secrets: secrets.clone(),
             takes_any_format: Cell::default(),
@@ -196,12 +197,21 @@ impl Pool {
 
     /// The members that should hold the partition's seats: one or three. They change only when a member departs.
     pub fn seats(&self, partition: PartitionId) -> Members {
+        self.placement().seats[usize::from(partition)].clone()
+    }
+
+    /// How far round the ring the member is from the partition's seats. Zero for one that is not in the ring.
+    pub fn distance(&self, partition: PartitionId, member: MemberId) -> usize {
+        self.placement().distance(partition, member)
+    }
+
+    fn placement(&self) -> RefMut<'_, Placement> {
         let place = || {
             let members = self.0.members.borrow();
             let directory = members.values().map(|member| (member.id, member.entry.borrow().clone()));
-            placement::seats(&self.0.layout, &directory.collect())
+            Placement::new(&self.0.layout, &directory.collect())
         };
-        self.0.seats.borrow_mut().get_or_insert_with(place)[usize::from(partition)].clone()
+        RefMut::map(self.0.placement.borrow_mut(), |placement| placement.get_or_insert_with(place))
     }
 
     /// How many of a partition's seats decide.

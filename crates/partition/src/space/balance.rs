@@ -1,14 +1,15 @@
 //! Keeping free space even in a pool of two copies, by where new segments go. Nothing that is stored moves.
 //!
 //! A partition's pair follows from the [`Shares`] and from a draw of its own. A change of pair is a cut, so both change
-//! seldom: the shares only after a census of all members, and the draw only while free space is uneven.
+//! seldom: the shares only after a census of the nearby members, and the draw only while free space is uneven.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_host::{Instant, hooks, now, spawn, timeout};
 use tenure_pool::{MemberId, Members, PartitionId};
 
@@ -31,6 +32,10 @@ pub(super) struct Balance {
     shares: RefCell<Shares>,
     /// By partition, the segments that it has claimed while free space was uneven.
     uneven_claims: RefCell<FxHashMap<PartitionId, u32>>,
+    /// The partitions that this worker has claimed for, and the members near them. Only those are sampled often
+    /// enough to be compared.
+    claimants: RefCell<FxHashSet<PartitionId>>,
+    nearby: RefCell<BTreeSet<MemberId>>,
     claims_since_census: Cell<usize>,
     census_ended_at: Cell<Option<Instant>>,
     is_taking_census: Cell<bool>,
@@ -48,9 +53,9 @@ impl Space {
         let draw = ((f64::from(partition) + f64::from(draws)) * GOLDEN_RATIO).fract() as f32;
         // A worker owns neighbouring partitions, so they go to the same few members.
         let place = f32::from(partition) / pool.layout().partitions as f32;
-        Some(
-            shares.pair([seats[0], seats[1]], (draw, place), |one, other| pool.may_fail_together(one, other)),
-        )
+        let is_near = |member| self.is_near(partition, member);
+        let fail_together = |one, other| pool.may_fail_together(one, other);
+        Some(shares.pair([seats[0], seats[1]], (draw, place), is_near, fail_together))
     }
 
     /// Before the partition claims `count` segments wherever it likes.
@@ -58,8 +63,14 @@ impl Space {
         if self.copies() == 1 || count == 0 {
             return;
         }
-        let (balance, dues) = (&self.balance, self.dues());
+        let (balance, pool) = (&self.balance, &self.segments.pool);
+        if balance.claimants.borrow_mut().insert(partition) {
+            let near = pool.members().into_iter().filter(|&member| self.is_near(partition, member));
+            balance.nearby.borrow_mut().extend(near);
+        }
+        let dues = self.dues();
         if !dues.members().eq(balance.shares.borrow().dues.members()) {
+            balance.claimants.take();
             return self.adopt(dues);
         }
         if balance.shares.borrow().dues.is_uneven {
@@ -67,19 +78,20 @@ impl Space {
             claims.entry(partition).and_modify(|n| *n = n.wrapping_add(count as u32)).or_default();
         }
         balance.claims_since_census.update(|claims| claims + count);
-        let members = dues.members().count();
+        let members = balance.nearby.borrow().len();
         let may_repeat = balance.claims_since_census.get() >= CLAIMS_PER_CENSUS * members
             || balance
                 .census_ended_at
                 .get()
                 .is_none_or(|at| at.elapsed() >= TIME_PER_CENSUS * members as u32);
         if may_repeat && dues != balance.shares.borrow().dues && !balance.is_taking_census.replace(true) {
-            spawn(self.clone().take_census(dues.members().collect()));
+            spawn(self.clone().take_census());
         }
     }
 
     /// A worker seldom samples members that it does not use, so in a pool that is filling they look emptier than they are.
-    async fn take_census(self: Rc<Self>, mut members: Vec<MemberId>) {
+    async fn take_census(self: Rc<Self>) {
+        let mut members = self.balance.nearby.borrow().clone();
         members.retain(|&member| self.is_fit(member));
         join_all(members.iter().map(|&member| timeout(CENSUS_PATIENCE, self.survey(member, WINDOW)))).await;
         self.adopt(self.dues());
@@ -93,7 +105,9 @@ impl Space {
         let room = |member| Room {
             member,
             segments: pool.segment_count(member),
-            free_share: self.sampled_free_share(member),
+            free_share: self
+                .sampled_free_share(member)
+                .filter(|_| self.balance.nearby.borrow().contains(&member)),
         };
         Dues::new(&Vec::from_iter(
             pool.members().into_iter().filter(|&member| pool.is_active(member)).map(room),

@@ -1,5 +1,9 @@
 //! Which memory nodes a partition's new segments go to. A *pair* has one member in a pool of one copy.
+//!
+//! Two nodes that share a segment cannot be lost together, and survivors keep a pair in use for good. So a partition
+//! leaves the nodes that are *near* it only when they cannot take a segment, and then for the nearest that can.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
 
 use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError};
@@ -12,6 +16,10 @@ const CROWDED: f32 = 0.04;
 const PLENTY: f32 = 0.2;
 /// More than the error of two estimates of the free share.
 const ROOMIER: f32 = 0.08;
+/// This many members on each side of a partition's seats are near it.
+const REACH: usize = 1;
+/// So is one that is this much larger than one of its seats, or the room there would go unused.
+const LARGER: f32 = 1.1;
 
 impl Partition {
     /// Where its segments go while those are healthy and have room: to its first seats, so that a worker talks to few
@@ -39,13 +47,30 @@ impl Space {
         members
     }
 
+    /// Steps round the ring, beyond the members that are near the partition.
+    fn remoteness(&self, partition: PartitionId, member: MemberId) -> usize {
+        let pool = &self.segments.pool;
+        let steps = pool.distance(partition, member).saturating_sub(REACH);
+        let is_smaller =
+            |seat| LARGER * (pool.segment_count(seat) as f32) < pool.segment_count(member) as f32;
+        if steps == 0 || self.copies() == 1 || pool.seats(partition).into_iter().any(is_smaller) {
+            0
+        } else {
+            steps
+        }
+    }
+
+    pub(super) fn is_near(&self, partition: PartitionId, member: MemberId) -> bool {
+        self.remoteness(partition, member) == 0
+    }
+
     pub fn least_free_share(&self, members: &[MemberId]) -> f32 {
         members.iter().map(|&member| self.free_share(member)).fold(1.0, f32::min)
     }
 
-    /// Of those that take new segments and are not down: the sound first; of those the usual while they have room, and
-    /// then the others, emptiest first. Those that have yet to be sampled tie, and then the newest goes first: members
-    /// are added when the older ones fill.
+    /// Of those that take new segments and are not down: the sound first, and of those the nearest; then the usual
+    /// while they have room, and the others, emptiest first. Those that have yet to be sampled tie, and then the newest
+    /// goes first: members are added when the older ones fill.
     fn preferred_members(&self, partition: PartitionId) -> Vec<MemberId> {
         let (pool, usual) = (&self.segments.pool, self.usual_members(partition));
         let mut members = pool.members();
@@ -57,9 +82,10 @@ impl Space {
                 (Some(_), free) if free < CROWDED => PLENTY,
                 (Some(position), _) => 3.0 - position as f32,
             };
-        members.sort_by(|&left, &right| {
-            let by_room = || preference(right).total_cmp(&preference(left));
-            pool.health(left).cmp(&pool.health(right)).then_with(by_room).then(right.cmp(&left))
+        // The bits of a float that is not negative are in its order.
+        members.sort_by_cached_key(|&member| {
+            let by_room = Reverse((preference(member).to_bits(), member));
+            (pool.health(member), self.remoteness(partition, member), by_room)
         });
         members
     }
@@ -140,14 +166,17 @@ impl Space {
     }
 
     /// Up to `count` free segments on one pair, from the memory nodes that puts need not wait for: the usual ones, and
-    /// those with clearly more free. If puts took the others' last segments too, every partition would soon be spread
+    /// near ones with clearly more free. If puts took the others' last segments too, every partition would soon be spread
     /// over every node, and each would eat what the others' cleaning had won.
     pub(super) async fn claim_nearby(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
         self.rebalance(claimant.partition, count);
         let (mut members, usual) =
             (self.preferred_members(claimant.partition), self.usual_members(claimant.partition));
         let is_usual_fit = usual.iter().all(|&member| self.is_fit(member));
-        let is_roomier = |member| self.free_share(member) > self.least_free_share(&usual) + ROOMIER;
+        let is_roomier = |member| {
+            self.is_near(claimant.partition, member)
+                && self.free_share(member) > self.least_free_share(&usual) + ROOMIER
+        };
         members.retain(|&member| usual.contains(&member) || is_roomier(member) || !is_usual_fit);
         self.claim_among(members, claimant, count).await
     }

@@ -102,11 +102,13 @@ impl Shares {
     }
 
     /// The pair in place of `seats`. `draw` decides which seats are given up, and `place` who gets them; both are in
-    /// 0..1. No copy moves to a node that would `fail_together` with its partner, unless the seats would too.
+    /// 0..1. A surplus goes only to a node that `is_near`. No copy moves to one that would `fail_together` with its
+    /// partner, unless the seats would too.
     pub fn pair(
         &self,
         seats: [MemberId; 2],
         (draw, place): (f32, f32),
+        is_near: impl Fn(MemberId) -> bool,
         fail_together: impl Fn(MemberId, MemberId) -> bool,
     ) -> [MemberId; 2] {
         let suits = |member: MemberId, partner: MemberId| {
@@ -120,7 +122,8 @@ impl Shares {
             (pair[position], leaves[position]) = (dominant, false);
         }
         for position in (0..2).filter(|&position| leaves[position]) {
-            let is_candidate = |member| !seats.contains(&member) && suits(member, pair[1 - position]);
+            let is_candidate =
+                |member| !seats.contains(&member) && is_near(member) && suits(member, pair[1 - position]);
             let candidates = || self.deficit.iter().filter(|(member, _)| is_candidate(*member));
             let total: f32 = candidates().map(|(_, deficit)| deficit).sum();
             let mut rest = total * (place + position as f32 / 2.0).fract();
@@ -150,7 +153,7 @@ mod tests {
             Shares::new(dues, &Vec::from_iter((0..PARTITIONS).map(|n| Members::from_slice(&seats(n)))));
         let pair = |n: usize| {
             let draws = ((n as f32 * 0.618).fract(), n as f32 / PARTITIONS as f32);
-            [seats(n), shares.pair(seats(n), draws, |one, other| zone(one) == zone(other))]
+            [seats(n), shares.pair(seats(n), draws, |_| true, |one, other| zone(one) == zone(other))]
         };
         (0..PARTITIONS).map(pair).collect()
     }

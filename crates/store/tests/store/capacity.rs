@@ -82,6 +82,23 @@ fn a_member_that_was_away_catches_up_before_its_partners_are_full() {
 }
 
 #[test]
+fn a_large_pool_keeps_its_pairs_near_each_other_and_can_still_be_filled() {
+    const MEMBERS: usize = 16;
+    with_sizes(&[300; MEMBERS], 2 * PARTITIONS, async |mut rig| {
+        let mut loader = Loader::new(&rig, 1).await;
+        rig.nodes[5].stop();
+        loader.load(800).await;
+        rig.nodes[5].restart();
+        eventually("its return", async || loader.owner.pool.health(MemberId(5)) == Health::Sound).await;
+        loader.load(800).await;
+        let pairs = tenure_partition::survey(&loader.owner.pool).await.pairs_in_use;
+        let steps = |[one, other]: &[MemberId; 2]| (other.0 - one.0).min(MEMBERS as u16 + one.0 - other.0);
+        assert!(pairs.len() >= 2 * MEMBERS && pairs.iter().all(|pair| steps(pair) <= 4), "{pairs:?}");
+        loader.fill(&rig).await;
+    });
+}
+
+#[test]
 fn a_large_added_member_partners_all_the_founders() {
     with_sizes(&[300; 3], PARTITIONS, async |mut rig| {
         let mut loader = Loader::new(&rig, 1).await;
