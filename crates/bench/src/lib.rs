@@ -4,7 +4,7 @@
 //! args ─► plan ─► run ─┬─ load ──► client ──► history ─┬─► check ────┐
 //!                      └─ scenario (events, sampling)  └─► timing ───┴─► report
 //! ```
-//! It knows the servers only by their command line and their protocol, and shares no code with them.
+//! It knows the servers only by their command line and their protocol.
 
 mod args;
 mod check;

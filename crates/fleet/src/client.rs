@@ -1,12 +1,14 @@
 //! A blocking RESP2 client for questions to one node: topology, counters, and single commands in tests.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::BytesMut;
 use socket2::{Domain, Socket, Type};
+use tenure_resp::{ReplyParser, Value, write_request};
 use tenure_tls::{Trust, Wire};
 
 /// The number of Redis Cluster slots.
@@ -20,6 +22,19 @@ pub enum Reply {
     Bulk(Vec<u8>),
     Nil,
     Array(Vec<Reply>),
+}
+
+impl From<Value> for Reply {
+    fn from(value: Value) -> Reply {
+        match value {
+            Value::Status(text) => Reply::Status(String::from_utf8_lossy(&text).into_owned()),
+            Value::Error(text) => Reply::Error(String::from_utf8_lossy(&text).into_owned()),
+            Value::Integer(number) => Reply::Integer(number),
+            Value::Bulk(bytes) => Reply::Bulk(bytes.into()),
+            Value::Null => Reply::Nil,
+            Value::Array(items) => Reply::Array(items.into_iter().map(Reply::from).collect()),
+        }
+    }
 }
 
 /// One entry of `CLUSTER SLOTS`. Both ends are included.
@@ -48,6 +63,7 @@ impl Default for ClientOptions {
 
 pub struct Client {
     stream: BufReader<Wire<TcpStream>>,
+    unparsed: BytesMut,
 }
 
 impl Client {
@@ -67,7 +83,7 @@ impl Client {
         socket.set_read_timeout(Some(options.timeout))?;
         socket.set_write_timeout(Some(options.timeout))?;
         let wire = Wire::new(socket.into(), &address.to_string(), options.trust.as_ref())?;
-        let mut client = Self { stream: BufReader::new(wire) };
+        let mut client = Self { stream: BufReader::new(wire), unparsed: BytesMut::new() };
         if let Some(password) = &options.password {
             let reply = client.call(&["AUTH", password])?;
             ensure!(matches!(reply, Reply::Status(_)), "{address} did not accept the password: {reply:?}");
@@ -77,15 +93,11 @@ impl Client {
 
     /// Sends one command. A refusal is a [`Reply::Error`]; after an `Err` the client is unusable.
     pub fn call(&mut self, arguments: &[impl AsRef<[u8]>]) -> Result<Reply> {
-        let mut request = format!("*{}\r\n", arguments.len()).into_bytes();
-        for argument in arguments.iter().map(AsRef::as_ref) {
-            write!(request, "${}\r\n", argument.len())?;
-            request.extend_from_slice(argument);
-            request.extend_from_slice(b"\r\n");
-        }
+        let mut request = BytesMut::new();
+        write_request(&mut request, arguments);
         self.stream.get_mut().write_all(&request)?;
         self.stream.get_mut().flush()?;
-        read_reply(&mut self.stream, 0)
+        read_reply(&mut self.stream, &mut self.unparsed)
     }
 
     /// The `name:value` lines of a command such as `INFO` or `CLUSTER INFO`.
@@ -120,29 +132,21 @@ fn slot_range(entry: &Reply, asked: IpAddr) -> Option<SlotRange> {
     valid.then_some(SlotRange { first: *first as u16, last: *last as u16, owner })
 }
 
-fn read_reply(stream: &mut impl BufRead, depth: usize) -> Result<Reply> {
-    ensure!(depth < 16, "the reply nests too deeply");
-    let mut line = String::new();
-    stream.take(64 * 1024).read_line(&mut line).context("no reply")?;
-    let line = line.strip_suffix("\r\n").context("the connection closed")?;
-    Ok(match line.split_at_checked(1) {
-        Some(("+", text)) => Reply::Status(text.to_owned()),
-        Some(("-", text)) => Reply::Error(text.to_owned()),
-        Some((":", number)) => Reply::Integer(number.parse()?),
-        Some(("$" | "*", "-1")) => Reply::Nil,
-        Some(("$", length)) => {
-            let (length, mut bytes) = (length.parse::<u32>()? as usize, Vec::new());
-            stream.take(length as u64 + 2).read_to_end(&mut bytes)?;
-            ensure!(bytes.len() == length + 2, "the connection closed");
-            bytes.truncate(length);
-            Reply::Bulk(bytes)
+fn read_reply(stream: &mut impl BufRead, unparsed: &mut BytesMut) -> Result<Reply> {
+    let mut parser = ReplyParser::default();
+    loop {
+        if let Some(value) = parser.parse(unparsed)? {
+            return Ok(value.into());
         }
-        Some(("*", count)) => {
-            let items = (0..count.parse::<u32>()?).map(|_| read_reply(stream, depth + 1));
-            Reply::Array(items.collect::<Result<_>>()?)
-        }
-        _ => bail!("not a RESP2 reply: {line:?}"),
-    })
+        let read = match stream.fill_buf() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+            read => read.context("no reply")?,
+        };
+        ensure!(!read.is_empty(), "the connection closed");
+        unparsed.extend_from_slice(read);
+        let length = read.len();
+        stream.consume(length);
+    }
 }
 
 #[cfg(test)]
@@ -151,7 +155,9 @@ mod tests {
 
     #[test]
     fn a_slot_range_without_a_host_names_the_node_that_was_asked() {
-        let reply = read_reply(&mut &b"*3\r\n:0\r\n:99\r\n*2\r\n$0\r\n\r\n:7000\r\n"[..], 0).unwrap();
+        let reply =
+            read_reply(&mut &b"*3\r\n:0\r\n:99\r\n*2\r\n$0\r\n\r\n:7000\r\n"[..], &mut BytesMut::new())
+                .unwrap();
         let range = slot_range(&reply, "127.0.0.9".parse().unwrap());
         assert_eq!(range, Some(SlotRange { first: 0, last: 99, owner: "127.0.0.9:7000".parse().unwrap() }));
     }
@@ -159,7 +165,7 @@ mod tests {
     #[test]
     fn truncated_and_foreign_replies_are_errors() {
         for bytes in ["", "$5\r\nab", "*2\r\n:1\r\n", "HTTP/1.1 400\r\n"] {
-            assert!(read_reply(&mut bytes.as_bytes(), 0).is_err(), "{bytes:?}");
+            assert!(read_reply(&mut bytes.as_bytes(), &mut BytesMut::new()).is_err(), "{bytes:?}");
         }
     }
 }

@@ -1,9 +1,8 @@
 //! Replies as a client sees them, for tools and tests.
 
 use bytes::{Buf, Bytes, BytesMut};
-use memchr::memchr;
 
-use crate::{MAX_LINE_BYTES, parse_integer};
+use crate::{Element, MalformedReply};
 
 const MAX_DEPTH: usize = 32;
 
@@ -38,10 +37,6 @@ impl Value {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the server's reply is not valid RESP")]
-pub struct MalformedReply;
-
 /// Parses a stream of replies, consuming each element once it is whole. Strings share the input's buffer.
 #[derive(Default)]
 pub struct ReplyParser {
@@ -49,19 +44,19 @@ pub struct ReplyParser {
     open: Vec<(Vec<Value>, usize)>,
 }
 
-enum Element {
+enum Taken {
     Whole(Value),
     Aggregate(usize),
 }
 
 impl ReplyParser {
     pub fn parse(&mut self, input: &mut BytesMut) -> Result<Option<Value>, MalformedReply> {
-        while let Some(element) = take_element(input)? {
-            let value = match element {
-                Element::Whole(value) => value,
-                Element::Aggregate(0) => Value::Array(Vec::new()),
-                Element::Aggregate(_) if self.open.len() == MAX_DEPTH => return Err(MalformedReply),
-                Element::Aggregate(length) => {
+        while let Some(taken) = take_element(input)? {
+            let value = match taken {
+                Taken::Whole(value) => value,
+                Taken::Aggregate(0) => Value::Array(Vec::new()),
+                Taken::Aggregate(_) if self.open.len() == MAX_DEPTH => return Err(MalformedReply),
+                Taken::Aggregate(length) => {
                     self.open.push((Vec::new(), length));
                     continue;
                 }
@@ -86,36 +81,25 @@ impl ReplyParser {
     }
 }
 
-fn take_element(input: &mut BytesMut) -> Result<Option<Element>, MalformedReply> {
-    let Some(newline) = memchr(b'\n', input) else {
-        return if input.len() > MAX_LINE_BYTES { Err(MalformedReply) } else { Ok(None) };
-    };
-    let [kind, ref text @ .., b'\r'] = input[..newline] else { return Err(MalformedReply) };
-    let length = || parse_integer(text).and_then(|number| u32::try_from(number).ok()).ok_or(MalformedReply);
-    let element = match (kind, text) {
-        (b'_', b"") | (b'$' | b'*', b"-1") => Element::Whole(Value::Null),
-        (b'+', b"OK") => Element::Whole(Value::Status(Bytes::from_static(b"OK"))),
-        (b'+', _) => Element::Whole(Value::Status(Bytes::copy_from_slice(text))),
-        (b'-', _) => Element::Whole(Value::Error(Bytes::copy_from_slice(text))),
-        (b':', _) => Element::Whole(Value::Integer(parse_integer(text).ok_or(MalformedReply)?)),
-        (b'*' | b'~', _) => Element::Aggregate(length()? as usize),
-        (b'%', _) => Element::Aggregate(length()? as usize * 2),
-        (b'$' | b'=', _) => {
-            let end = newline + 1 + length()? as usize;
-            let start = newline + 1 + if kind == b'=' { "txt:".len() } else { 0 };
-            return match input.get(end..end + 2) {
-                None => Ok(None),
-                Some(b"\r\n") if start <= end => {
-                    input.advance(start);
-                    let content = input.split_to(end - start).freeze();
-                    input.advance(2);
-                    Ok(Some(Element::Whole(Value::Bulk(content))))
-                }
-                Some(_) => Err(MalformedReply),
-            };
+fn take_element(input: &mut BytesMut) -> Result<Option<Taken>, MalformedReply> {
+    let Some((element, rest)) = Element::parse(input)? else { return Ok(None) };
+    let end = input.len() - rest.len();
+    let taken = match element {
+        Element::Null | Element::NullBulk | Element::NullArray => Taken::Whole(Value::Null),
+        Element::Status(b"OK") => Taken::Whole(Value::Status(Bytes::from_static(b"OK"))),
+        Element::Status(text) => Taken::Whole(Value::Status(Bytes::copy_from_slice(text))),
+        Element::Error(text) => Taken::Whole(Value::Error(Bytes::copy_from_slice(text))),
+        Element::Integer(number) => Taken::Whole(Value::Integer(number)),
+        Element::Array(length) | Element::Set(length) => Taken::Aggregate(length),
+        Element::Map(pairs) => Taken::Aggregate(pairs * 2),
+        Element::Bulk(content) | Element::Verbatim(content) => {
+            let length = content.len();
+            input.advance(end - 2 - length);
+            let content = input.split_to(length).freeze();
+            input.advance(2);
+            return Ok(Some(Taken::Whole(Value::Bulk(content))));
         }
-        _ => return Err(MalformedReply),
     };
-    input.advance(newline + 1);
-    Ok(Some(element))
+    input.advance(end);
+    Ok(Some(taken))
 }

@@ -1,4 +1,6 @@
-//! Parses RESP2 replies in place.
+//! The replies that the workloads can get, left in place.
+
+use tenure_resp::Element;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply<'a> {
@@ -17,16 +19,12 @@ pub enum Unparsed {
     Malformed,
 }
 
-const LONGEST_LINE: usize = 4096;
-const LONGEST_BULK: i64 = 1 << 30;
-
 /// Returns the first reply and the bytes after it.
 pub fn parse(bytes: &[u8]) -> Result<(Reply<'_>, &[u8]), Unparsed> {
-    if bytes.first() != Some(&b'*') {
-        return parse_item(bytes);
-    }
-    let (header, items) = line(&bytes[1..])?;
-    let count = usize::try_from(number(header)?).map_err(|_| Unparsed::Malformed)?;
+    let (count, items) = match element(bytes)? {
+        (Element::Array(count), items) => (count, items),
+        (other, rest) => return Ok((item(other)?, rest)),
+    };
     let rest = (0..count).try_fold(items, |rest, _| Ok(parse_item(rest)?.1))?;
     Ok((Reply::Array(count, &items[..items.len() - rest.len()]), rest))
 }
@@ -40,34 +38,24 @@ pub fn items(mut bytes: &[u8]) -> impl Iterator<Item = Reply<'_>> {
 }
 
 fn parse_item(bytes: &[u8]) -> Result<(Reply<'_>, &[u8]), Unparsed> {
-    let (marker, bytes) = bytes.split_first().ok_or(Unparsed::Incomplete)?;
-    let (text, rest) = line(bytes)?;
-    match marker {
-        b'+' => Ok((Reply::Status(text), rest)),
-        b'-' => Ok((Reply::Error(text), rest)),
-        b':' => Ok((Reply::Integer(number(text)?), rest)),
-        b'$' => match number(text)? {
-            -1 => Ok((Reply::Nil, rest)),
-            length @ 0..=LONGEST_BULK => {
-                let (bulk, rest) = rest.split_at_checked(length as usize + 2).ok_or(Unparsed::Incomplete)?;
-                Ok((Reply::Bulk(bulk.strip_suffix(b"\r\n").ok_or(Unparsed::Malformed)?), rest))
-            }
-            _ => Err(Unparsed::Malformed),
-        },
+    let (element, rest) = element(bytes)?;
+    Ok((item(element)?, rest))
+}
+
+#[inline(always)]
+fn element(bytes: &[u8]) -> Result<(Element<'_>, &[u8]), Unparsed> {
+    Element::parse(bytes).map_err(|_| Unparsed::Malformed)?.ok_or(Unparsed::Incomplete)
+}
+
+fn item(element: Element<'_>) -> Result<Reply<'_>, Unparsed> {
+    match element {
+        Element::Status(text) => Ok(Reply::Status(text)),
+        Element::Error(text) => Ok(Reply::Error(text)),
+        Element::Integer(number) => Ok(Reply::Integer(number)),
+        Element::Bulk(value) => Ok(Reply::Bulk(value)),
+        Element::NullBulk => Ok(Reply::Nil),
         _ => Err(Unparsed::Malformed),
     }
-}
-
-fn line(bytes: &[u8]) -> Result<(&[u8], &[u8]), Unparsed> {
-    match bytes.iter().take(LONGEST_LINE).position(|&byte| byte == b'\n') {
-        Some(end) => Ok((bytes[..end].strip_suffix(b"\r").ok_or(Unparsed::Malformed)?, &bytes[end + 1..])),
-        None if bytes.len() < LONGEST_LINE => Err(Unparsed::Incomplete),
-        None => Err(Unparsed::Malformed),
-    }
-}
-
-fn number(digits: &[u8]) -> Result<i64, Unparsed> {
-    str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()).ok_or(Unparsed::Malformed)
 }
 
 #[cfg(test)]
