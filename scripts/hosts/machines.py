@@ -67,7 +67,8 @@ class Machine:
         (self.directory / f"{node}.pid").write_text(f"{process.pid} {status_of(process.pid)[STARTED]}")
 
     def pid(self, node: str) -> int | None:
-        with suppress(FileNotFoundError, ProcessLookupError):
+        # The file is empty while it is being written.
+        with suppress(FileNotFoundError, ProcessLookupError, ValueError):
             pid, started = (self.directory / f"{node}.pid").read_text().split()
             status = status_of(int(pid))
             # The number may have passed to another process.
