@@ -89,13 +89,17 @@ impl<O: Operation> Confirmations<O> {
             self.more_waiting.until(|| !is_idle()).await;
             let (since, mut patience) = (pool.moment(), sleep(SECOND_CHOICE_AFTER));
             let mut slow = None;
-            while slow.is_none() && !is_idle() {
-                if let Either::Left(_) = select(&mut patience, pin!(leases.news().notified())).await {
-                    slow = Some(since);
-                }
+            loop {
+                // The first time too: the answer may have come between a job's enlisting and this task's waking.
                 std::mem::swap(&mut waiting, &mut self.waiting.borrow_mut());
                 waiting.retain(|tenancy| tenancy.release_confirmed(slow));
                 self.waiting.borrow_mut().append(&mut waiting);
+                if slow.is_some() || is_idle() {
+                    break;
+                }
+                if let Either::Left(_) = select(&mut patience, pin!(leases.news().notified())).await {
+                    slow = Some(since);
+                }
             }
         }
     }
