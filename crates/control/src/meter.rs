@@ -72,6 +72,7 @@ struct PartitionGauges {
 pub struct Meter {
     sampled_at: Instant,
     looked_at: Instant,
+    behind_when_looked: u64,
     busy_at: Option<Instant>,
     /// Each slot's requests since the last report.
     slots: BTreeMap<u16, u32>,
@@ -92,7 +93,16 @@ impl Meter {
     pub fn new(pool: &Pool) -> Meter {
         let (traffic, behind) = (Gauge::new(pool_bytes(pool)), Gauge::new(micros_behind()));
         let (busy_at, slots, gauges) = Default::default();
-        Meter { sampled_at: now(), looked_at: now(), busy_at, slots, traffic, behind, gauges }
+        Meter {
+            sampled_at: now(),
+            looked_at: now(),
+            behind_when_looked: behind.count,
+            busy_at,
+            slots,
+            traffic,
+            behind,
+            gauges,
+        }
     }
 
     /// Whether the worker has had requests lately.
@@ -110,7 +120,10 @@ impl Meter {
         if is_due {
             self.report(shared, holder);
         }
-        if note_flare(busiest(latest, seconds), &mut shared.heartbeat.report.borrow_mut()) {
+        let behind = micros_behind() - std::mem::replace(&mut self.behind_when_looked, micros_behind());
+        let report = &mut *shared.heartbeat.report.borrow_mut();
+        if note_flare(busiest(latest, seconds), report) {
+            report.effort.is_strained |= behind as f32 / seconds >= STRAINED;
             shared.has_news.set(true);
         }
         is_due
@@ -144,7 +157,8 @@ impl Meter {
             (*partition, requests.per_second + if counts_pool_work { pool_work.per_second } else { 0.0 })
         };
         summarise(gauges.iter().map(rate).collect(), report);
-        report.effort = Effort { is_strained: behind.per_second >= STRAINED, counts_pool_work };
+        let is_strained = behind.per_second.max(behind.latest_per_second) >= STRAINED;
+        report.effort = Effort { is_strained, counts_pool_work };
         // Not smoothed, because slots' rates are not: else a load that is rising would make slots seem hot.
         report.requests_per_second =
             gauges.iter().map(|latest| latest.requests.latest_per_second).sum::<f32>() as u32;

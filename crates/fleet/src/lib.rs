@@ -19,9 +19,11 @@ mod fleet;
 mod port;
 mod process;
 mod proxy;
+mod strain;
 
 pub use client::{Client, ClientOptions, Reply, SLOTS, SlotRange};
 pub use config::Config;
 pub use fleet::{Fleet, NodeId};
 pub use port::Port;
 pub use process::{State, Usage};
+pub use strain::Strain;

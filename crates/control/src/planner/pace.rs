@@ -10,8 +10,10 @@ use crate::board::report::Report;
 /// Of the fleet's pool traffic.
 const BYTES_SHARE: f64 = 0.15;
 const LEAST_BYTES_PER_SECOND: f64 = 8e6;
-/// The budget rises if it could not clear a backlog in this long: a fleet that is out of balance is slow too.
-const SLOWEST_REBALANCE: Duration = Duration::from_secs(8);
+/// The budget rises if it could not clear a backlog in this long...
+const SLOWEST_REBALANCE: Duration = Duration::from_secs(30);
+/// ...or in this long, if waiting would cost more than it spares: a worker is saturated, or there are no requests.
+const HURRIED_REBALANCE: Duration = Duration::from_secs(8);
 /// Of the fleet's load, each second.
 const LOAD_SHARE: f64 = 0.2;
 const LEAST_LOAD_PER_SECOND: f64 = 10_000.0;
@@ -28,6 +30,7 @@ pub struct Pace {
     fleet_load: f64,
     /// The most moves that have waited at once since none did.
     backlog: usize,
+    is_hurried: bool,
     /// What is left of each budget. A move may overdraw it.
     bytes: f64,
     load: f64,
@@ -41,6 +44,7 @@ impl Pace {
             fleet_bytes_per_second: 0.0,
             fleet_load: 0.0,
             backlog: 0,
+            is_hurried: false,
             bytes: 0.0,
             load: 0.0,
             refilled_at: now,
@@ -56,11 +60,16 @@ impl Pace {
         }
     }
 
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.is_hurried = is_hurried;
+    }
+
     pub fn refill(&mut self, waiting: usize, now: Instant) {
         self.backlog = if waiting == 0 { 0 } else { self.backlog.max(waiting) };
         let seconds = (now - std::mem::replace(&mut self.refilled_at, now)).as_secs_f64();
         let refill = |left: f64, rate: f64| (left + rate * seconds).min(rate * BURST.as_secs_f64());
-        let needed = self.backlog as f64 * self.bytes_per_move / SLOWEST_REBALANCE.as_secs_f64();
+        let longest = if self.is_hurried { HURRIED_REBALANCE } else { SLOWEST_REBALANCE };
+        let needed = self.backlog as f64 * self.bytes_per_move / longest.as_secs_f64();
         let bytes_per_second =
             (BYTES_SHARE * self.fleet_bytes_per_second).max(LEAST_BYTES_PER_SECOND).max(needed);
         self.bytes = refill(self.bytes, bytes_per_second);
@@ -88,7 +97,7 @@ mod tests {
     use crate::worker::tests::worker;
 
     /// For moves of 1 MB and `load` each, under 1 GB/s and a million requests a second.
-    fn seconds_to_start(moves: usize, load: f64, draining: bool) -> f64 {
+    fn seconds_to_start(moves: usize, load: f64, draining: bool, is_hurried: bool) -> f64 {
         let report = Report {
             pool_bytes_per_second: 1_000_000_000,
             requests_per_second: 1_000_000,
@@ -97,6 +106,7 @@ mod tests {
         };
         let (mut pace, mut waiting, mut now) = (Pace::new(Instant(0)), moves, Instant(0));
         pace.note_traffic([&report].into_iter());
+        pace.set_hurried(is_hurried);
         while waiting > 0 {
             now = now + Duration::from_millis(25);
             pace.refill(waiting, now);
@@ -107,12 +117,14 @@ mod tests {
 
     #[test]
     fn moves_take_their_share_of_the_traffic_unless_that_is_too_slow() {
-        assert!((seconds_to_start(600, 1.0, false) - 4.0).abs() < 0.1);
-        assert!((seconds_to_start(6000, 1.0, false) - 8.0).abs() < 0.1);
+        assert!((seconds_to_start(600, 1.0, false, true) - 4.0).abs() < 0.1);
+        assert!((seconds_to_start(3000, 1.0, false, false) - 20.0).abs() < 0.1);
+        assert!((seconds_to_start(6000, 1.0, false, false) - 30.0).abs() < 0.1);
+        assert!((seconds_to_start(6000, 1.0, false, true) - 8.0).abs() < 0.1);
     }
 
     #[test]
     fn a_drain_is_paced_by_load_alone() {
-        assert!((seconds_to_start(6000, 125.0, true) - 0.75 / LOAD_SHARE / DRAIN_HASTE).abs() < 0.1);
+        assert!((seconds_to_start(6000, 125.0, true, false) - 0.75 / LOAD_SHARE / DRAIN_HASTE).abs() < 0.1);
     }
 }

@@ -1,4 +1,7 @@
 //! Finds the slots that are too hot for one node, and names relays for them. Pure.
+//!
+//! A hot slot's owner is relieved of its other partitions. Relays come only if it is strained even so: they add a round
+//! trip, and on a pipelined connection they put every other key behind the slot's writes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +17,11 @@ const HOT: f64 = 1.25;
 /// It must stay so for [`WARMING`], unless it is this many times further above the mean still.
 const PLAINLY_HOT: f64 = 1.5;
 const WARMING: Duration = Duration::from_millis(350);
+/// An owner has coped with a rate once it has served that for this long without strain...
+const COPED: Duration = Duration::from_secs(1);
+/// ...and is then taken to cope with this many times as much, unless it stays strained for as long. So the backlog after
+/// a takeover brings no relays, or none that last.
+const HEADROOM: f64 = 1.25;
 /// It has cooled when it has stayed under this fraction of that for [`COOLING`].
 const COOL: f64 = 0.8;
 const COOLING: Duration = Duration::from_secs(2);
@@ -30,8 +38,12 @@ struct HotSlot {
     /// In order of addition.
     relays: Vec<NodeId>,
     rate: f64,
-    /// When it last needed most of its relays. Before it has any, when it turned hot.
+    /// When it last needed most of its relays, or was last warm and coped with. Before either, when it turned hot.
     hot_at: Instant,
+    /// The most that its owner has coped with alone.
+    coped_with: f64,
+    /// While it has no relays: whether its owner is strained, and since when that has been so.
+    strain: (bool, Instant),
 }
 
 pub struct HotSlots {
@@ -41,9 +53,7 @@ pub struct HotSlots {
 
 impl HotSlots {
     pub fn new(relays: &Relays, now: Instant) -> HotSlots {
-        let slots = relays
-            .iter()
-            .map(|(&slot, relays)| (slot, HotSlot { relays: relays.clone(), rate: 0.0, hot_at: now }));
+        let slots = relays.iter().map(|(&slot, relays)| (slot, HotSlot::new(relays.clone(), now)));
         HotSlots { slots: slots.collect(), relayed_loads: BTreeMap::new() }
     }
 
@@ -99,23 +109,29 @@ impl HotSlots {
         let relayed_loads = self.sample_relayed_loads(reports.clone(), &owner);
         let relayed: f64 = relayed_loads.values().sum();
         self.smooth_relayed_loads(relayed_loads);
-        let rates = self.rates_worth_a_look(reports.clone().map(|(_, report)| report));
+        let mut rates = self.rates_worth_a_look(reports.clone().map(|(_, report)| report));
+        let provoked = provoke_busiest(&mut rates);
+        rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.slots.contains_key(slot));
         if rates.is_empty() {
             return;
         }
-        let mut loads = possible_relays(reports, workers);
+        let mut loads = possible_relays(reports.clone(), workers);
         // Owners do not count the reads that relays answer.
         let mean = (loads.values().sum::<f64>() + relayed) / loads.len().max(1) as f64;
 
         for (slot, rate) in rates {
             if rate >= hot_rate(mean) && self.slots.len() < MOST_HOT_SLOTS && loads.len() > 1 {
-                self.slots.entry(slot).or_insert(HotSlot { relays: Vec::new(), rate, hot_at: now });
+                self.slots.entry(slot).or_insert(HotSlot::new(Vec::new(), now));
             }
             let Some(hot) = self.slots.get_mut(&slot) else { continue };
-            let Some(wanted) = hot.relays_wanted(rate, mean, now) else { continue };
             let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
-            let before = hot.relays.clone();
+            // Any of its threads may have the slot's clients.
+            let is_strained = provoked == Some(slot)
+                || reports.clone().any(|(_, it)| Some(it.identity.node) == owner && it.effort.is_strained);
             hot.rate = rate;
+            hot.note_strain(is_strained, now);
+            let Some(wanted) = hot.relays_wanted(mean, now) else { continue };
+            let before = hot.relays.clone();
             hot.resize(wanted, owner, &mut loads, now);
             if hot.relays != before {
                 let (rate, relays) = (rate as u64, hot.relays.len());
@@ -127,20 +143,24 @@ impl HotSlots {
         }
     }
 
-    /// Requests a second from all clients, for each slot that is hot or busy enough to be.
+    /// Requests a second from all clients, for each slot that is hot or among some worker's busiest.
     fn rates_worth_a_look<'a>(&self, reports: impl Iterator<Item = &'a Report>) -> BTreeMap<u16, f64> {
         let mut rates: BTreeMap<u16, f64> = self.slots.keys().map(|&slot| (slot, 0.0)).collect();
         for &(slot, rate) in reports.flat_map(|report| &report.busy_slots) {
             *rates.entry(slot).or_default() += f64::from(rate);
         }
-        if let Some(rate) = rates.values_mut().max_by(|a, b| a.total_cmp(b)).filter(|rate| **rate > 0.0)
-            && hooks::provoke("control: the busiest slot counts as hot")
-        {
-            *rate = rate.max(PLAINLY_HOT * LEAST_HOT_RATE);
-        }
-        rates.retain(|slot, rate| *rate >= LEAST_HOT_RATE || self.slots.contains_key(slot));
         rates
     }
+}
+
+/// A simulated worker is neither that busy nor ever strained. Returns the slot to treat as if it were.
+fn provoke_busiest(rates: &mut BTreeMap<u16, f64>) -> Option<u16> {
+    let (&slot, rate) =
+        rates.iter_mut().max_by(|a, b| a.1.total_cmp(b.1)).filter(|(_, rate)| **rate > 0.0)?;
+    hooks::provoke("control: the busiest slot counts as hot").then(|| {
+        *rate = rate.max(PLAINLY_HOT * LEAST_HOT_RATE);
+        slot
+    })
 }
 
 /// With their loads. A node can relay if clients can find it, which they do by a slot of its own.
@@ -162,17 +182,39 @@ fn hot_rate(mean: f64) -> f64 {
 }
 
 impl HotSlot {
-    /// `None` while a slot that is barely hot has yet to stay so.
-    fn relays_wanted(&self, rate: f64, mean: f64, now: Instant) -> Option<usize> {
-        let hot_rate = hot_rate(mean);
+    fn new(relays: Vec<NodeId>, now: Instant) -> HotSlot {
+        HotSlot { relays, rate: 0.0, hot_at: now, coped_with: 0.0, strain: (false, now) }
+    }
+
+    fn note_strain(&mut self, is_strained: bool, now: Instant) {
+        if is_strained != self.strain.0 || !self.relays.is_empty() {
+            self.strain = (is_strained, now);
+        } else if now - self.strain.1 >= COPED {
+            self.coped_with = if is_strained { 0.0 } else { self.coped_with.max(self.rate) };
+        }
+    }
+
+    /// `None` while a slot without relays is to be left as it is.
+    fn relays_wanted(&mut self, mean: f64, now: Instant) -> Option<usize> {
+        let (rate, hot_rate) = (self.rate, hot_rate(mean));
+        let is_warm = rate >= COOL * hot_rate;
+        let is_too_much = rate > HEADROOM * self.coped_with;
         if !self.relays.is_empty() {
             let needed = (rate / (RELAY_SHARE * hot_rate)).ceil() as usize;
-            Some(if rate >= COOL * hot_rate { needed.min(MOST_RELAYS) } else { 0 })
+            Some(if is_warm && is_too_much { needed.min(MOST_RELAYS) } else { 0 })
+        } else if self.coped_with > 0.0 {
+            // It is remembered through a takeover, when nobody reports it.
+            if is_warm {
+                self.hot_at = now;
+            }
+            let is_overrun = self.strain.0 && is_too_much && now - self.strain.1 >= WARMING;
+            is_overrun.then_some(MOST_RELAYS).or((now - self.hot_at >= COOLING).then_some(0))
         } else if rate < hot_rate {
             Some(0)
         } else {
             // A lone owner reports what it can answer, and the demand may be any multiple of that.
-            (rate >= PLAINLY_HOT * HOT * mean || now - self.hot_at >= WARMING).then_some(MOST_RELAYS)
+            let is_hot = rate >= PLAINLY_HOT * HOT * mean || now - self.hot_at >= WARMING;
+            (is_hot && self.strain.0).then_some(MOST_RELAYS)
         }
     }
 
@@ -213,8 +255,12 @@ mod tests {
 
     const SLOT: u16 = 77;
 
-    /// Each node serves 25,000 requests a second besides the slot, which node 0 owns.
     fn relays_after(hot: &mut HotSlots, nodes: &[CellId], rate: u32, ms: u64) -> Vec<u128> {
+        relays_if(true, hot, nodes, rate, ms)
+    }
+
+    /// Each node serves 25,000 requests a second besides the slot, which node 0 owns.
+    fn relays_if(is_strained: bool, hot: &mut HotSlots, nodes: &[CellId], rate: u32, ms: u64) -> Vec<u128> {
         let workers: Workers =
             nodes.iter().map(|&cell| (cell, Rc::new(worker(cell, State::Active)))).collect();
         let report = |(&cell, worker): (&CellId, &Rc<crate::Worker>)| {
@@ -222,6 +268,7 @@ mod tests {
             let mut report = Report::new(worker.identity.clone());
             (report.partitions, report.requests_per_second, report.busy_slots) =
                 (4, 25_000 + own, vec![(SLOT, own)]);
+            report.effort.is_strained = is_strained && cell == 0;
             (cell, report)
         };
         let reports: BTreeMap<_, _> = workers.iter().map(report).collect();
@@ -243,6 +290,18 @@ mod tests {
         assert_eq!(relays_after(&mut hot, &nodes, 150_000, 5000), relays);
         assert_eq!(relays_after(&mut hot, &nodes, 100, 6000), relays);
         assert_eq!(relays_after(&mut hot, &nodes, 100, 7000), []);
+    }
+
+    #[test]
+    fn an_owner_that_copes_gets_no_relays_for_a_takeovers_backlog_but_does_for_lasting_strain() {
+        let (mut hot, nodes) = (none(), Vec::from_iter(0..9));
+        let steady = (0..10).map(|step| (false, 200_000, step * 200));
+        let takeover =
+            [(false, 0, 2000), (true, 900_000, 2200), (true, 400_000, 2400), (false, 200_000, 2600)];
+        for (is_strained, rate, ms) in steady.chain(takeover).chain([(true, 200_000, 2800)]) {
+            assert_eq!(relays_if(is_strained, &mut hot, &nodes, rate, ms), [], "at {ms} ms");
+        }
+        assert_eq!(relays_after(&mut hot, &nodes, 200_000, 3800).len(), 8);
     }
 
     #[test]

@@ -229,7 +229,6 @@ impl Term {
         self.balanced_at = Some(now());
         let (layout, census) = (*self.pool.layout(), self.census.borrow());
         self.ledger.note_loads(census.last_reports(), now());
-        self.ledger.note_deaths(workers, now());
         let reports = census.reports().map(|(_, report)| report);
         self.counts_pool_work = self.strain.review(self.counts_pool_work, reports.clone(), now());
         self.pace.note_traffic(reports);

@@ -105,9 +105,9 @@ fn a_busy_partition_gets_a_worker_to_itself() {
 
 #[test]
 fn costly_partitions_are_spread_once_any_worker_is_strained() {
-    let cluster = Cluster::start(2, 3);
+    let cluster = Cluster::start(2, 4);
     let statuses = cluster.wait_until_balanced();
-    let [strained, other] = [1, 2].map(|after| (cluster.planner() + after) % 3);
+    let [strained, other] = [1, 2].map(|after| (cluster.planner() + after) % 4);
     let costly = &statuses[&other].held;
     let load = |id| (id, [10_000, if costly.contains(&id) { 90_000 } else { 0 }]);
     cluster.loads.lock().unwrap().extend((0..PARTITIONS).map(load));

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tenure_audit::Role;
-use tenure_fleet::NodeId;
+use tenure_fleet::{NodeId, Strain};
 
 use crate::trial::*;
 
@@ -26,7 +26,10 @@ fn a_hot_key_stays_linearizable_when_its_owner_or_a_relay_dies_or_freezes() {
             options.roles = [[Role::Hot; 8].as_slice(), &[Role::Follower]].concat();
             options.pause = Duration::from_millis(2);
         });
+        // An owner that copes gets no relays.
+        let strain = Strain::on(&trial.fleet.compute_addresses()).unwrap();
         let victim = eventually("a relay shares reads", || owner_and_relay(&trial))[round % 2];
+        drop(strain);
         let is_killed = round % 4 < 2;
         if is_killed { trial.fleet.kill(victim) } else { trial.fleet.freeze(victim) }.unwrap();
         // Half the time, the clients still wait in a frozen node when it wakes.

@@ -3,6 +3,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::thread;
 
+use tenure_fleet::Strain;
 use tenure_resp::Value;
 
 use crate::support::*;
@@ -76,12 +77,15 @@ fn a_hot_key_gets_relays_stays_linearizable_through_deaths_and_loses_them_when_i
             let (seeds, newest, stop) = (&seeds, &newest, &stop);
             scope.spawn(move || hammer(client, seeds, newest, stop));
         }
+        // An owner that copes gets no relays.
+        let strain = Strain::on(&seeds).unwrap();
         let mut busy_relay = None;
         eventually("a relay shares reads", || {
             let mut relays = relays_of_hot(&mut cluster.connect(0)).into_iter();
             busy_relay = relays.find(|&relay| Wire::connect(relay).counter("shared_reads") > 1000);
             busy_relay.is_some()
         });
+        drop(strain);
         let mut relay = Wire::connect(busy_relay.unwrap());
         let mut owner = None;
         eventually("operators see the key", || {

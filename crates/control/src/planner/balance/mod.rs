@@ -23,6 +23,8 @@ const STARVED: f64 = 0.75;
 const FED: f64 = 0.92;
 /// Worth a move that makes things worse before it makes them better.
 const BADLY_OVERLOADED: f64 = 1.2;
+/// Likely to be saturated soon.
+const GROSSLY_OVERLOADED: f64 = 1.5;
 const TIDY_BAND: Range<f64> = 0.82..1.1;
 /// The least that is worth a new run.
 const SMALLEST_CHUNK: f64 = 0.1;
@@ -60,6 +62,10 @@ pub struct Balancer {
     reach: usize,
     homeless: VecDeque<Homeless>,
     moods: Vec<Mood>,
+    /// Bins that are saturated, so that their loads may be any amount more than they seem. They are given only
+    /// partitions that have no worker.
+    saturated: BTreeSet<Bin>,
+    is_urgent: bool,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
     forced: BTreeSet<usize>,
     levelling_steps_left: usize,
@@ -86,6 +92,8 @@ impl Balancer {
             reach,
             homeless: homeless.collect(),
             moods: vec![Mood::Content; bins],
+            saturated: BTreeSet::new(),
+            is_urgent: false,
             forced: BTreeSet::new(),
             levelling_steps_left: 8 * bins + 32,
             tidying_steps_left: bins.div_ceil(4),
@@ -95,6 +103,15 @@ impl Balancer {
 
     pub fn with_noise(self, noise: f64) -> Balancer {
         Balancer { noise, ..self }
+    }
+
+    pub fn with_saturated(self, saturated: BTreeSet<Bin>) -> Balancer {
+        Balancer { saturated, ..self }
+    }
+
+    /// Whether this pass has relieved a bin that is saturated, or likely to be.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// Places one chunk. False once the pass is over.
@@ -113,6 +130,10 @@ impl Balancer {
 
     fn room(&self, bin: Bin) -> f64 {
         self.share - self.spread.load(bin)
+    }
+
+    fn can_take(&self, bin: Bin) -> bool {
+        !self.saturated.contains(&bin)
     }
 
     fn house(&mut self) -> bool {
@@ -155,7 +176,9 @@ impl Balancer {
                 _ => Mood::Content,
             };
         }
-        let lightest = self.spread.lightest();
+        let by_load = |a: &Bin, b: &Bin| self.spread.load(*a).total_cmp(&self.spread.load(*b));
+        let takers = (0..self.moods.len()).filter(|&bin| self.can_take(bin));
+        let Some(lightest) = takers.min_by(by_load) else { return false };
         let someone_is_hungry = self.moods[lightest] == Mood::Filling;
         let may_give = |&bin: &Bin| match self.moods[bin] {
             _ if self.spread.count(bin) < 2 => false,
@@ -163,10 +186,13 @@ impl Balancer {
             Mood::Content => someone_is_hungry && self.spread.load(bin) > FED * self.share,
             Mood::Filling | Mood::Stuck => false,
         };
-        let by_load = |a: &Bin, b: &Bin| self.spread.load(*a).total_cmp(&self.spread.load(*b));
         let Some(giver) = (0..self.moods.len()).filter(may_give).max_by(by_load) else { return false };
         match self.best_gift(giver, lightest).or_else(|| self.forced_gift(giver)) {
-            Some((chunk, receiver)) => self.spread.give(chunk, receiver),
+            Some((chunk, receiver)) => {
+                self.is_urgent |=
+                    !self.can_take(giver) || self.spread.load(giver) > GROSSLY_OVERLOADED * self.share;
+                self.spread.give(chunk, receiver)
+            }
             None => self.moods[giver] = Mood::Stuck,
         }
         true
@@ -178,7 +204,8 @@ impl Balancer {
         let mut best = (0.0, None);
         for (run, end) in spread.runs(giver).iter().flat_map(|run| [(run, End::Low), (run, End::High)]) {
             let neighbour = spread.neighbour(run, end).filter(|_| self.moods[giver] == Mood::Shedding);
-            for receiver in neighbour.into_iter().filter(|&bin| self.room(bin) > 0.0).chain([lightest]) {
+            let neighbour = neighbour.filter(|&bin| self.room(bin) > 0.0 && self.can_take(bin));
+            for receiver in neighbour.into_iter().chain([lightest]) {
                 let gap = spread.load(giver) - spread.load(receiver);
                 let smallest = SMALLEST_CHUNK * self.share;
                 let amount = (-self.room(giver)).max(smallest).min(self.room(receiver).max(smallest));
@@ -213,7 +240,7 @@ impl Balancer {
         let (partition, weight) = own.min_by(|a, b| a.1.total_cmp(&b.1))?;
         let heaviest = |bin| spread.partitions(bin).map(|(_, weight)| weight).fold(0.0, f64::max);
         let (receiver, lump) = (0..self.moods.len())
-            .filter(|&bin| bin != giver && self.moods[bin] != Mood::Stuck)
+            .filter(|&bin| bin != giver && self.moods[bin] != Mood::Stuck && self.can_take(bin))
             .map(|bin| (bin, spread.base_load(bin) + heaviest(bin)))
             .min_by(|a, b| a.1.total_cmp(&b.1))?;
         (lump < 0.75 * weight && lump + weight < OVERLOADED * self.share).then(|| {
@@ -226,7 +253,7 @@ impl Balancer {
     fn tidy(&mut self) -> bool {
         let (spread, bins) = (&self.spread, 0..self.moods.len());
         let runs: usize = bins.clone().map(|bin| spread.runs(bin).len()).sum();
-        if self.tidying_steps_left == 0 || runs <= TIDY_RUNS * bins.len() {
+        if self.tidying_steps_left == 0 || !self.saturated.is_empty() || runs <= TIDY_RUNS * bins.len() {
             return false;
         }
         self.tidying_steps_left -= 1;

@@ -17,7 +17,7 @@ use super::pace::Pace;
 use super::strain::common_scale;
 use super::traffic::{IDLE_LOAD, Traffic};
 use crate::board::report::{Dispute, Report};
-use crate::plan::{Placement, Plan, Workers};
+use crate::plan::{Placement, Plan};
 use crate::worker::CellId;
 
 /// A new owner's measure of a partition's load is not believed for this long.
@@ -31,12 +31,19 @@ const SECOND_LOOK: Duration = Duration::from_millis(200);
 /// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
 /// several times a second, and must not be misled by this many standard deviations of their difference.
 const DEVIATIONS: f64 = 4.0;
+/// A move costs its clients more than a brief imbalance does. So in a fleet that has not changed, goals change only once
+/// the balancer has wanted that for this long...
+const PERSISTENT: Duration = Duration::from_secs(1);
+/// ...or, if it is urgent, for long enough that every worker has reported: a change in traffic reaches them all.
+const CONFIRMED: Duration = Duration::from_millis(300);
 
 pub struct Ledger {
     lines: Vec<Line>,
     moves: Moves,
     traffic: Traffic,
     taken_over_at: Option<Instant>,
+    /// When the balancer will have its way, if it wants a change.
+    revise_at: Option<Instant>,
 }
 
 impl Ledger {
@@ -54,6 +61,7 @@ impl Ledger {
             moves: Moves::new(),
             traffic: Traffic::default(),
             taken_over_at: None,
+            revise_at: Some(now),
         }
     }
 
@@ -131,7 +139,7 @@ impl Ledger {
         reports: impl Iterator<Item = (CellId, &'a Report)> + Clone,
         now: Instant,
     ) {
-        self.traffic.note_reports(reports.clone().map(|(_, report)| report), now);
+        self.traffic.note_reports(reports.clone(), now);
         if self.traffic.is_misleading(now) {
             return;
         }
@@ -159,11 +167,6 @@ impl Ledger {
         }
     }
 
-    /// Call it after [`Self::note_loads`], so that a new planner has loads to keep.
-    pub fn note_deaths(&mut self, workers: &Workers, now: Instant) {
-        self.traffic.note_deaths(workers, now);
-    }
-
     pub fn raise_load(&mut self, partition: PartitionId, rate: f64) {
         let line = &mut self.lines[usize::from(partition)];
         line.load = line.load.max(rate as f32);
@@ -172,7 +175,7 @@ impl Ledger {
     /// When the fleet has changed. Goals that count as met would have partitions pass through on their way elsewhere.
     pub fn forget_goals(&mut self) {
         self.lines.iter_mut().for_each(|line| line.goal = line.placement.target);
-        self.moves.is_settled = false;
+        (self.moves.is_settled, self.revise_at) = (false, Some(Instant::default()));
     }
 
     /// Revises the goals.
@@ -196,14 +199,24 @@ impl Ledger {
         };
         let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
         let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
+        let before = Vec::from_iter(self.lines.iter().map(spot));
         let mut balancer = Balancer::new(
-            self.lines.iter().map(spot).collect(),
+            before.clone(),
             self.lines.iter().map(|line| f64::from(line.load) + idle).collect(),
             receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
         )
-        .with_noise(DEVIATIONS * (2.0 * mean).sqrt());
+        .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
+        .with_saturated(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)).collect());
         while balancer.step() {}
-        for (line, spot) in self.lines.iter_mut().zip(balancer.into_spots()) {
+        let patience = match balancer.is_urgent() {
+            _ if before.iter().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining)) => Duration::ZERO,
+            true => CONFIRMED,
+            false => PERSISTENT,
+        };
+        let after = balancer.into_spots();
+        let revise_at = self.revise_at.map_or(now + patience, |then| then.min(now + patience));
+        self.revise_at = (after != before).then_some(revise_at);
+        for (line, spot) in self.lines.iter_mut().zip(if now >= revise_at { after } else { before }) {
             line.goal = if let Spot::With(bin) = spot { Some(receivers[bin]) } else { None };
         }
     }
@@ -244,6 +257,7 @@ impl Ledger {
         for line in self.lines.iter_mut().filter(|line| line.placement == Placement::default()) {
             line.order(line.goal.filter(|&cell| fleet.bin(cell).is_some()), now);
         }
+        pace.set_hurried(!self.traffic.is_busy(now) || self.traffic.saturated().next().is_some());
         self.moves.order(&mut self.lines, fleet, pace, is_reachable, turn, now);
     }
 }

@@ -4,17 +4,19 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::Rate;
 use crate::State::{self, Active, Dead, Joining, Leaving};
+use crate::plan::Workers;
 use crate::planner::moves::WINDOW;
 use crate::planner::traffic::LONGEST_PAUSE;
 use crate::worker::tests::worker;
+use crate::{Effort, Rate};
 
 const PARTITIONS: usize = 64;
 
 struct Bench {
     ledger: Ledger,
     pace: Pace,
+    fleet: Fleet,
     now: Instant,
 }
 
@@ -26,13 +28,16 @@ impl Bench {
             let owner = Some((partition * workers / PARTITIONS) as CellId);
             ledger.note_owner(partition as PartitionId, owner, Instant(0));
         }
-        Bench { ledger, pace: Pace::new(Instant(0)), now: Instant(0) + UNMEASURED }
+        Bench { ledger, pace: Pace::new(Instant(0)), fleet: Fleet::default(), now: Instant(0) + UNMEASURED }
     }
 
     /// Plans once, a tenth of a second later, and returns each move's partition, owner and target.
     fn plan(&mut self, states: &[State]) -> Vec<(PartitionId, CellId, CellId)> {
         self.now = self.now + Duration::from_millis(100);
         let fleet = Fleet::new(&workers(states), |_| false);
+        if fleet != std::mem::replace(&mut self.fleet, Fleet::new(&workers(states), |_| false)) {
+            self.ledger.forget_goals();
+        }
         self.ledger.balance(&fleet, &BTreeMap::new(), self.now);
         self.ledger.withdraw(&fleet, |_| true, self.now);
         self.ledger.order_moves(&fleet, &mut self.pace, |_| true, 0, self.now);
@@ -166,34 +171,51 @@ fn a_pause_in_traffic_moves_nothing_until_it_has_lasted() {
     assert!(run(&mut bench, 0)[0] > 27);
 }
 
-/// Returns each worker's partitions, once it has reported `rate(cell)` for each of them.
-fn settle_at(bench: &mut Bench, states: &[State], rate: fn(CellId) -> f32) -> Vec<usize> {
+/// Each worker reports `rate(cell)` for each of its partitions, and whether it `is_strained`.
+fn report(bench: &mut Bench, workers: CellId, rate: impl Fn(CellId) -> f32, is_strained: fn(CellId) -> bool) {
     let report = |cell| Report {
         requests_per_second: 50_000,
         other_rate: Rate::new(rate(cell)),
+        effort: Effort { is_strained: is_strained(cell), counts_pool_work: false },
         ..Report::new(worker(cell, Active).identity)
     };
-    let reports = Vec::from_iter((0..states.len() as CellId).map(report));
-    bench.ledger.note_loads((0..).zip(&reports), bench.now);
-    bench.ledger.note_deaths(&workers(states), bench.now);
-    bench.settle(states)
+    bench.ledger.note_loads((0..).zip(&Vec::from_iter((0..workers).map(report))), bench.now);
 }
 
 #[test]
-fn after_a_heavy_loss_a_survivor_that_serves_less_is_not_given_more() {
-    let (even, first_is_slow) = (|_| 4000.0, |cell| if cell == 0 { 1000.0 } else { 4000.0 });
-    let (mut bench, states) = (Bench::new(4), [Active, Active, Dead, Dead]);
-    assert_eq!(settle_at(&mut bench, &states, even), [32, 32, 0, 0]);
-    assert_eq!(settle_at(&mut bench, &states, first_is_slow), [32, 32, 0, 0]);
-    let replaced = settle_at(&mut bench, &[Active; 4], first_is_slow);
-    assert!(replaced.iter().all(|count| (14..=18).contains(count)), "{replaced:?}");
-    assert!(settle_at(&mut bench, &[Active; 4], first_is_slow)[0] > 20, "the aftermath never ended");
+fn a_saturated_worker_that_serves_less_is_not_given_more_nor_while_its_means_recover() {
+    let (mut bench, states) = (Bench::new(4), [Active; 4]);
+    let first_is_slow = |cell| if cell == 0 { 1000.0 } else { 4000.0 };
+    for step in 0..125 {
+        report(&mut bench, 4, first_is_slow, if step < 100 { |_| true } else { |_| false });
+        assert_eq!(bench.plan(&states), []);
+    }
+    bench.now = bench.now + Duration::from_secs(1);
+    report(&mut bench, 4, first_is_slow, |_| false);
+    assert!(bench.settle(&states)[0] > 20);
 }
 
 #[test]
-fn after_a_light_loss_loads_are_still_believed() {
-    let (mut bench, mut states) = (Bench::new(8), [Active; 8]);
-    states[7] = Dead;
-    settle_at(&mut bench, &states, |_| 4000.0);
-    assert!(settle_at(&mut bench, &states, |cell| if cell == 0 { 1000.0 } else { 4000.0 })[0] > 12);
+fn a_saturated_fleet_feeds_its_joiners_and_empties_its_leavers() {
+    let mut bench = Bench::new(2);
+    report(&mut bench, 4, |_| 4000.0, |cell| cell < 2);
+    assert_eq!(bench.settle(&[Active; 4]), [16; 4]);
+    report(&mut bench, 4, |_| 4000.0, |_| true);
+    assert!(matches!(bench.settle(&[Active, Active, Leaving, Leaving])[..], [31..=33, 31..=33, 0, 0]));
+}
+
+#[test]
+fn an_imbalance_must_last_and_a_gross_one_less_long() {
+    for (rate, patience) in [(5600.0, PERSISTENT), (12_000.0, CONFIRMED)] {
+        let (mut bench, states) = (Bench::new(4), [Active; 4]);
+        for is_lasting in [false, true] {
+            report(&mut bench, 4, |_| 4000.0, |_| false);
+            assert_eq!(bench.plan(&states), []);
+            report(&mut bench, 4, |cell| if cell == 0 { rate } else { 4000.0 }, |_| false);
+            for _ in 0..patience.as_millis() / 100 {
+                assert_eq!(bench.plan(&states), []);
+            }
+            assert!(!is_lasting || !bench.plan(&states).is_empty());
+        }
+    }
 }
