@@ -23,6 +23,7 @@ const LAG_FACTOR: u32 = 4;
 /// One that lags is tested this often, and must pass [`PASSES`] tests in a row.
 const TEST_INTERVAL: Duration = Duration::from_millis(100);
 const PASSES: u32 = 5;
+const CHOICE_LIFE: Duration = Duration::from_secs(1);
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +82,7 @@ impl Pool {
     }
 
     /// Drops `work`, which needs all of `members`, if one of them begins to lag. One that lags already was chosen
-    /// for want of a better, and is waited for.
+    /// for want of a better. It is waited for, but only for a while if there is now a choice: its disk may hang for good.
     pub async fn unless_one_lags<T>(
         &self,
         members: &[MemberId],
@@ -89,7 +90,13 @@ impl Pool {
     ) -> Result<T, PoolError> {
         let &[first, second] = members else { return Ok(work.await) };
         let were_sound = [first, second].map(|member| self.health(member) == Health::Sound);
-        let straggler = self.straggler(members, |member| were_sound[usize::from(member == second)]);
+        let chosen_at = (were_sound != [true; 2]).then(now);
+        let is_better = |&other: &MemberId| !members.contains(&other) && self.health(other) == Health::Sound;
+        let may_choose_again = || {
+            chosen_at.is_some_and(|at| at.elapsed() >= CHOICE_LIFE) && self.members().iter().any(is_better)
+        };
+        let straggler =
+            self.straggler(members, |member| were_sound[usize::from(member == second)] || may_choose_again());
         match select(pin!(work), pin!(straggler)).await {
             Either::Left((output, _)) => Ok(output),
             Either::Right((member, _)) => Err(self.why_unsound(member)),

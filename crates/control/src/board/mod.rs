@@ -9,10 +9,11 @@ pub mod heartbeat;
 pub mod report;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_pool::{CELL_BYTES, Lane, MemberId, Pool, PoolError};
 
@@ -102,6 +103,26 @@ impl Copies {
         Err(failure.expect("a board has a member"))
     }
 
+    /// Replaces the cell at `index` on the first member that does not lag. One whose disk hangs still answers reads.
+    async fn replace_first(
+        &self,
+        pool: &Pool,
+        cell: CellId,
+        index: usize,
+        new: &BoardCell,
+    ) -> Result<bool, PoolError> {
+        let members = Vec::from_iter(self.copies.iter().map(|&(member, _)| member));
+        for (position, (member, copy)) in self.copies.iter().enumerate() {
+            let rest = &members[position..];
+            let lag = pin!(pool.straggler(rest, |it| it == *member && rest.len() > 1));
+            match select(lag, pin!(replace(pool, *member, cell, &copy[index], new))).await {
+                Either::Left(_) => hooks::probe("control: a joiner passed over a keeper that lagged"),
+                Either::Right((outcome, _)) => return outcome,
+            }
+        }
+        unreachable!("the last member is waited for")
+    }
+
     /// The latest copy of each cell.
     pub fn latest(&self) -> impl Iterator<Item = &BoardCell> {
         (0..self.copies[0].1.len()).filter_map(|index| {
@@ -128,12 +149,9 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, Poo
         let mut extent = stretch.end;
         if !free.is_empty() {
             let (cell, latest) = free[random_below(free.len() as u64) as usize];
-            let (serial, (member, copy)) = (latest.serial().successor(), &copies.copies[0]);
-            let (old, new) = (
-                &copy[(cell - start) as usize],
-                BoardCell::occupied(Beat { serial, ..Beat::default() }, report),
-            );
-            if replace(pool, *member, cell, old, &new).await? {
+            let serial = latest.serial().successor();
+            let new = BoardCell::occupied(Beat { serial, ..Beat::default() }, report);
+            if copies.replace_first(pool, cell, (cell - start) as usize, &new).await? {
                 return Ok(Some(Occupant { cell, generation: serial.generation }));
             }
             hooks::probe("control: lost the race for a cell");

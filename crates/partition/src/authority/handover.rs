@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tenure_host::{Instant, hooks, now, sleep_until};
+use tenure_host::{Instant, hooks, now, sleep_until, timeout};
 use tenure_pool::{Lease, MemberId, PartitionId, Pool, PoolError};
 
 use super::Recovery;
@@ -19,6 +19,9 @@ use crate::{Error, Partition, Site};
 const SEAT_POLL: Duration = Duration::from_millis(1);
 const OFFER_POLL: Duration = Duration::from_millis(4);
 const SLOWEST_POLL: Duration = Duration::from_millis(16);
+/// A receiver posts its offers together, so this long after a majority the last is there, or will not come.
+const LAST_OFFER: Duration = Duration::from_millis(100);
+const GIVING: Duration = Duration::from_secs(2);
 const PRELOAD_ATTEMPTS: usize = 3;
 
 /// A partition's pointers, loaded while its owner still serves it.
@@ -113,20 +116,10 @@ impl Offering {
 impl Partition {
     /// Waits for another worker to offer to receive this partition.
     pub async fn await_offer(&self, deadline: Instant) -> Result<Offer, Error> {
-        let (pool, began) = (&self.segments().pool, now());
+        let pool = &self.segments().pool;
         let await_one = async |lease: Rc<Lease>| {
-            while !self.is_deposed() && now() < deadline {
-                let offer = decode_offer(&read_offer(pool, self.id, &lease).await.ok()?, self.id);
-                let is_for_next = |offer: &Promise| {
-                    offer.bid.epoch == self.epoch() + 1
-                        && offer.lease.is_some_and(|other| other != lease.id())
-                };
-                if let Some(offer) = offer.filter(is_for_next) {
-                    return Some((lease.member(), offer));
-                }
-                next_beat(OFFER_POLL, began).await;
-            }
-            None
+            let offer = self.await_offer_on(&lease, deadline, || self.is_deposed()).await?;
+            Some((lease.member(), offer))
         };
         let mut looks: FuturesUnordered<_> = self.authority.confirmers().into_iter().map(await_one).collect();
         let mut offers = Vec::new();
@@ -142,21 +135,45 @@ impl Partition {
         Err(if self.is_deposed() { Error::Deposed } else { Error::TimedOut("an offer") })
     }
 
+    async fn await_offer_on(
+        &self,
+        lease: &Lease,
+        deadline: Instant,
+        is_over: impl Fn() -> bool,
+    ) -> Option<Promise> {
+        let began = now();
+        let is_for_next = |offer: &Promise| {
+            offer.bid.epoch == self.epoch() + 1 && offer.lease.is_some_and(|other| other != lease.id())
+        };
+        while !is_over() && now() < deadline {
+            let offer = decode_offer(&read_offer(&self.segments().pool, self.id, lease).await.ok()?, self.id);
+            if let Some(offer) = offer.filter(is_for_next) {
+                return Some(offer);
+            }
+            next_beat(OFFER_POLL, began).await;
+        }
+        None
+    }
+
     /// Passes the partition to the maker of `offer`, or to nobody. The caller has stopped answering for good and has
     /// no append or cycle running: whatever this returns, the seats may have changed (S3).
     pub async fn hand_over(&self, offer: Option<Offer>) -> Result<(), Error> {
         let (pool, held) = (&self.segments().pool, self.authority.give_up());
         let unowned = Promise { bid: Bid::new(self.epoch() + 1), lease: None };
-        let promise_for = |member| match &offer {
-            Some(Offer(promises)) => {
-                promises.iter().find(|(on, _)| *on == member).map(|&(_, promise)| promise)
+        // Any seat may fail from now on, so the one whose offer has yet to be seen is given too.
+        let promise_for = async |lease: &Lease| {
+            let Some(Offer(promises)) = &offer else { return Some(unowned) };
+            if let Some(&(_, promise)) = promises.iter().find(|(on, _)| *on == lease.member()) {
+                return Some(promise);
             }
-            None => Some(unowned),
+            let late = self.await_offer_on(lease, now() + LAST_OFFER, || false).await;
+            late.filter(|late| late.bid == promises[0].1.bid)
         };
         self.testify().await?;
         let give = async |member| {
             let held = held.iter().find(|held| held.sighting.name.member == member).ok_or(Error::Deposed)?;
-            let (promise, link) = (promise_for(member).ok_or(Error::Deposed)?, held.lease.link().await?);
+            let promise = promise_for(&held.lease).await.ok_or(Error::TimedOut("an offer"))?;
+            let link = held.lease.link().await?;
             let mut old = held.sighting.clone();
             // It changes neither root nor trust, and only where its own promise still stands.
             while old.seat.promise.bid == self.authority.bid {
@@ -167,10 +184,9 @@ impl Partition {
             }
             Err(Error::Deposed)
         };
-        let members = held.iter().map(|held| held.sighting.name.member);
-        gather(pool, self.id, members.filter(|&member| promise_for(member).is_some()).collect(), give)
-            .await
-            .map(drop)
+        // With only a bare majority held, no visit would fail if one of their disks hung.
+        let giving = gather(pool, self.id, held.iter().map(|held| held.sighting.name.member).collect(), give);
+        timeout(GIVING, giving).await.ok_or(Error::TimedOut("its seats"))?.map(drop)
     }
 }
 

@@ -1,17 +1,24 @@
 //! C3: which root some seats stand for, and whether they are enough to tell.
 
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
-use tenure_host::hooks;
+use tenure_host::{hooks, sleep};
 use tenure_pool::{Lane, Lease, MemberId, Members, PartitionId, Pool, PoolError};
 use tenure_verbs::Link;
 
 use crate::Error;
 use crate::format::root::{Root, SeatName};
 use crate::format::seat::{Seat, WORD_BYTES};
+
+/// Once one seat has failed, all the rest are needed. A fresh start is then better than waiting for one that lags:
+/// its disk may hang for good.
+const PATIENCE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 /// One seat as it was last read or written, in one boot of its memory node.
 #[derive(Clone)]
@@ -124,9 +131,19 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
     mut members: Members,
     visit: impl AsyncFn(MemberId) -> Result<Visited, Error>,
 ) -> Result<(Root, Vec<Visited>), Error> {
+    let visit = async |member| (member, visit(member).await);
     let mut visits: FuturesUnordered<_> = members.iter().map(|&member| visit(member)).collect();
-    let (mut visited, mut failures) = (Vec::new(), Vec::new());
-    while let Some(outcome) = visits.next().await {
+    let (mut visited, mut failures, mut answered) = (Vec::new(), Vec::new(), Members::new());
+    while members.iter().any(|member| !answered.contains(member)) {
+        let straggler = async {
+            sleep(if failures.is_empty() { Duration::MAX } else { PATIENCE_AFTER_FAILURE }).await;
+            let member = pool.straggler(&members, |member| !answered.contains(&member)).await;
+            Some((member, Err(pool.why_unsound(member).into())))
+        };
+        let Some((member, outcome)) = select(visits.next(), pin!(straggler)).await.factor_first().0 else {
+            break;
+        };
+        answered.push(member);
         match outcome {
             Ok(seat) => visited.push(seat),
             Err(failure) => failures.push(failure),

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
-use tenure_pool::{Leases, MemberId, PartitionId, Pool, PoolError};
+use tenure_pool::{Health, Leases, MemberId, PartitionId, Pool, PoolError};
 
 use self::headers::Claims;
 use crate::{Error, Site, check};
@@ -64,6 +64,12 @@ async fn persist(site: &Rc<Site>, id: PartitionId, lost: MemberId, claims: &Clai
             .await
         {
             Err(Error::Deposed | Error::InDoubt) => {}
+            // A member that has been found to lag is avoided, or else waited for, by the next attempt.
+            Err(Error::Pool(lag @ PoolError::Unreachable { member, .. }))
+                if site.segments.pool.health(member) == Health::Lagging =>
+            {
+                failure = lag.into()
+            }
             // A free that was under way may have landed since the partition was read.
             Err(damage @ Error::Damaged { .. }) => failure = damage,
             outcome => return outcome,
