@@ -123,7 +123,11 @@ pub async fn spread_directory(pool: &Pool) {
     let copy_to = async |member| {
         let disk = Disk::require(&pool.address(member)?, &pool.0.secrets).await.ok()?;
         let is_member = disk.superblock().is_ok_and(|superblock| superblock.layout == *pool.layout());
-        if is_member { copy_directory(pool, &disk).await.ok() } else { None }
+        is_member.then_some(())?;
+        copy_directory(pool, &disk).await.ok()?;
+        // A command may have been interrupted after it had announced the disk. A pool opens only by one that is ready.
+        let is_named = pool.member(member).ok()?.entry.borrow().disk == disk.identity();
+        if is_named { disk.mark_ready().await.ok() } else { None }
     };
     join_all(pool.members().into_iter().map(copy_to)).await;
     pool.post_directory_change().await;

@@ -11,10 +11,10 @@ use crate::init::prepare;
 use crate::member::Member;
 use crate::options::check_member_size;
 use crate::records::{ENTRY_BYTES, Entry, Stage};
-use crate::{AdminError, Lane, MemberId, Pool};
+use crate::{AdminError, Lane, MemberId, Pool, PoolError};
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
-/// The first keeper must be up, because its directory decides between rivals for an id.
+/// The first keeper must be up, because its directory decides between rivals for an id. With two copies, so must another.
 pub async fn add_member<Failure: Display>(
     pool: &Pool,
     address: &str,
@@ -35,6 +35,8 @@ pub async fn add_member<Failure: Display>(
         return Err(AdminError::Invalid(format!("{address} is already memory node {id} of this pool")));
     }
     member.address.replace(address.into());
+    let entry = member.entry.borrow().clone();
+    enter_on_keepers(pool, id, &entry).await?;
     disk.claim_exactly(layout, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     copy_directory(pool, &disk).await?;
@@ -94,6 +96,20 @@ async fn reserve_id(pool: &Pool, disk: &Disk, zone: Option<&str>) -> Result<Memb
     }
 }
 
+/// A member that only one keeper knows of would be out of reach without that keeper, and so would its partners' data.
+async fn enter_on_keepers(pool: &Pool, id: MemberId, entry: &Entry) -> Result<(), PoolError> {
+    let mut keepers = pool.keepers();
+    keepers.retain(|keeper| keeper.id != id);
+    let told = join_all(keepers.iter().map(|keeper| tell(pool, keeper, id, entry))).await;
+    let has_enough = told.iter().flatten().count() >= pool.layout().copies as usize;
+    if has_enough { Ok(()) } else { told.into_iter().collect() }
+}
+
+async fn tell(pool: &Pool, member: &Rc<Member>, id: MemberId, entry: &Entry) -> Result<(), PoolError> {
+    let link = pool.side_link(member).await?;
+    publish(pool, &link, id, entry).await.map_err(|lost| member.unreachable(lost))
+}
+
 pub(crate) async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
     let entries: Vec<_> =
         pool.0.members.borrow().values().map(|member| (member.id, member.entry.borrow().clone())).collect();
@@ -118,10 +134,7 @@ pub(crate) async fn publish_all(pool: &Pool, id: MemberId, entry: Entry) -> usiz
     pool.learn(id, entry.clone());
     let is_other = |member: &&Rc<Member>| member.id != id && !member.is_lost();
     let others: Vec<_> = pool.0.members.borrow().values().filter(is_other).cloned().collect();
-    let tell = async |member| {
-        let link = pool.side_link(member).await?;
-        publish(pool, &link, id, &entry).await.map_err(|lost| member.unreachable(lost))
-    };
+    let tell = |member| tell(pool, member, id, &entry);
     let warn = |error: &_| tracing::warn!("one copy of the directory was not updated: {error}");
     let told =
         join_all(others.iter().map(tell)).await.into_iter().flat_map(|told| told.inspect_err(warn)).count();
