@@ -80,6 +80,7 @@ impl Rounds {
             shared.news.notify();
             self.prepare(member);
         } else {
+            shared.with_watch(|watch| watch.handle_rejection(member));
             self.ready.borrow_mut().remove(&member);
         }
         Ok(())

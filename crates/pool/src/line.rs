@@ -17,11 +17,14 @@ const RETRY_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 /// The longest that a refusal is repeated without another look.
 pub(crate) const REFUSAL_LIFE: Duration = RETRY_AFTER_REFUSAL.saturating_mul(2);
 
+/// As long as a link takes to count as silent.
+const SILENT_ATTEMPT: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub(crate) struct Line {
     /// One for each lane. A lost link stays until it is replaced, for the count that it last reported.
     links: RefCell<[Option<Link>; LANES]>,
-    attempting: Cell<bool>,
+    attempt_began: Cell<Option<Instant>>,
     next_attempt: Cell<Instant>,
     failure: RefCell<Option<PoolError>>,
     attempt_ended: Signal,
@@ -55,9 +58,17 @@ impl Line {
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.attempting.get()
+        self.attempt_began.get().is_some()
             || self.failure.borrow().is_some()
             || self.links.borrow().iter().flatten().any(Link::is_owed_replies)
+    }
+
+    /// Whether a link in these lanes is silent, or the attempt to make one is. A silence goes on through the loss of its link.
+    pub fn is_silent(&self, lanes: [usize; 2]) -> bool {
+        let began = self.attempt_began.get();
+        let is_silent = |link: Link| link.is_silent() && (!link.is_lost() || began.is_some());
+        began.is_some_and(|began| began.elapsed() >= SILENT_ATTEMPT)
+            || lanes.into_iter().filter_map(|lane| self.last(lane)).any(is_silent)
     }
 
     /// Failure always takes time, so callers may retry in a plain loop.
@@ -91,9 +102,10 @@ impl Line {
     where
         Attempt: Future<Output = Result<Link, PoolError>> + 'static,
     {
-        if self.attempting.replace(true) {
+        if self.attempt_began.get().is_some() {
             return;
         }
+        self.attempt_began.set(Some(now()));
         let (line, attempt) = (self.clone(), attempt());
         spawn(async move {
             sleep_until(line.next_attempt.get()).await;
@@ -104,7 +116,7 @@ impl Line {
                 line.next_attempt.set(now() + pause + jitter);
             }
             line.failure.replace(failure);
-            line.attempting.set(false);
+            line.attempt_began.set(None);
             line.attempt_ended.notify();
         });
     }

@@ -162,10 +162,10 @@ impl Pool {
         self.member(member).ok()?.last_answer()
     }
 
-    /// Whether some member has owed requests an answer for half a second, and sent not even a heartbeat.
+    /// Whether some member has owed requests an answer or a link for half a second, and sent not even a heartbeat.
     pub fn has_silent_link(&self) -> bool {
-        let links = |member| [Lane::Request, Lane::Bulk].map(|lane| self.live_link(member, lane));
-        self.members().into_iter().flat_map(links).flatten().any(|link| link.is_silent())
+        let lanes = [Lane::Request as usize, Lane::Bulk as usize];
+        self.0.members.borrow().values().any(|member| !member.is_lost() && member.admitted.is_silent(lanes))
     }
 
     /// Why too few of the partition's seats are in reach, if they are.

@@ -124,9 +124,8 @@ fn reason_to_give_up(
 fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
     let pool = &worker.pool;
     let refused = || {
-        pool.members().into_iter().find_map(|member| {
-            pool.failure(member).filter(|failure| failure.is_permanent() && pool.needs_witnesses())
-        })
+        let failures = pool.members().into_iter().filter_map(|member| pool.failure(member));
+        failures.filter(|failure| failure.is_permanent()).nth(pool.layout().copies as usize - 1)
     };
     match pool.seat_failure(partition).or_else(refused).or_else(|| pool.silence(partition)) {
         Some(cause) => worker.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),

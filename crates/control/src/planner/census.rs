@@ -58,8 +58,9 @@ pub struct Census {
 impl Census {
     pub fn new(workers: &Workers, host: Occupant) -> Census {
         let time = Duration::ZERO;
-        let entries =
-            workers.iter().map(|(&cell, worker)| (cell, Entry::new(worker.clone(), time))).collect();
+        // Only a keeper that is now lost may have known the cell's last occupant, whose generation can then be the greater.
+        let workers = workers.iter().filter(|(cell, worker)| **cell != host.cell || worker.occupant == host);
+        let entries = workers.map(|(&cell, worker)| (cell, Entry::new(worker.clone(), time))).collect();
         Census { entries, host, time, host_heard_at: None, has_been_read: false, has_changed: false }
     }
 
@@ -223,6 +224,14 @@ mod tests {
     #[test]
     fn a_pause_of_the_planners_own_beats_strikes_nobody_off() {
         run(|| assert_eq!(beat(&mut pair(), &[0], [0, 60_000, 60_100]), Some(State::Active)));
+    }
+
+    #[test]
+    fn a_planner_has_not_left_because_the_last_plan_had_another_in_its_cell() {
+        let host = Occupant { generation: 0, ..worker(0, State::Active).occupant };
+        let occupant = Occupant { generation: 1, ..host };
+        let workers = Workers::from([(0, Rc::new(Worker { occupant, ..worker(0, State::Dead) }))]);
+        assert!(!Census::new(&workers, host).has_left(host));
     }
 
     #[test]

@@ -50,7 +50,7 @@ pub struct Case {
     pub doubted_at: Instant,
     /// Since when it has been this worker's turn. Only later readings count, for another heir may have been quicker.
     pub due_since: Option<Instant>,
-    /// Its holder is known, and beats.
+    /// Its holder is known, beats, and has not marked it.
     pub is_settled: bool,
     /// A seat names this worker, which does not serve it.
     pub is_marked: bool,

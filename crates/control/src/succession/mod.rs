@@ -195,6 +195,11 @@ impl Watch {
         self.ears.lateness = self.lateness(now);
     }
 
+    /// `member` has answered, and this worker's beat has not landed.
+    pub fn handle_rejection(&mut self, member: MemberId) {
+        self.ears.posts.get_mut(&member).into_iter().for_each(Post::handle_rejection);
+    }
+
     pub fn handle_reading(
         &mut self,
         member: MemberId,
@@ -343,7 +348,7 @@ impl Watch {
         let votes = || case.seats.iter().filter_map(|seat| Some((seat, overdue(seat)?)));
         let holder = case.holder(majority);
         let has_failed = votes().filter(|(seat, _)| seat.names(planned) != Some(me)).count() >= majority;
-        let is_settled = !has_failed && holder.is_some_and(|cell| cell != me && self.beats_on(case, cell));
+        let is_settled = !has_failed && holder.is_some_and(|cell| cell != me && !self.still_fails(cell, at));
         let is_named = case.seats.iter().any(|seat| seat.reading.is_some() && seat.names(None) == Some(me));
 
         let due = || votes().filter(|(_, overdue)| overdue.by >= turn && !self.me.is_leaving);

@@ -93,6 +93,11 @@ impl Post {
         }
     }
 
+    /// The member has answered, but the cell there is another's. It is in reach, and tells this worker nothing.
+    pub fn handle_rejection(&mut self) {
+        (self.due_at, self.landed_at) = (None, None);
+    }
+
     /// So that all heirs count their turns from the same moment.
     pub fn restart_count(&mut self, cell: CellId, now: Instant) {
         if let Some(Some(hearing)) = self.wards.get_mut(&cell) {

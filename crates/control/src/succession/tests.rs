@@ -2,7 +2,7 @@
 
 use tenure_pool::LeaseId;
 
-use super::timing::SILENCE;
+use super::timing::{OUT_OF_REACH, SILENCE};
 use super::*;
 use crate::board::cell::{Marks, Serial};
 use crate::plan::Plan;
@@ -211,6 +211,18 @@ fn seats_that_a_giver_left_in_disagreement_are_taken_or_marked() {
 }
 
 #[test]
+fn a_marked_seat_and_a_silent_predecessors_suffice_while_the_third_is_slow() {
+    let mut rig = Rig::new(&ALL, 4);
+    rig.named.insert(1, Some(9));
+    rig.silence(9, &ALL);
+    rig.marked.extend(ALL.map(|member| (member, 0)));
+    // A mark counts only after three times the heir's own lateness there.
+    let late = rig.now + LONGEST;
+    rig.watch.ears.posts.get_mut(&MemberId(2)).unwrap().lateness.note(rig.now, late);
+    assert!(rig.wait().is_some_and(|wait| wait < OUT_OF_REACH));
+}
+
+#[test]
 fn the_order_runs_through_every_worker() {
     let mut rig = Rig::new(&ALL, 200);
     (0..200).for_each(|cell| rig.silence(cell, &ALL));
@@ -247,4 +259,17 @@ fn the_first_heirs_have_a_turn_each_share_the_estate_and_are_on_other_nodes() {
         let firsts = BTreeSet::from_iter(plan.owners().next().unwrap().0.map(|at| heirs[&at][&0]));
         assert!(firsts.len() + 1 >= sharers, "{workers} workers: {firsts:?}");
     }
+}
+
+#[test]
+fn a_member_where_a_rival_has_the_cell_is_in_reach_and_convicts_nobody() {
+    let mut rig = Rig::new(&ALL, 4);
+    rig.silence(0, &ALL);
+    rig.cut.extend([0, 1]);
+    for _ in 0..100 {
+        rig.tick(Duration::ZERO);
+        rig.watch.handle_rejection(MemberId(1));
+    }
+    assert_eq!(Vec::from_iter(rig.watch.members_out_of_reach(rig.now)), [MemberId(0)]);
+    assert!(rig.taken.is_empty());
 }
