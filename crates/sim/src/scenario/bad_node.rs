@@ -177,7 +177,8 @@ impl Cluster {
     /// Every acknowledged write is on two machines, so it is read back without any one, and without its owner.
     pub async fn survives_losing_a_node(&self) -> Result<(), String> {
         let node = if self.needs_repair() { self.bad_node() } else { self.world.dice.pick(&self.members()) };
-        if !self.needs_repair() {
+        // Another may just have restarted, and its seats become trusted only while this one is up.
+        if !self.needs_repair() || node.ailment.get().is_none() && !node.has_given_up.get() {
             self.trusts_every_seat().await?;
         }
         let ailment = node.ailment.get();

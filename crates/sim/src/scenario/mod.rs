@@ -96,8 +96,10 @@ impl Run<'_> {
         let drawn = if dice.one_in(4) { 1 } else { 2 };
         let copies = self.recipe.and_then(Recipe::only_copies).or(self.copies).unwrap_or(drawn);
         let mut setup = Setup::draw(&dice, copies);
-        let drawn =
-            if dice.one_in(4) { Recipe::Mixed } else { dice.pick(&Recipe::of_whole_clusters(copies)) };
+        let drawn = match dice.below(100) {
+            ..25 => Recipe::Mixed,
+            roll => dice.pick(&Recipe::of_kind(copies, roll == 99)),
+        };
         let recipe = self.recipe.unwrap_or(drawn);
         recipe.apply(&mut setup);
         let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);

@@ -31,8 +31,13 @@ impl Cluster {
 
     async fn race(&self, first: &Link, second: &Link, revealed: &Cell<u64>) -> Result<Infallible, LinkLost> {
         let word = self.setup.member_bytes - u64::from(WORD_BYTES);
+        // So that a swap can be the first verb to reach a chunk that is still on the disk.
+        let mut guess = self.world.dice.one_in(2).then(|| revealed.get());
         loop {
-            let count = first.read(word, WORD_BYTES).await?.get_u64_le();
+            let count = match guess.take() {
+                Some(count) => count,
+                None => first.read(word, WORD_BYTES).await?.get_u64_le(),
+            };
             if count < revealed.get() {
                 self.world
                     .fail(format_args!("a memory node revealed {} and went back to {count}", revealed.get()));

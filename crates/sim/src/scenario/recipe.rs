@@ -82,8 +82,10 @@ pub enum Recipe {
 }
 
 impl Recipe {
-    pub(super) fn of_whole_clusters(copies: u32) -> Vec<Recipe> {
-        Recipe::value_variants().iter().copied().filter(|recipe| recipe.allows(copies)).collect()
+    /// The drills, or the recipes for whole clusters.
+    pub(super) fn of_kind(copies: u32, are_drills: bool) -> Vec<Recipe> {
+        let is_of_kind = |recipe: &Recipe| matches!(recipe, Recipe::Drill(_)) == are_drills;
+        Recipe::all().filter(is_of_kind).filter(|recipe| recipe.allows(copies)).collect()
     }
 
     pub fn allows(self, copies: u32) -> bool {

@@ -1,5 +1,6 @@
 //! C13: an operator declares losses and repairs them, after which any other memory node may be lost.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -82,11 +83,15 @@ impl Cluster {
         self.world.note(format_args!("FAULT: member {member} is declared lost, and followed by {address:?}"));
         self.workload.journals.values_may_move.set(true);
         node.is_spoilt.set(true);
+        let has_new_disk = Rc::new(Cell::new(false));
+        let outcome = has_new_disk.clone();
         self.operate("declare a loss", async move |pool| {
-            Ok(declare_lost(pool, member, address.as_deref()).await.map(drop)?)
+            outcome.set(declare_lost(pool, member, address.as_deref()).await?);
+            Ok(())
         })
         .await?;
-        node.is_retired.set(true);
+        // Its own disk takes its place, if that is empty.
+        node.is_retired.set(successor.is_some() || !has_new_disk.get());
         if let Some(successor) = successor {
             successor.is_spoilt.set(true);
             self.swap_places(node, &successor);

@@ -6,7 +6,7 @@ use tenure_resp::Value;
 
 use super::Workload;
 use super::history::{CELLS, Content, Step, Token};
-use super::value::{self, TOKEN_BYTES};
+use super::value::{self, PART_BYTES, TOKEN_BYTES};
 
 /// Keeps lists within the limit on values.
 const LONGEST_LIST: usize = 400;
@@ -133,7 +133,7 @@ impl Workload {
                 group.on_cell(
                     ["APPEND"; 2],
                     cell,
-                    Some(value::encode(token, 0)),
+                    Some(value::encode(token, PART_BYTES)),
                     Meaning::Append(cell, token),
                 )
             }
@@ -204,7 +204,9 @@ impl Workload {
 
     pub(super) fn fresh_value(&self, group: &Group) -> (Token, Option<Vec<u8>>) {
         let (token, longest) = (self.fresh_token(), group.longest_value as u64);
-        (token, Some(value::encode(token, self.world.dice.between(longest / 8..=longest) as usize)))
+        let least = if group.family == Family::Fields { PART_BYTES } else { 0 };
+        let length = self.world.dice.between(longest / 8..=longest) as usize;
+        (token, Some(value::encode(token, length.max(least))))
     }
 }
 
@@ -308,7 +310,7 @@ impl Effects {
                 self.steps.push((cell, Step::Saw(before)));
             }
             Meaning::Append(cell, _) => {
-                self.steps.push((cell, Step::SawLength((number()? / TOKEN_BYTES as u64).checked_sub(1)?)));
+                self.steps.push((cell, Step::SawLength((number()? / PART_BYTES as u64).checked_sub(1)?)));
             }
         }
         self.add_writes(meaning);
@@ -321,7 +323,7 @@ impl Effects {
             (_, Family::Counters) => Some(Content(reply.as_text()?.parse().ok()?, 0)),
             (_, family) => {
                 let bytes = reply.as_bytes().filter(|bytes| !bytes.is_empty())?;
-                let part_bytes = if family == Family::Lists { TOKEN_BYTES } else { bytes.len() };
+                let part_bytes = if family == Family::Lists { PART_BYTES } else { bytes.len() };
                 let tokens: Vec<Token> =
                     bytes.chunks(part_bytes).map(value::decode).collect::<Option<_>>()?;
                 self.revealed.extend(tokens.iter().copied().zip(1..));

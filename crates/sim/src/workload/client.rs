@@ -61,6 +61,8 @@ struct Connection {
     stream: Stream,
     input: BytesMut,
     parser: ReplyParser,
+    /// The actions that have been refused here, and not answered since.
+    refused: BTreeSet<Vec<Vec<Vec<u8>>>>,
 }
 
 pub struct Client {
@@ -201,6 +203,8 @@ impl Client {
         let (world, connection, called) =
             (&workload.world, self.connection(address).id, workload.world.now());
         let requests: Vec<_> = actions.iter().map(Action::requests).collect();
+        let mut refused_before = std::mem::take(&mut self.connection(address).refused);
+        let mut refused_now = BTreeSet::new();
         let (replies, error) = self.timed_exchange(address, requests.concat()).await;
         let (mut replies, mut answers, mut refused) = (replies.into_iter(), Vec::new(), false);
         let mut refused_keys = BTreeSet::new();
@@ -220,6 +224,11 @@ impl Client {
                     if error.starts_with(b"MOVED") || error.starts_with(b"TRYAGAIN") =>
                 {
                     refused_keys.extend(keys);
+                    refused_now.insert(requests.clone());
+                }
+                // Where the network splits a pipeline, no server can tell this from a client that sends it again.
+                Some(_) if refused_before.remove(&requests) => {
+                    keys.for_each(|key| _ = refused_keys.remove(&key))
                 }
                 Some(_) if keys.any(|key| refused_keys.contains(&key)) => {
                     world.fail(format_args!("a request overtook a refused one: {text}"));
@@ -239,6 +248,9 @@ impl Client {
                 Err(problem) => world.fail(problem),
             }
             answers.extend(reply);
+        }
+        if let Some(open) = self.connections.get_mut(address) {
+            open.refused = &refused_before | &refused_now;
         }
         if refused || error.is_some() {
             sleep(RETRY_PAUSE).await;
@@ -279,6 +291,7 @@ impl Client {
             stream: Stream::connect(address).expect("a client's address is well formed"),
             input: BytesMut::new(),
             parser: ReplyParser::default(),
+            refused: BTreeSet::new(),
         })
     }
 

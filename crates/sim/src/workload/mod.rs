@@ -88,7 +88,7 @@ impl Workload {
     }
 
     /// An attempt that was given up may have reached one journal. That is all that is seen of a write which another
-    /// then replaced in its batch. And a token that was split between two records is seen only when its key is rewritten.
+    /// then replaced in its batch.
     fn check_copies(&self) -> Result<(), String> {
         let needs_two = |(_, suspect): &&(usize, Operation)| suspect.called >= self.had_one_copy_until.get();
         for (group, suspect) in self.seen_once.borrow().iter().filter(needs_two) {

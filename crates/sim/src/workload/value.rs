@@ -3,13 +3,15 @@
 use super::history::Token;
 
 pub const TOKEN_BYTES: usize = 8;
+/// A field or an item of a list may lie across two records, so it is long enough for two tokens. One is then whole.
+pub const PART_BYTES: usize = 2 * TOKEN_BYTES;
 
 /// At least [`TOKEN_BYTES`] long. Some end in zeros, which the wire and the journal leave out.
 pub fn encode(token: Token, length: usize) -> Vec<u8> {
-    let mut value = format!("{token:07x};").into_bytes();
+    let mut value = format!("{token:07x};").repeat((length / TOKEN_BYTES).clamp(1, 2)).into_bytes();
     let filler =
         |index: usize| if token.is_multiple_of(5) { 0 } else { (token as usize + length + index / 3) as u8 };
-    value.extend((TOKEN_BYTES..length).map(filler));
+    value.extend((value.len()..length).map(filler));
     value
 }
 
