@@ -21,6 +21,7 @@ const OFFER_POLL: Duration = Duration::from_millis(4);
 const SLOWEST_POLL: Duration = Duration::from_millis(16);
 /// A receiver posts its offers together, so this long after a majority the last is there, or will not come.
 const LAST_OFFER: Duration = Duration::from_millis(100);
+/// The longest that a giver takes to move its promises.
 const GIVING: Duration = Duration::from_secs(2);
 const PRELOAD_ATTEMPTS: usize = 3;
 
@@ -85,9 +86,16 @@ impl Offering {
             let lease = site.leases.hold(member).await?;
             let promise = Promise { bid, lease: Some(lease.id()) };
             let offer = write_offer(pool, id, &lease, &read_offer(pool, id, &lease).await?, promise).await?;
-            let offered_at = now();
+            let (offered_at, mut last_look_at) = (now(), None);
             loop {
-                let last_look = is_over();
+                if last_look_at.is_none() && is_over() {
+                    hooks::probe("authority: an offer was withdrawn");
+                    let began = now();
+                    write_offer(pool, id, &lease, &offer, Promise::default()).await?;
+                    // The giver may have seen the offer, and whatever held up the withdrawal has held it up too.
+                    last_look_at = Some(now() + began.elapsed().min(GIVING));
+                }
+                let is_last_look = last_look_at.is_some_and(|at| now() >= at);
                 let sighting = Sighting::read(pool, id, member, &lease.link().await?).await?;
                 // Only the giver can have written this bid, and only trusted seats count.
                 if sighting.seat.promise == promise && sighting.is_trusted() {
@@ -97,9 +105,7 @@ impl Offering {
                 if sighting.seat.promise.bid.epoch >= bid.epoch {
                     return Err(Error::Deposed);
                 }
-                if last_look {
-                    hooks::probe("authority: an offer was withdrawn");
-                    write_offer(pool, id, &lease, &offer, Promise::default()).await?;
+                if is_last_look {
                     return Err(Error::TimedOut("the owner to hand over"));
                 }
                 next_beat(SEAT_POLL, offered_at).await;
