@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
 use tenure_host::{hooks, random_below, sleep, timeout};
-use tenure_pool::{CELL_BYTES, Lane, MemberId, Pool, PoolError};
+use tenure_pool::{CELL_BYTES, Health, Lane, MemberId, Pool, PoolError};
 
 use crate::rota::RESPITE;
 use crate::worker::{CellId, Occupant};
@@ -27,6 +27,8 @@ use report::Report;
 pub const JOINING_WINDOW: u32 = 64;
 /// How many cells a joiner looks at after each leap.
 const PROBE: u32 = 8;
+/// Joiners that disagree on the first keeper claim the same cells, so a slow one is not soon dropped.
+const KEEPER_PATIENCE: Duration = RESPITE.saturating_mul(5);
 
 pub async fn read(pool: &Pool, member: MemberId, cells: Range<CellId>) -> Result<Vec<BoardCell>, PoolError> {
     let length = cells.len() as u32 * CELL_BYTES;
@@ -85,8 +87,7 @@ impl Copies {
         cells: Range<CellId>,
     ) -> Result<Copies, PoolError> {
         let mut failure = None;
-        // Joiners that disagree on the first member claim the same cells, so a slow one is not soon dropped.
-        for patience in [5 * RESPITE, 20 * RESPITE] {
+        for patience in [KEEPER_PATIENCE, 4 * KEEPER_PATIENCE] {
             let reads = members.iter().map(|&member| timeout(patience, read(pool, member, cells.clone())));
             let mut copies = Vec::new();
             for (&member, reply) in members.iter().zip(join_all(reads).await) {
@@ -103,22 +104,27 @@ impl Copies {
         Err(failure.expect("a board has a member"))
     }
 
-    /// Replaces the cell at `index` on the first member that does not lag. One whose disk hangs still answers reads.
+    /// Replaces the cell at `index` on the first of `members`, as [`Copies::read`] left them. One whose disk hangs still
+    /// answers reads, so it is dropped only here.
     async fn replace_first(
         &self,
         pool: &Pool,
-        cell: CellId,
-        index: usize,
+        members: &mut Vec<MemberId>,
+        (cell, index): (CellId, usize),
         new: &BoardCell,
     ) -> Result<bool, PoolError> {
-        let members = Vec::from_iter(self.copies.iter().map(|&(member, _)| member));
-        for (position, (member, copy)) in self.copies.iter().enumerate() {
-            let rest = &members[position..];
-            let lag = pin!(pool.straggler(rest, |it| it == *member && rest.len() > 1));
-            match select(lag, pin!(replace(pool, *member, cell, &copy[index], new))).await {
-                Either::Left(_) => hooks::probe("control: a joiner passed over a keeper that lagged"),
-                Either::Right((outcome, _)) => return outcome,
+        for (member, copy) in &self.copies {
+            let lag = async {
+                sleep(KEEPER_PATIENCE).await;
+                pool.straggler(members, |it| it == *member && members.len() > 1).await
+            };
+            if let Either::Left((outcome, _)) =
+                select(pin!(replace(pool, *member, cell, &copy[index], new)), pin!(lag)).await
+            {
+                return outcome;
             }
+            hooks::probe("control: a joiner passed over a keeper that lagged");
+            members.retain(|other| other != member);
         }
         unreachable!("the last member is waited for")
     }
@@ -131,13 +137,20 @@ impl Copies {
     }
 }
 
+/// Without those that are known to be down, unless all are.
+fn keepers_to_ask(pool: &Pool) -> Vec<MemberId> {
+    let (down, up): (Vec<_>, _) =
+        pool.board_members().into_iter().partition(|&it| pool.health(it) == Health::Down);
+    if up.is_empty() { down } else { up }
+}
+
 /// Claims a low free cell. `None` if the board is full. Rivals meet on the first member that answers; those
 /// that see different members are parted later, when the lesser generation finds itself evicted.
 ///
 /// Once the first cells are taken it leaps ahead at random, so that a crowd of joiners spreads out and each
 /// reads little. Only if that passes the board's end does it look at every cell.
 pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, PoolError> {
-    let (mut members, cells) = (pool.board_members(), pool.layout().cells);
+    let (mut members, cells) = (keepers_to_ask(pool), pool.layout().cells);
     let (mut start, mut may_leap) = (0, true);
     let mut choices = if hooks::provoke("control: claim any cell") { JOINING_WINDOW } else { 1 };
     while start < cells {
@@ -151,7 +164,7 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, Poo
             let (cell, latest) = free[random_below(free.len() as u64) as usize];
             let serial = latest.serial().successor();
             let new = BoardCell::occupied(Beat { serial, ..Beat::default() }, report);
-            if copies.replace_first(pool, cell, (cell - start) as usize, &new).await? {
+            if copies.replace_first(pool, &mut members, (cell, (cell - start) as usize), &new).await? {
                 return Ok(Some(Occupant { cell, generation: serial.generation }));
             }
             hooks::probe("control: lost the race for a cell");
@@ -175,7 +188,7 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, Poo
 /// Frees the cells that do not beat for `span`. That is the planner's job, but a board that crashes have
 /// filled with the dead has no room for a planner.
 pub async fn reclaim_silent(pool: &Pool, span: Duration) -> Result<(), PoolError> {
-    let (mut members, cells) = (pool.board_members(), 0..pool.layout().cells);
+    let (mut members, cells) = (keepers_to_ask(pool), 0..pool.layout().cells);
     let before = Copies::read(pool, &mut members, cells.clone()).await?;
     sleep(span).await;
     let after = Copies::read(pool, &mut members, cells.clone()).await?;
