@@ -237,7 +237,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn start_client(&self, shift: Shift) {
+    fn start_client(self: &Rc<Self>, shift: Shift) {
         let dice = &self.world.dice;
         let habits = Habits {
             patience: dice.millis(200..=4000),
@@ -250,7 +250,7 @@ impl Cluster {
         };
         let (machine, busy_groups) = (self.new_machine(), self.setup.busy_groups as u64);
         let (world, mut client) = (self.world.clone(), Client::new(self.workload.clone(), habits));
-        let hot_percent = self.setup.hot_percent;
+        let (cluster, hot_percent) = (self.clone(), self.setup.hot_percent);
         let choose = move || match world.dice.below(100) {
             roll if roll < hot_percent => 0,
             roll if roll % 3 == 0 => world.dice.below(busy_groups as usize),
@@ -260,7 +260,11 @@ impl Cluster {
             &self.world,
             async move {
                 while shift.get() {
-                    client.act(&choose).await;
+                    // Thousands of unanswered writes would make the search for an order take hours.
+                    match cluster.is_fleet_stopped.get() {
+                        true => sleep(Duration::from_millis(10)).await,
+                        false => client.act(&choose).await,
+                    }
                 }
             },
         );
