@@ -10,7 +10,7 @@ an order, which is exponential in the number of overlapping operations. A pipeli
 
 | Option | Why not, or why |
 |---|---|
-| A search (Porcupine, Knossos) | Exponential on exactly the keys that matter. Not measured here |
+| A search (Porcupine, Knossos) | Exponential on exactly the keys that matter; see the last section |
 | Counters: a read must be no older than the last acknowledged write | Needs one writer a key, or shared state between threads, and misses a new value followed by an old one |
 | Unique values, and intervals (Gibbons and Korach) | Exact and O(n log n). **Chosen** |
 
@@ -42,3 +42,11 @@ Clocks differ by tens of milliseconds, a hot key is overwritten every 50 µs, an
 about 8 GB, too much to bring together. So all keys but the hottest belong to one generator, which checks them exactly
 by its own clock. For the shared keys, any subset of a good history is good, so each generator exports only what could
 show a stale read across machines. In a run of three generators and 815,000 operations, each one's file was 724 KB.
+
+## Why the simulator has another checker
+
+Neither can do the other's job. The interval method needs every write to be blind and on one key, so it cannot judge
+`MULTI`, `INCR` or `APPEND`, which the simulator must. The simulator's search is too slow for a hot key. On 20,000
+operations of one key, a tenth of them writes, it took 0.04 s with about 16 overlapping, 0.28 s with 256 and 13 s with
+4,096 (one core, at `be3e4ef`). The simulator could use the audit's search instead, but then one mistake would hide a
+bug from both.

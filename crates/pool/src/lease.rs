@@ -145,6 +145,10 @@ impl Lease {
             self.looked.until(|| !self.looks.borrow().is_empty()).await;
             let answer = poll_fn(|context| self.looks.borrow_mut()[0].1.poll_unpin(context)).await;
             let (moment, _) = self.looks.borrow_mut().pop_front().expect("it has just answered");
+            assert!(
+                moment >= self.confirmed.get() || hooks::sabotaged("C12.early"),
+                "C12: no moment is confirmed before a read that was sent after it is answered"
+            );
             match answer {
                 Ok(word) if word == self.id.stamp.to_le_bytes()[..] || hooks::sabotaged("S12.final") => {
                     self.confirmed.set(if hooks::sabotaged("C12.early") {

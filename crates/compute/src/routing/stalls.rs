@@ -61,6 +61,7 @@ fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
         return if now < stall.not_before { TICK.min(stall.not_before - now) } else { TICK };
     }
     lanes.with(partition, |lane| {
+        assert_eq!(lane.in_flight, 0, "S16: held work is sent only when all that went before is back");
         let (generation, try_receiver) = (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
         *lane = Lane { generation, try_receiver, ..Lane::default() };
     });

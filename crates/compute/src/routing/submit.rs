@@ -27,6 +27,7 @@ pub fn submit(worker: &Rc<Worker>, operation: Box<Operation>) {
     let way = way_for(worker, partition);
     let admitted = worker.lanes.with(partition, |lane| {
         let way = way.filter(|way| !lane.stalled && (lane.in_flight == 0 || lane.way.is(way)))?;
+        assert!(!lane.closed, "S16: nothing is sent behind work that was not applied");
         lane.way = way.clone();
         lane.in_flight += 1;
         Some((way, lane.generation))

@@ -54,6 +54,7 @@ impl Storage {
     /// time that the disk took.
     async fn write_batch(&self, disk: &impl Disk) -> Result<Duration, Error> {
         let position = self.journal_end.get();
+        assert_eq!(self.journal_claimed.get(), position, "S1: the batch before this one is synced");
         let (buffer, length) =
             self.syncing.borrow_mut().seal(self.superblock.borrow().greeting.disk, position);
         let has_room = || {
@@ -86,6 +87,8 @@ impl Storage {
             hooks::probe("memory: a batch was applied in slices");
             tenure_host::next_turn().await;
         }
+        let applied_to = self.applied.get().position + applied_bytes as u64;
+        assert!(applied_to <= end, "S1: only what is synced becomes visible");
         self.applied.set(Boundary { position: end, count: self.synced_count() });
         let mut batch = self.applying.borrow_mut();
         batch.answer_all(self.synced_count());

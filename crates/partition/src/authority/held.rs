@@ -106,9 +106,12 @@ impl Authority {
 
     /// Waits until that root or a later one counts. S3: after an error it may count, or not.
     pub async fn counted(&self, rank: Rank) -> Result<(), Error> {
-        let counts = || self.counted.get() >= Some(rank);
-        self.changed.until(|| counts() || self.is_deposed()).await;
-        if counts() { Ok(()) } else { Err(Error::Deposed) }
+        self.changed.until(|| self.counts(rank) || self.is_deposed()).await;
+        if self.counts(rank) { Ok(()) } else { Err(Error::Deposed) }
+    }
+
+    pub fn counts(&self, rank: Rank) -> bool {
+        self.counted.get() >= Some(rank)
     }
 
     /// C11: whether every later owner will start from this worker's newest root, or from one that follows it.
@@ -136,6 +139,7 @@ impl Authority {
     pub(super) fn note_places_changed(&self) {
         let confirms = |held: &&Held| held.sighting.is_trusted() || hooks::sabotaged("C12.untrusted");
         let places = self.places.borrow();
+        assert!(!self.is_deposed() || places.is_empty(), "C5: a worker that has given up confirms nothing");
         let held = places.iter().filter_map(|place| place.held.as_ref());
         self.confirmers.replace(held.filter(confirms).map(|held| held.lease.clone()).collect());
         self.changed.notify();

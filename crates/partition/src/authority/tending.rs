@@ -87,6 +87,10 @@ impl Authority {
             if new == old.seat {
                 return Ok(());
             }
+            assert!(
+                new.boot == old.seat.boot || old.seat.promise == promise,
+                "C4: a seat is made trusted only after this worker's promise there was answered"
+            );
             let replaced = old.replace(pool, self.id, &lease.link().await?, new).await;
             known = replaced.clone().ok().flatten();
             self.record(name, known.clone().map(|sighting| Held { sighting, lease: lease.clone() }));

@@ -108,6 +108,16 @@ impl Partition {
             hooks::probe("repair: two seats named the new copies");
         }
         self.segments().bad_copies.forget(self.id, &dead);
+        assert!(
+            self.authority.counts(rank) || hooks::sabotaged("C11.sent"),
+            "C11: nothing is freed until a root that does without it counts"
+        );
+        let is_in_log =
+            self.log.borrow().chain.segments().any(|segment| dead.binary_search(&segment).is_ok());
+        assert!(
+            !is_in_log || hooks::sabotaged("S8.replay") || hooks::sabotaged("S2"),
+            "S8: no part of the log from the replay point on is freed"
+        );
         self.free_unless_pinned(dead);
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
@@ -198,6 +208,10 @@ impl Partition {
         renumbered: &[Option<u32>],
     ) {
         let (index, log) = (&mut *self.index.borrow_mut(), &mut *self.log.borrow_mut());
+        assert!(
+            Rc::ptr_eq(&index.checkpoint, &snapshot.checkpoint),
+            "S6: a checkpoint replaces the one that it was made from"
+        );
         let (had, of) = (index.checkpoint.resident_bytes(), index.checkpoint.page_bytes());
         checkpoint.drop_pages_beyond(if had == of { usize::MAX } else { had });
         index.checkpoint = Rc::new(checkpoint);

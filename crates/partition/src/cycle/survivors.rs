@@ -39,12 +39,16 @@ impl Partition {
         };
         self.cleaner.borrow_mut().survivors.retain(is_sound);
         let clock = snapshot.chain.open_slot();
-        // S7: victims lie wholly before the replay point.
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
         // Victims that found no room before promise nothing, or a full pool would never be called so.
         let is_second_try = self.cleaner.borrow().sat_out;
         let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
         let mut victims = self.choose_victims(table, clock, replay_segment, snapshot.chain.links.len() - 1);
+        let is_before_replay = |&slot: &u32| draft.table[slot as usize].segment != snapshot.end.segment;
+        assert!(
+            victims.slots.iter().all(is_before_replay) || hooks::sabotaged("S7.victim"),
+            "S7: victims lie wholly before the replay point"
+        );
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
         self.cleaner.borrow_mut().allowance = victims.allowance;
         if !victims.slots.is_empty() && !is_second_try {

@@ -93,8 +93,13 @@ impl Partition {
             (log.is_appending, log.was_quiet) = (false, false);
             log.spares.truncate(1);
         }
+        assert!(
+            !attempt.is_in_doubt || matches!(saved, Ok(_) | Err(Error::InDoubt)),
+            "S3: a batch that an heir may find is not reported as refused"
+        );
         let (steps, encoded, _linked) = saved?;
         self.publish(&steps, writes, encoded, committed);
+        assert!(self.is_log_published(), "S4: what has become visible is exactly what is saved");
         attempt.abandoned.into_iter().for_each(Claimed::free);
         self.fetch_spare_in_time();
         Ok(())

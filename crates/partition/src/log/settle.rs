@@ -228,6 +228,7 @@ pub(crate) async fn settle(
         let kept = common.max(source.batches().saturating_sub(unsaved));
         (kept, read_writes(segments, partition, &source, kept).await?)
     };
+    assert!(kept >= common, "C8: no batch that both copies have is cut off");
     let mut replay = source.replay;
     replay.cut_at(kept);
     Ok(Settled { replay, cursor: None, again: if hooks::sabotaged("C8.again") { Vec::new() } else { again } })

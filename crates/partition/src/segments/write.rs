@@ -26,6 +26,7 @@ impl Cursor {
     /// Ends `bytes`, which are to be written here, with `marker`, and returns the cursor after that.
     /// S2: its stamp is fresh, so a CAS that expects any earlier marker fails, however late it arrives.
     pub fn advance(self, partition: PartitionId, marker: Marker, bytes: &mut BytesMut) -> Cursor {
+        assert_ne!(marker.stamp, self.marker.stamp, "S2: a stamp never recurs");
         let next = Cursor { offset: self.offset + bytes.len(), marker, ..self };
         marker.encode(Place::new(partition, next.segment, next.offset), bytes);
         next
@@ -104,6 +105,15 @@ impl Segments {
     ) -> impl Future<Output = Written> + use<> {
         let (members, length) =
             (pieces[0].at.segment.members(), pieces.iter().map(|piece| piece.bytes.len()));
+        assert!(
+            links.len() == members.len() || hooks::sabotaged("C10.one"),
+            "C6, C9, C10: a write goes to every copy"
+        );
+        let is_own = |(link, boot): (&Link, u128)| link.greeting().boot == boot;
+        assert!(
+            links.iter().zip(pieces[0].at.boots).all(is_own) || hooks::sabotaged("C6.boot"),
+            "C6: a write goes only to the boots that its segment was claimed in"
+        );
         self.counters.bytes_written.update(|total| total + length.sum::<usize>() as u64);
         let pool = self.pool.clone();
         let send_to = |(&member, link): (_, &Link)| {

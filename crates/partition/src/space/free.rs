@@ -117,6 +117,10 @@ impl Space {
         seen: Header,
         state: State,
     ) -> Result<(), LinkLost> {
+        assert!(
+            seen.state != State::Condemned { boot: link.greeting().boot } || hooks::sabotaged("S9.boot"),
+            "S9: a segment is condemned anew only in another boot"
+        );
         let address = self.segments.pool.segment_address(member, index);
         let encoded = |header: Header| Bytes::copy_from_slice(&header.encode(member, index));
         let condemn = async || {
