@@ -116,3 +116,53 @@ At a 0.25% budget the tails take most of it, and real nodes need 0.87 verbs agai
 
 Uniform traffic first seemed to cost 1.6 verbs, and 5.3 in another run. The nodes' own counters said 1.00. The count of
 value hits was a difference that fell while reads were in flight, and the benchmark took each fall for a restart.
+
+## As built, at `ec2260f`
+
+An entry's worth is its recent reads per byte. While there is free room, every value read is kept. After that a key
+must have been read twice, and be worth more than the least of eight entries, to take that entry's place. So:
+
+- a scan or a bulk load displaces nothing;
+- a write replaces the cached value, and caches a new one only if its key is being read;
+- counts fade slowly under steady traffic, and quickly when the same keys keep missing.
+
+A value that is nearly as large as the values' whole share is not cached. Nor is a key's absence.
+
+### The split
+
+A thread watches up to 1,791 sampled reads at a time, to see how long each key takes to be read again. From that it
+estimates the miss ratio at every size, and prices 153 divisions of the budget. It moves to the cheapest once staying
+has cost as many verbs as moving would. With no history it holds as many pages as fit.
+
+When the hit ratio collapses, the split stays as it is and ignores the traffic, for up to 1.125 reads for each key
+that the thread owns. A scan therefore leaves no trace, and a lasting fall in skew is followed only after that long.
+
+`--cache-policy no-pages` and `--cache-policy values-only` switch kinds off, for comparisons.
+
+### Measured
+
+On a 32-core AMD EPYC virtual machine. 16 compute nodes, 2 million keys of 1,000 bytes, 90% reads:
+
+```sh
+tenure bench steady --compute 16 --rate 200k --warmup 10s --duration 8s --overwrite 0 --pool-ratio 2 --server-cores 0
+```
+
+| Caches, as a share of the data | Zipf | Policy | Verbs a read |
+|---|---|---|---|
+| 1% | 0.99 | adaptive | 0.42 |
+| 1% | 0.99 | no-pages | 0.55 |
+| 1% | 0.99 | values-only | 0.67 |
+| 1% | 0 | adaptive | 1.00 |
+| 0.25% | 0.99 | adaptive | 0.87 |
+
+`cargo run --release -p tenure-cache --example split` runs the cache against a model of one of those nodes, for
+60 workloads: values of 32 B, 1 KiB and 64 KiB, budgets of 0.25% to 4%, and Zipf 0 to 1.2. It divides the adaptive
+split's verbs by those of the best fixed split (in eighths) for the same interval:
+
+| Interval | Worst ratio |
+|---|---|
+| Settled | 1.08 |
+| The sixth second after a scan of every key | 1.08 |
+| The sixth second after a change of hot set | 1.05 |
+
+The `policies` example compares replacement policies, and `stalls` times each call in a large cache.

@@ -66,7 +66,46 @@ ordinary Zipf load got relays as traffic began. Both are now instantaneous, and 
 
 ## What will break first
 
-[Outposts](../docs/control-plane.md#large-fleets) have since relieved this, in pools of more than three memory nodes.
+[Outposts](../docs/control-plane.md) have since relieved this, in pools of more than three memory nodes.
 Without them, each of the three board members answers about 17 frames a second for every worker (10 beats, and 7 polls), so 17,000
 at 1,000 workers, on top of its share of the data. Memory nodes on the test machine were 70% busy at about 14,000. Beating
 on two members, or keeping the board on memory nodes that hold no data, would relieve that.
+
+## The planner as built, at `ec2260f`
+
+| Event | What the planner does |
+|---|---|
+| A worker joins | Gives it partitions once the fleet has not changed for 0.2 s. If the board is full the worker waits, and says so; `init` fixes the number of cells. |
+| A worker leaves | Has it hand everything over. If nobody stays, or nothing has moved for 5 s, the leaver releases its partitions, and after 10 s it goes anyway. |
+| A worker is unheard for 0.6 s, or 1 s if it was idle | Lists it as dead. After 3 s it frees the cell, unless seats name it or are out of reach. |
+| A node loses a partition, or fails to receive one | Gives it none for 3 s, nor while its beats are far later than the best quarter's. |
+| Every node's beats are late | Moves only leavers' partitions, for up to 30 s. |
+| Its own worker falls silent | Is replaced: by that worker's heirs at once, or by anyone after 0.5 s. |
+
+### Balancing
+
+A partition's weight is its measured requests a second, plus a small constant that balances an idle fleet by count.
+A worker's **share** is the mean load, leaving out any partition that is heavier than that along with its owner.
+
+| Rule | Starts | Stops |
+|---|---|---|
+| A worker sheds load | above 1.14 shares | at 1.05 |
+| A worker is fed | below 0.75 shares | at 0.92 |
+| Small runs are merged into their neighbours | above three runs a worker, when nothing else has to move | where a load would leave 0.82 to 1.1 |
+
+A worker is **strained** while it spends half of its time in turns of over 0.5 ms. Once some worker has been strained for a second
+while the mean worker takes 100,000 requests a second, and until that falls below 70,000, a miss weighs three requests and a write four.
+A node with hot keys then takes up to 1.5 times the mean number of requests, since they cost it less.
+
+The planner balances every 200 ms, and at once when a worker's load surges. It ignores differences that sampling error
+could explain. Partitions move in contiguous chunks from the ends of runs, which keeps slot maps short.
+When traffic pauses, the last loads stand for a minute. When a quarter of the workers die under load, they stand for 30 s, because
+saturated survivors report what they can serve and not what is asked of them.
+
+Moves are limited by all of these:
+
+| Limit | Value |
+|---|---|
+| Bytes that moves read | 15% of the fleet's pool traffic; at least 8 MB/s, and enough to finish in 8 s. Leavers are exempt. |
+| Load that moves | 20% of the fleet's, each second; 40% from leavers |
+| Moves under way | 8 to 256 a worker, by how many partitions it has to give; 32 to 512 in the fleet, fewer while they take over 0.4 s, but at least one a worker |

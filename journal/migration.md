@@ -44,3 +44,13 @@ the deletes were in the logs. It now reads the index pages when the quick estima
 
 A crash at each of about 200 steps takes minutes, so the usual tests try one in 20, from a random start. `cargo test -p tenure --test cli --
 --ignored every_step` tries them all.
+
+## The steps as built
+
+1. One CAS on member 0 **raises** its superblock and directory, which fixes the copies and zones. The others follow. No release opens a raised disk.
+2. Each member gives its first free or reserved segments to a seat table.
+3. Each old root is frozen, the end of its log is re-stamped, and its seats get a root whose only run is closed there.
+4. Every lease word and board word gets a new stamp, and one lease of the old format is waited out.
+5. The seat indices overwrite the old roots, and then the superblocks are marked finished.
+
+Going from one copy to two takes the same steps, with the lone seat as the old root. A damaged root or log stays damaged, for `accept-loss`.

@@ -105,3 +105,45 @@ appeared 1.5 s after the owner had admitted the restart. The first suspect was a
 | Admission waited 1 s for a silent keeper before it objected | A disk that lacks what the worker saw itself is refused without the notes | |
 
 Letting the simulated cluster settle for 2 s before each rollback would have hidden all three.
+
+## As built, at `ec2260f`
+
+`accept-loss` gives every lease word, board word and free header on the member a new stamp, and raises its incarnation. From then on,
+every disk of an earlier incarnation is refused. Each partition that uses the member gets a checkpoint of all that can be read, and an
+empty log. The segments that it keeps are claimed anew, so that no free which was decided in the lost history can strike them, and the rest are freed. While the
+command holds a partition, its promise's token starts with `MEND` and the offer words change every 0.1 s. Heirs keep off until that has
+stopped for 1 s.
+
+Notes trail a busy member by about 0.1 s, and a quiet one by up to 1.5 s. Running workers know more, so a worker
+may admit a disk that another refuses. These keep it from serving what the other knows to be old:
+
+| When | What happens |
+|---|---|
+| A worker refuses a disk | It writes what it saw into the member's note about itself, without waiting for the keepers. Every admission reads that **objection**. |
+| A worker has seen a restart, or a start that the notes do not know | It looks for an objection every 50 ms for 5 s. At all times it looks at one member in use every 0.5 s. |
+| A worker admits a start that the notes do not know | For 1.5 s it leaves the last run's notes alone, so that witnesses who cannot reach the disk can still add to them. If it loses touch with the member itself, it waits only 0.26 s. |
+| A member on which an owner holds a lease falls silent | The owner notes at once what it has seen of that member. If a keeper is silent for 90 ms, it also tries a new connection. |
+| A partition is handed over or released | The giver must reach the home to change the root. For each other member that holds part of the log, it first leaves a note on the home. |
+| A partition is received | If its log ends away from home, the receiver reads that note and the objections before it serves. |
+| A partition is taken over | The revocation is noted at once. The heir reads the same note and objections before it serves, and after an unknown start the keepers' notes too. |
+
+With one copy of the data, **a rollback that is newer than every surviving witness cannot be seen**:
+
+- An owner that is frozen, or cut off from both the disk and the keepers, until its heir serves is no witness beyond its notes.
+- Nor is one that is cut off from the disk, if the memory node had started less than 0.26 s before the rollback.
+- A pool of one member has no notes, so only workers that stay running can notice.
+- A keeper that does not answer within 1 s is not waited for; an heir waits 0.4 s. If its note later contradicts a
+  member that is in use, the member is refused from then on.
+
+### Cost
+
+From `cargo run --release -p tenure-pool --example witness_cost`: four memory nodes, one of them written to
+all the time, and all workers on one thread of a 32-core virtual machine that had other work. Looking for
+objections adds two verbs a second.
+
+| Workers | Verbs a second from each, for notes and the directory | Notes written a second on a keeper | Until all are using a restarted member |
+|---|---|---|---|
+| 1 | 10.8 | 9.8 | 7 ms |
+| 10 | 10.4 | 9.8 | 11 ms |
+| 100 | 10.4 | 9.6 | 24 ms |
+| 1,000 | 10.4 | 9.8 | 271 ms |

@@ -76,3 +76,44 @@ Kind 21 parts one node of 82 workers and a memory node from the rest, for up to 
 - The audit of 80 workers failed once at a load average near 200, with a wait of 8.8 s while handovers timed out. It passed at 100.
 - Outposts are gone, so the keepers take every busy worker's report and poll, eight of each a second. That was not measured at 1,000 workers.
 - The balancer waits 0.2 s for a group of joiners or leavers, and forgets unstarted goals when the fleet changes. The moves that this saves were not counted.
+
+## As built, at `ec2260f`
+
+- The workers stand in a ring, by the partitions that they own. A partition's heirs are those that follow it, other nodes first. The
+  first eight share a dead owner's partitions, and each later heir waits one beat longer. A worker watches only the nearest owners, and looks
+  further while those are silent.
+- However late an heir's own beat lands, it counts as one, and the heir then waits twice as much longer for a while. So a slow disk, or
+  loss or overload that strikes all, deposes nobody. An owner that is idle or short of CPU asks for more time in its beat.
+- Heirs keep a connection to the owner's node. If it breaks and the next is refused, the wait is over.
+- An owner that cannot serve a partition, because a memory node fails it, **marks** it in its beat. A marked seat counts as standing
+  still, for an heir that promptly reaches a copy of all the data. So does a seat that names nobody, or the heir itself.
+
+| Constant | Value | Why |
+|---|---|---|
+| Beat, and an heir's turn | 40 ms | Time for a takeover's promises to land |
+| Idle beat | 240 ms | An idle fleet stays cheap, and replaces a frozen owner in about 1 s |
+| Wait for a process that has ended | 5 ms | One look at its beat |
+| Wait for any other | 150 ms | Four beats |
+| A memory node is out of reach | 750 ms | TCP has tried three times |
+| The most that lateness adds | 1.5 s | A client still has two time-outs within the 5 s |
+
+The rule is `crates/control/src/succession`, which has no clock and no socket. The heir logs `took over a partition`, with `from`,
+`took_ms` and a `cause`: `Gone`, `Silent`, `Marked`, or `Named` if the seats already named it.
+
+Heirs, and any worker that a client asks, correct their own slot maps from the seats. The others learn from the next plan.
+
+```
+experiments/control_times.py target/debug/tenure --pause-ms 300
+```
+
+Eight nodes of one thread, four memory nodes, two copies, 256 partitions, and 20,000 requests a second. The build was the optimised debug one. The machine's
+32 cores were shared with other work, which lengthens the tails.
+
+| Event | Trials | Load average | Until the heirs serve all: median, 99th percentile | Until a polling client is served |
+|---|---|---|---|---|
+| A kill | 100 | 78 | 27, 82 ms | 81, 127 ms |
+| A freeze | 100 | 99 | 228, 651 ms | 294, 684 ms |
+| Half are killed | 11 | 148 | 157, 181 ms | 227, 301 ms |
+
+Six partitions were taken from live nodes. An idle worker sent 32 frames a second and used 0.8% of a core. With 24 nodes and 16,384 partitions a kill took
+119 ms at a load average of 64, and an idle worker 2%, much of it for the upkeep of its 683 partitions.

@@ -279,7 +279,7 @@ Two tests inside the product's crates changed. The checker judged their descript
 
 | Change | Judgement |
 |---|---|
-| After it had failed, the simulator's new check of the any-key port in a split let a node with no home turn clients away, instead of naming the memory node. | That is the [documented answer](../docs/connections.md#when-a-node-is-cut-off-from-the-pool) of a node that is cut off, so the first form asked too much. The second is weaker for such nodes. |
+| After it had failed, the simulator's new check of the any-key port in a split let a node with no home turn clients away, instead of naming the memory node. | That is the [documented answer](../docs/clients.md#when-a-node-leaves) of a node that is cut off, so the first form asked too much. The second is weaker for such nodes. |
 | The test that a memory node's own fault is held against nobody has four nodes of four stall, not three. | It follows from the new rule, under which three of four are held. It no longer shows that a memory node's pause blames nobody if one node misses it. The audit's `links` scenario of a pausing memory node is unchanged, and passes. |
 
 #### A connection that was already dead
@@ -502,3 +502,71 @@ It also found that a wait ended at the first answered read, so writes could have
 - **Clocks that run at different rates.** The audit only offsets wall clocks, and stops all of a frozen node's.
 - **A bound on the latency of unaffected keys.** The tests allow them no error, and an example measures their waits.
 - **RESP3.** TLS and the rotation of credentials were audited only once, on 0.2.1.
+
+## Each promise and its tests, at `ec2260f`
+
+A bare name is a module of `crates/tenure/tests/audit`,
+and `cli/`, `data/` and `serving/` are beside that. The simulator checks the same promises under faults that real
+processes cannot be made to suffer on cue.
+
+### The four promises
+
+| Promise | Tests |
+|---|---|
+| **1. An acknowledged write is saved**, through any number of compute crashes, and memory-node restarts and power losses. | Every audit ends by reading all keys back. `restarts`; `scripts/audit-power.sh` |
+| **2. Each key is linearizable.** No read returns a value older than one that was acknowledged or observed, even from a machine that was paused with its clocks. | Every audit. `owners`, `handovers`, `relays`, `clocks` |
+| **3. No join, leave, restart or failure copies a stored value between memory nodes**, but for two cases. | `placement` reads the counters and searches the disks. |
+| **4. Keys whose owner is changing are delayed or refused for at most 5 s. Other keys get no error.** | Every audit times its clients. `owners`, `links`; `scripts/audit-links.sh` cuts, flaps and splits the network, and loses packets. |
+
+### With two copies, the default
+
+| Promise | Tests |
+|---|---|
+| All four hold while one memory node is dead, frozen, cut off or slow, or has an old or empty disk, and any compute nodes fail with it. Alone, such a fault gives no client an error. | `outages`, which prints each wait. The aim is 250 ms. |
+| No write is acknowledged on one copy. | `outages` |
+| All memory nodes can be restarted in turn, with no error and no repair. | `outages` |
+| After `tenure repair`, another machine can be lost. It can be interrupted, and `--watch` declares nothing lost. | `repairs` |
+| `status`, `top`, `check` and the metrics say how much has one copy. A second loss cannot be declared before the first is repaired. | `repairs` |
+| A memory node can be added, moved or drained under load. | `members`, `repairs` |
+
+### With one copy
+
+While a memory node is down, its keys wait and the 5 s do not apply. If its disk is lost, so are they: keep backups.
+
+| Promise | Tests |
+|---|---|
+| Partitions that do not use that node get no error, and the others' errors name it. | `members`, `links` |
+| An empty or old disk gives an error that names it, until the right one returns or you run `accept-loss`, which changes no other partition. | `disks`; `cli/operations.rs` |
+
+### Also
+
+| Promise | Tests |
+|---|---|
+| `MSET`, `MGET`, `RENAME` and `MULTI` are atomic, and `WATCH` misses no change. | Every audit |
+| An error such as `MOVED`, `TRYAGAIN`, `CLUSTERDOWN` or `OOM` means that nothing changed. No key is reported absent because something is down. | Every audit |
+| One connection's commands on a key take effect in the order sent. | Every audit; `gateways`; `serving/order.rs` |
+| The any-key port and nodes of several threads give the same guarantees. | `owners`, `gateways` |
+| Keys of up to 4 KiB and values of up to 4 MiB are kept whole, and reach a slow reader whole. A larger one changes nothing. | `sizes`, `readers` |
+| Replies and error texts are Valkey's, except where noted. | `data/valkey.rs` |
+| A backup or a scan misses no key that exists throughout, or gives an error. `FLUSHALL` is durable. | `gateways`; `serving/scanning.rs` |
+| A backup has each slot as it was at one instant. A damaged one restores nothing. | `data/backup.rs` |
+| `import --follow` ends with a whole copy of its source, or with an error. | `data/follow.rs` |
+| Joins and leaves cause no error. | `serving/forwarding.rs`, `serving/leaving.rs` |
+| Every release's backups restore, and its pools open after `tenure migrate`. | `cli/upgrades.rs`, `cli/migrations.rs` |
+| Credentials can be replaced under load, and are never logged. | `cli/security.rs` |
+| One machine's wrong clock expires no key early. A key that was seen to have expired never returns. | `clocks` |
+| A full disk stops its memory node, with no false `OK`. A full pool refuses puts with `OOM`, and recovers as keys are deleted. | `disks` |
+| Bad clients cost bounded memory and starve nobody. Neither they nor a memory node's pauses cause a takeover. | `overload`, `links`; `serving/overload.rs` |
+| A dead node's late writes harm nothing, and the space that crashes strand stops growing. | `frees`; `crates/audit/examples/stranded.rs` |
+
+### Assumptions
+
+| Assumption | Without it | Tests |
+|---|---|---|
+| **Among a partition's memory nodes, at most one has an old or lost disk** until that is repaired. | Its keys get an error where the losses are known. Two old disks that nobody witnessed may be served. | The simulator |
+| **With one copy, some witness outlives a rollback.** | An old disk is served as if it were the latest. | `disks` shows the loss. |
+| **Disks honour syncs.** | Power loss can take acknowledged writes. | `scripts/audit-power.sh` with `nobarrier` |
+| **No process is restored from a snapshot of its memory.** | A memory node would pass off old data as its present boot's. | |
+| **At most one machine's wall clock is wrong.** Only deadlines depend on it. | Keys expire early or late by the error of the vote. | `clocks` |
+| **Clients do not resend a write whose outcome is unknown.** Many libraries do. | It may apply twice. Turn such retries off, or use `SET … IFEQ` or `WATCH`. | The audit never resends. |
+| **Clients have a reply time-out, and then fetch the slot map from another node.** Some libraries' defaults do not. | A client may wait on a frozen node for longer than 5 s. | The audit's is 1 s. `tests/clients/run` |

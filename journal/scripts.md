@@ -43,7 +43,7 @@ only on the nodes in its map, and tries just once more. A script without keys na
 
 ## Speed
 
-[docs/scripts.md](../docs/scripts.md#speed) has the figures. The worst gaps to Valkey were `gmatch`, at 8.1 times, and `table.insert`, at 2.9.
+[The last section](#measured-against-valkey) has the figures. The worst gaps to Valkey were `gmatch`, at 8.1 times, and `table.insert`, at 2.9.
 Skipping ahead to a match's first byte and returning positions made the first 3.7. A C fast path made the second 2.1; a leaner Lua
 wrapper had not helped. What remains is spread thinly over the matcher and the binding.
 With 800 requests in flight, a rate limiter costs a compute node 9.5 µs against 4.8 for `INCR`; Valkey's figures are 3.7 and 1.9.
@@ -54,3 +54,21 @@ Those of 9.1.2 for strings, counters, hashes, deadlines, keys, transactions, sca
 the any-key port, with `--cluster-mode --singledb --durable`, ignoring `CONFIG SET` and errors in set-up. Most failures need
 absent commands. Four others were fixed: the error text of `SETRANGE` past the limit (two tests), the error for a header whose CR has no
 LF, and the type of `COMMAND INFO`'s last field. The rest are [listed as differences](../docs/commands.md#differences-from-valkey).
+
+## Measured against Valkey
+
+Medians in ms, through redis-py, one request at a time: `scripts/time-scripts.py TENURE_ANY_KEY_PORT VALKEY`. Tenure has one thread and
+two copies; Valkey 9.1 has one copy and `appendfsync always`. All share a disk and 32 busy EPYC cores, so compare within a row.
+
+| | Tenure | Valkey |
+|---|---|---|
+| `INCR`, for comparison | 0.89 | 0.59 |
+| A rate limiter: `EVALSHA`; `EVAL` | 0.84; 1.08 | 0.55; 0.65 |
+| `EVAL` of a 56 KB script | 1.23 | 0.87 |
+| A short read: `EVALSHA_RO`; `EVAL_RO` | 0.13; 0.14 | 0.05; 0.07 |
+| 1 MB: write; read | 8.2; 4.2 | 4.1; 4.2 |
+| 10,000 `HINCRBY`s | 19 | 27 |
+| On 110 KB: `cjson` both ways; `gmatch` | 15; 7.6 | 6.2; 2.0 |
+| 100,000 `table.insert`s; a million loops | 20; 17 | 9.5; 13 |
+| `SCRIPT LOAD`: short; 56 KB | 0.05; 1.7 | 0.06; 1.7 |
+| `SCRIPT EXISTS` of 1,000 | 1.1 | 1.2 |

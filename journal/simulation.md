@@ -239,3 +239,80 @@ larger bounds were checked once: two faults (23 million states), and four epochs
 It showed one thing that the safety rules had left unsaid. A receiver must not accept just any root that names its lease:
 its own earlier takeover may land late, and it would then serve with no wait. Roots now say whether a giver wrote
 them.
+
+## What a run covered, at `ec2260f`
+
+Three seeds in four keep two copies on 3 to 5 memory nodes, and the rest one copy on 1 to 4.
+A seed also chooses 2 to 4 compute nodes of 1 to 3 threads, 1 to 8 partitions, segments of 4 to
+16 KiB, a cache of 2 to 512 KiB and its policy, index hashes as short as 6 bits, and the speeds of the network,
+disks and clocks. Then it:
+
+1. loads the keys, and starts 3 to 7 clients;
+2. injects faults for a few simulated seconds, and ends them;
+3. may freeze one node, or cut it from the pool, and leave it so;
+4. stops the clients;
+5. with two copies, kills the fleet and one memory node, and reads every key back. If a disk has lost anything, it then runs `repair`, and
+   does the same to any node;
+6. kills every process, cuts the memory nodes' power, and reads every key back.
+
+Clients pipeline string, counter, hash and expiry commands, `MSET`, `MGET`, `MULTI` and `WATCH`, with values of
+up to three segments. Some use the any-key port, and some keep asking a node that has gone quiet.
+
+| Faults | |
+|---|---|
+| Processes | Kills, power loss, freezes, joins, leaves, whole-fleet kills. A freeze or death can strike inside a turn: at a clock reading, a stamp, a socket call or a rare branch. |
+| Network | Split and partial writes, latency spikes, one-way cuts, resets, splits, and links that lose packets or flap, with TCP's back-off or without. A verb can arrive seconds after its sender has died or seen a reset, and a reply can be late or lost. |
+| Clocks | Rates 2% fast or slow. Wall clocks up to 2 s wrong, and jumping. Pauses that a compute node's clock does not count. |
+| Disks | Stalls, failed syncs, lost and torn unsynced writes, flipped bits, empty disks, old copies, two losses at once. A new node may reach an old copy before its witnesses do. |
+| Two copies | One disk goes back to any moment of its past, again and again, among the other faults. A memory node stays dead, frozen, slow, cut off or empty. Workers die or pause at each row of C8 and each step of a cut or a repair. |
+| Operator | `accept-loss` and `repair` run beside the compute nodes, and may be interrupted and run again. A node is drained, or declared lost with or without a replacement, and may go on running. |
+| Pool | Full, two thirds full, or gaining a memory node. |
+| Control | Workers that take partitions from live owners. Rival planners follow from pauses and cuts. |
+
+A **recipe** presses on one hazard. A seed picks its own; `--recipe` overrides that, and `run --help` lists them. In `contest`, workers
+with no control plane take partitions from each other at whim, because the control plane's good sense hides most races between owners.
+
+| Check | |
+|---|---|
+| Linearizability | For each group of up to three keys of one slot, so `MSET` and `MULTI` must be atomic. A connection's commands on a key keep their order. A search for an order that gives up is a failure. |
+| Errors | A refused write is never read. An unanswered one happens at most once. No error claims damage where there is none. |
+| Expiry | A key expires neither before some clock reaches its deadline nor after all have, and never returns. |
+| Durability | The read-back after the blackout is part of the history. |
+| Service | Every partition answers within 5 s of the last fault, at a client with a 1 s time-out. In the recipes `flapping`, `lossy`, `split`, `shared-home` and `lone-home` it must do so throughout 25 s of bad links. In a split, half of those clients go only where a slot map sends them, and the any-key port must serve a key on its home's side and name the home elsewhere. `run` names the five slowest seeds. |
+| One bad memory node | The 5 s hold while it stays bad. In `nodes-in-turn`, where each fails in turn and no compute node does, no request waits over 250 ms. No error claims damage, and a node's seats are trusted within 5 s of its return. |
+| Two copies | No write is acknowledged while it is in only one memory node's journal. |
+| Full pool | Deletes work, and then puts resume. |
+| Destroyed data | With one copy, or two empty disks, each read gives the right value or an error that names the cause. After `accept-loss` the pool is sound and serves. |
+| Space | `tenure check` finds the pool sound. Once the memory nodes have restarted, no orphan or stranded free remains. |
+| No copying | A key that is written once reaches no other memory node's journal than those of its copies, unless `repair` runs or space is low while a copy is out of reach (C11). |
+| Verbs | A word that rivals count up never falls behind what any reply revealed. |
+| Panics | None, with overflow checks and debug assertions on. |
+
+Not simulated:
+
+- TLS, and the operating system's sockets and files, including the memory node's disk threads.
+- TCP's congestion control and lost acknowledgements. Real loss looks different, so the audit tests it too.
+- Threads that interleave between two calls to the host.
+- `tenure migrate`, and faults during `init`. During `accept-loss` the command itself is hindered, but no node or link fails.
+- With one copy, further faults while a disk is old or empty, beyond those in the table. With two, a second old disk before the first is repaired.
+- CPU time. No worker is ever strained, so balancing by work has only tests on real threads.
+- Large fleets and pools. The board has 64 or 256 cells, and there are at most five homes.
+- Splits whose sides share a keeper, or that cut a partition's segments from its home.
+
+At commit `b659f2b`, 1,511 seeds from 3,000,000 ran for 0.4 core-hours, of the 20 of a full long run, and reached 120 of 128 probes.
+No answer was wrong. One failed: in seed 3000266 of `lone-home`, with two copies, a key went unserved for 5 s. The longest other wait was 3.2 s.
+
+`sabotage` caught all 78 breaks at commit `7c5a4e2`. The quick set repeats 54 of them, at least one for each rule.
+
+### The model check
+
+`crates/model` states the rules as two stateright models with three owners, in
+which any node may pause at any step and a verb may land at any later time.
+
+| Model | Bounds | States | Holds in all of them |
+|---|---|---|---|
+| Seats and confirmations | 3 epochs, 1 write, 1 restart or old disk | 1,491,795 | No lost write, no stale read |
+| The same, with two heirs that bid one epoch | 2 epochs, 1 write, 1 restart or old disk | 133,370 | The same |
+| Freeing | 7 changes of a header, 2 lost connections or restarts | 4,624,968 | A needed segment is never wiped |
+
+Its tests also break the rules in 19 ways, and find a counterexample to each. Handover, runs and repair have only the simulator.

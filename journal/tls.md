@@ -21,7 +21,7 @@ Plain TCP, five alternating runs of the commit and its parent: medians of 120,00
 with ranges of 113,000 to 138,000 and 114,000 to 148,000. The noise hides any difference, and the code on that path
 is the same.
 
-With TLS everywhere a CPU second serves about a fifth fewer requests ([figures](../docs/security.md#cost)). In a
+With TLS everywhere a CPU second serves about a fifth fewer requests ([the last section](#what-it-costs)). In a
 compute node's profile AES-GCM was under 5% and `memmove` 12.5%, so the next gain is in rustls's copies, not the cipher.
 
 ## The provider
@@ -39,3 +39,17 @@ a rank of its own. With P-384 removed, a connection costs 0.34 ms, sockets inclu
 ## Faults
 
 `tenure bench chaos --duration 40s` with TLS on every connection gave no wrong answer in 427,658, and no failed request.
+
+## What it costs
+
+Requests served by one CPU second of all nodes together, with two compute nodes, four memory nodes, and 90% GETs.
+Each is the median of three alternating runs of `scripts/measure-tls.sh target/release/tenure 3 --warmup 1s FLAGS`, on
+a 32-core AMD EPYC virtual machine that was busy with other work. Runs differ by up to 18%.
+
+| Flags | Plain | TLS | Change |
+|---|---|---|---|
+| `--closed 2000` (pipelined, 1,000-byte values) | 120,000 | 99,000 | -18% |
+| `--closed 2000 --value-size 100` | 127,000 | 101,000 | -20% |
+| `--closed 64 --pipeline 1` | 24,600 | 18,200 | -26% |
+
+A new connection costs its listener about 0.35 ms of CPU, with a P-256 certificate.

@@ -74,7 +74,7 @@ Listing ahead was meant to remove the pause between windows, and showed no gain.
 
 These runs could not show whether applications' latency stays within its limits. In the first two a backup at over 200 MB/s
 held them, and in no run did a restore or an import. But in the last three the workload missed them with no transfer
-at all. [docs/backup.md](../docs/backup.md#speed) has a later run, on an idle machine.
+at all. [The last section](#measured-beside-traffic) has a later run, on an idle machine.
 
 ## Fields that expire during an import
 
@@ -99,7 +99,7 @@ A team that tried 0.2.2 had to stop its writers for a whole import. Only the las
 
 Only names are reported, so each key is read again whole, by the code of a plain import. A hot key costs one copy a round. The
 price is that a large hash is copied for one field, and that the cluster has no consistent instant before the cut-over.
-[docs/backup.md](../docs/backup.md#speed) has the timings.
+[The last section](#measured-beside-traffic) has the timings.
 
 | How a change could be missed | What prevents it |
 |---|---|
@@ -122,3 +122,25 @@ empty cluster.
 
 `EXISTS` and then `TENURE.LOAD` would overwrite a key written in between, and `WATCH` costs a round trip for each slot. So it is one
 command, `TENURE.LOADNX`. It is not a flag of `TENURE.LOAD`, which is a blind write and would have had to look each key up.
+
+## Measured beside traffic
+
+`scripts/measure-transfer.sh target/release/tenure` moves a million keys of 1 KB, with four compute and four memory
+nodes. One run of an earlier release, on an otherwise idle 32-core AMD EPYC virtual machine:
+
+| | No rate limit | Default rate, beside 50,000 requests/s | Their GET p99 | Their SET p99 |
+|---|---|---|---|---|
+| no transfer | | | 0.6 ms | 1.4 ms |
+| backup | 518 MB/s | 235 MB/s | 0.8 ms | 1.6 ms |
+| restore | 321 MB/s | 259 MB/s | 1.0 ms | 4.4 ms |
+| import from one Valkey | 204 MB/s | 229 MB/s | 1.0 ms | 5.3 ms |
+
+An import costs the source about 4 s of its one thread for each gigabyte.
+
+`scripts/measure-follow.sh BINARY KEYS` follows one Valkey that takes 20,000 writes of 1 KB a second. One run each, of an optimised
+debug build, on the same kind of machine at a load average of about 100 from other work:
+
+| Keys | First copy | Behind, once caught up | Cut-over |
+|---|---|---|---|
+| 10,000 | 0.1 s | 0.1 s | 1.1 s |
+| 1,000,000 | 10.4 s | 0.1 s, within 4 s of the first copy | 1.1 s |
