@@ -24,6 +24,9 @@ pub type Extent = Range<u64>;
 /// If a write fails or the power does, any of its bytes may be old, new or garbage, except that a byte
 /// rewritten with the value it had keeps it.
 pub trait Disk: 'static {
+    /// How much of the journal a start can read in a fraction of a second. It is fixed when the disk is formatted.
+    const LONGEST_TAIL: u64;
+
     fn length(&self, area: Area) -> u64;
 
     /// Fills the front of `buffer` with the extents, one after another.
@@ -38,9 +41,8 @@ pub trait Disk: 'static {
         buffer: &Arc<Pages>,
     ) -> impl Future<Output = io::Result<()>>;
 
-    /// Adds zeros until the area has `bytes`, durably. The journal may get fewer blocks if room is short. A failure
-    /// leaves the area as it was, and usable.
-    fn lengthen(&self, area: Area, bytes: u64) -> impl Future<Output = io::Result<()>>;
+    /// Adds zeros until the image area has `bytes`, durably. A failure leaves it as it was.
+    fn lengthen_image(&self, bytes: u64) -> impl Future<Output = io::Result<()>>;
 }
 
 /// Each extent's offset in its area, with its place in the transfer's buffer.

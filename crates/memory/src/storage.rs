@@ -30,7 +30,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
 
-use futures_util::future::try_join4;
+use futures_util::future::try_join3;
 use tenure_host::{Signal, hooks};
 use tenure_verbs::Greeting;
 use tenure_verbs::wire::Status;
@@ -52,9 +52,6 @@ use crate::{BLOCK_BYTES, Disk, Error, Extent};
 
 /// The unit in which the image is loaded, and in which unsynced and dirty bytes are indexed.
 const CHUNK_BYTES: usize = 64 << 10;
-
-/// What a start reads in a fraction of a second.
-pub const LONGEST_TAIL: u64 = 64 << 20;
 
 /// A slice is 64 to 256 KiB on a real disk, and a few mutations on the small ones that tests use.
 const SLICES_PER_TAIL: usize = 256;
@@ -142,10 +139,6 @@ pub struct Storage {
     open: RefCell<Batch>,
     /// Where the next batch goes. Everything before it is synced.
     journal_end: Cell<u64>,
-    /// The end of the batch that is being written, or else of the last.
-    journal_claimed: Cell<u64>,
-    /// While a superblock with a longer ring is being stored, no batch may go beyond the old ring's end.
-    fence: Cell<u64>,
     /// The end of the last batch that is wholly in the image, or waits for its chunks.
     applied: Cell<Boundary>,
     allowance: Cell<Allowance>,
@@ -156,24 +149,16 @@ pub struct Storage {
     batch_begun: Signal,
     write_back_due: Signal,
     checkpointed: Signal,
-    /// How much write-back has had to hurry over, since it last caught up or the journal grew.
-    hurried_bytes: Cell<u64>,
-    hurried: Signal,
     /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
     pub progress: Signal,
     pub meters: Meters,
 }
 
 impl Storage {
-    /// Commits, writes back, loads and grows the journal, until the disk fails.
+    /// Commits, writes back and loads, until the disk fails.
     pub async fn run(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let (never, ..) = try_join4(
-            self.commit_forever(disk),
-            self.write_back_forever(disk),
-            self.load_all(disk),
-            self.grow_when_hurried(disk),
-        )
-        .await?;
+        let (never, ..) =
+            try_join3(self.commit_forever(disk), self.write_back_forever(disk), self.load_all(disk)).await?;
         Ok(never)
     }
 

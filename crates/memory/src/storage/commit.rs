@@ -61,14 +61,13 @@ impl Storage {
             let superblock = self.superblock.borrow();
             let limit =
                 (superblock.oldest + superblock.ring.bytes).min(superblock.tail.position + self.tail_bytes);
-            position + length <= limit.min(self.fence.get())
+            position + length <= limit
         };
         if !has_room() {
             hooks::probe("memory: the journal was full");
             self.meters.stalls.update(|stalls| stalls + 1);
             self.checkpointed.until(has_room).await;
         }
-        self.journal_claimed.set(position + length);
         let extents: SmallVec<[Extent; 2]> =
             self.superblock.borrow().ring.extents(position..position + length).collect();
         let began = tenure_host::now();

@@ -149,7 +149,7 @@ impl Index {
     fn extents(&self, pages: &Range<u64>) -> Vec<Extent> {
         let [capacity, start, end] =
             [self.capacity as u64, pages.start, pages.end].map(|pages| pages * BLOCK_BYTES as u64);
-        let extents = Ring { origin: 0, bytes: capacity }.extents(start..end);
+        let extents = Ring { bytes: capacity }.extents(start..end);
         extents.map(|extent| self.offset + extent.start..self.offset + extent.end).collect()
     }
 

@@ -28,20 +28,12 @@ pub fn checksum(bytes: &[u8]) -> u64 {
 
 #[derive(Clone, Copy)]
 pub struct Ring {
-    /// A position that lies at the start of the area.
-    pub origin: u64,
     pub bytes: u64,
 }
 
 impl Ring {
     pub fn offset(&self, position: u64) -> u64 {
-        (position - self.origin) % self.bytes
-    }
-
-    /// The positions that lie in the area in order, with this one among them.
-    pub fn lap(&self, position: u64) -> Range<u64> {
-        let start = position - self.offset(position);
-        start..start + self.bytes
+        position % self.bytes
     }
 
     /// The one or two extents that hold the positions.

@@ -24,13 +24,13 @@ use super::journal::{HEADER_BYTES, Header, Ring};
 use super::load::Loading;
 use super::replay::Replay;
 use super::superblock::{self, Boundary, FORMAT_VERSION, Superblock};
-use super::{CHUNK_BYTES, Image, LONGEST_TAIL, Meters, Mutation, Storage, image_area_bytes, index_extent};
+use super::{CHUNK_BYTES, Image, Meters, Mutation, Storage, image_area_bytes, index_extent};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
 const SHORTEST_JOURNAL: u64 = 8 * BLOCK_BYTES as u64;
 
-pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
+pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
     let journal_bytes = disk.length(Area::Journal);
     let has_shape = journal_bytes >= SHORTEST_JOURNAL && journal_bytes.is_multiple_of(BLOCK_BYTES as u64);
     if !has_shape || disk.length(Area::Image) < superblock::AREA_BYTES {
@@ -48,7 +48,8 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
     let image = Image::zeroed(chunk_count)?;
 
     let is_new = found.is_none();
-    let (mut superblock, first_copy) = found.unwrap_or_else(|| (format(size, journal_bytes), 0));
+    let (mut superblock, first_copy) =
+        found.unwrap_or_else(|| (format(size, journal_bytes, D::LONGEST_TAIL), 0));
     let (window, lookback) = read_tail(disk, &superblock).await?;
     if is_new && !is_zero(&window) {
         return Err(match headers(&window).next() {
@@ -77,7 +78,7 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
     };
 
     if superblock.version < FORMAT_VERSION || disk.length(Area::Image) < image_area_bytes(size) {
-        disk.lengthen(Area::Image, image_area_bytes(size)).await.map_err(Error::Upgrade)?;
+        disk.lengthen_image(image_area_bytes(size)).await.map_err(Error::Upgrade)?;
         tracing::info!(from = superblock.version, to = FORMAT_VERSION, "upgrading the directory's format");
     }
     begin_boot(&mut superblock, end);
@@ -89,10 +90,6 @@ pub async fn recover(disk: &impl Disk, size: u64) -> Result<Storage, Error> {
         size,
         tail_bytes,
         index: RefCell::new(index),
-        journal_claimed: Cell::new(end.position),
-        fence: Cell::new(u64::MAX),
-        hurried_bytes: Cell::new(0),
-        hurried: Signal::default(),
         superblock: RefCell::new(superblock),
         image: RefCell::new(image),
         loading: Loading::new(chunk_count, &block_map, replay),
@@ -123,7 +120,7 @@ fn check_lengths(disk: &impl Disk, asked: u64, superblock: Option<&Superblock>) 
         Some(Superblock { greeting, .. }) if greeting.size != asked => {
             Err(Error::SizeChanged { stored: greeting.size, asked })
         }
-        Some(superblock) if !image_fits || superblock.ring.bytes > disk.length(Area::Journal) => {
+        Some(superblock) if !image_fits || superblock.ring.bytes != disk.length(Area::Journal) => {
             Err(Error::Damaged("a file's length has changed".to_owned()))
         }
         None if !image_fits => Err(Error::Foreign("the image has no valid header, and does not fit --size")),
@@ -131,15 +128,15 @@ fn check_lengths(disk: &impl Disk, asked: u64, superblock: Option<&Superblock>) 
     }
 }
 
-fn format(size: u64, journal_bytes: u64) -> Superblock {
+fn format(size: u64, journal_bytes: u64, longest_tail: u64) -> Superblock {
     let greeting =
         Greeting { disk: tenure_host::random(), size, boot: 0, starts: Vec::new(), synced_count: 0 };
-    let tail_bytes = journal_bytes.min(LONGEST_TAIL);
+    let tail_bytes = journal_bytes.min(longest_tail);
     Superblock {
         greeting,
         version: FORMAT_VERSION,
         sequence: 0,
-        ring: Ring { origin: 0, bytes: tail_bytes },
+        ring: Ring { bytes: journal_bytes },
         journal_reaches: 0,
         oldest: 0,
         index_pages: 0..0,
@@ -165,7 +162,7 @@ fn headers(window: &[u8]) -> impl Iterator<Item = Header> {
 /// Reads the longest tail, after as much of the journal as holds the batch before it. Returns where the tail begins.
 async fn read_tail(disk: &impl Disk, superblock: &Superblock) -> Result<(Pages, usize), Error> {
     let Superblock { ring, tail, tail_bytes, .. } = superblock;
-    let lookback = superblock.lookback_bytes().min(ring.bytes - tail_bytes);
+    let lookback = superblock.lookback_bytes().min(ring.bytes - tail_bytes).min(tail.position);
     let extents: Vec<Extent> = ring.extents(tail.position - lookback..tail.position + tail_bytes).collect();
     let buffer = Pages::zeroed((lookback + tail_bytes) as usize)?;
     Ok((disk.read(Area::Journal, &extents, buffer).await.map_err(Error::Disk)?, lookback as usize))

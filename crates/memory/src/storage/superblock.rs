@@ -48,7 +48,6 @@ struct Header {
 #[repr(C)]
 struct Extension {
     tail_bytes: U64,
-    journal_origin: U64,
     oldest: U64,
     first_index_page: U64,
     end_index_page: U64,
@@ -88,7 +87,7 @@ pub struct Superblock {
     pub index_pages: Range<u64>,
     /// Where the part of the journal begins that a start has to read.
     pub tail: Boundary,
-    /// How long that part may be. It is the journal's first length, and sets the sizes of batches and slices.
+    /// How long that part may be. It sets the sizes of batches and slices.
     pub tail_bytes: u64,
 }
 
@@ -140,7 +139,6 @@ impl Superblock {
         };
         let extension = Extension {
             tail_bytes: self.tail_bytes.into(),
-            journal_origin: self.ring.origin.into(),
             oldest: self.oldest.into(),
             first_index_page: self.index_pages.start.into(),
             end_index_page: self.index_pages.end.into(),
@@ -168,7 +166,7 @@ impl Superblock {
             greeting,
             sequence: header.sequence.get(),
             version: header.version.get(),
-            ring: Ring { origin: extension.journal_origin.get(), bytes: header.journal_bytes.get() },
+            ring: Ring { bytes: header.journal_bytes.get() },
             journal_reaches: header.journal_reaches.get(),
             oldest: extension.oldest.get(),
             index_pages: extension.first_index_page.get()..extension.end_index_page.get(),

@@ -18,10 +18,17 @@ use super::*;
 use crate::Area;
 
 const SIZE: usize = 3 * CHUNK_BYTES + 1000;
-const JOURNAL_BYTES: usize = 64 << 10;
+const TAIL_BYTES: usize = 64 << 10;
+/// Three quarters of it outlast a lap of the array.
+const LONG_JOURNAL_BYTES: usize = 5 * TAIL_BYTES;
 
+/// Half have a journal that is longer than the tail, most of which only the index lists.
 fn new_disk(seed: u64) -> FaultyDisk {
-    FaultyDisk::holding([vec![0; JOURNAL_BYTES], vec![0; image_area_bytes(SIZE as u64) as usize]], seed)
+    disk_with_journal([TAIL_BYTES, LONG_JOURNAL_BYTES][seed as usize % 2], seed)
+}
+
+fn disk_with_journal(bytes: usize, seed: u64) -> FaultyDisk {
+    FaultyDisk::holding([vec![0; bytes], vec![0; image_area_bytes(SIZE as u64) as usize]], seed)
 }
 
 fn run(test: impl Future<Output = ()> + 'static) {
@@ -131,11 +138,8 @@ impl Model {
         let expected = [None, Some(&current), Some(&current), Some(&stale)][random.random_range(..4usize)];
         let applies = expected.is_none_or(|expected| *expected == current);
         let expected = expected.map(|expected| crate::pages::without_trailing_zeros(expected));
-        let mut bytes = vec![
-            0;
-            random.random_range(..=range.len().min(JOURNAL_BYTES / 4))
-                * random.random_range(..2usize)
-        ];
+        let mut bytes =
+            vec![0; random.random_range(..=range.len().min(TAIL_BYTES / 4)) * random.random_range(..2usize)];
         random.fill(&mut bytes[..]);
 
         self.submit(storage, Mutation { range, bytes: &bytes }, expected, applies, tag).await;
@@ -198,7 +202,7 @@ async fn used_disk(seed: u64) -> ([Vec<u8>; 2], Rc<Model>) {
     let (disk, model) = (new_disk(seed), Rc::<Model>::default());
     let work = async |storage: &Storage| {
         model.exercise(storage, &mut ChaCha8Rng::seed_from_u64(seed), 200).await;
-        // Half of the disks also get a journal that has grown, most of which only the index lists.
+        // Fills a long journal.
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         for segment in (0..long_journal::SEGMENTS).cycle().take(40 * (seed % 2) as usize) {
             model.refill(storage, &mut random, segment).await;
@@ -297,7 +301,7 @@ fn disks_that_cannot_be_trusted_are_refused_by_name() {
             refusal(&|areas| areas.iter_mut().for_each(|area| area.fill(b'x'))).await,
             Error::Foreign(_)
         ));
-        assert!(matches!(refusal(&|areas| areas[0].truncate(JOURNAL_BYTES)).await, Error::Damaged(_)));
+        assert!(matches!(refusal(&|areas| areas[0].truncate(TAIL_BYTES / 2)).await, Error::Damaged(_)));
         assert!(matches!(refusal(&|areas| set_version(&mut areas[1], 3)).await, Error::Version(3)));
     });
 }

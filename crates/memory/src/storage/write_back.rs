@@ -1,7 +1,8 @@
 //! Copies dirty blocks to the image file, oldest first and as late as it can.
 //!
 //! While the journal has room it only trickles. That keeps the journal of a quiet node short, and lets a busy node's
-//! blocks be replaced before their turn comes. It hurries for those that would soon leave commits no room.
+//! blocks be replaced before their turn comes. As the journal fills it copies one short piece after another, which commits
+//! hardly notice, and long pieces only if those do not keep up.
 //!
 //! A block may be copied in a later state than the checkpoint's, or be torn by a crash. Both are harmless:
 //! the bytes that differ are exactly those that replaying the journal overwrites.
@@ -32,29 +33,19 @@ impl Storage {
                 self.write_crowded(disk, &mut buffer).await?;
                 self.checkpoint(disk).await?;
             }
-            let (ripe, overdue) = (self.ripe_before(), self.overdue_before());
-            let is_ring_short = self.oldest_before(self.ring_horizon()).is_some();
-            if self.oldest_before(overdue).is_some()
-                || now() >= next_drop && self.oldest_before(ripe).is_some()
-            {
+            let (due, overdue) = (self.due_before(), self.overdue_before());
+            let ripe = self.ripe_before().max(due);
+            if self.oldest_before(due).is_some() || now() >= next_drop && self.oldest_before(ripe).is_some() {
                 // Both positions are fixed, so a chunk that changes meanwhile does not come twice.
                 let next = |work_bytes| {
-                    self.oldest_before(if work_bytes < self.slice_bytes() {
-                        ripe.max(overdue)
-                    } else {
-                        overdue
-                    })
+                    self.oldest_before(if work_bytes < self.slice_bytes() { ripe } else { overdue })
                 };
                 let (began, work_bytes) = (now(), self.write_piece(disk, &mut buffer, next).await?);
                 next_drop = began + TRICKLE_TIME.mul_f64(work_bytes as f64 / self.tail_bytes as f64);
-                if is_ring_short {
-                    self.note_haste(work_bytes);
-                }
             } else if self.oldest_before(ripe).is_some() {
                 hooks::probe("memory: write-back took its time");
                 timeout(next_drop - now(), self.write_back_due.until(|| self.is_write_back_urgent())).await;
             } else {
-                self.hurried_bytes.set(0);
                 let has_work =
                     || self.is_write_back_urgent() || self.oldest_before(self.ripe_before()).is_some();
                 self.write_back_due.until(has_work).await;
@@ -63,7 +54,7 @@ impl Storage {
     }
 
     fn is_write_back_urgent(&self) -> bool {
-        self.is_checkpoint_due() || self.oldest_before(self.overdue_before()).is_some()
+        self.is_checkpoint_due() || self.oldest_before(self.due_before()).is_some()
     }
 
     /// Younger blocks are likely to be appended to.
@@ -72,15 +63,20 @@ impl Storage {
         self.applied.get().position.saturating_sub(age)
     }
 
-    fn overdue_before(&self) -> u64 {
-        self.ring_horizon().max(self.index.borrow().horizon()).min(self.applied.get().position)
+    fn due_before(&self) -> u64 {
+        self.horizon(self.journal_bytes() / 8)
     }
 
-    /// Leaves room in the journal for the longest batch, beside what is freed but awaits a checkpoint.
-    fn ring_horizon(&self) -> u64 {
-        let (end, length) = (self.applied.get().position, self.superblock.borrow().ring.bytes);
-        let room = (self.tail_bytes * 3 / 4).max(length / 8);
-        (end + room).saturating_sub(length)
+    fn overdue_before(&self) -> u64 {
+        self.horizon(0)
+    }
+
+    /// What must go so that the index has room, and the journal has `margin` beyond the longest batch and what is freed
+    /// but awaits a checkpoint.
+    fn horizon(&self, margin: u64) -> u64 {
+        let (end, length) = (self.applied.get().position, self.journal_bytes());
+        let room = (self.tail_bytes * 3 / 4).max(length / 8) + margin;
+        (end + room).saturating_sub(length).max(self.index.borrow().horizon()).min(end)
     }
 
     /// Never one that is still being loaded.

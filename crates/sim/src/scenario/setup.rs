@@ -136,7 +136,7 @@ impl Setup {
             members: members as usize,
             damaged_member: dice.below(members as usize) as u16,
             member_bytes: FIXED_BYTES + segments * u64::from(segment_bytes),
-            journal_bytes: dice.pick(&[128 << 10, 512 << 10]),
+            journal_bytes: dice.pick(&[128 << 10, 512 << 10, 4 << 20]),
             disk_latency: Duration::from_micros(dice.magnitude(50..=3000)),
             compute_nodes: dice.between(2..=4) as usize,
             most_threads: dice.pick(&[1, 1, 2, 3]),

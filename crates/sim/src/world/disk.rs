@@ -93,6 +93,8 @@ impl Drive {
 pub struct Mounted(pub Rc<Drive>);
 
 impl Disk for Mounted {
+    const LONGEST_TAIL: u64 = 512 << 10;
+
     fn length(&self, area: Area) -> u64 {
         self.0.platters.borrow()[area as usize].len() as u64
     }
@@ -134,15 +136,13 @@ impl Disk for Mounted {
         Ok(())
     }
 
-    async fn lengthen(&self, area: Area, bytes: u64) -> io::Result<()> {
+    async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {
         let drive = &self.0;
         drive.take_time().await;
         if !drive.world.is_running_thread_alive() {
             return std::future::pending().await;
-        } else if area == Area::Journal && drive.world.dice.one_in(8) {
-            return Err(io::ErrorKind::StorageFull.into());
         }
-        drive.platters.borrow_mut()[area as usize].resize(bytes as usize, 0);
+        drive.platters.borrow_mut()[Area::Image as usize].resize(bytes as usize, 0);
         Ok(())
     }
 }

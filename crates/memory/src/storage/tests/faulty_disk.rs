@@ -71,6 +71,8 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
+    const LONGEST_TAIL: u64 = super::TAIL_BYTES as u64;
+
     fn length(&self, area: Area) -> u64 {
         self.visible.borrow()[area as usize].len() as u64
     }
@@ -95,10 +97,10 @@ impl Disk for FaultyDisk {
         Ok(())
     }
 
-    async fn lengthen(&self, area: Area, bytes: u64) -> io::Result<()> {
+    async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {
         self.operate().await?;
         for areas in [&self.visible, &self.durable] {
-            areas.borrow_mut()[area as usize].resize(bytes as usize, 0);
+            areas.borrow_mut()[Area::Image as usize].resize(bytes as usize, 0);
         }
         Ok(())
     }

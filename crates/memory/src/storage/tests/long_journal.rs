@@ -1,4 +1,4 @@
-//! The journal beyond its tail: growth, the index, what is never written back, and the upgrade from version 1.
+//! The journal beyond its tail: the index, what is never written back, and the upgrade from version 1.
 
 use super::*;
 
@@ -44,12 +44,15 @@ impl Model {
 pub const SEGMENTS: usize = 7;
 
 #[test]
-fn crashes_while_the_journal_grows_and_its_index_fills_lose_nothing_that_was_revealed() {
+fn crashes_while_a_long_journal_and_its_index_fill_lose_nothing_that_was_revealed() {
     run(async {
         let (mut long_replays, mut full_indexes) = (0, 0);
         for seed in 0..20 {
-            let (disk, model, mut random) =
-                (new_disk(seed), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(seed));
+            let (disk, model, mut random) = (
+                disk_with_journal(LONG_JOURNAL_BYTES, seed),
+                Rc::<Model>::default(),
+                ChaCha8Rng::seed_from_u64(seed),
+            );
             for _ in 0..16 {
                 let work = async |storage: &Storage, random: &mut ChaCha8Rng| {
                     model.resume(storage);
@@ -74,7 +77,7 @@ fn crashes_while_the_journal_grows_and_its_index_fills_lose_nothing_that_was_rev
                     }
                 };
                 live_and_crash(&disk, &mut random, work).await;
-                let is_long = |found: Superblock| found.tail.position - found.oldest > JOURNAL_BYTES as u64;
+                let is_long = |found: Superblock| found.tail.position - found.oldest > TAIL_BYTES as u64;
                 long_replays += usize::from(superblock(&disk).await.is_some_and(is_long));
             }
             disk.lose_power();
@@ -87,18 +90,17 @@ fn crashes_while_the_journal_grows_and_its_index_fills_lose_nothing_that_was_rev
 #[test]
 fn segments_that_are_refilled_in_turn_reach_the_disk_once() {
     run(async {
-        let (disk, model, mut random) = (new_disk(0), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
+        let (disk, model, mut random) =
+            (disk_with_journal(LONG_JOURNAL_BYTES, 0), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
         let work = async |storage: &Storage| {
             for segment in (0..SEGMENTS).cycle().take(20 * SEGMENTS) {
                 model.refill(storage, &mut random, segment).await;
             }
-            assert!(disk.length(Area::Journal) >= SIZE as u64 * 3 / 2);
             let (began, before) = (tenure_host::now(), storage.meters.write_back_bytes.get());
             for segment in (0..SEGMENTS).cycle().take(20 * SEGMENTS) {
                 model.refill(storage, &mut random, segment).await;
             }
-            let trickled =
-                CHUNK_BYTES + (began.elapsed().as_secs_f64() * JOURNAL_BYTES as f64 / 2.0) as usize;
+            let trickled = CHUNK_BYTES + (began.elapsed().as_secs_f64() * TAIL_BYTES as f64 / 2.0) as usize;
             assert!(storage.meters.write_back_bytes.get() - before <= trickled as u64);
         };
         boot(&disk, work).await.unwrap();
@@ -147,7 +149,7 @@ fn a_crash_at_any_step_of_the_upgrade_loses_nothing() {
         let mut areas = disk.visible.take();
         areas[1].truncate(index_extent(SIZE as u64).start as usize);
         for start in [0, 32 << 10] {
-            areas[1].copy_within(start + 104..start + 8192, start + 64);
+            areas[1].copy_within(start + 96..start + 8192, start + 64);
             set_version(&mut areas[1][start..], 1);
         }
         for (seed, lifetime) in (0..4).flat_map(|seed| (0..12).map(move |lifetime| (seed, lifetime))) {
