@@ -206,7 +206,12 @@ impl Space {
     /// Reads headers until one has been seen free. `fruitless` counts those that have led to nothing.
     async fn search(self: &Rc<Self>, member: MemberId, wanted: usize, fruitless: &mut u32) -> bool {
         let knowledge = self.knowledge(member);
-        while knowledge.candidates.borrow().len() == 0 {
+        let has_none = || knowledge.candidates.borrow().len() == 0;
+        if !has_none() {
+            return true;
+        }
+        let Some(_searching) = timeout(PATIENCE, knowledge.searching.lock()).await else { return false };
+        while has_none() {
             if knowledge.was_just_exhausted() {
                 return false;
             }

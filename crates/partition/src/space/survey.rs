@@ -50,6 +50,8 @@ pub(super) struct Knowledge {
     pub freeing: Cell<usize>,
     pub freeing_ended: Signal,
     pub awaiting: Mutex<()>,
+    /// Held by the one claim that is reading headers. What it finds serves the others too.
+    pub searching: Mutex<()>,
 }
 
 impl Knowledge {
