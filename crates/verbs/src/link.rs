@@ -1,6 +1,6 @@
 //! The client's end of one connection to a memory node.
 //!
-//! A verb is queued when it is called, and all the verbs of a turn leave in one frame. Its future only
+//! A verb is queued when it is called, and all the verbs of a turn, or of a round trip, leave in one frame. Its future only
 //! watches a slot, so it allocates nothing, and dropping it does not withdraw the verb.
 
 mod connection;

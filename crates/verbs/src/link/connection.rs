@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::{Either, select};
 use slab::Slab;
-use tenure_host::{Signal, Stream, hooks};
+use tenure_host::{Instant, Signal, Stream, hooks};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::window::Window;
@@ -22,6 +22,10 @@ use crate::wire::{Reply, Request, Status, Verb};
 /// Silence is counted in ticks, not by the clock, so that this thread's own pause counts as one tick.
 const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS: u32 = 8;
+
+/// A frame costs both ends far more than a verb does. So one waits until the reads of the last begin to be answered,
+/// but no longer than this, which is several round trips within a data centre.
+const LONGEST_HOLD: Duration = Duration::from_micros(500);
 
 /// After receiving this much in a row, a link lets the thread's other sockets have their turn.
 const RECEIVE_QUANTUM: usize = 512 << 10;
@@ -50,6 +54,10 @@ pub struct Connection {
     unanswered: Cell<usize>,
     silent_ticks: Cell<u32>,
     heard: Cell<bool>,
+    outbox_has_reads: Cell<bool>,
+    /// Set from when a frame with reads leaves until a read is answered.
+    held_until: Cell<Option<Instant>>,
+    released: Signal,
     loss: Cell<Option<LinkLost>>,
     /// Notified when an empty outbox gains a verb.
     queued: Signal,
@@ -135,6 +143,7 @@ impl Connection {
         let read_bytes = if verb == Verb::Read { length } else { 0 };
         slots.insert(Slot::Waiting { read_bytes, waker: None });
         self.window.note_asked(read_bytes);
+        self.outbox_has_reads.update(|has| has || read_bytes > 0);
         self.unanswered.update(|count| count + 1);
         self.traffic.verbs.update(|count| count + 1);
         let mut outbox = self.outbox.borrow_mut();
@@ -173,7 +182,11 @@ impl Connection {
     async fn send(&self, stream: &Stream) -> Result<Infallible, LinkLost> {
         loop {
             self.queued.until(|| !self.outbox.borrow().is_empty()).await;
+            if let Some(deadline) = self.held_until.get() {
+                select(pin!(self.released.notified()), tenure_host::sleep_until(deadline)).await;
+            }
             tenure_host::end_of_turn().await;
+            self.held_until.set(self.outbox_has_reads.take().then(|| tenure_host::now() + LONGEST_HOLD));
             self.traffic.round_trips.update(|count| count + 1);
             while !self.outbox.borrow().is_empty() {
                 poll_fn(|context| stream.poll_writable(context)).await;
@@ -240,6 +253,9 @@ impl Connection {
             }
             self.unanswered.update(|count| count - 1);
         };
+        if answered_bytes > 0 && self.held_until.take().is_some() {
+            self.released.notify();
+        }
         if self.unanswered.get() < unanswered {
             self.window.note_answered(answered_bytes, tenure_host::now());
         }
