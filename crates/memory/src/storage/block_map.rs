@@ -16,7 +16,7 @@ use tenure_host::hooks;
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
-use super::journal::checksum;
+use super::journal::own_checksum;
 use super::{BlockSet, chunk_offset};
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -31,12 +31,6 @@ struct Page {
 }
 
 const _: () = assert!(size_of::<Page>() == BLOCK_BYTES);
-
-impl Page {
-    fn own_checksum(&self) -> u64 {
-        checksum(&self.as_bytes()[size_of::<U64>()..])
-    }
-}
 
 pub struct BlockMap {
     /// Where the map lies in the image area: after the array.
@@ -76,7 +70,7 @@ impl BlockMap {
         let mut stale_in_copy = [BTreeSet::new(), BTreeSet::new()];
         for index in 0..both.len() / 2 {
             let copies = [&both[index], &both[both.len() / 2 + index]];
-            let is_valid = |page: &&Page| page.index == index as u64 && page.checksum == page.own_checksum();
+            let is_valid = |page: &&Page| page.index == index as u64 && page.checksum == own_checksum(*page);
             let Some(chosen) = copies.iter().position(is_valid) else {
                 return Err(Error::Damaged(format!(
                     "both copies of page {index} of the block map are invalid"
@@ -113,7 +107,7 @@ impl BlockMap {
         for (index, encoded) in changed.into_iter().zip(buffer.chunks_mut(BLOCK_BYTES)) {
             let page = &mut self.pages[index];
             page.index.set(index as u64);
-            page.checksum.set(page.own_checksum());
+            page.checksum.set(own_checksum(page));
             encoded.copy_from_slice(page.as_bytes());
             for (copy, extents) in copies.iter_mut().enumerate() {
                 super::add_block(

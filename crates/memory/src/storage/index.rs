@@ -18,7 +18,7 @@ use tenure_host::hooks;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::journal::{MUTATION_HEADER_BYTES, Ring, checksum};
+use super::journal::{MUTATION_HEADER_BYTES, Ring, checksum, own_checksum};
 use super::{CHUNK_BYTES, Mutation};
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -81,12 +81,6 @@ struct Page {
 
 const _: () = assert!(size_of::<Page>() == BLOCK_BYTES);
 
-impl Page {
-    fn own_checksum(&self) -> u64 {
-        checksum(&self.as_bytes()[size_of::<U64>()..])
-    }
-}
-
 pub struct Index {
     /// Where the ring lies in the image area.
     offset: u64,
@@ -132,7 +126,7 @@ impl Index {
             for (number, page) in pages.zip(<[Page]>::ref_from_bytes(&buffer).expect("whole pages were read"))
             {
                 let listed = page.entries.get(..page.count.get() as usize);
-                let listed = listed.filter(|_| page.number == number && page.checksum == page.own_checksum());
+                let listed = listed.filter(|_| page.number == number && page.checksum == own_checksum(page));
                 let invalid = || Error::Damaged(format!("page {number} of the journal's index is invalid"));
                 entries.extend_from_slice(index.count_in(listed.ok_or_else(invalid)?));
             }
@@ -229,7 +223,7 @@ impl Index {
         for (page, listed) in pages.iter_mut().zip(entries.chunks(ENTRIES_PER_PAGE)) {
             (page.number, page.count) = (self.pages().end.into(), (listed.len() as u64).into());
             page.entries[..listed.len()].copy_from_slice(self.count_in(listed));
-            page.checksum = page.own_checksum().into();
+            page.checksum = own_checksum(page).into();
         }
         Ok(Some(Update { buffer: Arc::new(buffer), extents: self.extents(&(first..self.pages().end)) }))
     }

@@ -26,6 +26,11 @@ pub fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
 }
 
+/// Of all but the first field, which holds it.
+pub fn own_checksum(stored: &(impl IntoBytes + Immutable)) -> u64 {
+    checksum(&stored.as_bytes()[size_of::<U64>()..])
+}
+
 #[derive(Clone, Copy)]
 pub struct Ring {
     pub bytes: u64,
@@ -71,17 +76,13 @@ impl Header {
             position: position.into(),
             body_checksum: checksum(body).into(),
         };
-        header.checksum = header.own_checksum().into();
+        header.checksum = own_checksum(&header).into();
         header
-    }
-
-    fn own_checksum(&self) -> u64 {
-        checksum(&self.as_bytes()[size_of::<U64>()..])
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Header> {
         let (header, _) = Header::read_from_prefix(bytes).ok()?;
-        (header.magic == MAGIC && header.version == BATCH_VERSION && header.checksum == header.own_checksum())
+        (header.magic == MAGIC && header.version == BATCH_VERSION && header.checksum == own_checksum(&header))
             .then_some(header)
     }
 

@@ -20,7 +20,7 @@ use crate::Area;
 const SIZE: usize = 3 * CHUNK_BYTES + 1000;
 const TAIL_BYTES: usize = 64 << 10;
 /// Three quarters of it outlast a lap of the array.
-const LONG_JOURNAL_BYTES: usize = 5 * TAIL_BYTES;
+const LONG_JOURNAL_BYTES: usize = 8 * TAIL_BYTES;
 
 /// Half have a journal that is longer than the tail, most of which only the index lists.
 fn new_disk(seed: u64) -> FaultyDisk {

@@ -65,9 +65,9 @@ fn crashes_while_a_long_journal_and_its_index_fill_lose_nothing_that_was_reveale
                                 for serial in 0..4000 {
                                     let start = random.random_range(..2usize) * random.random_range(..SIZE);
                                     model.write(storage, start..start + 1, &[serial as u8]).await;
+                                    full_indexes += usize::from(storage.index.borrow().horizon() > 0);
                                 }
                                 model.answered.until(|| model.unanswered.borrow().is_empty()).await;
-                                full_indexes += usize::from(storage.index.borrow().horizon() > 0);
                             }
                             _ => {
                                 let segment = random.random_range(..SEGMENTS);
