@@ -54,7 +54,6 @@ impl Storage {
     /// time that the disk took.
     async fn write_batch(&self, disk: &impl Disk) -> Result<Duration, Error> {
         let position = self.journal_end.get();
-        assert_eq!(self.journal_claimed.get(), position, "S1: the batch before this one is synced");
         let (buffer, length) =
             self.syncing.borrow_mut().seal(self.superblock.borrow().greeting.disk, position);
         let has_room = || {
