@@ -15,7 +15,7 @@ ROLES = ("memory", "compute", "valkey", "load")
 def read_hosts(path: Path) -> dict[str, list[str]]:
     """By role. A line is `ROLE HOST`, and a host may have a line for each role."""
     hosts: dict[str, list[str]] = {role: [] for role in ROLES}
-    for number, line in enumerate(path.read_text().splitlines(), 1):
+    for number, line in enumerate(path.read_text("utf-8-sig").splitlines(), 1):
         match line.partition("#")[0].split():
             case []:
                 pass
@@ -54,7 +54,7 @@ class Machine:
         return self.hosts[role].index(self.name) if self.name in self.hosts[role] else None
 
     def password(self) -> str:
-        return (self.secrets / "password").read_text().split()[0]
+        return (self.secrets / "password").read_text("utf-8-sig").strip().splitlines()[0].strip()
 
     def start(self, node: str, command: Sequence[object]) -> None:
         """Does nothing if it is running."""

@@ -89,7 +89,9 @@ fn record(run: Run) -> Result<Record> {
     options.roles.extend(Role::sentries(run.sentries));
     if let Some(path) = run.password_file {
         let text = std::fs::read_to_string(path).context("reading --password-file")?;
-        options.password = text.lines().next().map(|line| line.trim().into());
+        let mut lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim_ascii);
+        options.password =
+            Some(lines.find(|line| !line.is_empty()).context("--password-file is empty")?.into());
     }
     let mut recording = Recording::start(options);
     let is_up = |node: &SocketAddr| TcpStream::connect_timeout(node, PROBE_TIMEOUT).is_ok();
