@@ -14,8 +14,11 @@ const LEAST_BYTES_PER_SECOND: f64 = 8e6;
 const SLOWEST_REBALANCE: Duration = Duration::from_secs(30);
 /// ...or in this long, if waiting would cost more than it spares: a worker is saturated, or there are no requests.
 const HURRIED_REBALANCE: Duration = Duration::from_secs(8);
-/// Of the fleet's load, each second.
-const LOAD_SHARE: f64 = 0.2;
+/// Of the fleet's load, each second. A move holds up whatever is pipelined behind a request for its keys, and at this
+/// pace that is under a hundredth of all requests.
+const LOAD_SHARE: f64 = 0.1;
+/// How many times as fast it moves in a hurry.
+const HURRY: f64 = 2.0;
 const LEAST_LOAD_PER_SECOND: f64 = 10_000.0;
 /// How many times as fast a leaver's load moves.
 const DRAIN_HASTE: f64 = 2.0;
@@ -73,7 +76,8 @@ impl Pace {
         let bytes_per_second =
             (BYTES_SHARE * self.fleet_bytes_per_second).max(LEAST_BYTES_PER_SECOND).max(needed);
         self.bytes = refill(self.bytes, bytes_per_second);
-        self.load = refill(self.load, (LOAD_SHARE * self.fleet_load).max(LEAST_LOAD_PER_SECOND));
+        let share = if self.is_hurried { HURRY * LOAD_SHARE } else { LOAD_SHARE };
+        self.load = refill(self.load, (share * self.fleet_load).max(LEAST_LOAD_PER_SECOND));
     }
 
     /// Charges for a move if it may start. A leaver's moves do not wait for bytes: its process is about to be
@@ -83,7 +87,7 @@ impl Pace {
         if admitted {
             let load = if draining { load / DRAIN_HASTE } else { load };
             // One very hot partition must not hold up all the others.
-            self.load -= load.min(LOAD_SHARE * BURST.as_secs_f64() * self.fleet_load);
+            self.load -= load.min(HURRY * LOAD_SHARE * BURST.as_secs_f64() * self.fleet_load);
             self.bytes -= if draining { 0.0 } else { self.bytes_per_move };
         }
         admitted

@@ -16,7 +16,10 @@ use super::quorum::{Held, Sighting, gather, greatest_epoch, look_again, read_roo
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, decode_offer, encode_offer};
 use crate::{Error, Partition, Site};
 
+/// The keys are not served from the giver's last answer until the receiver has noticed, so it keeps to this period for
+/// as long as a giver may take to read the plan and end a cycle.
 const SEAT_POLL: Duration = Duration::from_millis(1);
+const USUAL_WAIT: Duration = Duration::from_millis(150);
 const OFFER_POLL: Duration = Duration::from_millis(4);
 const SLOWEST_POLL: Duration = Duration::from_millis(16);
 /// A receiver posts its offers together, so this long after a majority the last is there, or will not come.
@@ -108,7 +111,7 @@ impl Offering {
                 if is_last_look {
                     return Err(Error::TimedOut("the owner to hand over"));
                 }
-                next_beat(SEAT_POLL, offered_at).await;
+                next_beat(SEAT_POLL, offered_at + USUAL_WAIT).await;
             }
         };
         let (_, given) = gather(pool, id, recovery.root.seats.members(), await_promise).await?;
