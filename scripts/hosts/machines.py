@@ -71,8 +71,8 @@ class Machine:
         with suppress(FileNotFoundError, ProcessLookupError, ValueError):
             pid, started = (self.directory / f"{node}.pid").read_text().split()
             status = status_of(int(pid))
-            # The number may have passed to another process.
-            if status[STARTED] == started and status[STATE] != "Z":
+            # The number may have passed to another process. A zombie has its ports until its last thread ends.
+            if status[STARTED] == started and (status[STATE], status[THREADS]) != ("Z", "1"):
                 return int(pid)
         return None
 
@@ -103,7 +103,7 @@ class Machine:
 
 
 # Fields of /proc/PID/stat, counted from after the command's name.
-STATE, CPU_TICKS, STARTED = 0, slice(11, 13), 19
+STATE, CPU_TICKS, THREADS, STARTED = 0, slice(11, 13), 17, 19
 
 
 def status_of(pid: int) -> list[str]:

@@ -21,7 +21,7 @@ from signal import SIGKILL
 from subprocess import PIPE
 
 import report
-from machines import Machine, read_hosts, sleep_until
+from machines import Machine, read_hosts, sleep_until, wait_until
 from scenarios import SCENARIOS, WARMUP, Event, Scenario, Size
 from tenure_nodes import Tenure
 from valkey_nodes import Valkey
@@ -99,6 +99,7 @@ class Part:
             case "stop":
                 for node in self.machine.running():
                     self.machine.send(node, SIGKILL)
+                wait_until("the nodes have ended", lambda: not self.machine.running())
                 shutil.rmtree(self.machine.directory)
             case step if options.at:
                 rate = options.rate or options.keys // KEYS_FOR_A_REQUEST_A_SECOND
