@@ -27,6 +27,8 @@ from tenure_nodes import Tenure
 from valkey_nodes import Valkey
 
 KEYS_FOR_A_REQUEST_A_SECOND = 200
+# For each serving host. A closed loop's requests gather at the slowest node, so more would only make it refuse some.
+SWEEP_WINDOW = 3000
 
 
 def parse() -> argparse.Namespace:
@@ -112,7 +114,9 @@ class Part:
         if (place := machine.place("load")) is not None:
             command = [options.tenure, "bench", workload, "--address", ",".join(self.system.seeds()), "--out", out]
             command += ["--password-file", machine.secrets / "password", "--keys", str(options.keys)]
-            command += ["--part", f"{place}/{len(machine.hosts['load'])}", *flags, *shlex.split(options.bench_flags)]
+            generators = len(machine.hosts["load"])
+            command += ["--sweep-window", str(SWEEP_WINDOW * self.system.full_fleet() // generators)]
+            command += ["--part", f"{place}/{generators}", *flags, *shlex.split(options.bench_flags)]
             with (out / f"{workload}.txt").open("w") as log:
                 subprocess.run(command, stdout=log, stderr=log, check=True)
 

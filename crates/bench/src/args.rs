@@ -179,6 +179,9 @@ pub struct ClientArgs {
     /// Connect from these local addresses instead
     #[arg(long, value_delimiter = ',', conflicts_with = "sources", value_name = "IP,...")]
     pub source_addresses: Vec<IpAddr>,
+    /// The most requests that one generator has in flight while it loads or reads back
+    #[arg(long, default_value = "16384", value_parser = clap::value_parser!(u32).range(1..), value_name = "REQUESTS")]
+    pub sweep_window: u32,
     /// Abandon a connection that owes a reply for this long
     #[arg(long, value_parser = time, default_value = "2s", value_name = "TIME")]
     pub reply_timeout: Micros,

@@ -24,7 +24,6 @@ use crate::scenario::{self, Cluster};
 /// How far a server's clock may be from another's before an expiry counts as early or late.
 const EXPIRY_TOLERANCE: Micros = 100 * MILLISECOND;
 const SWEEP_BYTES_IN_FLIGHT: usize = 16 << 20;
-const SWEEP_REQUESTS_IN_FLIGHT: usize = 16_384;
 
 /// Returns nothing if the workload only loads.
 pub fn measure(plan: Plan, args: &Args) -> Result<Option<Measurement>> {
@@ -46,7 +45,8 @@ pub fn measure(plan: Plan, args: &Args) -> Result<Option<Measurement>> {
     // Parts agree on this number, and so know each other's values from those of earlier runs.
     let run_number = plan.start_at.map_or_else(rand::random, scramble) as u32;
     let values = Values::new(plan.value_size, run_number);
-    let run = Run { plan: &plan, cluster: &cluster, topology, values: &values };
+    let sweep_window = args.client.sweep_window as usize;
+    let run = Run { plan: &plan, cluster: &cluster, topology, values: &values, sweep_window };
     let measurement = thread::scope(|scope| {
         (0..topology.view_count()).for_each(|view| drop(scope.spawn(move || topology.keep_fresh(view))));
         let measurement = run.all_phases();
@@ -79,6 +79,7 @@ struct Run<'a> {
     cluster: &'a Cluster,
     topology: &'a Topology,
     values: &'a Values,
+    sweep_window: usize,
 }
 
 impl Run<'_> {
@@ -194,7 +195,7 @@ impl Run<'_> {
     ) -> Result<(Vec<S>, Incidents)> {
         let threads = self.plan.generator_cpus.len().min(16);
         let in_flight = SWEEP_BYTES_IN_FLIGHT / (self.plan.value_size * self.plan.keys.group as usize);
-        let window = in_flight.clamp(threads, SWEEP_REQUESTS_IN_FLIGHT) / threads;
+        let window = (in_flight.min(self.sweep_window) / threads).max(1);
         let (reply_timeout, give_up) = (10 * SECOND, 30 * SECOND);
         let tuning = Tuning { depth: window, connections: 1, reply_timeout, give_up, ..self.plan.tuning };
         let ended = AtomicU64::new(0);
