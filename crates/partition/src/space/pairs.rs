@@ -1,7 +1,8 @@
 //! Which memory nodes a partition's new segments go to. A *pair* has one member in a pool of one copy.
 //!
 //! Two nodes that share a segment cannot be lost together, and survivors keep a pair in use for good. So a partition
-//! leaves the nodes that are *near* it only when they cannot take a segment, and then for the nearest that can.
+//! leaves the nodes that are *near* it only when they are down, or full beyond what cleaning can mend, and then for
+//! the nearest that have room.
 
 use std::cmp::Reverse;
 use std::rc::Rc;
@@ -90,6 +91,22 @@ impl Space {
         members
     }
 
+    /// The preferred members that are near, unless those will not do. In a flood of writes every node is short of
+    /// segments now and then, and that is no reason.
+    fn allowed_members(&self, partition: PartitionId) -> Vec<MemberId> {
+        let mut members = self.preferred_members(partition);
+        let is_near = |member: &MemberId| self.is_near(partition, *member);
+        if members.iter().copied().filter(is_near).count() >= self.copies() && !self.had_lasting_famine() {
+            members.retain(is_near);
+        } else if !members.iter().all(is_near) {
+            // Going back for each segment that a near one frees would cut the log twice.
+            members.sort_by_key(|&member| {
+                (self.segments.pool.health(member), self.free_share(member) < CROWDED)
+            });
+        }
+        members
+    }
+
     /// The first of `members`, and the next that is not likely to fail with it.
     fn pair_among(&self, members: &[MemberId]) -> Option<Members> {
         let (pool, (&first, rest)) = (&self.segments.pool, members.split_first()?);
@@ -102,7 +119,7 @@ impl Space {
     }
 
     pub(super) fn best_pair(&self, partition: PartitionId) -> Option<Members> {
-        self.pair_among(&self.preferred_members(partition))
+        self.pair_among(&self.allowed_members(partition))
     }
 
     /// Pairs to try in turn: the best, then the best without each member that is `spent`.
@@ -134,7 +151,7 @@ impl Space {
         let worst = |members: &[MemberId]| {
             members.iter().map(|&member| (pool.health(member), !pool.is_active(member))).max()
         };
-        let mut others = self.preferred_members(partition);
+        let mut others = self.allowed_members(partition);
         let is_down = members.iter().any(|&member| pool.health(member) == Health::Down);
         others.retain(|&member| is_down || !self.is_starved(member));
         self.pair_among(&others).is_some_and(|pair| worst(&pair) < worst(members))
@@ -158,7 +175,10 @@ impl Space {
         {
             return Some(members.into());
         }
-        let mut preferred = self.preferred_members(partition);
+        let is_repair = members.len() < self.copies()
+            || members.iter().any(|&member| !self.segments.pool.is_active(member));
+        let mut preferred =
+            if is_repair { self.preferred_members(partition) } else { self.allowed_members(partition) };
         // Room comes before keeping a member, or a repair would wait for a full one while others stood empty.
         preferred
             .sort_by_key(|&member| (!self.is_fit(member), self.is_tight(member), !members.contains(&member)));
@@ -166,17 +186,14 @@ impl Space {
     }
 
     /// Up to `count` free segments on one pair, from the memory nodes that puts need not wait for: the usual ones, and
-    /// near ones with clearly more free. If puts took the others' last segments too, every partition would soon be spread
+    /// those with clearly more free. If puts took the others' last segments too, every partition would soon be spread
     /// over every node, and each would eat what the others' cleaning had won.
     pub(super) async fn claim_nearby(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
         self.rebalance(claimant.partition, count);
         let (mut members, usual) =
-            (self.preferred_members(claimant.partition), self.usual_members(claimant.partition));
+            (self.allowed_members(claimant.partition), self.usual_members(claimant.partition));
         let is_usual_fit = usual.iter().all(|&member| self.is_fit(member));
-        let is_roomier = |member| {
-            self.is_near(claimant.partition, member)
-                && self.free_share(member) > self.least_free_share(&usual) + ROOMIER
-        };
+        let is_roomier = |member| self.free_share(member) > self.least_free_share(&usual) + ROOMIER;
         members.retain(|&member| usual.contains(&member) || is_roomier(member) || !is_usual_fit);
         self.claim_among(members, claimant, count).await
     }
@@ -184,7 +201,7 @@ impl Space {
     /// Up to `count` free segments on one pair.
     pub async fn claim_anywhere(self: &Rc<Self>, claimant: Claimant, count: usize) -> Vec<Claimed> {
         self.rebalance(claimant.partition, count);
-        self.claim_among(self.preferred_members(claimant.partition), claimant, count).await
+        self.claim_among(self.allowed_members(claimant.partition), claimant, count).await
     }
 
     async fn claim_among(

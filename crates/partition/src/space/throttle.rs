@@ -24,6 +24,10 @@ const STALE_GAIN: Duration = Duration::from_millis(300);
 const LAST_RESORT: Duration = Duration::from_millis(700);
 /// The pool is called full when a [`Famine`] has lasted this long. Until then another worker's cleaning may end it.
 const HOPELESS: Duration = Duration::from_millis(900);
+/// After one has lasted this long, segments may go to far memory nodes for [`FAR_CLAIMS`]. It is well below
+/// [`HOPELESS`], so that they are tried before the pool is called full.
+const LASTING: Duration = Duration::from_millis(300);
+const FAR_CLAIMS: Duration = Duration::from_secs(5);
 /// One that no put has met for this long is over, for all this worker knows.
 const STALE_FAMINE: Duration = Duration::from_secs(3);
 
@@ -48,6 +52,8 @@ pub(super) struct Throttle {
     gained: Signal,
     gained_at: Cell<Option<Instant>>,
     famine: Cell<Option<Famine>>,
+    /// When a famine was last found to be [`LASTING`].
+    lasted_at: Cell<Option<Instant>>,
     /// Partitions that have to wait take turns, so that none starves.
     queue: Mutex<()>,
 }
@@ -65,6 +71,9 @@ impl Throttle {
     fn note_claim(&self, wanted: usize, claimed: usize) {
         // Part is not enough: a batch that gives up frees the part that it had, and the next one takes that again.
         let began = self.famine().map_or(now(), |famine| famine.began);
+        if claimed < wanted && began.elapsed() >= LASTING {
+            self.lasted_at.set(Some(now()));
+        }
         self.famine.set((claimed < wanted).then_some(Famine { began, last_met: now() }));
     }
 }
@@ -100,6 +109,10 @@ impl Space {
             return Err(Error::Full);
         }
         Ok(())
+    }
+
+    pub(super) fn had_lasting_famine(&self) -> bool {
+        self.throttle.lasted_at.get().is_some_and(|then| then.elapsed() < FAR_CLAIMS)
     }
 
     fn cleaning_pays(&self) -> bool {

@@ -99,6 +99,11 @@ fn a_large_pool_keeps_its_pairs_near_each_other_and_can_still_be_filled() {
 }
 
 #[test]
+fn one_partition_alone_goes_beyond_its_neighbours_once_they_are_full() {
+    with_sizes(&[200; 9], PARTITIONS, async |rig| Loader::new(&rig, PARTITIONS).await.fill(&rig).await);
+}
+
+#[test]
 fn a_large_added_member_partners_all_the_founders() {
     with_sizes(&[300; 3], PARTITIONS, async |mut rig| {
         let mut loader = Loader::new(&rig, 1).await;
