@@ -6,6 +6,7 @@ import subprocess
 import time
 from dataclasses import dataclass
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from typing import Any
 
 from machines import Machine, wait_until
 from scenarios import FREEZE, OUTAGE, SEEDS, Event
@@ -91,10 +92,15 @@ class Tenure:
                 machine.send("memory", SIGKILL)
                 shutil.rmtree(machine.directory / "memory")
             case "repair" if machine.place("load") == 0:
+                # One that still answers would be drained instead.
+                wait_until("it is down", lambda: self.status()["memory_nodes"][event.nodes[0]]["state"] == "down")
                 machine.start("repair", self.command("repair", "--lost", *event.nodes, "--wait", "1s"))
 
-    def health(self) -> dict[str, object]:
+    def status(self) -> Any:
         status = subprocess.run(self.command("status", "--json"), capture_output=True, check=False)
-        fields = json.loads(status.stdout or "{}")
+        return json.loads(status.stdout or "{}")
+
+    def health(self) -> dict[str, object]:
+        fields = self.status()
         names = ("ok", "safe_to_stop_a_memory_node", "single_copy_bytes", "memory_pairs_in_use")
         return {name: fields.get(name) for name in names}
