@@ -96,6 +96,8 @@ class Part:
         match options.step:
             case "start":
                 self.system.start(self.nodes)
+                if self.machine.place("load") is not None:
+                    wait_until("the cluster is well", lambda: bool(self.system.health()["ok"]), 300)
             case "load":
                 self.bench("load", self.machine.out, ["--overwrite", str(options.overwrite)])
             case "stop":

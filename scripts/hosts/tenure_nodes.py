@@ -49,8 +49,6 @@ class Tenure:
             # Every host is a zone, so the ring is in the order of the list.
             zones = ",".join(self.machine.hosts["memory"])
             subprocess.run(self.command("init", "--zones", zones, "--wait", "120s"), check=True)
-        if self.machine.place("load") is not None:
-            wait_until("the cluster is well", lambda: bool(self.health()["ok"]), 300)
 
     def start_memory(self) -> None:
         if self.machine.place("memory") is not None:

@@ -67,7 +67,6 @@ class Valkey:
             config.write_text(f'requirepass {machine.password()}\nprimaryauth {machine.password()}\nsave ""\n')
             address = ["--bind", machine.name, "--bind-source-addr", machine.name, "--port", self.port + is_replica]
             machine.start(name, ["valkey-server", config, "--dir", directory, *address, *SETTINGS.split()])
-        self.insist(place, "cluster", "set-config-epoch", place + 1)
         if place < half or nodes > half:
             pieces = [False, True] if nodes == half else [place >= half]
             ranges = [slot for upper in pieces for slot in self.slots(place % half, upper)]
