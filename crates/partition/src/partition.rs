@@ -17,7 +17,7 @@ use crate::space::Space;
 use crate::{Counters, Error, KeyHash, Limits};
 
 /// Repair takes at most one part in this many and one of a worker's time for cycles.
-const REST_PER_REPAIR: u32 = 2;
+const REST_PER_REPAIR: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {

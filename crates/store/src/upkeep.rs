@@ -12,7 +12,8 @@ use crate::{Operation, Standing, Store};
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// A cycle holds its partition's index and survivors in memory.
 const MOST_CYCLES: usize = 4;
-/// Cycles compete with requests, so more than this run only if space is tight or a tail is [`OVERDUE`].
+/// Cycles compete with requests, so more than this run only if space is tight, a tail is [`OVERDUE`], or copies are
+/// being repaired.
 const USUAL_CYCLES: usize = 1;
 const MOST_CHECKS: usize = 32;
 const OVERDUE: Urgency = Urgency(1.3);
@@ -67,7 +68,7 @@ impl<O: Operation> Store<O> {
             let tick = shared.tick.get();
             let is_new_tick = std::mem::replace(&mut weighed_tick, tick) != tick;
             if is_new_tick || due.is_empty() && weighed_at.elapsed() >= SOONEST_WEIGHING {
-                let everyone = !due.is_empty() || shared.site.is_tight() || shared.pool.is_repair_wanted();
+                let everyone = !due.is_empty() || shared.site.is_tight();
                 due.clear();
                 for tenancy in self.tenancies() {
                     let Some(partition) = tenancy.serving() else { continue };
@@ -76,7 +77,10 @@ impl<O: Operation> Store<O> {
                     if has_turn {
                         tenancy.start_check();
                     }
-                    let weigh = everyone || has_turn || partition.tail_urgency().is_due();
+                    let weigh = everyone
+                        || has_turn
+                        || partition.tail_urgency().is_due()
+                        || partition.is_repair_due();
                     let urgency = if weigh { partition.urgency() } else { Urgency(0.0) };
                     due.extend(urgency.is_due().then_some((urgency, tenancy)));
                 }
@@ -94,7 +98,9 @@ impl<O: Operation> Tenancy<O> {
     fn has_room_to_cycle(&self) -> bool {
         let is_overdue = || self.serving().is_some_and(|partition| partition.tail_urgency() >= OVERDUE);
         let running = self.shared.running_cycles.get();
-        running < USUAL_CYCLES || running < MOST_CYCLES && (self.shared.site.is_tight() || is_overdue())
+        let is_repair = || self.serving().is_some_and(|partition| partition.is_repair_due());
+        running < USUAL_CYCLES
+            || running < MOST_CYCLES && (self.shared.site.is_tight() || is_overdue() || is_repair())
     }
 
     /// C13: a check of copies takes the partition's place for a cycle, but not the worker's: it writes nothing.

@@ -61,14 +61,19 @@ impl Partition {
                 || segment.copies().iter().any(|copy| !pool.is_active(copy.member)))
     }
 
-    /// Whether a cycle would give some segment its second copy.
-    pub(crate) fn is_repair_due(&self) -> bool {
-        self.segments().pool.is_repair_wanted()
-            && self.site.may_repair()
-            && self
-                .segments_in_use()
-                .into_iter()
-                .any(|segment| self.needs_repair(segment) && !self.cleaner.borrow().was_left_behind(segment))
+    /// Whether a cycle would give some segment its second copy. Every partition of every worker is asked often during a
+    /// repair, so the segments are looked at only once a check has recorded a reason.
+    pub fn is_repair_due(&self) -> bool {
+        let has_reason = || {
+            let check = self.authority.root().check;
+            check.lack != Lack::None || check.members().any(|member| !self.segments().pool.is_active(member))
+        };
+        self.site.may_repair() && has_reason() && {
+            let (index, log) = (self.index.borrow(), self.log.borrow());
+            let is_due =
+                |segment| self.needs_repair(segment) && !self.cleaner.borrow().was_left_behind(segment);
+            index.checkpoint.segments().chain(log.chain.segments()).any(is_due)
+        }
     }
 
     /// As its root has it.

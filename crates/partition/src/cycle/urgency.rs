@@ -16,6 +16,8 @@ const HARD_LIMIT: f32 = 6.0;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A partition that is written to slowly cleans at most this often, unless space is tight.
 const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
+/// Above all cleaning, which under load is always due somewhere. Repair's rests leave that its turn.
+const REPAIR: Urgency = Urgency(2.0);
 
 /// How much a partition needs a cycle. It is due from 1.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -56,7 +58,10 @@ impl Partition {
         if cleaner.failure.is_some() && rested < pause {
             return Urgency(0.0);
         }
-        if tail.is_due() || self.is_repair_due() || hooks::provoke("cycle: early") {
+        if self.is_repair_due() {
+            return Urgency(tail.0.max(REPAIR.0));
+        }
+        if tail.is_due() || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
         let (space, usual) = (&self.site.space, self.usual_members());

@@ -25,6 +25,8 @@ const MOST_LIVE_BAR: f32 = 0.93;
 const BARGAIN: f32 = 3.0;
 /// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
 const SURVIVOR_SEGMENTS: usize = 10;
+/// A cycle takes a dozen round trips whatever it copies, and a lost node's data has only a few owners.
+const REPAIR_SEGMENTS: usize = 32;
 /// However large the index is.
 const MOST_SURVIVOR_SEGMENTS: usize = 128;
 
@@ -56,7 +58,9 @@ impl Partition {
 
         let pair = table[best as usize].segment.members();
         let index_segments = self.index.borrow().checkpoint.page_bytes() / size;
-        let mut segments = (SURVIVOR_SEGMENTS + 4 * index_segments).min(MOST_SURVIVOR_SEGMENTS);
+        let least =
+            if self.needs_repair(table[best as usize].segment) { REPAIR_SEGMENTS } else { SURVIVOR_SEGMENTS };
+        let mut segments = (least + 4 * index_segments).min(MOST_SURVIVOR_SEGMENTS);
         if starved {
             let bundle = pair.iter().map(|&member| self.site.space.bundle(member)).min().unwrap_or(0);
             segments = bundle.saturating_sub(index_segments + 2).clamp(1, segments);
@@ -121,7 +125,8 @@ impl Partition {
                 continue;
             }
             if may_repair && self.needs_repair(holding.segment) {
-                worthy.push((BARGAIN, slot, false));
+                // A cycle takes one pair's victims, and under load some other pair always has a bargain.
+                worthy.push((f32::INFINITY, slot, false));
                 continue;
             }
             let known = bars.iter().position(|(pair, _)| holding.segment.is_on(pair)).unwrap_or_else(|| {
