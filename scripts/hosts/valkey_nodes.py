@@ -88,7 +88,7 @@ class Valkey:
             case "join" if place is not None and place < half:
                 began, taker = time.monotonic(), self.identity(place + half)
                 self.insist(place, "cluster", "migrateslots", "slotsrange", *self.slots(place, True), "node", taker)
-                wait_until("its slots have moved", lambda: "success" in self.ask(place, "cluster", "getslotmigrations"))
+                wait_until("they have moved", lambda: "success" in self.ask(place, "cluster", "getslotmigrations"), 900)
                 print(f"{self.machine.name} gave half its slots away in {time.monotonic() - began:.1f} s")
             case "destroy" if event.nodes == [place]:
                 for name in self.machine.running():
