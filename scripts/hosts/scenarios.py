@@ -79,14 +79,14 @@ def evening(size: Size) -> Scenario:
         Event(145, "quiet"),
         Event(155, "destroy", [size.member + 1]),
         Event(165, "repair", [size.member + 1]),
-        Event(260, "ramp"),
-        Event(270, "quiet"),
-        Event(280, "leave", survivors[quarter:]),
-        Event(294, "quiet"),
+        Event(440, "ramp"),
+        Event(450, "quiet"),
+        Event(460, "leave", survivors[quarter:]),
+        Event(474, "quiet"),
     ]
-    profile = "30s=25%, 34s=50%, 64s=50%, 70s=100%, 260s=100%, 264s=25%"
+    profile = "30s=25%, 34s=50%, 64s=50%, 70s=100%, 440s=100%, 444s=25%"
     flags = ["--rate", str(size.rate), "--hot-rate", str(size.rate // 10), "--profile", profile]
-    return Scenario(quarter, 300, events, flags)
+    return Scenario(quarter, 480, events, flags)
 
 
 def steady(size: Size) -> Scenario:
