@@ -23,8 +23,8 @@ use self::threads::Threads;
 use crate::{Area, Disk, Error, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
-/// A first start writes all of the journal, so this is some seconds' work.
-const LONGEST_JOURNAL: u64 = 2048 * MIB;
+/// A first start fills the journal with zeros, while `init` waits.
+const LONGEST_JOURNAL: u64 = 512 * MIB;
 const BACKGROUND_THREADS: usize = 8;
 
 /// A killed predecessor holds the lock until the kernel has freed its memory.
@@ -165,7 +165,7 @@ fn free_bytes(directory: &Path) -> io::Result<u64> {
 /// Takes all the space that the node cannot do without, so that a disk that fills later cannot fail a write.
 fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
     // At least four of the longest verb.
-    let journal_bytes = (size / 4).clamp(16 * MIB, LONGEST_JOURNAL).next_multiple_of(8 * MIB);
+    let journal_bytes = (size / 3).clamp(16 * MIB, LONGEST_JOURNAL).next_multiple_of(8 * MIB);
     // Asked first, so that a mistaken size neither fills the disk for others nor is fixed in the directory.
     let needed = image_area_bytes(size) + journal_bytes;
     let free = free_bytes(&draft.with_file_name(".")).map_err(failed("measure", draft))?;

@@ -17,9 +17,11 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Memory that a burst has used goes back to the system within a second, where the default is ten.
+/// Memory that a burst has used goes back to the system within a second, where the default is ten. A thread's
+/// cache holds a turn's replies, where the default for their size is 32.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &u8 = &c"dirty_decay_ms:1000".to_bytes_with_nul()[0];
+static ALLOCATOR_OPTIONS: &u8 =
+    &c"dirty_decay_ms:1000,tcache_nslots_small_min:400,tcache_nslots_small_max:1000".to_bytes_with_nul()[0];
 
 /// A durable, elastic key-value store over remote memory that speaks Redis Cluster.
 #[derive(Parser)]

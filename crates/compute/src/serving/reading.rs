@@ -11,8 +11,8 @@ use crate::replies::charge;
 use crate::worker::Worker;
 
 const REQUESTS_PER_VISIT: usize = 128;
-/// About a millisecond's work, after which pool replies and lease renewals get their chance.
-const REQUESTS_PER_TURN: usize = 512;
+/// A few hundred microseconds' work, after which the pool's replies get their chance.
+const REQUESTS_PER_TURN: usize = 128;
 /// Moving this many bytes costs about as much as a request does.
 const BYTES_PER_REQUEST: usize = 4 << 10;
 pub async fn read_requests(worker: Rc<Worker>) {

@@ -16,8 +16,8 @@ use crate::client::Connection;
 use crate::replies::charge;
 use crate::worker::Worker;
 
-/// About a read from the pool under load.
-const LINGER: Duration = Duration::from_micros(500);
+/// About a turn: a read from the pool is waited for, and a sync is not.
+const LINGER: Duration = Duration::from_micros(100);
 
 pub(super) async fn write_replies(worker: Rc<Worker>) {
     let clients = &worker.clients;
@@ -29,6 +29,8 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
             Some(&(deadline, _)) => drop(select(pin!(wanted), sleep_until(deadline)).await),
             None => wanted.await,
         }
+        // The second goes behind the turn's frames, so that the pool works on those while clients are written to.
+        end_of_turn().await;
         end_of_turn().await;
         let now = now();
         std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
