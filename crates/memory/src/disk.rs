@@ -21,7 +21,7 @@ pub type Extent = Range<u64>;
 /// Two areas, which hold zeros when new. Several calls may be in progress, but none overlaps
 /// a write.
 ///
-/// If a write fails or the power does, any of its bytes may be old, new or garbage, except that a byte
+/// If the disk or the power fails before a write is synced, any of its bytes may be old, new or garbage, except that a byte
 /// rewritten with the value it had keeps it.
 pub trait Disk: 'static {
     /// How much of the journal a start can read in a fraction of a second. It is fixed when the disk is formatted.
@@ -32,14 +32,28 @@ pub trait Disk: 'static {
     /// Fills the front of `buffer` with the extents, one after another.
     fn read(&self, area: Area, extents: &[Extent], buffer: Pages) -> impl Future<Output = io::Result<Pages>>;
 
-    /// Writes the front of `buffer` to the extents, and syncs them. Given none, it syncs the whole area.
-    /// Keeps no clone of `buffer` after it returns.
-    fn write(
+    /// Writes the front of `buffer` to the extents. Keeps no clone of `buffer` after it returns.
+    fn write_unsynced(
         &self,
         area: Area,
         extents: &[Extent],
         buffer: &Arc<Pages>,
     ) -> impl Future<Output = io::Result<()>>;
+
+    /// Makes durable every write to the area that has returned.
+    fn sync(&self, area: Area) -> impl Future<Output = io::Result<()>>;
+
+    fn write(
+        &self,
+        area: Area,
+        extents: &[Extent],
+        buffer: &Arc<Pages>,
+    ) -> impl Future<Output = io::Result<()>> {
+        async move {
+            self.write_unsynced(area, extents, buffer).await?;
+            self.sync(area).await
+        }
+    }
 
     /// Adds zeros until the image area has `bytes`, durably. A failure leaves it as it was.
     fn lengthen_image(&self, bytes: u64) -> impl Future<Output = io::Result<()>>;

@@ -108,6 +108,17 @@ impl Disk for Files {
         self.background.run(job).await
     }
 
+    async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
+        let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
+        self.background.run(move |scatterer| scatterer.write(&file, &pieces, &buffer)).await
+    }
+
+    async fn sync(&self, area: Area) -> io::Result<()> {
+        let file = self.area(area).file.clone();
+        self.background.run(move |_| file.sync_data()).await
+    }
+
+    /// One job, so that a commit changes threads only twice.
     async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
         let job = move |scatterer: &mut Scatterer| {

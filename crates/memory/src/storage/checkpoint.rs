@@ -1,19 +1,19 @@
 //! Records what write-back has done, so that the journal can be reused.
 //!
-//! A checkpoint stores the block map, then the index, then the superblock. Nothing rests on the first two until the
-//! last is stored.
+//! A checkpoint syncs the image, and stores the block map, then the index, then the superblock. Nothing rests on the map
+//! or the index until the superblock is stored.
 
 use tenure_host::hooks;
 
 use super::Storage;
-use crate::{Disk, Error};
+use crate::{Area, Disk, Error};
 
 impl Storage {
     pub(super) fn tail_length(&self) -> u64 {
         self.applied.get().position - self.superblock.borrow().tail.position
     }
 
-    /// The image file, once write-back's last piece is synced, has all that is needed of the journal before this.
+    /// The image file, once it is synced, has all that is needed of the journal before this.
     fn oldest_needed(&self) -> u64 {
         let oldest_dirty = self.image().backlog.oldest().map_or(u64::MAX, |(since, _)| since);
         oldest_dirty.min(self.loading.oldest_needed()).min(self.applied.get().position)
@@ -46,6 +46,8 @@ impl Storage {
         (next.index_pages, next.journal_reaches) = (self.index.borrow().pages(), self.journal_end.get());
 
         let map = self.block_map.borrow_mut().take_update()?;
+        // S1: the map may name a block, and the journal be reused, only once the file has that block for good.
+        disk.sync(Area::Image).await.map_err(Error::Disk)?;
         map.store(disk, 0).await?;
         if let Some(listing) = listing {
             listing.store(disk).await?;

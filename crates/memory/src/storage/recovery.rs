@@ -12,7 +12,6 @@
 //! Loading checks the mutations that lie before the tail, as it reads them.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
 
 use tenure_host::{Signal, hooks};
 use tenure_verbs::{Greeting, Point};
@@ -38,9 +37,8 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
     }
     // S1: a killed process may have written its last batch, or a copy of the superblock, without syncing it.
     // Nothing may rest on those, least of all the choice of which copy to overwrite first.
-    let nothing = Arc::new(Pages::zeroed(BLOCK_BYTES)?);
     for area in [Area::Journal, Area::Image] {
-        disk.write(area, &[], &nothing).await.map_err(Error::Disk)?;
+        disk.sync(area).await.map_err(Error::Disk)?;
     }
     let found = Superblock::fetch(disk).await?;
     check_lengths(disk, size, found.as_ref().map(|(superblock, _)| superblock))?;

@@ -100,7 +100,8 @@ impl Storage {
     }
 
     /// Writes the chunks that `next` names, given the work so far, until the buffer is full. Returns the work done, as
-    /// bytes copied. Each piece is synced, so that a commit's flush never finds much else in the device's cache.
+    /// bytes copied. Only the next checkpoint syncs them: a sync of the image may commit the file system's own
+    /// journal, which holds up the node's commits.
     async fn write_piece(
         &self,
         disk: &impl Disk,
@@ -120,7 +121,7 @@ impl Storage {
         self.meters.write_back_bytes.update(|total| total + piece.filled as u64);
         let extents = piece.extents;
         if !extents.is_empty() {
-            disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+            disk.write_unsynced(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
         }
         Ok(work_bytes)
     }

@@ -108,7 +108,7 @@ impl Disk for Mounted {
         Ok(buffer)
     }
 
-    async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
+    async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let drive = &self.0;
         drive.take_time().await;
         if !drive.world.is_running_thread_alive() {
@@ -125,6 +125,11 @@ impl Disk for Mounted {
             (drive.watcher)(&buffer[..pieces(extents).map(|(_, place)| place.len()).sum()]);
         }
         drive.world.step(Step::DiskWrite);
+        Ok(())
+    }
+
+    async fn sync(&self, area: Area) -> io::Result<()> {
+        let (drive, later_writes) = (&self.0, self.0.writes.get());
         drive.take_time().await;
         if !drive.world.is_running_thread_alive() {
             return std::future::pending().await;
@@ -132,7 +137,10 @@ impl Disk for Mounted {
             drive.lose_power();
             return Err(io::Error::other("the simulated disk failed"));
         }
-        drive.unsynced.borrow_mut().retain(|unsynced| unsynced.area != area || unsynced.write > write);
+        drive
+            .unsynced
+            .borrow_mut()
+            .retain(|unsynced| unsynced.area != area || unsynced.write >= later_writes);
         Ok(())
     }
 

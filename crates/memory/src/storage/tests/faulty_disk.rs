@@ -86,12 +86,17 @@ impl Disk for FaultyDisk {
         Ok(buffer)
     }
 
-    async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
+    async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         for (offset, place) in pieces(extents) {
             assert!((offset as usize | place.len()).is_multiple_of(crate::BLOCK_BYTES));
             self.visible.borrow_mut()[area as usize][offset as usize..][..place.len()]
                 .copy_from_slice(&buffer[place]);
         }
+        tenure_host::next_turn().await;
+        Ok(())
+    }
+
+    async fn sync(&self, area: Area) -> io::Result<()> {
         self.operate().await?;
         self.durable.borrow_mut()[area as usize].clone_from(&self.visible.borrow()[area as usize]);
         Ok(())
