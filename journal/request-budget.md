@@ -69,6 +69,27 @@ from `experiments/turn-meter.patch`. 0.2.2 had one copy, and this build two, exc
 | Each `DBSIZE` held a partition's whole index | It counts as it merges |
 | Patterns, inline commands, the parser and `INCRBYFLOAT` | Already linear or bounded |
 
+## Large writes
+
+The seeded test once had a bystander wait 1.76 s. With each append's phases logged, the long waits on an unstarved node were all of small writes in the
+partition of a 58 MB batch. That took 0.3 s to reach two copies, and longer on a busy disk. Two things made it worse.
+
+- All of the batch was queued on the worker's two links at once, so its other partitions' reads and writes waited too. Now 4 MiB are unanswered at most.
+- The batch's own bytes made a member look as if it lagged, and it was then written again elsewhere: 785 ms in one run. Now a large write waits as long again as it has taken.
+
+One client wrote 60 MiB twelve times, by `COPY` in a transaction. These are the median and the longest of the others' waits meanwhile, in ms: two alternating
+runs of development builds, with three memory nodes on one virtual disk and a load average of 23 to 27 on 32 cores. The two changes were not measured apart.
+
+| | The batch | `GET` in another partition | `SET` in another | `SET` in the same |
+|---|---|---|---|---|
+| Before | 544, 1,772 | 153, 356 | 184, 719 | 574, 1,829 |
+| | 550, 1,307 | 166, 308 | 180, 665 | 566, 1,320 |
+| After | 402, 713 | 29, 57 | 35, 324 | 424, 703 |
+| | 502, 1,171 | 32, 50 | 45, 317 | 510, 1,194 |
+
+The last column still follows the disk. It would not if a large batch were written to segments of its own while the log went on, and then linked by one small
+CAS. That needs no new format, but two appends in flight in one partition, which rule C6 forbids. It was not built.
+
 ## What is left
 
 - Taking on, staging and appending a request of 65,000 keys are each one step, and so is one command on a hash. The last rows above are the worst found.

@@ -1,9 +1,11 @@
 //! C6: a write is the same CAS to both copies, sent together, and only to the boots that they were claimed in.
 
+use std::pin::pin;
+
 use bytes::{Bytes, BytesMut};
 use futures_util::future::{join_all, try_join_all};
 use smallvec::SmallVec;
-use tenure_host::hooks;
+use tenure_host::{hooks, now, timeout};
 use tenure_pool::{Lane, PartitionId, PoolError};
 use tenure_verbs::Link;
 
@@ -11,6 +13,9 @@ use super::Segments;
 use crate::format::place::{Place, Segment, SegmentCopy};
 use crate::format::record::{self, Marker};
 use crate::format::root::Boots;
+
+/// Of one write, on one link. The worker's other partitions share that link, and wait for whatever is queued on it.
+const UNANSWERED_BYTES: usize = 4 << 20;
 
 /// The end of what has been written to a segment.
 #[derive(Clone, Copy, Debug)]
@@ -96,7 +101,8 @@ impl Segments {
         Ok(Box::pin(self.pool.unless_one_lags(&members, linking)).await??.into())
     }
 
-    /// Queues every CAS at once. The pieces lie on one pair, and `links` are those of the first.
+    /// Queues the first [`UNANSWERED_BYTES`] at once, and the rest as those are answered. The pieces lie on one pair,
+    /// and `links` are those of the first.
     pub fn write(
         &self,
         partition: PartitionId,
@@ -116,33 +122,43 @@ impl Segments {
         );
         self.counters.bytes_written.update(|total| total + length.sum::<usize>() as u64);
         let pool = self.pool.clone();
+        let is_usual = pieces.len() == 1 || !hooks::provoke("log: send one piece at a time");
+        let at_once = if is_usual { (UNANSWERED_BYTES / self.geometry.segment_bytes).max(2) } else { 1 };
+        let send = |link: &Link, (address, marker, bytes): (u64, BytesMut, Bytes)| {
+            link.cas(address, bytes.len() as u32, &marker, bytes)
+        };
         let send_to = |(&member, link): (_, &Link)| {
-            let send = |Piece { at, bytes }: &Piece| {
+            let mut swaps = pieces.iter().map(|Piece { at, bytes }| {
                 let copy = at.segment.copy_on(member).expect("the pieces lie on one pair");
-                link.cas(
-                    self.address(copy, at.offset),
-                    bytes.len() as u32,
-                    &at.marker_bytes(partition),
-                    bytes.clone(),
-                )
-            };
-            let replies: SmallVec<[_; 1]> = pieces.iter().map(send).collect();
-            let pool = pool.clone();
+                (self.address(copy, at.offset), at.marker_bytes(partition), bytes.clone())
+            });
+            let first = swaps.by_ref().take(at_once);
+            let mut replies: SmallVec<[_; 1]> = first.map(|swap| send(link, swap)).collect();
+            let (mut later, link, pool) = (Vec::from_iter(swaps).into_iter(), link.clone(), pool.clone());
+            let count = pieces.len();
             async move {
-                for reply in replies {
-                    if !reply.await.map_err(|lost| pool.unreachable(member, lost))? {
+                for number in 0..count {
+                    if !(&mut replies[number]).await.map_err(|lost| pool.unreachable(member, lost))? {
                         return Ok(hooks::sabotaged("S4.refused"));
                     }
+                    replies.extend(later.next().map(|swap| send(&link, swap)));
                 }
-                Ok(true)
+                Ok::<_, PoolError>(true)
             }
         };
         let copies = members.iter().zip(links).take(if hooks::sabotaged("C6.one") { 1 } else { 2 });
         let answers = join_all(copies.map(send_to).collect::<SmallVec<[_; 2]>>());
+        let large_since = (pieces.len() > at_once).then(now);
         async move {
-            let answers: Vec<Result<bool, PoolError>> = match pool.unless_one_lags(&members, answers).await {
-                Ok(answers) => answers,
-                Err(lag) => return Written::Unanswered(lag),
+            let mut answers = pin!(answers);
+            let answers = match (pool.unless_one_lags(&members, &mut answers).await, large_since) {
+                (Ok(answers), _) => answers,
+                (Err(lag), None) => return Written::Unanswered(lag),
+                // Its own bytes can make a member lag, and to write them elsewhere would take at least as long again.
+                (Err(lag), Some(began)) => match Box::pin(timeout(began.elapsed(), answers)).await {
+                    Some(answers) => answers,
+                    None => return Written::Unanswered(lag),
+                },
             };
             match answers.iter().filter(|answer| **answer == Ok(false)).count() {
                 0 => answers.into_iter().find_map(Result::err).map_or(Written::Saved, Written::Unanswered),
