@@ -79,12 +79,18 @@ impl Space {
         }
         balance.claims_since_census.update(|claims| claims + count);
         let members = balance.nearby.borrow().len();
-        let may_repeat = balance.claims_since_census.get() >= CLAIMS_PER_CENSUS * members
+        let is_busy = balance.claims_since_census.get() >= CLAIMS_PER_CENSUS * members;
+        let may_repeat = is_busy
             || balance
                 .census_ended_at
                 .get()
                 .is_none_or(|at| at.elapsed() >= TIME_PER_CENSUS * members as u32);
-        if may_repeat && dues != balance.shares.borrow().dues && !balance.is_taking_census.replace(true) {
+        // One that has never been sampled changes no dues, however empty it is.
+        let is_unknown =
+            |&member: &MemberId| self.is_fit(member) && self.sampled_free_share(member).is_none();
+        let is_outdated =
+            dues != balance.shares.borrow().dues || is_busy && balance.nearby.borrow().iter().any(is_unknown);
+        if may_repeat && is_outdated && !balance.is_taking_census.replace(true) {
             spawn(self.clone().take_census());
         }
     }

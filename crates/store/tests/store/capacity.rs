@@ -52,14 +52,18 @@ impl Loader {
         let sizes = || space.values().map(|space| space.total as usize);
         let (total, largest) = (sizes().sum::<usize>(), sizes().max().unwrap());
         let used = total - space.values().map(|space| space.free as usize).sum::<usize>();
-        assert!(used * 10 >= total.min(2 * (total - largest)) * 9, "{space:?} after {} lags", self.lags);
+        // A member that was avoided near the end has lost its partners' room.
+        let (percent, least) =
+            (100 * used / total.min(2 * (total - largest)), if self.lags == 0 { 95 } else { 90 });
+        println!("{percent}% after {} lags", self.lags);
+        assert!(percent >= least, "{space:?}");
         assert!(self.cuts() * 8 <= used / 2, "{} cuts for {used} copies", self.cuts());
     }
 }
 
 #[test]
 fn members_of_any_sizes_are_filled_as_far_as_they_have_partners() {
-    for sizes in [&[400, 700, 1000][..], &[300, 300, 300, 1500]] {
+    for sizes in [&[600, 600, 600][..], &[400, 700, 1000], &[300, 300, 300, 1500]] {
         with_sizes(sizes, PARTITIONS, async |rig| Loader::new(&rig, 1).await.fill(&rig).await);
     }
 }
