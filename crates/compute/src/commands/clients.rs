@@ -13,6 +13,9 @@ use super::common::{OK, Replied, SYNTAX_ERROR, THREAD_IS_SILENT, encode, protoco
 use crate::client::Connection;
 use crate::worker::Worker;
 
+/// Closing ten thousand sockets in one turn takes long enough for the worker to lose its partitions.
+const CLOSES_PER_TURN: usize = 256;
+
 /// The connections that meet every condition given.
 #[derive(Clone, Default)]
 struct Filter {
@@ -120,18 +123,20 @@ pub async fn kill(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         [address] => Filter { address: text(address), ..Filter::default() },
         _ => Filter { skipped_id: Some(caller), ..Filter::default() }.parse(worker, connection, &words)?,
     };
-    let close = move |worker: &Worker| {
-        let chosen = filter.select(worker);
-        for each in &chosen {
-            if each.id == caller { worker.clients.end(each) } else { drop(worker.clients.close(each)) }
-        }
-        chosen.len()
-    };
-    let count: usize = worker.gather(close).await.ok_or(THREAD_IS_SILENT)?.into_iter().sum();
-    match (words.len(), count) {
+    let choose = move |worker: &Worker| Vec::from_iter(filter.select(worker).iter().map(|each| each.id));
+    let chosen = worker.gather(choose).await.ok_or(THREAD_IS_SILENT)?.concat();
+    for ids in chosen.chunks(CLOSES_PER_TURN).map(<[_]>::to_vec) {
+        let close = move |worker: &Worker| {
+            for each in ids.iter().filter_map(|id| worker.clients.connections.borrow().get(id).cloned()) {
+                if each.id == caller { worker.clients.end(&each) } else { drop(worker.clients.close(&each)) }
+            }
+        };
+        worker.gather(close).await.ok_or(THREAD_IS_SILENT)?;
+    }
+    match (words.len(), chosen.len()) {
         (1, 0) => Err(worker.encode_error("ERR No such client")),
         (1, _) => Ok(OK),
-        _ => Ok(encode(worker, connection, |reply| reply.integer(count as i64))),
+        (_, count) => Ok(encode(worker, connection, |reply| reply.integer(count as i64))),
     }
 }
 

@@ -191,4 +191,6 @@ fn ten_thousand_idle_connections_are_cheap() {
     wires.iter_mut().for_each(|wire| assert_eq!(wire.call("GET other"), bulk("v")));
     assert_eq!(wires[0].counter("connected_clients"), 10_000);
     assert!(resident_bytes(&mut cluster).saturating_sub(before) < 10_000 * 8192);
+    assert_eq!(wires[0].call("CLIENT KILL TYPE normal"), tenure_resp::Value::Integer(9999));
+    assert!(wires[1..].iter_mut().all(Wire::is_closed));
 }
