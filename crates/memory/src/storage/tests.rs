@@ -220,7 +220,7 @@ async fn used_disk(seed: u64) -> ([Vec<u8>; 2], Rc<Model>) {
 #[test]
 fn rot_in_the_journal_or_its_index_is_harmless_or_refused_and_in_one_copy_of_the_rest_is_harmless() {
     run(async {
-        let (mut random, mut refusals) = (ChaCha8Rng::seed_from_u64(1), 0);
+        let (mut random, mut refusals) = (ChaCha8Rng::seed_from_u64(1), [0; 2]);
         for seed in 0..8 {
             let (areas, model) = used_disk(seed).await;
             let index = index_extent(SIZE as u64).start as usize..areas[1].len();
@@ -242,12 +242,14 @@ fn rot_in_the_journal_or_its_index_is_harmless_or_refused_and_in_one_copy_of_the
                 }
                 model.last_start.take();
                 match model.check_all(&FaultyDisk::holding(rotten, seed)).await {
-                    Err(Error::Damaged(_)) if *area == Area::Journal || *region == index => refusals += 1,
+                    Err(Error::Damaged(_)) if *area == Area::Journal || *region == index => {
+                        refusals[*area as usize] += 1
+                    }
                     outcome => outcome.unwrap(),
                 }
             }
         }
-        assert!(refusals > 0);
+        assert!(!refusals.contains(&0), "{refusals:?}");
     });
 }
 
@@ -301,7 +303,12 @@ fn disks_that_cannot_be_trusted_are_refused_by_name() {
             refusal(&|areas| areas.iter_mut().for_each(|area| area.fill(b'x'))).await,
             Error::Foreign(_)
         ));
-        assert!(matches!(refusal(&|areas| areas[0].truncate(TAIL_BYTES / 2)).await, Error::Damaged(_)));
+        for length in [TAIL_BYTES / 2, TAIL_BYTES, LONG_JOURNAL_BYTES - TAIL_BYTES] {
+            assert!(
+                matches!(refusal(&|areas| areas[0].truncate(length)).await, Error::Damaged(_)),
+                "{length}"
+            );
+        }
         assert!(matches!(refusal(&|areas| set_version(&mut areas[1], 3)).await, Error::Version(3)));
     });
 }
