@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tenure_audit::{Reply, Role};
 use tenure_fleet::NodeId::{self, Compute, Memory};
 
+use crate::stale_reads::StaleReads;
 use crate::trial::*;
 
 const SKEW_SECONDS: i64 = 3600;
@@ -228,23 +229,11 @@ fn an_owner_whose_clocks_stop_gives_no_old_value() {
     });
     let mut stood_still = 0;
     for round in rounds(2) {
-        trial.settle();
-        let map = trial.map();
-        let keys = (0..1000).map(|key| format!("{round}:{key}"));
-        let keys: Vec<String> = keys.filter(|key| map.node_for(key) == Some(address)).take(20).collect();
-        let mut patient = trial.connect(sleeper);
-        for key in &keys {
-            assert_eq!(trial.call(&["SET", key, "old"]), ok());
-            patient.call(&["GET", key]).unwrap();
-        }
+        let mut reads = StaleReads::prepare(&mut trial, sleeper, round);
         let stopped = Instant::now();
         trial.fleet.freeze(sleeper).unwrap();
         trial.fleet.cut(sleeper).unwrap();
-        for key in &keys {
-            assert_eq!(trial.call(&["SET", key, "new"]), ok());
-            patient.queue(&["GET", key]);
-        }
-        patient.flush().unwrap();
+        reads.send(&mut trial);
         // A pause of whole seconds, and a little more so that no clock goes back.
         let seconds = stopped.elapsed().as_secs() + 1;
         stood_still += seconds as i64;
@@ -253,9 +242,7 @@ fn an_owner_whose_clocks_stop_gives_no_old_value() {
         trial.fleet.thaw(sleeper).unwrap();
         sleep_up_to(1000);
         trial.fleet.heal(sleeper).unwrap();
-        for reply in keys.iter().map_while(|_| patient.receive().ok()) {
-            assert!(matches!(reply, Reply::Error(_)) || reply == Reply::Bulk("new".into()), "{reply:?}");
-        }
+        reads.forbid_old_values();
         await_service(&recording);
     }
     trial.settle();

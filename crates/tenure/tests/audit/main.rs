@@ -23,4 +23,5 @@ mod relays;
 mod repairs;
 mod restarts;
 mod sizes;
+mod stale_reads;
 mod trial;

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tenure_audit::{Operation, Outcome, Reply, Role, slot, tag};
+use tenure_audit::{Operation, Outcome, Role, slot, tag};
 use tenure_fleet::NodeId::Compute;
 
 use crate::faults::Fault;
+use crate::stale_reads::StaleReads;
 use crate::trial::*;
 
 #[test]
@@ -17,29 +18,15 @@ fn an_owner_woken_after_its_keys_moved_and_their_space_was_reused_does_no_harm()
     let (sleeper, address) = (Compute(0), trial.address(Compute(0)));
     let recording = trial.record(|options| options.roles.extend([Role::Loyal(address); 4]));
     for round in rounds(1) {
-        trial.settle();
-        let map = trial.map();
-        let keys = (0..1000).map(|key| format!("{round}:{key}"));
-        let keys: Vec<String> = keys.filter(|key| map.node_for(key) == Some(address)).take(20).collect();
-        let mut patient = trial.connect(sleeper);
-        for key in &keys {
-            assert_eq!(trial.call(&["SET", key, "old"]), ok());
-            patient.call(&["GET", key]).unwrap();
-        }
+        let mut reads = StaleReads::prepare(&mut trial, sleeper, round);
         trial.fleet.freeze(sleeper).unwrap();
-        for key in &keys {
-            assert_eq!(trial.call(&["SET", key, "new"]), ok());
-            patient.queue(&["GET", key]);
-        }
-        patient.flush().unwrap();
+        reads.send(&mut trial);
         let filler = "x".repeat(128 << 10);
         for write in 0..2 * POOL_BYTES as usize / filler.len() {
             assert_eq!(trial.call(&["SET", &format!("filler:{}", write % 100), &filler]), ok());
         }
         trial.fleet.thaw(sleeper).unwrap();
-        for reply in keys.iter().map_while(|_| patient.receive().ok()) {
-            assert!(matches!(reply, Reply::Error(_)) || reply == Reply::Bulk("new".into()), "{reply:?}");
-        }
+        reads.forbid_old_values();
         await_service(&recording);
     }
     trial.settle();
