@@ -1,6 +1,7 @@
 //! The quick set: every recipe passes, a seed replays, and every broken rule is noticed.
 
 use std::ops::ControlFlow;
+use std::sync::Mutex;
 
 use tenure_sim::{Recipe, Run, hook_names, run_seeds};
 
@@ -69,7 +70,7 @@ const SABOTAGES: &[&str] = &[
 ];
 
 fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(4)
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 #[test]
@@ -126,19 +127,17 @@ fn a_seed_replays_exactly_on_any_thread() {
 #[test]
 fn breaking_any_rule_is_noticed() {
     let hooked = hook_names::sabotages().unwrap();
-    let missed = SABOTAGES.iter().copied().filter(|rule| {
-        assert!(hooked.contains(*rule), "nothing can break {rule}");
-        let mut noticed = false;
-        run_seeds(
-            0..MOST_SEEDS_PER_SABOTAGE,
-            cores().div_ceil(2),
-            |seed| Run::expose(seed, rule),
-            |failure| {
-                noticed |= failure.is_some();
-                if noticed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            },
-        );
-        !noticed
-    });
-    assert_eq!(missed.collect::<Vec<_>>(), [""; 0]);
+    assert!(SABOTAGES.iter().all(|rule| hooked.contains(*rule)), "nothing can break one of the rules");
+    let (missed, count) = (Mutex::new(SABOTAGES.to_vec()), SABOTAGES.len() as u64);
+    // Seed by seed, so that the threads spend their time on the rules that are left.
+    let attempt = |number| {
+        let (seed, rule) = (number / count, SABOTAGES[(number % count) as usize]);
+        let is_left = missed.lock().unwrap().contains(&rule);
+        if is_left && Run::expose(seed, rule).is_some() {
+            println!("{rule}: seed {seed}");
+            missed.lock().unwrap().retain(|&other| other != rule);
+        }
+    };
+    run_seeds(0..MOST_SEEDS_PER_SABOTAGE * count, cores(), attempt, ControlFlow::Continue);
+    assert_eq!(missed.into_inner().unwrap(), [""; 0]);
 }
