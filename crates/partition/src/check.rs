@@ -61,6 +61,9 @@ pub struct Report {
     pub problems: Vec<String>,
     /// The memory nodes with damage, or that lack something which a partition points at.
     pub damaged_members: BTreeSet<u16>,
+    /// Each partition, with each memory node that holds a segment which it reaches.
+    #[serde(skip)]
+    pub placements: BTreeSet<(PartitionId, u16)>,
 }
 
 struct Verified {
@@ -99,6 +102,7 @@ impl Report {
                 State::Claimed { partition, epoch } => {
                     if holders.reachable.get(&segment) == Some(&partition) {
                         space.used += 1;
+                        self.placements.insert((partition, member.0));
                     } else if holders.epochs.get(&partition).is_some_and(|&now| epoch < now) {
                         space.orphaned += 1;
                     } else {

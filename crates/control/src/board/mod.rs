@@ -209,7 +209,7 @@ mod tests {
 
     use super::*;
     use crate::State;
-    use crate::testing::{with_cells, with_pool};
+    use crate::testing::{with_members_and_cells, with_pool};
     use crate::worker::tests::worker;
 
     fn report() -> Report {
@@ -227,9 +227,10 @@ mod tests {
         });
     }
 
+    /// On one member. This crowd is so slow that some would give up on the first of several, and then share cells.
     #[test]
     fn a_crowd_of_joiners_reads_little_and_stays_within_the_planners_sight() {
-        with_cells(4096, async |pool, _| {
+        with_members_and_cells(1, 4096, async |pool, _| {
             let report = report();
             let occupants = join_all((0..1000).map(|_| claim(&pool, &report))).await;
             let cells =
@@ -240,7 +241,7 @@ mod tests {
                 cell + 1
             });
             let bytes_each = pool.traffic().bytes_in.get() / 1000;
-            assert!(extent < 1200 && bytes_each < 400_000, "{extent} cells, {bytes_each} bytes");
+            assert!(extent < 1200 && bytes_each < 133_000, "{extent} cells, {bytes_each} bytes");
         });
     }
 

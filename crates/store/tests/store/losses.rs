@@ -1,7 +1,9 @@
 //! `accept_loss` in a pool of two copies.
 
+use std::cell::Cell;
 use std::fs;
 use std::process::Command;
+use std::rc::Rc;
 
 use tempfile::TempDir;
 use tenure_memory::testing::TestNode;
@@ -11,7 +13,7 @@ use tenure_pool::{AdminError, MemberId};
 use crate::rig::{Rig, Worker, eventually, with_members};
 
 const KEYS: std::ops::Range<u32> = 0..400;
-/// One for each member, so partition `n` has its segments on members `n` and `n + 1`.
+/// One for each member.
 const PARTITIONS: u16 = 4;
 
 fn value(key: u32, version: u8) -> Vec<u8> {
@@ -23,8 +25,22 @@ async fn write(worker: &Worker, version: u8) {
     futures_util::future::try_join_all(puts).await.unwrap();
 }
 
-/// Leaves checkpoints and logs, with no owner.
-async fn write_and_leave(rig: &Rig, cell: u32, version: u8) {
+/// A member that lags is rightly avoided, and then other keys are at stake than the test expects. So a test whose
+/// pool was laid out otherwise stops before it does any harm, and gets a fresh one.
+struct Misplaced;
+
+fn with_usual_pairs(test: impl AsyncFn(Rig) -> Result<(), Misplaced> + Copy + 'static) {
+    let has_run = |_| {
+        let is_done = Rc::new(Cell::new(false));
+        let note = is_done.clone();
+        with_members(4, 128, PARTITIONS, async move |rig| note.set(test(rig).await.is_ok()));
+        is_done.get()
+    };
+    assert!((0..20).any(has_run), "no pool kept its partitions on their usual pairs");
+}
+
+/// Leaves checkpoints and logs, with no owner. Partition `n` has its segments on members `n` and `n + 1`.
+async fn write_and_leave(rig: &Rig, cell: u32, version: u8) -> Result<(), Misplaced> {
     let owner = rig.owner(cell, 1 << 20).await;
     while owner.store.stats().checkpoints < u64::from(PARTITIONS) {
         write(&owner, version).await;
@@ -32,6 +48,9 @@ async fn write_and_leave(rig: &Rig, cell: u32, version: u8) {
     for partition in 0..PARTITIONS {
         owner.store.release(partition).await.unwrap();
     }
+    let usual =
+        (0..PARTITIONS).flat_map(|partition| [partition, (partition + 1) % 4].map(|on| (partition, on)));
+    if rig.check().await.placements == usual.collect() { Ok(()) } else { Err(Misplaced) }
 }
 
 async fn accept(rig: &Rig, member: u16) -> Result<(), AdminError> {
@@ -70,8 +89,8 @@ async fn expect(rig: &Rig, may_have: impl Fn(u32) -> Vec<Option<u8>>) {
 
 #[test]
 fn one_lost_disk_is_for_repair_and_two_cost_only_what_both_held() {
-    with_members(4, 128, PARTITIONS, async |mut rig| {
-        write_and_leave(&rig, 0, 1).await;
+    with_usual_pairs(async |mut rig| {
+        write_and_leave(&rig, 0, 1).await?;
         replace_disk(&mut rig.nodes[1], TempDir::new().unwrap());
         for member in [0, 1] {
             assert!(accept(&rig, member).await.unwrap_err().to_string().contains("tenure repair"));
@@ -81,29 +100,32 @@ fn one_lost_disk_is_for_repair_and_two_cost_only_what_both_held() {
         accept(&rig, 2).await.unwrap();
         expect(&rig, |partition| vec![(partition != 1).then_some(1)]).await;
         assert!(accept(&rig, 2).await.unwrap_err().to_string().contains("tenure repair"));
+        Ok(())
     });
 }
 
 #[test]
 fn a_partition_that_loses_every_seat_begins_again() {
-    with_members(4, 128, PARTITIONS, async |mut rig| {
-        write_and_leave(&rig, 0, 1).await;
+    with_usual_pairs(async |mut rig| {
+        write_and_leave(&rig, 0, 1).await?;
         rig.nodes[1..].iter_mut().for_each(|node| replace_disk(node, TempDir::new().unwrap()));
         for member in 1..4 {
             accept(&rig, member).await.unwrap();
         }
         expect(&rig, |partition| vec![[0, 3].contains(&partition).then_some(1)]).await;
+        Ok(())
     });
 }
 
 #[test]
 fn two_old_disks_cost_only_what_both_lack() {
-    with_members(4, 128, PARTITIONS, async |mut rig| {
-        write_and_leave(&rig, 0, 1).await;
+    with_usual_pairs(async |mut rig| {
+        write_and_leave(&rig, 0, 1).await?;
         let old = [1, 2].map(|member| (member, copy_disk(&mut rig.nodes[member])));
-        write_and_leave(&rig, 1, 2).await;
+        write_and_leave(&rig, 1, 2).await?;
         old.into_iter().for_each(|(member, disk)| replace_disk(&mut rig.nodes[member], disk));
         accept(&rig, 1).await.unwrap();
         expect(&rig, |partition| if partition == 1 { vec![None, Some(1)] } else { vec![Some(2)] }).await;
+        Ok(())
     });
 }

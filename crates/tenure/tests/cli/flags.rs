@@ -31,8 +31,9 @@ fn flags_come_from_the_environment_unless_given() {
             .envs([("TENURE_PARTITIONS", "4"), ("TENURE_COPIES", "1")]);
     });
     assert!(init.wait().success() && init.output().contains("4 partitions"));
-    let first_log: serde_json::Value = serde_json::from_str(memory.output().lines().next().unwrap()).unwrap();
-    assert_eq!(first_log["size"], 64 << 20);
+    let logs = memory.output();
+    let start = logs.lines().find(|line| line.contains("memory node starting")).unwrap();
+    assert_eq!(serde_json::from_str::<serde_json::Value>(start).unwrap()["size"], 64 << 20);
 }
 
 #[test]

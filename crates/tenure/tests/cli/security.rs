@@ -1,6 +1,8 @@
 //! TLS, and changing every credential of a cluster that is in use.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 
 use tempfile::TempDir;
@@ -108,8 +110,9 @@ fn clients_peers_the_pool_and_the_tools_all_speak_tls() {
         plain_reply(seed, &["PING"]).unwrap(),
         Reply::Error("ERR TLS is required on this port".into())
     );
-    let http = plain_reply(metrics.address, &["\r\n"]).unwrap_err();
-    assert!(http.to_string().contains("HTTP/1.1"), "{http}");
+    let (mut scraper, mut http) = (TcpStream::connect(metrics.address).unwrap(), [0; 12]);
+    scraper.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").and_then(|()| scraper.read_exact(&mut http)).unwrap();
+    assert_eq!(&http, b"HTTP/1.1 200");
     fails(&format!("status {pool}"), "requires TLS; give --tls-ca");
     fails(&format!("backup {archive}2 --cluster {seed}"), "requires TLS; give --tls-ca");
     let password = cluster.flags(&[("password-file", "password")]);

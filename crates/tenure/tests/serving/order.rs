@@ -5,7 +5,7 @@ use std::iter::repeat;
 use std::net::{Shutdown, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tenure_fleet::NodeId;
@@ -50,14 +50,16 @@ impl Takeover {
         let pid = Pid::from_raw(fleet.pid(seat).unwrap().cast_signed()).unwrap();
         fleet.freeze(seat).unwrap();
         fleet.kill(NodeId::Compute(0)).unwrap();
-        thread::spawn(move || {
-            thread::sleep(length);
-            kill_process(pid, Signal::CONT)
-        });
+        let began = Instant::now();
         let (mut wire, reads) =
             (Wire::connect(self.ports[0]), [&self.orphan; 2].map(|key| format!("GET {key}")));
         eventually("the death is known", || {
             error_code(&wire.pipeline(&reads).unwrap()[0]) == Some("TRYAGAIN")
+        });
+        // However long that took, the test gets to see the takeover.
+        thread::spawn(move || {
+            thread::sleep(length.saturating_sub(began.elapsed()).max(length / 2));
+            kill_process(pid, Signal::CONT)
         });
     }
 }

@@ -35,6 +35,9 @@ fn a_script_is_needed_only_where_it_arrives_and_a_redirect_comes_before_noscript
     let (_, any_key) = cluster.add_with_port("--any-key-listen");
     let (mut gateway, mut stranger) = (Wire::connect(any_key), cluster.connect(0));
     let name = ask(&mut gateway, "SCRIPT LOAD", TAKE_ONE, "").as_text().unwrap().to_owned();
+    eventually("the first node redirects", || {
+        (0..64).any(|tag| moved_to(&cluster.connect(0).call(&format!("GET {tag}"))).is_some())
+    });
     let mut codes = Vec::new();
     for tag in 0..64 {
         let command = format!("EVALSHA {name} 2 {{{tag}}}a {{{tag}}}b");
