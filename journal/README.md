@@ -80,6 +80,7 @@ Read these first, in order.
 
 | File | Decides |
 |---|---|
+| [steady-tests](steady-tests.md) | Why tests failed now and then, and how many run at once, on what |
 | [simulation](simulation.md) | How the simulator is built, and every bug that it found |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
 | [generating-load](generating-load.md) | Load that measures the server and not the generator |

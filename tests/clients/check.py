@@ -160,7 +160,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tenure", required=True, help="the binary")
     parser.add_argument("--freeze", type=float, default=3, help="how many seconds a node stays frozen")
+    parser.add_argument("--without", choices=TUNED, help="a client that is not at hand")
     arguments = parser.parse_args()
+    if arguments.without:
+        del DRIVERS[arguments.without]
+        TUNED.remove(arguments.without)
     with ExitStack() as outer:
         directory = Path(outer.enter_context(TemporaryDirectory()))
         cluster = outer.enter_context(dev_cluster(arguments.tenure, reserve_ports(outer), directory))

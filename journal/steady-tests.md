@@ -1,0 +1,40 @@
+# Tests that failed now and then
+
+## The problem
+
+`.ci/run` seldom passed twice in a row, and a different test failed each time. No limit, workload or seed was changed to end that.
+
+| Test | Cause | Change |
+|---|---|---|
+| A node on a wildcard address | Its port was reserved on 127.0.0.1 only, and other tests' clients bind to other loopback addresses. | Ports are reserved on every address. |
+| One partition fills the pool | In the product: a member that had never been sampled got no share, so a quick writer filled one pair. 4 runs of 7 in memory ended at 68% to 94%. | A busy worker takes a census. The bar, once lowered to 90%, is 95% again unless a member lagged. |
+| Large requests stop nobody | In the product, [in part](request-budget.md#large-writes). | It also runs alone. |
+| Pins | It expected a pin to last in the second after space ran out. A backup could spend all its attempts in that second. | The limit is tested in a pool with room. A backup pauses. |
+| Accepting losses | It assumed that no member had lagged, and so where the copies were. | It checks that first. |
+| A client that never pauses | Its frozen memory node could thaw before the takeover was seen. | The thaw waits. |
+| A crowd of 1,000 joiners | Some gave up on a slow first member, and then may share a cell until they are parted. | One member, and a third of the bytes. |
+| Redirects before `NOSCRIPT` | It could end before a join's redirects began. | It waits for one. |
+| No error while one memory node fails; no takeover under overload | In the logs, a second memory node or a compute node stood still, at a load average of 74. | Fewer tests at once. |
+
+## How many at once, and on what
+
+A virtual machine of 32 cores, of which the tests had 28, shared with other work. One run each.
+
+| Suite | At once | Files | Load average | Time | Failed |
+|---|---|---|---|---|---|
+| Serving | 28 | On disk | 31 to 55 | 84 to 97 s | |
+| | 28 | In memory | 23 to 40 | 13 s, but for the client that never pauses | |
+| Audit | 28 | In memory | 74 | 263 s | 2 of 55 |
+| | 7 | In memory | 79 | 253 s | 0 |
+| | 1, on two cores | In memory | 30 to 84 | 26 minutes | 0 |
+
+Every memory node writes its journal full of zeros at its start, and this file system discards a deleted file's blocks at once. So on disk, tests
+spent most of their time starting and ending, and stalled each other's syncs. A real pool does not have a hundred nodes on one disk.
+
+In memory a sync takes no time, so a kill seldom meets a commit in flight. The tests that kill memory nodes therefore run on disk as well, and
+`scripts/audit.sh` stays there. The quicker syncs also found the second and the eighth fault above.
+
+## Downloads
+
+Tools and libraries are pinned, since a new linter or client could fail an unchanged tree. Debian offers only its newest go-redis, so that one
+cannot be. If it cannot be fetched or built, the run says so and goes on without it.
