@@ -27,6 +27,11 @@ pub trait Holder: 'static {
         0
     }
 
+    /// On all partitions, now.
+    fn unfinished_requests(&self) -> usize {
+        0
+    }
+
     /// `(slot, requests)` that clients sent to this worker since the last call, whether it served, relayed
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;

@@ -37,7 +37,7 @@ mod testing;
 mod view;
 mod worker;
 
-pub use board::report::{Dispute, Effort, Rate, Report};
+pub use board::report::{Dispute, Effort, Limit, Rate, Report};
 pub use control::{AddressTooLong, Control};
 pub use holder::Holder;
 pub use inspect::{Overview, inspect};

@@ -7,7 +7,7 @@ use tenure_host::{Instant, now, time_behind};
 use tenure_pool::{PartitionId, Pool};
 
 use crate::board::cell::REPORT_BYTES;
-use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Rate, Report};
+use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, Rate, Report};
 use crate::holder::Holder;
 use crate::shared::Shared;
 use crate::succession::timing::{BEAT, LONGEST};
@@ -24,6 +24,9 @@ const LEAST_SURGE: f32 = 500.0;
 const FLARE: u32 = 4;
 /// A worker is strained once it is behind with its work for this many microseconds of each second.
 const STRAINED: f32 = 500_000.0;
+/// The pool holds a worker back once its unfinished requests are this long's worth, and more than a few slow ones.
+const QUEUEING: Duration = Duration::from_millis(20);
+const SHORTEST_QUEUE: usize = 100;
 
 #[derive(Clone, Copy)]
 struct Gauge {
@@ -123,7 +126,9 @@ impl Meter {
         let behind = micros_behind() - std::mem::replace(&mut self.behind_when_looked, micros_behind());
         let report = &mut *shared.heartbeat.report.borrow_mut();
         if note_flare(busiest(latest, seconds), report) {
-            report.effort.is_strained |= behind as f32 / seconds >= STRAINED;
+            if behind as f32 / seconds >= STRAINED {
+                report.effort.limit = Limit::Processor;
+            }
             shared.has_news.set(true);
         }
         is_due
@@ -157,16 +162,28 @@ impl Meter {
             (*partition, requests.per_second + if counts_pool_work { pool_work.per_second } else { 0.0 })
         };
         summarise(gauges.iter().map(rate).collect(), report);
-        let is_strained = behind.per_second.max(behind.latest_per_second) >= STRAINED;
-        report.effort = Effort { is_strained, counts_pool_work };
         // Not smoothed, because slots' rates are not: else a load that is rising would make slots seem hot.
         report.requests_per_second =
             gauges.iter().map(|latest| latest.requests.latest_per_second).sum::<f32>() as u32;
+        let limit = limit(behind, holder.unfinished_requests(), report.requests_per_second);
+        report.effort = Effort { limit, counts_pool_work };
         report.pool_bytes_per_second = traffic.per_second as u64;
         report.busy_slots = busiest(slots, seconds);
         if report.requests_per_second > 0 || !report.busy_slots.is_empty() {
             self.busy_at = Some(now());
         }
+    }
+}
+
+/// The latest sample counts at once, since the planner believes rates until it hears of a limit.
+fn limit(behind: &Gauge, unfinished: usize, requests_per_second: u32) -> Limit {
+    if behind.per_second.max(behind.latest_per_second) >= STRAINED {
+        Limit::Processor
+    } else if unfinished >= SHORTEST_QUEUE.max((requests_per_second as f32 * QUEUEING.as_secs_f32()) as usize)
+    {
+        Limit::Pool
+    } else {
+        Limit::None
     }
 }
 
@@ -231,6 +248,15 @@ mod tests {
         assert_eq!(after(&[500]), 5000.0);
         assert_eq!(after(&[500, 900]), 9000.0);
         assert_eq!(after(&[200]), 1160.0);
+    }
+
+    #[test]
+    fn a_queue_is_a_limit_only_if_it_is_long_for_the_rate() {
+        let idle = Gauge::new(0);
+        let limits =
+            [(900, 200_000), (15_000, 20_000), (5, 10)].map(|(queue, rate)| limit(&idle, queue, rate));
+        assert_eq!(limits, [Limit::None, Limit::Pool, Limit::None]);
+        assert_eq!(limit(&idle.sample(0, 0.1).sample(0, 0.1).sample(90_000, 0.1), 0, 0), Limit::Processor);
     }
 
     #[test]

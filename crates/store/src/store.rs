@@ -188,6 +188,10 @@ impl<O: Operation> Store<O> {
         self.tenancies().iter().filter(|it| it.is_stuck(has_silent_link)).map(|tenancy| tenancy.id).collect()
     }
 
+    pub fn unfinished_jobs(&self) -> usize {
+        self.0.tenancies.borrow().values().map(|tenancy| tenancy.book.borrow().jobs()).sum()
+    }
+
     /// Since the partition arrived.
     pub fn requests(&self, partition: PartitionId) -> u64 {
         self.tenancy(partition).map_or(0, |tenancy| tenancy.requests.get())

@@ -59,6 +59,13 @@ pub(crate) struct Book<O> {
     pub obstacle: Option<Error>,
 }
 
+impl<O: Operation> Book<O> {
+    pub fn jobs(&self) -> usize {
+        let in_batches = self.staged.jobs.len() + self.flying.jobs.len();
+        self.held.len() + self.lines.jobs().count() + self.unconfirmed.jobs.len() + in_batches
+    }
+}
+
 /// Jobs that are over. They are told only when nothing is borrowed, since they may call the store.
 pub(crate) struct Finished<O> {
     first: Option<Job<O>>,

@@ -38,6 +38,10 @@ impl Holder for StoreHolder {
         self.store.pool_work(partition)
     }
 
+    fn unfinished_requests(&self) -> usize {
+        self.store.unfinished_jobs()
+    }
+
     fn take_slot_requests(&self) -> Vec<(u16, u32)> {
         self.heat.take_slot_requests()
     }

@@ -26,12 +26,33 @@ impl Rate {
     }
 }
 
+/// What keeps a worker from serving more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    #[default]
+    None,
+    /// It has lately spent most of its time behind with its work.
+    Processor,
+    /// Its requests queue for the pool.
+    Pool,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effort {
-    /// The worker has lately spent most of its time behind with its work.
-    pub is_strained: bool,
+    pub limit: Limit,
     /// Its partitions' rates include [`crate::Holder::pool_work`], as the plan asked.
     pub counts_pool_work: bool,
+}
+
+impl Effort {
+    pub fn is_strained(self) -> bool {
+        self.limit == Limit::Processor
+    }
+
+    #[cfg(test)]
+    pub fn strained_if(is_strained: bool) -> Effort {
+        Effort { limit: if is_strained { Limit::Processor } else { Limit::None }, counts_pool_work: false }
+    }
 }
 
 /// Partitions that the plan has in the wrong place.

@@ -38,7 +38,8 @@ impl Bench {
         // A worker that is late because it has too much must stay with those who are balanced.
         let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
         let is_overloaded = |report: &Report| {
-            report.effort.is_strained && u64::from(report.requests_per_second) * lateness.len() as u64 > total
+            report.effort.is_strained()
+                && u64::from(report.requests_per_second) * lateness.len() as u64 > total
         };
         let late = reports.filter(|it| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it));
         self.benched =

@@ -127,7 +127,7 @@ impl HotSlots {
             let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
             // Any of its threads may have the slot's clients.
             let is_strained = provoked == Some(slot)
-                || reports.clone().any(|(_, it)| Some(it.identity.node) == owner && it.effort.is_strained);
+                || reports.clone().any(|(_, it)| Some(it.identity.node) == owner && it.effort.is_strained());
             hot.rate = rate;
             hot.note_strain(is_strained, now);
             let Some(wanted) = hot.relays_wanted(mean, now) else { continue };
@@ -268,7 +268,7 @@ mod tests {
             let mut report = Report::new(worker.identity.clone());
             (report.partitions, report.requests_per_second, report.busy_slots) =
                 (4, 25_000 + own, vec![(SLOT, own)]);
-            report.effort.is_strained = is_strained && cell == 0;
+            report.effort = crate::Effort::strained_if(is_strained && cell == 0);
             (cell, report)
         };
         let reports: BTreeMap<_, _> = workers.iter().map(report).collect();

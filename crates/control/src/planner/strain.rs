@@ -31,7 +31,7 @@ impl Strain {
         reports: impl Iterator<Item = &'a Report> + Clone,
         now: Instant,
     ) -> bool {
-        let is_strained = reports.clone().any(|report| report.effort.is_strained);
+        let is_strained = reports.clone().any(|report| report.effort.is_strained());
         self.since = is_strained.then(|| self.since.unwrap_or(now));
         let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
         let mean = total / reports.count().max(1) as u64;
@@ -68,7 +68,7 @@ mod tests {
     fn pool_work_counts_once_strain_persists_at_a_high_rate_and_until_the_rate_falls() {
         let (mut strain, mut counts) = (Strain::default(), false);
         let mut review = |is_strained, rate, at_s| {
-            let reports = [report(Effort { is_strained, ..Effort::default() }, rate, 0.0)];
+            let reports = [report(Effort::strained_if(is_strained), rate, 0.0)];
             counts = strain.review(counts, reports.iter(), Instant(0) + Duration::from_secs(at_s));
             counts
         };

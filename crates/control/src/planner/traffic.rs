@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_host::Instant;
 
 use super::line::is_within;
-use crate::board::report::Report;
+use crate::board::report::{Limit, Report};
 use crate::worker::CellId;
 
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
@@ -17,7 +17,7 @@ pub const IDLE_LOAD: f64 = 300.0;
 const PAUSED_LOAD: f64 = IDLE_LOAD / 3.0;
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const RESUMING: Duration = Duration::from_millis(1200);
-/// A worker's running means still show a spell of strain for as long again as it lasted, up to this.
+/// A worker's running means still show a spell of saturation for as long again as it lasted, up to this.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3);
 
 struct Spell {
@@ -29,7 +29,7 @@ struct Spell {
 pub struct Traffic {
     busy_at: Option<Instant>,
     paused_at: Option<Instant>,
-    strains: BTreeMap<CellId, Spell>,
+    spells: BTreeMap<CellId, Spell>,
 }
 
 impl Traffic {
@@ -44,11 +44,11 @@ impl Traffic {
         } else if is_within(LONGEST_PAUSE, self.busy_at, now) {
             self.paused_at = Some(now);
         }
-        for (cell, _) in reports.filter(|(_, report)| report.effort.is_strained) {
-            let spell = self.strains.entry(cell).or_insert(Spell { began: now, forgotten_at: now });
+        for (cell, _) in reports.filter(|(_, report)| report.effort.limit != Limit::None) {
+            let spell = self.spells.entry(cell).or_insert(Spell { began: now, forgotten_at: now });
             spell.forgotten_at = now + (now - spell.began).min(LONGEST_RECOVERY);
         }
-        self.strains.retain(|_, spell| now <= spell.forgotten_at);
+        self.spells.retain(|_, spell| now <= spell.forgotten_at);
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
@@ -63,6 +63,6 @@ impl Traffic {
     /// Their rates show what they can serve, and not what is asked of them. Balancing by those would feed the slowest
     /// and never settle, and each move would send waiting requests to the back of another queue.
     pub fn saturated(&self) -> impl Iterator<Item = CellId> {
-        self.strains.keys().copied()
+        self.spells.keys().copied()
     }
 }

@@ -176,7 +176,7 @@ fn report(bench: &mut Bench, workers: CellId, rate: impl Fn(CellId) -> f32, is_s
     let report = |cell| Report {
         requests_per_second: 50_000,
         other_rate: Rate::new(rate(cell)),
-        effort: Effort { is_strained: is_strained(cell), counts_pool_work: false },
+        effort: Effort::strained_if(is_strained(cell)),
         ..Report::new(worker(cell, Active).identity)
     };
     bench.ledger.note_loads((0..).zip(&Vec::from_iter((0..workers).map(report))), bench.now);
