@@ -12,7 +12,7 @@ use crate::disk::Disk;
 use crate::layout::NOTICE_BYTES;
 use crate::records::{ENTRY_BYTES, Origin, Superblock};
 use crate::seat_table::encode_index;
-use crate::{AdminError, MemberId, checksum, fresh_stamp};
+use crate::{AdminError, Lane, MemberId, checksum, fresh_stamp};
 
 /// A rival's clearing of the board may show in two looks.
 const LOOKS_FOR_QUIET: usize = 3;
@@ -54,7 +54,9 @@ impl Migration {
 
     /// Fixes the new layout, unless a rival has fixed another. The pool must be found again afterwards.
     pub async fn begin(self) -> Result<(), AdminError> {
-        // S15: the notes may lack the last writes of workers that were killed, and the next run must not.
+        // S15: the notes may lack the last writes of workers that were killed, and the next run must not. Some of those
+        // landed after the disks were found, and any reply tells of them.
+        try_join_all(self.members.keys().map(|&id| self.old.read(id, Lane::Request, 0, 1))).await?;
         if !hooks::sabotaged("S15.migrate") && !self.old.note_alone().await {
             return Err(AdminError::Invalid("a memory node could not be written to; run this again".into()));
         }
