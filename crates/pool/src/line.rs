@@ -63,9 +63,10 @@ impl Line {
             || self.links.borrow().iter().flatten().any(Link::is_owed_replies)
     }
 
-    /// Whether a link in these lanes is silent, or the attempt to make one is. A silence goes on through the loss of its link.
+    /// Whether a link in these lanes is silent, or the attempt to make one is. A silence goes on through the loss of its
+    /// link, until an attempt fails. From then on, whoever needs the member is told so and need not guess.
     pub fn is_silent(&self, lanes: [usize; 2]) -> bool {
-        let began = self.attempt_began.get();
+        let began = self.attempt_began.get().filter(|_| !self.has_failed());
         let is_silent = |link: Link| link.is_silent() && (!link.is_lost() || began.is_some());
         began.is_some_and(|began| began.elapsed() >= SILENT_ATTEMPT)
             || lanes.into_iter().filter_map(|lane| self.last(lane)).any(is_silent)

@@ -3,8 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::FutureExt;
-use futures_util::future::{Either, select, select_all, try_join_all};
+use futures_util::future::{select, try_join_all};
 use tenure_host::{hooks, sleep};
 
 use super::{Found, Migration};
@@ -16,6 +15,7 @@ use crate::{AdminError, Lane, MemberId, checksum, fresh_stamp};
 
 /// A rival's clearing of the board may show in two looks.
 const LOOKS_FOR_QUIET: usize = 3;
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Migration {
     /// Fails while a compute node beats. One that is frozen is fenced, like any that starts later.
@@ -42,14 +42,14 @@ impl Migration {
         &self,
         steps: impl Future<Output = Result<T, AdminError>>,
     ) -> Result<T, AdminError> {
-        let losses =
-            self.members.iter().map(|(&id, found)| Box::pin(found.disk.link.lost().map(move |()| id)));
-        match select(pin!(steps), select_all(losses)).await {
-            Either::Left((outcome, _)) => outcome,
-            Either::Right(((id, ..), _)) => {
-                Err(self.pool.unreachable(id, "its connection has broken").into())
+        // A machine that loses power resets only the connections that are in use.
+        let watch = async {
+            loop {
+                sleep(if hooks::sabotaged("C2.migrate") { Duration::MAX } else { WATCH_INTERVAL }).await;
+                try_join_all(self.members.values().map(|found| found.disk.read(0, 1))).await?;
             }
-        }
+        };
+        select(pin!(steps), pin!(watch)).await.factor_first().0
     }
 
     /// Fixes the new layout, unless a rival has fixed another. The pool must be found again afterwards.

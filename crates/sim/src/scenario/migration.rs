@@ -48,9 +48,9 @@ impl Cluster {
             while !world.hooks.has_reached(RAISED) {
                 sleep(POLL).await;
             }
-            sleep(Duration::from_micros(dice.magnitude(1..=100_000))).await;
+            sleep(Duration::from_micros(dice.pick(&[0, dice.magnitude(1..=100_000)]))).await;
             world.note(format_args!("FAULT: memory{} goes back to before the migration", node.machine.0));
-            node.kill(world, Death::Kill);
+            node.kill(world, dice.pick(&[Death::Kill, Death::PowerLoss]));
             let latest = node.drive.platters.borrow().clone();
             self.replace_disk(node, old_copy);
             self.supervise();
