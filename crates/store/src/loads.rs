@@ -1,6 +1,6 @@
 //! Loading the values that lines wait for.
 //!
-//! Nearly every load is one read. One task does all of those for the worker, and awaits each memory node's in
+//! Nearly every load is one read, or two if its page is not cached. One task does all of those for the worker, and awaits each memory node's in
 //! the order sent. Any other load gets a task of its own, and so does one that must wait its turn at a busy node.
 
 use std::cell::RefCell;
@@ -50,6 +50,9 @@ struct Reading<O> {
     is_old: bool,
 }
 
+/// For each memory node, in the order sent.
+type ByMember<O> = Vec<VecDeque<Reading<O>>>;
+
 pub(crate) struct Loads<O> {
     wanted: RefCell<Vec<Load<O>>>,
     more_wanted: Signal,
@@ -66,22 +69,23 @@ impl<O: Operation> Loads<O> {
 
     async fn run(self: Rc<Self>, pool: Pool) {
         let mut next_look = None;
-        let (mut wanted, mut by_member) = (Vec::new(), Vec::<VecDeque<Reading<O>>>::new());
+        let (mut wanted, mut by_member, mut second_reads) = (Vec::new(), ByMember::new(), Vec::new());
         loop {
             std::mem::swap(&mut wanted, &mut self.wanted.borrow_mut());
-            begin_all(&mut wanted, |reading| {
-                let member = usize::from(reading.nominee.member().0);
-                if member >= by_member.len() {
-                    by_member.resize_with(member + 1, VecDeque::new);
-                }
-                by_member[member].push_back(reading);
-            });
+            begin_all(&mut wanted, |reading| enqueue(&mut by_member, reading));
             if next_look.is_none() && by_member.iter().any(|readings| !readings.is_empty()) {
                 next_look = Some(sleep(SECOND_CHOICE_AFTER));
             }
             let answering = poll_fn(|context| {
-                by_member.iter_mut().for_each(|readings| take_answers(readings, context));
-                Poll::<()>::Pending
+                loop {
+                    by_member
+                        .iter_mut()
+                        .for_each(|readings| take_answers(readings, &mut second_reads, context));
+                    if second_reads.is_empty() {
+                        return Poll::<()>::Pending;
+                    }
+                    second_reads.drain(..).for_each(|reading| enqueue(&mut by_member, reading));
+                }
             });
             let more = pin!(self.more_wanted.until(|| !self.wanted.borrow().is_empty()));
             let look = async {
@@ -98,6 +102,15 @@ impl<O: Operation> Loads<O> {
             }
         }
     }
+}
+
+#[inline]
+fn enqueue<O>(by_member: &mut ByMember<O>, reading: Reading<O>) {
+    let member = usize::from(reading.nominee.member().0);
+    if member >= by_member.len() {
+        by_member.resize_with(member + 1, VecDeque::new);
+    }
+    by_member[member].push_back(reading);
 }
 
 /// Takes a few loads at a time through each step of their lookups, so that they wait for memory together.
@@ -132,17 +145,19 @@ fn leave_if_lagging<O: Operation>(pool: &Pool, readings: &mut VecDeque<Reading<O
     }
 }
 
-fn take_answers<O: Operation>(readings: &mut VecDeque<Reading<O>>, context: &mut Context<'_>) {
+fn take_answers<O: Operation>(
+    readings: &mut VecDeque<Reading<O>>,
+    second_reads: &mut Vec<Reading<O>>,
+    context: &mut Context<'_>,
+) {
     while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
         let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
         foresee_ends(readings);
-        let found = answer.ok().and_then(|record| {
-            load.partition().verify(load.tenancy.book.borrow().lines.key_of(load.line).0, nominee, record)
+        let glance = answer.map_or(Glance::Unsure, |record| {
+            let book = load.tenancy.book.borrow();
+            load.partition().verify(book.lines.key_of(load.line).0, load.hash, nominee, record)
         });
-        match found {
-            Some(found) => load.end(found),
-            None => spawn(load.persevere()),
-        }
+        second_reads.extend(load.go_on(glance));
     }
 }
 
@@ -231,11 +246,17 @@ impl<O: Operation> Load<O> {
     fn begin(self, clue: Clue) -> Option<Reading<O>> {
         // C12: the confirmation travels with the read.
         self.partition().confirm(self.tenancy.shared.pool.moment());
-        match self.partition().glance(clue) {
+        let glance = self.partition().glance(clue);
+        self.go_on(glance)
+    }
+
+    #[inline]
+    fn go_on(self, glance: Glance) -> Option<Reading<O>> {
+        match glance {
             Glance::Reading(nominee, read) => {
                 return Some(Reading { load: self, nominee, read, is_old: false });
             }
-            Glance::Absent(found) => self.end(found),
+            Glance::Settled(found) => self.end(found),
             Glance::Unsure => spawn(self.persevere()),
         }
         None

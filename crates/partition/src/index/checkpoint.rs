@@ -176,10 +176,20 @@ impl Checkpoint {
         hash: u32,
         began: Instant,
     ) -> Result<Pointers, Error> {
-        let page = self.manifest.pages[page];
-        let location = self.page_location(page);
-        let bytes = segments.read_in_turn(self.partition, location, began).await?;
-        Ok(self.validate(page, &bytes)?.1.find(hash).collect())
+        self.find_in_record(
+            page,
+            hash,
+            &segments.read_in_turn(self.partition, self.locate_page(page), began).await?,
+        )
+    }
+
+    pub fn locate_page(&self, page: usize) -> Location {
+        self.page_location(self.manifest.pages[page])
+    }
+
+    /// `record` is what was read where the page lies.
+    pub fn find_in_record(&self, page: usize, hash: u32, record: &[u8]) -> Result<Pointers, Error> {
+        Ok(self.validate(self.manifest.pages[page], record)?.1.find(hash).collect())
     }
 
     /// The entries of these pages, in order.

@@ -1,6 +1,6 @@
 //! The usual lookup, in which the index nominates one record or none. It needs no task of its own.
 //!
-//! It settles only what the first step of [`Partition::get`] would, and leaves all else to that.
+//! It reads at most a page and a record, each from one copy, and leaves all else to [`Partition::get`].
 
 use bytes::Bytes;
 use tenure_cache::{Served, prefetch};
@@ -11,10 +11,10 @@ use super::verdict::{Order, Verdict};
 use super::{Found, Nomination};
 use crate::format::page::Page;
 use crate::format::place::{Location, Pointer};
-use crate::{KeyHash, Partition};
+use crate::{KeyHash, Partition, Value};
 
 pub enum Glance {
-    Absent(Found),
+    Settled(Found),
     /// For [`Partition::verify`], with what the read brings.
     Reading(Nominee, Read),
     /// Only [`Partition::get`] can tell.
@@ -27,6 +27,8 @@ pub struct Nominee {
     /// Whose copy is being read.
     member: MemberId,
     served: Served,
+    /// It is the page that has the key's pointer, and not yet a record.
+    is_page: bool,
 }
 
 impl Nominee {
@@ -49,6 +51,8 @@ enum Said {
     Absent(Served),
     Logged(Pointer),
     Paged(Pointer),
+    /// The page for this hash is not in memory.
+    PageMissing(usize, u32),
     Unsure,
 }
 
@@ -96,38 +100,70 @@ impl Partition {
             Nomination::Tail(_) | Nomination::Inherited(_) => Said::Unsure,
             Nomination::Checkpoint => match index.checkpoint.page_of(hash) {
                 None => Said::Absent(Served::Page),
-                Some(page) => index.checkpoint.with_resident(page, in_page).unwrap_or(Said::Unsure),
+                Some(page) => {
+                    index.checkpoint.with_resident(page, in_page).unwrap_or(Said::PageMissing(page, hash))
+                }
             },
         })
     }
 
     pub fn glance(&self, clue: Clue) -> Glance {
-        let (location, served) = match clue.0 {
-            Said::Absent(served) => {
-                return Glance::Absent(Found { value: None, served, verbs: 0, left_out_bytes: 0 });
-            }
-            Said::Logged(pointer) => (self.log.borrow().chain.locate(pointer), Served::Tail),
-            Said::Paged(pointer) => (self.index.borrow().checkpoint.locate(pointer), Served::Page),
+        let index = &mut *self.index.borrow_mut();
+        let (location, served, is_page) = match clue.0 {
+            Said::Absent(served) => return settled(None, served, 0),
+            Said::Logged(pointer) => (self.log.borrow().chain.locate(pointer), Served::Tail, false),
+            Said::Paged(pointer) => (index.checkpoint.locate(pointer), Served::Page, false),
+            Said::PageMissing(page, hash) => match index.shortcuts.get(hash) {
+                Some(packed) => (index.checkpoint.locate(Pointer::unpack(packed)), Served::Shortcut, false),
+                None => (index.checkpoint.locate_page(page), Served::Missed, true),
+            },
             Said::Unsure => return Glance::Unsure,
         };
+        self.ask_for(location, served, is_page)
+    }
+
+    #[inline]
+    fn ask_for(&self, location: Location, served: Served, is_page: bool) -> Glance {
         let segments = self.segments();
         let (copy, _) = segments.by_preference(self.id, location.segment);
         let link = segments.pool.live_link(copy.member, Lane::Request);
         link.filter(Link::has_room_to_read).map_or(Glance::Unsure, |link| {
-            Glance::Reading(
-                Nominee { location, member: copy.member, served },
-                segments.read_on(&link, copy, location),
-            )
+            let nominee = Nominee { location, member: copy.member, served, is_page };
+            Glance::Reading(nominee, segments.read_on(&link, copy, location))
         })
     }
 
-    /// S5: `None` unless `record` is valid, and has this very key.
-    pub fn verify(&self, key: &[u8], nominee: Nominee, record: Bytes) -> Option<Found> {
+    /// S5: a record settles nothing unless it is valid, and has this very key.
+    pub fn verify(&self, key: &[u8], hash: KeyHash, nominee: Nominee, record: Bytes) -> Glance {
+        if nominee.is_page {
+            return self.follow_page(key, hash.filed, nominee.location, &record).unwrap_or(Glance::Unsure);
+        }
         let value = match self.judge(key, &[nominee.location], &[record], Order::NewestFirst) {
             Verdict::Present(value) => Some(value),
             Verdict::Deleted => None,
-            Verdict::Silent | Verdict::Unreadable(_) => return None,
+            Verdict::Silent | Verdict::Unreadable(_) => return Glance::Unsure,
         };
-        Some(Found { value, served: nominee.served, verbs: 1, left_out_bytes: 0 })
+        settled(value, nominee.served, 1 + usize::from(nominee.served == Served::Missed))
     }
+
+    /// S6: the page counts only if the index still leads this key to it.
+    fn follow_page(&self, key: &[u8], hash: u32, location: Location, record: &[u8]) -> Option<Glance> {
+        let index = &mut *self.index.borrow_mut();
+        let page =
+            index.checkpoint.page_of(hash).filter(|&page| index.checkpoint.locate_page(page) == location);
+        let page = page.filter(|_| matches!(index.nominate(hash, key), Nomination::Checkpoint))?;
+        match index.checkpoint.find_in_record(page, hash, record).ok()?[..] {
+            [] => Some(settled(None, Served::Missed, 1)),
+            [pointer] => {
+                pointer.pack().inspect(|&packed| index.shortcuts.insert(hash, packed));
+                Some(self.ask_for(index.checkpoint.locate(pointer), Served::Missed, false))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[inline]
+fn settled(value: Option<Value>, served: Served, verbs: usize) -> Glance {
+    Glance::Settled(Found { value, served, verbs, left_out_bytes: 0 })
 }
