@@ -16,6 +16,7 @@ Read these first, in order.
 | [04-space-and-cleaning](04-space-and-cleaning.md) | Finding free space, and when to clean, with no allocator |
 | [05-cpu-per-request](05-cpu-per-request.md) | Where CPU time goes; epoll or io_uring |
 | [request-path](request-path.md) | What a hit, a miss and a put cost; prefetching in groups, and where replies are kept |
+| [frames-and-turns](frames-and-turns.md) | How often a worker talks to the pool, and whether it polls |
 | [06-baseline](06-baseline.md) | The commit that later work is measured against |
 
 ## The pool
@@ -23,7 +24,7 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [memory-image](memory-image.md) | Where a memory node keeps its array, and how it writes it back |
-| [writing-once](writing-once.md) | How a memory node commits, and why most bytes reach the disk once |
+| [writing-once](writing-once.md) | How a memory node commits, and how often a byte reaches the disk |
 | [init](init.md) | An `init` that can be raced or repeated |
 | [homes](homes.md) | Which memory node is a partition's home |
 | [segments-and-checkpoints](segments-and-checkpoints.md) | Segment size and checkpoint interval |

@@ -30,13 +30,17 @@ its connection may yet apply, would let it see that write.
 
 ## What it costs
 
-Against `experiments/timed-leases.patch`, at 8ed6c9f without journal growth. Timed leases had only one run, so this bounds little.
+Against `experiments/timed-leases.patch`, at 0bfba13. Three alternating runs; the host withheld CPU time in the first, and a little in the second.
 
 | | confirmed | timed |
 |---|---|---|
-| Saturated, multiplexed, million a second | 2.04, 1.58, 1.70 | 1.67 |
-| Saturated, pooled, thousand a second | 483, 557, 504 | 593 |
-| `GET` p50 and p99 at 400,000, multiplexed, ms | 0.62; 4.2, 5.8, 5.8 | 0.29; 4.2 |
+| Saturated, multiplexed, million a second | 1.81, 2.16, 2.80 | 1.98, 2.39, 2.83 |
+| Saturated, pooled, thousand a second | 323, 486, 564 | 328, 493, 625 |
+| `GET` p99 at 400,000, multiplexed, ms | 25, 6.1, 2.5 | 8.7, 3.3, 2.6 |
+| The same, pooled | 426, 54, 1.7 | 2.2, 1.3, 1.3 |
+| `GET` p50 in the quiet run, multiplexed and pooled, ms | 0.43; 0.46 | 0.22; 0.12 |
+
+Timed leases gain 1 to 11% when saturated, and much of the tail on a starved host. They give stale reads, so they are no setting.
 
 A miss used to queue behind the hits that arrived while it loaded, and so took a second round trip. Answers now leave in order of arrival.
 I did not measure that change by itself.

@@ -92,16 +92,18 @@ The other ways were judged on paper:
 
 ## What the second copy costs
 
-At 8ed6c9f without journal growth, on 16 cores of a quiet machine, where both copies share one disk. One copy had only one run.
+At 0bfba13, on 16 cores, where both copies share one disk. Three alternating runs; the host withheld CPU time in the first, and a little in the second.
 
 | | two copies | one |
 |---|---|---|
-| Saturated, multiplexed, million a second | 2.04, 1.58, 1.70 | 2.72 |
-| Saturated, pooled, thousand a second | 483, 557, 504 | 533 |
-| `GET` p50 and p99 at 400,000, multiplexed, ms | 0.62; 4.2, 5.8, 5.8 | 0.38; 3.8 |
-| Pure writes, thousand a second | 252, 202, 211 | 371 |
+| Saturated, multiplexed, million a second | 1.81, 2.16, 2.80 | 2.16, 2.52, 3.01 |
+| Saturated, pooled, thousand a second | 323, 486, 564 | 484, 479, 589 |
+| `GET` p99 at 400,000, multiplexed, ms | 25, 6.1, 2.5 | 5.8, 3.4, 1.8 |
+| The same, pooled | 426, 54, 1.7 | 2.4, 5.5, 1.5 |
+| Pure writes, thousand a second | 227, 225, 248 | 380, 405, 435 |
 
-I had expected under a tenth, as a prototype without a cleaner shows. It is about a third when multiplexed, and the memory nodes use all their four cores.
+On a quiet host it costs 7% when multiplexed, 4% when pooled, and 43% of pure writes. It suffers far more from a starved one, since each
+request waits for the slower of two nodes. At 8ed6c9f it cost a third when multiplexed (1.58 to 2.04 million against 2.72).
 
 **The first build seen to pass the `pool-faults` workload** is 8ed6c9f with growth off, as the next commit has it: longest wait 161 ms, and no wrong answer in 8.8
 million. fcca0fa gave no wrong answer either, but ran on an overloaded machine and missed the latency limits.

@@ -1,4 +1,4 @@
-# How a memory node commits, and why most bytes reach the disk once
+# How a memory node commits, and how often a byte reaches the disk
 
 ## The problem
 
@@ -82,7 +82,7 @@ batch from a torn one by the batch after it. So one is in flight; the next start
 - Segments were taken to be aligned to chunks, so that one age for each chunk would do. They are aligned to blocks, so each block has one.
 - The smallest index had four pages. Each checkpoint starts a page, so it was the index that limited a small journal.
 
-## Growth is off
+## Growth was turned off
 
 On the whole cluster (8ed6c9f, 12 compute and 4 memory nodes on one quiet machine and one disk, three alternating runs of 3 s):
 
@@ -95,3 +95,46 @@ On the whole cluster (8ed6c9f, 12 compute and 4 memory nodes on one quiet machin
 
 Growth wins throughput in two runs of three and collapses in the other, and it loses p99 in all. The main job is judged by p99, so `JOURNAL_GROWS` is
 off. These runs lie within the journal's first laps, which are its slowest; a run of minutes might judge otherwise.
+
+## A journal that is long from the start
+
+Growth is now deleted (`experiments/growing-journal.patch`). The disk, tested alone, was as quick over 1.5 GiB as over 64 MiB once a file had been
+written, and scattered 64 KiB writes were as quick as sequential ones of 256 KiB: 2.0 to 2.4 GB/s. So bytes count, and growth's fault was its first lap.
+A journal that the first start fills with zeros has no such lap. One run each, on quiet machines, in three sittings:
+
+| Journal of a 1.5 GiB node | Pure writes, thousand a second | Saturated, million | `GET` p99 at 400,000, ms |
+|---|---|---|---|
+| 64 MiB | 217; 239 | 1.99; 2.15 | 6.5; 3.5 |
+| 384 MiB | 228; 226 | 2.48; 2.26 | 3.3; 3.1 |
+| 768 MiB | 270; 276; 272 | 2.21; 2.51; 2.27 | 3.6; 3.1; 2.8 |
+| 2,200 MiB | 349 | 2.10 | 737: the host stalled |
+
+It is a third of the array, and at most 512 MiB. A longer one gains a fifth in pure writes, but `init` waits for the zeros, and for 10 s only.
+
+Write-back used to trickle until it was overdue, and then wrote up to 4 MiB at once. Commits' p99 was then 10 ms, and a client with 64
+requests on each connection got no more than 600,000 a second. It now starts an eighth of the journal earlier, in pieces of 256 KiB. That was not measured alone.
+
+## Syncing the image only at checkpoints
+
+Each piece was synced, so that a commit's flush would find little else to do. But a first write to a block of the image changes the file
+system's metadata, and each sync then committed that. `experiments/write-back-syncs.patch`, one sitting, one run each, in ms:
+
+| | A sync after each piece | At checkpoints |
+|---|---|---|
+| A piece, p50 | 0.94 to 1.04 | 0.46 to 0.56 |
+| A commit at 100,000 a second, p99 | 2.7 | 1.0 |
+| `GET` p99 at 100,000, 200,000, 400,000 and 1 million | 4.0, 4.9, 6.7, 516 | 1.3, 2.0, 4.4, 6.8 |
+| Saturated, multiplexed and pooled | 2.48 million; 486,000 | 2.65 million; 547,000 |
+
+A quarter of the share and an eighth of the trickle, together, changed nothing that could be seen.
+
+## The collapse when a pool first fills
+
+Every partition that wanted a segment searched the headers for itself, up to 4,096 of them, on the connection that requests use. Now one claim
+of a worker searches a memory node at a time. No run of pure writes has collapsed since, in about forty; the change was not measured alone.
+
+## What is left
+
+Four memory nodes on one disk keep it busy with commits at any load. It takes them in turn, about 0.1 ms each, so a commit takes 0.4 ms and
+an append, which waits for the one before on two nodes, 0.9 to 1.3. Pure writes are bound by bytes: each put is written about 1.8 times by its
+owner, to two copies, and nearly twice by each. Writing the cleaner's whole segments straight to the image would save about a quarter, and was not built.

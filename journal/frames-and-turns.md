@@ -1,0 +1,62 @@
+# How often a worker talks to the pool, and how it waits
+
+## The problem
+
+At 400,000 requests a second all 16 cores were busy, and a worker sent a frame for each request. A loopback send and its receive cost
+12 to 25 µs on these virtual machines, against under 1 µs for a further verb in the frame. A worker with time to spare just takes
+shorter turns, so the CPU was full at any load, and whatever then needed a core waited for it. With 16 compute and 4 memory nodes on
+16 cores, which is the evening's peak, every second was late.
+
+## Options
+
+16 + 4 nodes on 16 quiet cores, with the data in RAM so that the disk does not count. `GET` p99 in ms, one run of 3 s each, in one sitting.
+`experiments/frames-and-turns.patch` has the switches.
+
+| | Frames a request at 400,000 | Multiplexed, 400,000 | 800,000 | Pooled, 400,000 |
+|---|---|---|---|---|
+| Before | 0.89 | 5.1 | 17 | 201 |
+| Replies do not linger | 0.79 | 2.9 | 7.7 | 102 |
+| **One frame of reads in flight, and 100 µs of lingering** | 0.38 | 2.1 | 5.9 | 4.0 |
+| That, and no polling | 0.33 | 4.4 | 10 | 80 |
+| That, and no polling, but a yield after each turn | 0.31 | 4.4 | 5.6 | 336 |
+| That, and only memory nodes poll | 0.36 | 5.0 | 13 | 410 |
+| Workers sleep out each 200 µs | 0.31 | 2.4 | 6.4 | 180 |
+| Workers sleep out each 150 µs, and memory nodes 50 | 0.36 | 2.4 | 7.8 | 76 |
+
+A frame now waits until a read of the last one is answered, or for 500 µs. So a lone request waits for nothing, and a distant pool
+costs at most that. Sleeping saved two or three cores, but it loses as soon as one node is short of CPU: a halted virtual CPU is slow to wake.
+These runs had a lost wake-up that held up to 1% of `GET`s for 15 ms at low rates (f3fac45), which may have counted against sleeping. Later, without it,
+polling for 40 µs instead of 250 used 11.4 cores against 14.7 at 100,000 a second, and pooled p99 with 16 nodes was 180 ms against 10.
+
+## Smaller changes
+
+One run each on a quiet machine with 12 + 4 nodes and a disk, unless it says otherwise. Like runs differ by 10% and more, so only the last is proved.
+
+| Change | Result | Kept |
+|---|---|---|
+| Frames leave before replies are written | With 16 nodes, p99 1.6 ms against 2.1 on another host. Both direct comparisons met a starved host. | Yes: it overlaps two waits |
+| 128 requests a turn instead of 512 | Saturated 2.61 million against 2.26; pooled 463,000 against 400,000; p99 at 1 million 5.6 ms against 8.2. One node alone: 321,000 against 346,000 (six runs). | Yes |
+| An append ends a frame's wait | No lower `SET` latency, and a fifth more frames | No |
+| No lingering at all | `GET` p50 0.41 ms against 0.54, but one saturated node did 321,000 against 352,000 (three runs) | No: 100 µs |
+| 400 to 1,000 places in the allocator's thread cache | One node: 364,000 against 321,000 (six runs) | Yes |
+| Huge pages for the heap | One node: 336,000 against 363,000 (six runs) | No |
+| Fat LTO and one codegen unit | One node: 336,000 against 363,000 (six runs) | No |
+| A missing index page is read by the task that reads records | One node with 100 B values, side by side, in thousands: 278, 355, 373, 395 against 253, 299, 315, 326 | Yes |
+
+## What is left
+
+A saturated worker is the limit. It spends about 2.5 µs a request in its own code and 1.6 in the kernel, where a prototype with no
+checksums, index or cleaner spends 1.9 in all. Callgrind counts 12,400 instructions a request, and no function has 5% of them. By
+`perf`, loads are 20% of the time, parsing and starting requests 23%, commits 9%, cycles 6%, and writing replies 15%.
+
+A separate path for `GET` was sized from that profile, and not built. It would save about a sixth, and would have to repeat the rules
+for order and refusal. Nor was a second batch in flight for each partition. At 400,000 a second, `SET` p99 was 4.4 ms and an append's
+3.2, so it might take a quarter off, which still misses 2 ms.
+
+**Seven cores at 100,000 a second is out of reach this way.** Each request then has a turn to itself, and its confirmation is two frames.
+Only a delay of about 250 µs before every frame would fill them, and a lone client would pay it on each request.
+
+## Wrong guesses
+
+- That pooled requests made needless system calls. There are two a request. Up to 30% of a worker's time goes to waking the client's sleeping thread.
+- That cache misses were the cost, since some single instructions hold 1 to 2% of the samples. Together those are 15%.
