@@ -35,7 +35,7 @@ One run each on a quiet machine with 12 + 4 nodes and a disk, unless it says oth
 | Change | Result | Kept |
 |---|---|---|
 | Frames leave before replies are written | With 16 nodes, p99 1.6 ms against 2.1 on another host. Both direct comparisons met a starved host. | Yes: it overlaps two waits |
-| 128 requests a turn instead of 512 | Saturated 2.61 million against 2.26; pooled 463,000 against 400,000; p99 at 1 million 5.6 ms against 8.2. One node alone: 321,000 against 346,000 (six runs). | Yes |
+| 128 requests a turn instead of 512 | Against three other variants: saturated 2.61 million against 2.26 to 2.40; pooled 463,000 against 400,000 to 432,000; p99 at 1 million 5.6 ms against 7.0 to 8.5. One node alone: 321,000 against 346,000 (six runs). | Yes |
 | An append ends a frame's wait | No lower `SET` latency, and a fifth more frames | No |
 | No lingering at all | `GET` p50 0.41 ms against 0.54, but one saturated node did 321,000 against 352,000 (three runs) | No: 100 µs |
 | 400 to 1,000 places in the allocator's thread cache | One node: 364,000 against 321,000 (six runs) | Yes |

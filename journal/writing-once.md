@@ -111,7 +111,7 @@ A journal that the first start fills with zeros has no such lap. One run each, o
 
 It is a third of the array, and at most 512 MiB. A longer one gains a fifth in pure writes, but `init` waits for the zeros, and for 10 s only.
 
-Write-back used to trickle until it was overdue, and then wrote up to 4 MiB at once. Commits' p99 was then 10 ms, and a client with 64
+Write-back used to trickle until it was overdue, and then wrote up to 4 MiB at once. On a crowded machine commits' p99 was then 10 ms, and a client with 64
 requests on each connection got no more than 600,000 a second. It now starts an eighth of the journal earlier, in pieces of 256 KiB. That was not measured alone.
 
 ## Syncing the image only at checkpoints
@@ -131,7 +131,7 @@ A quarter of the share and an eighth of the trickle, together, changed nothing t
 ## The collapse when a pool first fills
 
 Every partition that wanted a segment searched the headers for itself, up to 4,096 of them, on the connection that requests use. Now one claim
-of a worker searches a memory node at a time. No run of pure writes has collapsed since, in about forty; the change was not measured alone.
+of a worker searches a memory node at a time. No run of pure writes has collapsed since, in over thirty; the change was not measured alone.
 
 ## What is left
 
