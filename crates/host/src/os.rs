@@ -68,7 +68,7 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
         // Room for every socket and the doorbell. Otherwise a heartbeat's reply could wait for many turns
         // behind the events of clients.
         ready.reserve(host.sockets.borrow().len() + 1);
-        waiter.wait(host.poll.registry().as_fd(), &mut ready, due, || host.now())?;
+        waiter.wait(host.poll.registry().as_fd(), &mut ready, due, runtime.has_work_left(), || host.now())?;
     }
 }
 

@@ -113,6 +113,11 @@ impl Runtime {
             }
         })
     }
+
+    /// Whether a task has put off work until the next turn.
+    pub(crate) fn has_work_left(&self) -> bool {
+        !self.core.at_next_turn.wakers.borrow().is_empty()
+    }
 }
 
 impl Drop for Runtime {

@@ -24,15 +24,15 @@ const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// One short wait earns one point and one long wait costs this many; a thread polls while it has half the most.
 const LONG_WAIT_PENALTY: u32 = 4;
 const MOST_POINTS: u32 = 64;
-/// A thread that keeps up has short turns. It is never idle either, because smaller batches cost more, so its CPU
-/// time does not show how much more it could do.
+/// A thread that keeps up has short turns, which leave no work over. It is never idle either, because smaller batches cost
+/// more, so its CPU time does not show how much more it could do.
 const LONG_TURN: Duration = Duration::from_micros(500);
 
 thread_local! {
     static TIME_BEHIND: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// How long this thread has spent in long turns, so far. Always zero on a simulated host.
+/// How long this thread has spent behind with its work, so far. Always zero on a simulated host.
 pub fn time_behind() -> Duration {
     TIME_BEHIND.get()
 }
@@ -54,20 +54,22 @@ impl Waiter {
         poll: BorrowedFd<'_>,
         ready: &mut Vec<epoll::Event>,
         due: Option<Instant>,
+        has_work_left: bool,
         now: impl Fn() -> Instant,
     ) -> io::Result<()> {
         let mut began = now();
         let turn = self.woke_at.map_or(Duration::ZERO, |then| began - then);
         crate::busyness::note_turn(turn);
-        if turn > LONG_TURN {
-            TIME_BEHIND.set(TIME_BEHIND.get() + turn);
-        }
+        let ended = began;
         if self.is_busy() {
             std::thread::yield_now();
             let yielded_at = std::mem::replace(&mut began, now());
             if began - yielded_at > LONGEST_TURN {
                 self.points = 0;
             }
+        }
+        if has_work_left || turn > LONG_TURN {
+            TIME_BEHIND.set(TIME_BEHIND.get() + turn + (began - ended));
         }
         loop {
             let moment = now();
@@ -89,5 +91,24 @@ impl Waiter {
             false => self.points.saturating_sub(LONG_WAIT_PENALTY),
         };
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{next_turn, os};
+
+    #[test]
+    fn a_turn_that_leaves_work_over_counts_as_behind_however_short() {
+        let test = async {
+            next_turn().await;
+            for _ in 0..100 {
+                let before = time_behind();
+                next_turn().await;
+                assert!(time_behind() > before);
+            }
+        };
+        os::block_on(test).unwrap();
     }
 }
