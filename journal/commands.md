@@ -53,3 +53,20 @@ The commands were written from memory of Redis, and then run against Valkey 9.1 
 - `GETEX` checks its deadline before the key's type. Changed to match.
 - `**` does not match an empty name, though `*` does. This took 1.5 million commands to show. It looks like an
   accident of Valkey's matcher, so ours keeps the obvious meaning and the manual says so.
+
+## Commands that inspect a node
+
+Medians in ms through redis-py on loopback, in one run of a release build with one thread, beside Valkey 9.1 with `appendfsync always`. The machine's load
+average was 55 on 32 cores, so only large differences count.
+
+| | Tenure | Valkey |
+|---|---|---|
+| `GET` of 100 bytes: of its own key; forwarded from the any-key port | 0.09; 0.11 | 0.06 |
+| `GET` of 1 MiB, likewise | 6.7; 7.2 | 5.6 |
+| `SLOWLOG GET`: 10 entries; 128 | 0.2; 4.1 | 0.5; 6.4 |
+| `CLIENT LIST`: a few clients; 10,000 | 0.08; 19 | 0.06; 62 |
+| `CLIENT KILL`: one of 10,000; all | 3.7; 220 | 1.0; 265 |
+| `/metrics`: a few clients; 10,000 | 0.6; 0.9 | |
+
+Killing all held the worker for one turn, in which another client waited 192 to 267 ms: long enough for a takeover. They are now closed 256 at a time, and in
+three runs it waited 9 to 24 ms.

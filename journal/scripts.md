@@ -25,7 +25,7 @@ The first guess was that Lua could have the whole budget. These are the longest 
 | `upper` in a loop, on 15 MB; on 8 MB | 304 | 21 |
 | `sha1hex` in a loop, on 30 MB; on 10 MB | 211 | 17 |
 | A table that grows for ever | 239 | 39 |
-| `<` on 10 MB of zero bytes | 494 | 265, still too long |
+| `<` on 10 MB of zero bytes | 494 | 265, still too long. A release build takes about 110, and Valkey 310. |
 | Compiling 13,000 `or`s | 235 | Refused |
 
 ## Undeclared keys

@@ -18,12 +18,15 @@ struct Loader {
     owner: Worker,
     keys: StepBy<RangeFrom<u32>>,
     lags: usize,
+    least_percent: usize,
 }
 
 impl Loader {
     /// It takes every `step`th key.
     async fn new(rig: &Rig, step: u16) -> Loader {
-        Loader { owner: rig.owner(0, 0).await, keys: (0..).step_by(step.into()), lags: 0 }
+        // One partition alone changes its pair only every so many segments, which is coarse in so small a pool.
+        let least_percent = if step == 1 { 95 } else { 90 };
+        Loader { owner: rig.owner(0, 0).await, keys: (0..).step_by(step.into()), lags: 0, least_percent }
     }
 
     /// Writes values for this many segments, or until the pool is full.
@@ -53,10 +56,9 @@ impl Loader {
         let (total, largest) = (sizes().sum::<usize>(), sizes().max().unwrap());
         let used = total - space.values().map(|space| space.free as usize).sum::<usize>();
         // A member that was avoided near the end has lost its partners' room.
-        let (percent, least) =
-            (100 * used / total.min(2 * (total - largest)), if self.lags == 0 { 95 } else { 90 });
-        println!("{percent}% after {} lags", self.lags);
-        assert!(percent >= least, "{space:?}");
+        let least = if self.lags == 0 { self.least_percent } else { 90 };
+        let percent = 100 * used / total.min(2 * (total - largest));
+        assert!(percent >= least, "{percent}% after {} lags: {space:?}", self.lags);
         assert!(self.cuts() * 8 <= used / 2, "{} cuts for {used} copies", self.cuts());
     }
 }
