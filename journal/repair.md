@@ -18,7 +18,8 @@ the member's segments as victims.
 **The tool only asks.** It keeps changing a notice word that workers watch, and they stop two seconds after the last change. So an interrupted
 `repair` leaves no state, and there is no job to resume or cancel.
 
-**Pacing.** A worker rests twice as long as each repair cycle took. A rate in bytes would need a number that suits every machine.
+**Pacing.** A worker rests as long as its repair cycles took. A rate in bytes would need a number that suits every machine. [Real machines](scale.md#repair-took-nine-minutes-or-for-ever)
+set the cycles' size and rank.
 
 **Checks take turns with cycles.** Run beside a cycle, a check can count a segment that the cycle has just freed as lost.
 

@@ -4,8 +4,8 @@
 
 Our first eight requests for machines were refused, so the work began on one shared machine, which could show wrong
 answers and wasted work but not speed. Then a request for four machines was granted, and that cluster could be grown.
-We had it for an hour. Later we had three more clusters. `docs/scale.md` has the last figures; this is how they came about. Every comparison is of single
-runs.
+We had it for an hour. Later we had three more clusters, all with one copy, and then two more with [two copies](#two-copies). `docs/scale.md` has the last
+figures; this is how they came about. Every comparison is of single runs.
 
 ## Joiners cleaned a pool that was not full
 
@@ -173,7 +173,74 @@ The planner does not see the misses that follow, so it moves faster. Spread over
 times the evening's traffic, and the pages are then yet to be read. A third of a move is the open segment's records, which
 have no footer yet. Smaller segments would shrink that, and were not tried.
 
-## What is left
+## The last runs with one copy
+
+Commit `9f51ac4` ran the evening on 64 memory, 96 compute and 56 load machines of 3 cores. Its generators kept writes apart from reads and
+gathered requests for 4 ms, and the pool was only 85% used, so cleaning was light. Figures marked † are from builds before `22fa644`.
+
+| | |
+|---|---|
+| Peak | 2.2 million a second for 55 s. None of 185 million requests failed or was wrong, and a later pass found all 400 million keys intact. |
+| `GET` p50 and p99 at 24, 48 and 96 nodes | 10 and 29 ms; 8 and 34; 9 and 35 |
+| Verbs a read; pool bytes and frames a request, at 96 | 0.32; 421 B and 0.25 |
+| Pool bytes a request in a join's worst second | 1.9 times for 24 joiners, and 1.53 for 48 |
+| The longest wait: a kill, a freeze, a memory node's restart, half the fleet killed | 0.65, 1.1, 2.1 and 1.7 s |
+| Saturated, 24 and 96 nodes† | 2.51 and 8.66 million a second, in 10 ms batches: 86% |
+| A killed node's partitions were served, at 24, 96, 384 and 1,000 processes | After 0.51, 0.53, 0.56 and 0.52 s |
+| The median node's frames a second once traffic had ended, at those sizes | 474, 239, 143 and 110 |
+
+## Two copies
+
+Three rehearsals had 40 million keys on 12 memory, 10 compute and 5 load machines of 3 cores, at up to 220,000 requests a second. They found what follows.
+
+### Every pair of memory nodes shared a partition
+
+On paper, a node shares segments with its two neighbours in the ring, and seats with four. To see what really happens we had `status` count the
+pairs that some partition uses both of. After loading and overwriting, that was all 66. A segment that did not fit its usual pair went to
+the emptiest node anywhere, and survivors keep a pair for good.
+
+| Where a segment may go | Pairs in use, of 66 |
+|---|---|
+| To the seats only (not built) | 24. But a lost node's data would have to fit on its neighbours, at 150% of their share. |
+| To the emptiest node | 66 |
+| The nearest first, and a far node whenever the near ones have no free segment | 64: in a flood every node runs out now and then |
+| To the seats and one node on each side; further only after 300 ms in which cleaning found nothing (kept) | 47, where those five allow 48 |
+
+Fixed groups of nodes were not built, because seats straddle any boundary and are part of the format. The census of free space now also covers only
+nearby nodes; it had read 512 headers of every member. A node that is added, or much larger, is near to all, since its room would otherwise go unused.
+
+### A read waited 15 ms for news that had come
+
+On one idle machine, the p99 of `GET` was 15.6 ms in nearly every second, and that of `SET` 2 ms. On the rehearsal's idle cluster, a quarter of single
+reads took over 20 ms against a median of 7. The task that releases confirmed reads waited for news before its first look, so it missed a confirmation that
+came in the same turn as the read's data. Under load the next news is never far off, and the evening's p99 did not change (38 and 36 ms).
+
+### Repair took nine minutes, or for ever
+
+| Repair's cycles | Rate for the whole pool, at 200,000 to 220,000 requests a second |
+|---|---|
+| One at a time, of 10 segments, then twice as long a rest | 15 MB/s, with or without load |
+| Four at a time, of 32 segments, then as long a rest | 60 to 100 MB/s when idle, and **nothing** under load |
+| That, ranked above cleaning (kept) | 30 MB/s: 8.6 GiB in 354 s |
+
+A cycle takes a dozen round trips whatever it copies. Under load some cleaning is always due, and it outranked repair both among partitions and
+among a partition's victims; we changed both together. Idle workers were also 35 to 90% busy during a repair, because each went through all its segments every 5 ms.
+
+### Two collapses
+
+Twice our script called `repair --lost` before the machine was gone, so a drain began and its node then died. When five of eight nodes left in that state,
+handovers timed out, the three receivers marked their partitions, and 46,000 and 77,000 requests failed. With the node declared lost, and a newer planner, none failed and the longest
+wait was 2.8 s. We did not find which of the two mattered, nor what the stalled requests waited for: links were nearly idle.
+
+With 15,000 writes in flight for each node at a full pool, the planner made 540 moves a second and writes fell to 96,000 a second. With 8,000 they
+ran at 277,000. The script now keeps 3,000.
+
+### A third false alarm
+
+The check across generators reported three wrong keys, each by under 1 ms. Their clocks were measured at 56 ms apart, against the 50 ms allowed, and the
+check passed from 51 ms. Each generator's own exact check was clean. Later runs set the clocks first.
+
+## What was left with one copy
 
 - With half the fleet dead at the peak, the longest wait was 5.9 s on the first cluster. With a machine for each node it has
   since been 1.7 s (1.3 and 2.3 s with 40 million keys), and 7.0 s with two nodes to a machine. The takeovers were over in 2 s each time. The rest is a
