@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("memory", "compute", "valkey", "load")
+ROLES = ("memory", "compute", "valkey", "load", "operator")
 
 
 def read_hosts(path: Path) -> dict[str, list[str]]:
@@ -25,6 +25,8 @@ def read_hosts(path: Path) -> dict[str, list[str]]:
                 raise SystemExit(f"{path}:{number}: expected one of {', '.join(ROLES)}, and a host that is new to it")
     if not hosts["load"]:
         raise SystemExit(f"{path} has no load host")
+    # It runs `init`, `status` and `repair`, which can make a busy generator late.
+    hosts["operator"] = hosts["operator"][:1] or hosts["load"][:1]
     return hosts
 
 

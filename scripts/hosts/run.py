@@ -27,14 +27,14 @@ from tenure_nodes import Tenure
 from valkey_nodes import Valkey
 
 KEYS_FOR_A_REQUEST_A_SECOND = 200
-# For each serving host. A closed loop's requests gather at the slowest node, so more would only make it refuse some.
-SWEEP_WINDOW = 3000
+# For all generators together. A closed loop's requests gather at the slowest node, which must answer them all in seconds.
+SWEEP_WINDOW = 60_000
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("hosts", type=Path, help="a file with lines of ROLE HOST; the roles are memory, compute, load and valkey")
+    add("hosts", type=Path, help="a file with lines of ROLE HOST; roles: memory, compute, load, operator, valkey")
     add("step", choices=["start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
     add("--keys", type=int, default=400_000_000, help="of 1 KB; the same for every step")
     add("--rate", type=int, help="requests a second (default: 2 million for 400 million keys)")
@@ -117,7 +117,7 @@ class Part:
             command = [options.tenure, "bench", workload, "--address", ",".join(self.system.seeds()), "--out", out]
             command += ["--password-file", machine.secrets / "password", "--keys", str(options.keys)]
             generators = len(machine.hosts["load"])
-            command += ["--sweep-window", str(SWEEP_WINDOW * self.system.full_fleet() // generators)]
+            command += ["--sweep-window", str(SWEEP_WINDOW // generators)]
             command += ["--part", f"{place}/{generators}", *flags, *shlex.split(options.bench_flags)]
             with (out / f"{workload}.txt").open("w") as log:
                 subprocess.run(command, stdout=log, stderr=log, check=True)
@@ -147,7 +147,7 @@ class Part:
         with ThreadPoolExecutor(len(scenario.events) + 3) as threads:
             work = [threads.submit(carry_out, event) for event in scenario.events]
             work += [threads.submit(self.bench, "steady", out, flags), threads.submit(record, "usage", machine.usage)]
-            if machine.place("load") == 0:
+            if machine.place("operator") == 0:
                 (out / "run.json").write_text(json.dumps(asdict(scenario) | {"start": start, "hosts": machine.hosts}))
                 work.append(threads.submit(record, "health", self.system.health))
             for task in work:

@@ -45,7 +45,7 @@ class Tenure:
     def start(self, nodes: int) -> None:
         self.start_memory()
         self.resize(nodes)
-        if self.machine.place("load") == 0:
+        if self.machine.place("operator") == 0:
             # Every host is a zone, so the ring is in the order of the list.
             zones = ",".join(self.machine.hosts["memory"])
             subprocess.run(self.command("init", "--zones", zones, "--wait", "120s"), check=True)
@@ -89,7 +89,7 @@ class Tenure:
             case "destroy" if is_member:
                 machine.send("memory", SIGKILL)
                 shutil.rmtree(machine.directory / "memory")
-            case "repair" if machine.place("load") == 0:
+            case "repair" if machine.place("operator") == 0:
                 # One that still answers would be drained instead.
                 wait_until("it is down", lambda: self.status()["memory_nodes"][event.nodes[0]]["state"] == "down")
                 machine.start("repair", self.command("repair", "--lost", *event.nodes, "--wait", "1s"))
