@@ -87,7 +87,8 @@ def print_usage(run: Any, usage: dict[str, dict[int, Any]]) -> None:
     rows = [["role", "cores", "in nodes", "stolen", "segments/s", "resent"]]
     for role, hosts in run["hosts"].items():
         if known := [usage[host] for host in hosts if host in usage]:
-            peaks = ([peak(totals, name) for totals in known] for name in ("cpu", "nodes_cpu", "stolen", "sent", "resent"))
+            names = ("cpu", "nodes_cpu", "stolen", "sent", "resent")
+            peaks = ([peak(totals, name) for totals in known] for name in names)
             rows.append([role, *(f"{median(values):.2f}, {max(values):.2f}" for values in peaks)])
     print_table(rows)
 

@@ -27,7 +27,7 @@ from tenure_nodes import Tenure
 from valkey_nodes import Valkey
 
 KEYS_FOR_A_REQUEST_A_SECOND = 200
-# For all generators together. A closed loop's requests gather at the slowest node, which must answer them all in seconds.
+# For all generators together. A closed loop's requests gather at the slowest node, which must answer them in seconds.
 SWEEP_WINDOW = 60_000
 
 

@@ -56,7 +56,7 @@ struct Node {
 }
 
 impl Node {
-    fn ask(&mut self, address: SocketAddr, options: &ClientOptions) {
+    fn ask(&mut self, address: SocketAddr, options: &ClientOptions, second: usize) {
         self.growth.clear();
         self.resident_bytes = 0;
         let Some(mut client) = self.client.take().or_else(|| Client::connect_with(address, options).ok())
@@ -65,12 +65,19 @@ impl Node {
         };
         let Ok(fields) = client.fields(&["INFO"]) else { return };
         self.client = Some(client);
-        let number = |name: &str| fields.get(name)?.parse::<f64>().ok();
+        self.note(|name| fields.get(name)?.parse().ok(), second);
+    }
+
+    fn note(&mut self, number: impl Fn(&str) -> Option<f64>, second: usize) {
         let counters: BTreeMap<_, _> =
             COUNTERS.into_iter().filter_map(|name| Some((name, number(name)?))).collect();
         if self.counters.iter().any(|(name, old)| counters.get(name) < Some(old)) {
             // The node has restarted.
             self.counters.clear();
+        }
+        if self.counters.is_empty() && number("uptime_in_seconds").is_some_and(|age| age > second as f64) {
+            // It missed the first round, and its counters cover earlier runs too.
+            self.counters = counters.clone();
         }
         self.growth.extend(
             counters.iter().map(|(&name, new)| (name, new - self.counters.get(name).unwrap_or(&0.0))),
@@ -105,7 +112,9 @@ pub fn sample_each_second(plan: &Plan, cluster: &Cluster, context: Context<'_>) 
         let share = asked.len().div_ceil(ASKING_THREADS).max(2);
         thread::scope(|scope| {
             for nodes in asked.chunks_mut(share) {
-                scope.spawn(|| nodes.iter_mut().for_each(|(address, node)| node.ask(**address, &options)));
+                scope.spawn(|| {
+                    nodes.iter_mut().for_each(|(address, node)| node.ask(**address, &options, second))
+                });
             }
         });
         for (name, growth) in asked.iter().flat_map(|(_, node)| &node.growth) {
@@ -142,4 +151,19 @@ fn read_processes(cluster: &Cluster, totals: &mut [f64; 2], sample: &mut Sample)
     }
     (sample.memory_cpu_seconds, sample.compute_cpu_seconds) = (totals[0] - before[0], totals[1] - before[1]);
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_first_answer_counts_only_if_the_node_started_during_the_run() {
+        for (age, growth) in [(2.0, 700.0), (60.0, 0.0)] {
+            let (mut node, fields) =
+                (Node::default(), BTreeMap::from([("uptime_in_seconds", age), ("pool_verbs", 700.0)]));
+            node.note(|name| fields.get(name).copied(), 5);
+            assert_eq!(node.growth, [("pool_verbs", growth)]);
+        }
+    }
 }
