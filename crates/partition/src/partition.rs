@@ -1,13 +1,14 @@
 //! What an owner holds in memory: for the worker as a whole, and for each partition.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_host::{Instant, now};
+use tenure_host::now;
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
 use crate::authority::Authority;
+use crate::copies::Pace;
 use crate::cycle::Cleaner;
 use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
@@ -15,9 +16,6 @@ use crate::log::Log;
 use crate::segments::Segments;
 use crate::space::Space;
 use crate::{Counters, Error, KeyHash, Limits};
-
-/// Repair takes at most one part in this many and one of a worker's time for cycles.
-const REST_PER_REPAIR: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
@@ -32,7 +30,7 @@ pub struct Site {
     pub(crate) segments: Rc<Segments>,
     pub(crate) space: Rc<Space>,
     pub(crate) leases: Leases,
-    repair_rests_until: Cell<Instant>,
+    pub(crate) repair_pace: Pace,
 }
 
 impl Site {
@@ -42,17 +40,22 @@ impl Site {
             space: Space::start(segments.clone()),
             segments,
             leases,
-            repair_rests_until: Cell::default(),
+            repair_pace: Pace::default(),
         })
     }
 
     pub(crate) fn may_repair(&self) -> bool {
-        self.segments.pool.is_repair_wanted() && now() >= self.repair_rests_until.get()
+        self.segments.pool.is_repair_wanted() && !self.repair_pace.is_resting(now())
     }
 
-    /// After a cycle of repair that `began` then. The busier the worker or the pool, the longer both take.
-    pub(crate) fn rest_from_repair(&self, began: Instant) {
-        self.repair_rests_until.set(now() + began.elapsed() * REST_PER_REPAIR);
+    /// Whether repair may take larger cycles, and several at once.
+    pub fn is_repair_hurried(&self) -> bool {
+        self.repair_pace.is_hurried(now())
+    }
+
+    /// Clients have lately been served, so repair must leave room for them.
+    pub fn note_requests(&self) {
+        self.repair_pace.note_requests(now());
     }
 
     pub fn hash(&self, key: &[u8]) -> KeyHash {

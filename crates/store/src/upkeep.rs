@@ -23,10 +23,15 @@ const SOONEST_WEIGHING: Duration = Duration::from_millis(5);
 
 impl<O: Operation> Store<O> {
     pub(crate) async fn keep_up(self) {
+        let mut requests = 0u64;
         loop {
             next_tick(TICK).await;
             self.0.shared.tick.update(|tick| tick.wrapping_add(1));
             self.0.tenancies.borrow_mut().retain(|_, tenancy| tenancy.standing.get() != Standing::Absent);
+            let so_far = self.0.tenancies.borrow().values().map(|tenancy| tenancy.requests.get()).sum();
+            if std::mem::replace(&mut requests, so_far) < so_far {
+                self.0.shared.site.note_requests();
+            }
             for tenancy in self.tenancies() {
                 if tenancy.serving().is_some_and(|partition| partition.is_deposed()) {
                     tenancy.depart_soon();
@@ -98,7 +103,10 @@ impl<O: Operation> Tenancy<O> {
     fn has_room_to_cycle(&self) -> bool {
         let is_overdue = || self.serving().is_some_and(|partition| partition.tail_urgency() >= OVERDUE);
         let running = self.shared.running_cycles.get();
-        let is_repair = || self.serving().is_some_and(|partition| partition.is_repair_due());
+        let is_repair = || {
+            self.shared.site.is_repair_hurried()
+                && self.serving().is_some_and(|partition| partition.is_repair_due())
+        };
         running < USUAL_CYCLES
             || running < MOST_CYCLES && (self.shared.site.is_tight() || is_overdue() || is_repair())
     }

@@ -4,6 +4,7 @@
 //! `survey` finds it. While an operator's `repair` runs, the segments that lack a copy are the cleaner's victims.
 
 mod check;
+mod pace;
 mod repair;
 mod survey;
 
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 use tenure_pool::{MemberId, Pool};
 
 pub(crate) use self::check::Checks;
+pub(crate) use self::pace::Pace;
 pub use self::repair::{Progress, RepairError, declare_lost, drain, repair, replace_empty_disks};
 pub use self::survey::{Wholeness, survey};
 use crate::Partition;

@@ -133,6 +133,7 @@ impl Partition {
         if is_repair && self.open_cursor().is_some_and(|open| self.needs_repair(open.segment)) {
             self.authority.close_run();
         }
+        let mut copied = 0;
         let outcome = async {
             let snapshot = self.snapshot();
             let mut draft = self.resolve(&snapshot).await?;
@@ -141,11 +142,12 @@ impl Partition {
                 Box::pin(self.drop_losses(&mut draft, losses)).await?;
             }
             let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
+            copied = survivors.moved.iter().map(|(from, _)| from.length() as u64).sum();
             self.publish_checkpoint(&snapshot, draft, survivors).await
         };
         let outcome = outcome.await;
         if is_repair {
-            self.site.rest_from_repair(began);
+            self.site.repair_pace.note_cycle(began, copied, now());
         }
         let mut cleaner = self.cleaner.borrow_mut();
         (cleaner.ended_at, cleaner.failure) = (now(), outcome.clone().err());

@@ -25,7 +25,7 @@ const MOST_LIVE_BAR: f32 = 0.93;
 const BARGAIN: f32 = 3.0;
 /// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
 const SURVIVOR_SEGMENTS: usize = 10;
-/// A cycle takes a dozen round trips whatever it copies, and a lost node's data has only a few owners.
+/// For a repair that hurries.
 const REPAIR_SEGMENTS: usize = 32;
 /// However large the index is.
 const MOST_SURVIVOR_SEGMENTS: usize = 128;
@@ -58,8 +58,8 @@ impl Partition {
 
         let pair = table[best as usize].segment.members();
         let index_segments = self.index.borrow().checkpoint.page_bytes() / size;
-        let least =
-            if self.needs_repair(table[best as usize].segment) { REPAIR_SEGMENTS } else { SURVIVOR_SEGMENTS };
+        let is_hurried = self.needs_repair(table[best as usize].segment) && self.site.is_repair_hurried();
+        let least = if is_hurried { REPAIR_SEGMENTS } else { SURVIVOR_SEGMENTS };
         let mut segments = (least + 4 * index_segments).min(MOST_SURVIVOR_SEGMENTS);
         if starved {
             let bundle = pair.iter().map(|&member| self.site.space.bundle(member)).min().unwrap_or(0);
