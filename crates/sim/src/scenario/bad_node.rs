@@ -170,6 +170,12 @@ impl Cluster {
         Ok(())
     }
 
+    async fn admits_every_member(&self) -> Result<bool, String> {
+        let pool = self.open_pool().await?;
+        let links = pool.members().into_iter().map(|member| pool.link(member, Lane::Request));
+        Ok(try_join_all(links).await.is_ok())
+    }
+
     pub fn needs_repair(&self) -> bool {
         self.memory_nodes().iter().any(|node| node.is_spoilt.get())
     }
@@ -178,7 +184,7 @@ impl Cluster {
     pub async fn survives_losing_a_node(&self) -> Result<(), String> {
         let node = if self.needs_repair() { self.bad_node() } else { self.world.dice.pick(&self.members()) };
         // Another may just have restarted, and its seats become trusted only while this one is up.
-        if !self.needs_repair() || node.ailment.get().is_none() && !node.has_given_up.get() {
+        if !self.needs_repair() || node.ailment.get().is_none() && self.admits_every_member().await? {
             self.trusts_every_seat().await?;
         }
         let ailment = node.ailment.get();
