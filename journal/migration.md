@@ -45,6 +45,21 @@ the deletes were in the logs. It now reads the index pages when the quick estima
 A crash at each of about 200 steps takes minutes, so the usual tests try one in 20, from a random start. `cargo test -p tenure --test cli --
 --ignored every_step` tries them all.
 
+## Old disks, before the repair
+
+The design had a migrated pool keep its witnesses (S15) until every segment has two copies. It needs none. What has one copy is never written again, and
+it reached each disk before that disk's finished superblock did. So a disk from after the migration has all of it, and one from before is refused by its superblock.
+Witnesses would only have refused harmless old disks, whose newer data has a second copy. The simulator's recipe `migrated` rolls a disk back again and again in that time.
+
+The danger was *inside* the command, which nothing had simulated. Both of these lost acknowledged writes silently:
+
+| What happened | Now | Break |
+|---|---|---|
+| A memory node came back on an old disk while seats were being written. Its short logs became the roots, and stayed so when the right disk returned. | A run uses only the boots whose history it checked, and stops when one ends. | `C2.migrate` |
+| The next run accepted that disk, because the notes lacked the last writes of workers that had been killed. | The command notes every disk's history before it changes anything. | `S15.migrate` |
+
+A disk that is lost for good in that second leaves a pool which no release opens. That is why the upgrade begins with a backup.
+
 ## The steps as built
 
 1. One CAS on member 0 **raises** its superblock and directory, which fixes the copies and zones. The others follow. No release opens a raised disk.

@@ -36,9 +36,10 @@ numbers, but not the same schedules.
 The last two rows predate the changes under [loss at every node](#loss-at-every-node). The one in `slow-disks` is a receiver that finished its own
 interrupted handover.
 
-The new rule is worse in `power-loss`, where a memory node dies and returns within 0.1 s, again and again. In the two seeds of one copy that were read,
-an owner's connection or handshake was lost without a reset, so it was really cut off for 2 s while its heir had reconnected. The old rule
-waited longer.
+The new rule is worse in `power-loss`, where a memory node loses power and returns within 0.1 s, again and again. A machine that loses power resets nothing, so a
+worker whose beat or handshake it had received waits 2 s for the answer, while one that had nothing in flight reconnects at once. The counter calls the first healthy, but it is
+cut off from its seats, and the takeover is what serves its keys. The old rule waited longer. To test that, the simulator was made to reset a powerless node's connections:
+in 60 seeds, the count fell from 55 to 0 with one copy, and from 81 to 2 with two.
 
 ## What failed
 
@@ -61,20 +62,61 @@ takes up to 15 s, because it reads the log over the same links, so every one is 
 - The planner holds moves while every node is late.
 
 With one copy, takeovers fell from over 40 in a run to 5. The longest wait did not fall: it was 13.4 s, and 10.5 s with two copies. No takeover
-fell within the waits that were examined in those runs. The likely cause, which was not isolated, is TCP's throughput at that loss, which is less than the audit's clients
-ask for. That stays a limit.
+fell within the waits that were examined in those runs.
+
+The cause is TCP. At that loss a window holds one or two packets, and each time-out costs at least 200 ms. Even with short ones, `ss` showed links with 270 and 390 KB unsent. These runs were on a virtual machine of 8 cores,
+up to four at once, at `ec2260f`:
+
+| `net.ipv4.tcp_rto_min_us`, on every host | Longest wait of each run, s |
+|---|---|
+| 200,000, the default | 9.4, 15.2, 19.6 |
+| 20,000 | 3.9, 5.7, 6.1, 7.1, 7.7 |
+| 5,000 | 4.0, 4.3, 4.5 |
+| 5,000, and `tcp_rto_max_ms` of 1,000 | 3.4, 6.7, 8.5 |
+
+Tenure could set that on its own sockets since Linux 6.15. It does not: no value keeps the 5 s surely, and a short one resends needlessly whenever a virtual machine pauses. So this stays a limit.
 
 ## A split that comes and goes
 
 Kind 21 parts one node of 82 workers and a memory node from the rest, for up to 3.9 s at a time. With two copies the longest wait in three spells was
 2.1 s. Before the three changes above, and with other timings, it was 3.8 s with one copy, and 7.6 s with two in a run whose disks all lagged.
 
+## On machines with no other work
+
+Each was a virtual machine of 8 cores, at `ec2260f` unless a row says otherwise. Such machines differ in speed by up to twice.
+
+| What | Result |
+|---|---|
+| Link kinds 14, 15, 16, 17, 18, 19 and 21, three spells each | No violation. The longest waits were 2.1, 0.9, 1.4, 3.6, 1.1, 2.6 and 2.3 s. |
+| 30 minutes at saturation, about 500,000 requests a second (`experiments/no-takeovers.sh`) | No takeover |
+| Disks that stall for one second in three, for 6 minutes | 15 takeovers, all by receivers that had given up a handover just before it landed. None once a receiver looks again after withdrawing its offer. |
+
+A worker's idle traffic, with 12 memory nodes and 4,096 partitions on 8 such machines, as the median over nodes of 8 workers:
+
+| Workers | Frames a second | kB a second | Share of a core |
+|---|---|---|---|
+| 24 | 76 | 75 | 1.0 to 1.6% |
+| 200 | 37 | 29 | 0.4 to 1.1% |
+| 1,000 | 40 | 36 | 0.3 to 0.9% |
+
+At 1,000, each keeper took 50 to 70% of a core, and the other memory nodes 25%. That run logged 473 takeovers, whose causes were not kept; 800 of its workers started at once on 40 cores.
+With 24 workers on one machine and 4 memory nodes, an idle worker used 0.64% with 11 partitions, 0.76% with 171 and 2.0% with 683.
+
+## Eighty workers on two cores
+
+This still misses. Beats fill the two cores, every round trip takes some hundreds of milliseconds, and one takeover takes 3 to 10 s. Up to four clusters ran at once, on two cores each, at about `2259b99`.
+
+| A worker whose beats land late | Longest wait of each run, s | Simulator: `lossy`, and `aftershock` |
+|---|---|---|
+| Beats as often as ever (chosen) | 10.0, 19.8, 27.1; five more runs stopped because clients were not served | 0 of 1,128 seeds failed |
+| Beats every 160 to 240 ms | 5.2, 5.9, 6.6, 13.4 | |
+| Beats at its lateness, up to 240 ms | 10.5, 10.6, 10.6, 14.8 | |
+| Beats every 240 ms (`experiments/slower-late-beats.patch`) | 16.1 | 15 of 1,682 failed, and 12 of 7,845 |
+
+Beating less helps there, and never reaches the 5 s. It breaks them for lossy links, where beats are late too and an heir then counts more slowly. So it was not kept.
+
 ## Not done
 
-- The targets of 50 ms after a kill and 250 ms after a freeze are for the 99th percentile. Only the medians met them, on a machine with two to three times
-  as much work as cores. Another run of 100, at a load average of 130 to 200, had medians of 131 and 199 ms, and 99th percentiles of 441 and 391.
-- The audit of 80 workers failed once at a load average near 200, with a wait of 8.8 s while handovers timed out. It passed at 100.
-- Outposts are gone, so the keepers take every busy worker's report and poll, eight of each a second. That was not measured at 1,000 workers.
 - The balancer waits 0.2 s for a group of joiners or leavers, and forgets unstarted goals when the fleet changes. The moves that this saves were not counted.
 
 ## As built, at `ec2260f`

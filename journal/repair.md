@@ -18,8 +18,9 @@ the member's segments as victims.
 **The tool only asks.** It keeps changing a notice word that workers watch, and they stop two seconds after the last change. So an interrupted
 `repair` leaves no state, and there is no job to resume or cancel.
 
-**Pacing.** A worker rests as long as its repair cycles took. A rate in bytes would need a number that suits every machine. [Real machines](scale.md#repair-took-nine-minutes-or-for-ever)
-set the cycles' size and rank.
+**Pacing.** A worker rests at least as long as each cycle took. One that has requests also keeps to 4 MiB a second, in small cycles, unless its round trips are too slow
+to reach that without large ones (`copies/pace.rs`). Rests alone did not suit both a fast network and a slow one: see [below](#latency).
+[Real machines](scale.md#repair-took-nine-minutes-or-for-ever) set the large cycles' size and rank.
 
 **Checks take turns with cycles.** Run beside a cycle, a check can count a segment that the cycle has just freed as lost.
 
@@ -27,6 +28,20 @@ set the cycles' size and rank.
 
 By hand, on a loaded machine: an empty disk, an old disk, a lost node, a drain and a second loss in turn. Repair of 27 to 41 MiB took
 1.3 to 3.8 s, and every key read back right.
+
+## Latency
+
+`experiments/repair-latency.sh` at 12,000 requests a second, on virtual machines of 8 cores whose p99 without repair was 2 to 5 ms. It compares the median second's `GET` p99 with and without repair. One run each, unless two are given.
+
+| Cycles | Rest, in cycles' lengths | p99, times |
+|---|---|---|
+| 10 segments, one at a time | 2 | 2.1, 2.4 |
+| The same | 8 | 1.7 |
+| 3 segments | 4 | 1.8 |
+| None but the first: only weighing every partition each 5 ms, which has since gone | | 1.3 |
+| 32 segments, four at once | 4 | 2.4 |
+
+Large cycles are needed where a round trip takes milliseconds: small ones copied 1.5 MB a second there.
 
 ## What failed
 

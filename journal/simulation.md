@@ -156,6 +156,32 @@ The check that no write is acknowledged in one journal was wrong three times. An
 store nothing: another write replaced it in its batch, or its deadline had passed. And a token that is split between two records is first seen when a later
 write of its hash carries it whole. Such writes are now excused.
 
+### The first long run with two copies
+
+Of 92,056 seeds at `ec2260f`, 40 failed, and none by a lost or stale value. Ten were false alarms.
+
+| | What happened | Cause | Kept as |
+|---|---|---|---|
+| 51 | In a split, two nodes sent clients to each other (also 3000266 at `b659f2b`) | A joiner had taken a worker's cell on a member that both sides reached. That worker took its rejected beats for a member out of reach, and sent away the clients of its own sibling | `a_member_where_a_rival_has_the_cell_…`, recipe `lone-home` |
+| 52 | No new worker could join | The first keeper's disk hung. It answered reads, so it was never passed over | recipe `bad-node` |
+| 53 | A handover, or a takeover that had lost one seat, never ended | The same disk held one of the two seats that were left | the same |
+| 54 | Writes waited for good | They had chosen such a node while a second one lagged for a moment | the same |
+| 55 | An owner that was cut from a memory node was replaced 2 s late | Its mark lapsed between the loss of the silent link and the failure of the next | recipe `mixed` |
+| 56 | A marked partition found no heir | The heir dropped its case whenever the holder beat, and so never timed the other seat | `a_marked_seat_and_a_silent_predecessors_…` |
+| 57 | **Keys were out of reach while one keeper was down** | Only that keeper knew of an added member, which held their other copy | recipe `mixed` |
+| 58 | **The pool could not be opened while one node was down** | An interrupted `repair` had announced two replacements, and no later run marked them ready | recipe `losses` |
+| 59 | Nobody planned | The last plan had another worker in the planner's cell, whose generation only a lost keeper knew | `a_planner_has_not_left_because_…` |
+| 60 | Two empty disks were named in no error | Only pools of one copy looked beyond the seats | recipe `empty-disk` |
+| 61 | `accept-loss` failed on a slow read | It took a node that lagged for one that was down | the same |
+
+Bugs 52 to 54 are one kind. A node whose disk hangs still sends heartbeats, so no link is lost, and every wait for it needs its own way out.
+
+The false alarms had four causes. A token that was split between two records seemed to be in one journal, so tokens are now written twice. A node was killed before
+another's seats were trusted again. An emptied node that replaced itself was taken for retired. And a request that repeats a refused one, in a pipeline
+that the network has split, cannot be told from a resend.
+
+The search for an order in seed 24050129 of `migrated` was stopped after ten minutes, with 3,130 unanswered operations on one group. Clients now rest while the fleet is stopped.
+
 ## Near misses
 
 A limit that one seed in 27,000 breaks is hard to test a fix against. So `run` names the seeds that took longest to
@@ -225,7 +251,8 @@ Long runs of fresh seeds before the releases:
 | de6b2a3 | 229,000 | 15.7 | None; the longest wait was 4.9 s |
 | 5a85b60 | 144,000 | 11.8 | None |
 | 7c5a4e2 | 4,304 | 1.1 | Bug 50 twice. A fault struck at every row of C8, and every step of a cut and a repair |
-| b659f2b | 1,511 | 0.4 | A wait of over 5 s in a split (3000266), not yet explained |
+| b659f2b | 1,511 | 0.4 | A wait of over 5 s in a split (3000266), which was bug 51 |
+| ec2260f | 92,056 | 20.1 | 40: bugs 51 to 61, and false alarms |
 
 ## The model check
 
