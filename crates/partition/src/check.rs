@@ -16,7 +16,7 @@ use crate::format::place::{Location, Segment, SegmentCopy};
 use crate::format::record::{Kind, Record};
 use crate::format::root::Root;
 use crate::index::Inherited;
-use crate::log::Replay;
+use crate::log::{Replay, Walk};
 use crate::segments::{Checked, Segments};
 use crate::space::all_headers;
 
@@ -283,7 +283,12 @@ async fn verify_records(
     let mut records: Vec<_> = paged.chain(logged).collect();
     records.sort_unstable();
     let mut keys = 0;
-    for records in records.chunks(READS_AT_ONCE) {
+    // A copy may yet be sent a batch that is in flight, so what its reads find is kept apart.
+    let unsaved = BTreeSet::from_iter(recovery.walks.iter().flat_map(Walk::unsaved));
+    let in_flight = Vec::from_iter(records.extract_if(.., |(location, ..)| unsaved.contains(location)));
+    let apart = Segments::new(segments.pool.clone());
+    let saved = records.chunks(READS_AT_ONCE).map(|records| (segments, records));
+    for (segments, records) in saved.chain(in_flight.chunks(READS_AT_ONCE).map(|records| (&apart, records))) {
         let locations: Vec<_> = records.iter().map(|&(location, ..)| location).collect();
         let (read, _) = segments.read_many(id, &locations, Lane::Bulk).await?;
         for (&(location, hash, is_paged), bytes) in records.iter().zip(read) {

@@ -62,6 +62,13 @@ impl Walk {
         self.replay.boundaries.len() - 1
     }
 
+    /// The records that this copy does not know the other to have.
+    pub fn unsaved(&self) -> Vec<Location> {
+        let unsaved = self.marker().map_or(0, |marker| marker.unsaved_batches.into());
+        let listings = self.replay.committed_after(self.batches().saturating_sub(unsaved));
+        listings.iter().map(|&(slot, listing)| self.replay.chain.locate(listing.pointer(slot))).collect()
+    }
+
     async fn read(&mut self, segments: &Segments) -> Result<(), Error> {
         let is_resumed = self.ending.take().is_some();
         self.ending = Some(match segments.pool.is_lost(self.member) {

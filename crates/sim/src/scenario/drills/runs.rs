@@ -100,6 +100,9 @@ pub async fn batch_in_flight(cluster: &Rc<Cluster>) -> Outcome {
     drop(owner.write());
     sleep(Duration::from_millis(20)).await;
     owner.kill();
+    if tenure_partition::check(&cluster.open_pool().await?).await?.single_copy_bytes > 0 {
+        return Err("a check took a batch in flight for one that has lost a copy".to_owned().into());
+    }
     cluster.memory_nodes()[0].kill(&cluster.world, Death::Kill);
     sleep(Duration::from_millis(200)).await;
     heir.take_over().await?;
