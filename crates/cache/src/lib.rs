@@ -20,4 +20,4 @@ pub use footprint::{affordable, allocated};
 pub use prefetch::prefetch;
 pub use shortcuts::Shortcuts;
 pub use split::{Demand, Policy, Served, Shares, Split};
-pub use values::{Cached, Foreseen, Values};
+pub use values::{Cached, Prefetched, Values};

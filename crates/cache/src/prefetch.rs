@@ -1,7 +1,7 @@
 //! Hints to the processor's own cache.
 //!
 //! A lookup is a chain of misses, each waiting for the one before. The chains of several keys overlap if all take one
-//! step before any takes the next. Whatever is named `foresee` is such a step: it changes nothing, and may be left out.
+//! step before any takes the next. Whatever is named `prefetch` is such a step: it changes nothing, and may be left out.
 
 const LINE_BYTES: usize = 64;
 

@@ -64,16 +64,16 @@ impl tenure_store::Operation for Submitted {
     }
 
     #[inline]
-    fn foresee(&self) {
+    fn prefetch(&self) {
         prefetch::<Operation>(&self.operation);
     }
 
     #[inline]
-    fn foresee_further(&self) {
+    fn prefetch_further(&self) {
         if let (Origin::Client(connection, ticket), Work::Call(call)) =
             (&self.operation.origin, &self.operation.work)
         {
-            connection.foresee_place(*ticket);
+            connection.prefetch_place(*ticket);
             prefetch(&call.request().frame()[0]);
         }
     }

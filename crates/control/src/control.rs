@@ -10,9 +10,9 @@ use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::board::heartbeat::Heartbeat;
 use crate::board::report::Report;
+use crate::control_loop::ControlLoop;
 use crate::holder::Holder;
 use crate::planner::PlannerHandle;
-use crate::rhythm::Rhythm;
 use crate::share::Share;
 use crate::shared::{Pause, Shared, Stats};
 use crate::shares::NoShares;
@@ -52,7 +52,7 @@ impl Control {
         }
         let heartbeat = Heartbeat::new(pool.clone(), leases.clone(), Report::new(identity));
         let shared = Rc::new(Shared::new(pool, heartbeat));
-        spawn(Rhythm::new(shared.clone(), leases, holder, planner).run());
+        spawn(ControlLoop::new(shared.clone(), leases, holder, planner).run());
         Ok(Control { shared, breaks: Rc::default() })
     }
 
@@ -166,7 +166,7 @@ impl Control {
     pub async fn leave(&self) {
         let shared = &self.shared;
         shared.announce(State::Leaving);
-        // From now on the steward starts to acquire nothing, so what it counts next can only fall.
+        // From now on the mover starts to acquire nothing, so what it counts next can only fall.
         sleep(BEAT).await;
         let (mut least, mut progressed_at) = (usize::MAX, now());
         loop {

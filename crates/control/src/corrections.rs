@@ -16,11 +16,11 @@ use crate::view::View;
 use crate::worker::{CellId, Occupant, State, Worker};
 
 /// Workers that beat on a seat and are not in the plan, by generation. `None` while one's cell is being read.
-type Strangers = Rc<RefCell<BTreeMap<u64, Option<Rc<Worker>>>>>;
+type Unlisted = Rc<RefCell<BTreeMap<u64, Option<Rc<Worker>>>>>;
 
 pub struct Corrections {
     shared: Rc<Shared>,
-    strangers: Strangers,
+    unlisted: Unlisted,
     /// What the present view was made of.
     plan: Rc<View>,
     findings: Vec<(PartitionId, Finding)>,
@@ -29,8 +29,8 @@ pub struct Corrections {
 
 impl Corrections {
     pub fn new(shared: Rc<Shared>) -> Corrections {
-        let (strangers, findings, living) = Default::default();
-        Corrections { plan: shared.log.view(), shared, strangers, findings, living }
+        let (unlisted, findings, living) = Default::default();
+        Corrections { plan: shared.log.view(), shared, unlisted, findings, living }
     }
 
     /// `watch` has been told of `plan`.
@@ -64,10 +64,10 @@ impl Corrections {
             let occupant = Occupant { cell, generation };
             if !plan.worker(cell).is_some_and(|worker| worker.occupant == occupant && worker.is_alive()) {
                 met.insert(generation);
-                living.extend(self.stranger(member, occupant).map(|worker| (cell, worker)));
+                living.extend(self.unlisted_worker(member, occupant).map(|worker| (cell, worker)));
             }
         }
-        self.strangers.borrow_mut().retain(|generation, _| met.contains(generation));
+        self.unlisted.borrow_mut().retain(|generation, _| met.contains(generation));
         if let Some(occupant) = self.shared.heartbeat.occupant()
             && !self.shared.me_in(plan).is_some_and(Worker::is_alive)
             && findings.iter().any(|(_, finding)| finding.is_here)
@@ -79,9 +79,9 @@ impl Corrections {
         living
     }
 
-    fn stranger(&self, member: MemberId, occupant: Occupant) -> Option<Rc<Worker>> {
+    fn unlisted_worker(&self, member: MemberId, occupant: Occupant) -> Option<Rc<Worker>> {
         let look_up = || {
-            let (pool, strangers) = (self.shared.pool.clone(), self.strangers.clone());
+            let (pool, unlisted) = (self.shared.pool.clone(), self.unlisted.clone());
             spawn(async move {
                 let cell = board::read_one(&pool, member, occupant.cell).await.ok();
                 match cell
@@ -90,14 +90,14 @@ impl Corrections {
                 {
                     Some(report) => {
                         let worker = Worker { occupant, identity: report.identity, state: State::Joining };
-                        strangers.borrow_mut().insert(occupant.generation, Some(Rc::new(worker)))
+                        unlisted.borrow_mut().insert(occupant.generation, Some(Rc::new(worker)))
                     }
-                    None => strangers.borrow_mut().remove(&occupant.generation),
+                    None => unlisted.borrow_mut().remove(&occupant.generation),
                 };
             });
             None
         };
-        self.strangers.borrow_mut().entry(occupant.generation).or_insert_with(look_up).clone()
+        self.unlisted.borrow_mut().entry(occupant.generation).or_insert_with(look_up).clone()
     }
 
     fn view(&self) -> Rc<View> {

@@ -21,9 +21,9 @@ const CELL: CellId = 99;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// No partition ever arrives.
-struct EmptyHanded;
+struct NoPartitions;
 
-impl Holder for EmptyHanded {
+impl Holder for NoPartitions {
     type Error = Infallible;
 
     fn holds(&self, _: PartitionId) -> bool {
@@ -74,7 +74,7 @@ fn start_follower(pool: &Pool) -> Control {
     Control::start(
         pool.clone(),
         Leases::new(pool.clone()),
-        EmptyHanded,
+        NoPartitions,
         identity,
         PlannerThread::default().handle(),
     )

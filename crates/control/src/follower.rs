@@ -12,7 +12,7 @@ use crate::board;
 use crate::board::cell::Beat;
 use crate::plan::{Election, Plan, Version};
 use crate::planner::PlannerHandle;
-use crate::rota::{RESPITE, Rota};
+use crate::rotation::{RETRY_DELAY, Rotation};
 use crate::shared::Shared;
 use crate::view::View;
 use crate::worker::Occupant;
@@ -35,7 +35,7 @@ enum Vacancy {
 
 /// The latest election that this worker knows of.
 #[derive(Clone, Copy, Default)]
-struct Incumbency {
+struct LatestElection {
     election: Election,
     known_since: Instant,
     beat: Beat,
@@ -45,23 +45,23 @@ struct Incumbency {
 
 struct Voter {
     shared: Rc<Shared>,
-    incumbency: Cell<Incumbency>,
+    latest_election: Cell<LatestElection>,
     is_standing: Cell<bool>,
     has_read_every_keeper: Cell<bool>,
 }
 
 pub struct Follower {
     voter: Rc<Voter>,
-    keepers: Rota,
+    keepers: Rotation,
     planner: PlannerHandle,
     summoned_for: Election,
 }
 
 impl Follower {
     pub fn new(shared: Rc<Shared>, planner: PlannerHandle) -> Follower {
-        let (keepers, (incumbency, is_standing, has_read_every_keeper)) =
-            (Rota::new(shared.pool.clone()), Default::default());
-        let voter = Rc::new(Voter { shared, incumbency, is_standing, has_read_every_keeper });
+        let (keepers, (latest_election, is_standing, has_read_every_keeper)) =
+            (Rotation::new(shared.pool.clone()), Default::default());
+        let voter = Rc::new(Voter { shared, latest_election, is_standing, has_read_every_keeper });
         Follower { voter, keepers, planner, summoned_for: Election::default() }
     }
 
@@ -70,7 +70,7 @@ impl Follower {
     }
 
     /// Sets the node's planning thread to work if this worker has won.
-    pub fn heed(&mut self, view: &View) {
+    pub fn note_plan(&mut self, view: &View) {
         let election = view.plan.version.election();
         if self.voter.shared.is_planner() && std::mem::replace(&mut self.summoned_for, election) != election {
             self.planner.summon(election);
@@ -85,7 +85,7 @@ impl Voter {
         // One keeper's copy may be old, and nobody should stand for election on the strength of it.
         if vacancy.is_some() && !self.has_read_every_keeper.get() {
             let keepers = self.shared.pool.board_members().into_iter();
-            join_all(keepers.map(|keeper| timeout(RESPITE, log.catch_up(keeper)))).await;
+            join_all(keepers.map(|keeper| timeout(RETRY_DELAY, log.catch_up(keeper)))).await;
             self.has_read_every_keeper.set(true);
         }
         if let (Some(vacancy), Some(me)) = (vacancy, self.shared.heartbeat.occupant())
@@ -98,13 +98,18 @@ impl Voter {
         Ok(())
     }
 
-    fn incumbency(&self, plan: &Plan) -> Incumbency {
+    fn latest_election(&self, plan: &Plan) -> LatestElection {
         let election = plan.version.election();
-        if election > self.incumbency.get().election {
+        if election > self.latest_election.get().election {
             let heard_at = self.shared.heartbeat.keeper_time();
-            self.incumbency.set(Incumbency { election, known_since: now(), beat: Beat::default(), heard_at });
+            self.latest_election.set(LatestElection {
+                election,
+                known_since: now(),
+                beat: Beat::default(),
+                heard_at,
+            });
         }
-        self.incumbency.get()
+        self.latest_election.get()
     }
 
     /// An election may land on one keeper after its winner has lost sight of that one. The winner then beats but
@@ -113,7 +118,7 @@ impl Voter {
         let cursor = self.shared.log.catch_up(keeper).await?;
         let plan = &self.shared.log.view().plan;
         if cursor.version.election() < plan.version.election()
-            && self.incumbency(plan).known_since.elapsed() > SPREAD_AFTER
+            && self.latest_election(plan).known_since.elapsed() > SPREAD_AFTER
             && random_below(plan.workers.len().max(1) as u64) < SPREADERS
         {
             hooks::probe("control: a follower passed on an election");
@@ -129,14 +134,14 @@ impl Voter {
             return Ok(None);
         }
         let beat = board::read_beat(&shared.pool, keeper, planner.cell).await?;
-        let (known, heard_at) = (self.incumbency(plan), shared.heartbeat.keeper_time());
+        let (known, heard_at) = (self.latest_election(plan), shared.heartbeat.keeper_time());
         if beat.serial.generation > planner.generation {
             return Ok(Some(Vacancy::Departed));
         }
         // A damaged cell counts its occupants afresh, so a lesser generation may be a newcomer's, and beating.
         if beat.serial.generation == planner.generation && beat.serial > known.beat.serial {
             if known.election == plan.version.election() {
-                self.incumbency.set(Incumbency { beat, heard_at, ..known });
+                self.latest_election.set(LatestElection { beat, heard_at, ..known });
             }
             return Ok(None);
         }
@@ -164,7 +169,7 @@ impl Voter {
                 }
                 log.catch_up(keeper).await
             };
-            if let Some(Ok(_)) = timeout(RESPITE, attempt).await {
+            if let Some(Ok(_)) = timeout(RETRY_DELAY, attempt).await {
                 return;
             }
         }

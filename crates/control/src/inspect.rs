@@ -9,7 +9,7 @@ use tenure_pool::{Pool, PoolError};
 use crate::board::Copies;
 use crate::board::report::Report;
 use crate::plan::log::PlanLog;
-use crate::rota::RESPITE;
+use crate::rotation::RETRY_DELAY;
 use crate::view::View;
 use crate::worker::CellId;
 
@@ -35,7 +35,7 @@ pub async fn inspect(pool: &Pool) -> Result<Overview, PoolError> {
     let reports = occupied.iter().filter_map(|(&number, cell)| Some((number, cell.report()?))).collect();
     let beats = occupied.iter().map(|(&number, cell)| (number, cell.serial().count)).collect();
     let log = PlanLog::new(pool.clone());
-    let reads = join_all(members.iter().map(|&member| timeout(10 * RESPITE, log.catch_up(member)))).await;
+    let reads = join_all(members.iter().map(|&member| timeout(10 * RETRY_DELAY, log.catch_up(member)))).await;
     let reads = reads.into_iter().flatten().reduce(Result::or);
     reads.unwrap_or_else(|| Err(pool.unreachable(members[0], "no reply")))?;
     Ok(Overview { view: log.into_view(), reports, beats })

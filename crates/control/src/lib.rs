@@ -6,14 +6,15 @@
 //! ```text
 //!  each worker                       the pool                           one thread of one node
 //!  succession <-beats, seats->  each partition's seats  ----reads--->  survey  \
-//!  meter      ----reports---->  the keepers' board      ----reads--->  census   > planner
+//!  meter      ----reports---->  the keepers' board      ----reads--->  membership   > planner
 //!  follower   <----polls------  the keepers' plan log   <--appends---  publisher/
 //! ```
 //!
-//! `succession` alone decides who takes over. `rhythm` drives it, and the `steward` does what it and the plan ask.
+//! `succession` alone decides who takes over. `control_loop` drives it, and the `mover` does what it and the plan ask.
 
 mod board;
 mod control;
+mod control_loop;
 mod corrections;
 #[cfg(test)]
 mod elections;
@@ -21,16 +22,15 @@ mod follower;
 mod holder;
 mod inspect;
 mod meter;
+mod mover;
 mod plan;
 mod planner;
-mod rhythm;
-mod rota;
+mod rotation;
 mod rounds;
 mod seating;
 mod share;
 mod shared;
 mod shares;
-mod steward;
 mod succession;
 #[cfg(test)]
 mod testing;

@@ -53,7 +53,7 @@ pub struct Shared {
     pub has_news: Cell<bool>,
     /// Leaving, with nobody to hand over to.
     pub releasing: Cell<bool>,
-    /// Partitions held and changes of hands under way, when the steward last looked.
+    /// Partitions held and changes of hands under way, when the mover last looked.
     pub unfinished: Cell<usize>,
     pub shares_wanted_at: Cell<Instant>,
     pub stats: Cell<Stats>,

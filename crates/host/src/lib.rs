@@ -9,16 +9,16 @@ mod busyness;
 mod clock;
 mod descriptors;
 pub mod hooks;
-mod lobby;
 mod mailbox;
 pub mod monitoring;
 mod names;
 mod net;
 pub mod os;
+mod pending_callers;
 mod reloaded;
 mod runtime;
 mod signal;
-mod stint;
+mod time_slice;
 mod waiting;
 
 use std::io::{self, IoSlice};
@@ -31,14 +31,14 @@ pub use address::host_and_port;
 pub use busyness::time_busy;
 pub use clock::{Instant, latest_reading, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
 pub use descriptors::Room;
-pub use lobby::Lobby;
 pub use mailbox::{Mailbox, Postbox};
 pub use names::look_up;
 pub use net::{Ends, Listener, Stream};
+pub use pending_callers::PendingCallers;
 pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
 pub use signal::Signal;
-pub use stint::Stint;
+pub use time_slice::TimeSlice;
 pub use waiting::time_behind;
 
 /// What a TLS port answers, in the clear, to a client that does not use TLS. To Redis clients it is an error reply.
@@ -54,11 +54,11 @@ pub enum Event {
     Writable(SocketId),
     /// The peer closed or reset the connection: from now on neither reads nor writes block.
     HungUp(SocketId),
-    Doorbell,
+    WakeHandle,
 }
 
-/// Makes a host report [`Event::Doorbell`], from any thread.
-pub trait Doorbell: Send + Sync {
+/// Makes a host report [`Event::WakeHandle`], from any thread.
+pub trait WakeHandle: Send + Sync {
     fn ring(&self);
 }
 
@@ -84,7 +84,7 @@ pub trait Host {
     fn ends(&self, _socket: SocketId) -> Option<Ends> {
         None
     }
-    fn doorbell(&self) -> Arc<dyn Doorbell>;
+    fn wake_handle(&self) -> Arc<dyn WakeHandle>;
     /// How many more sockets the process can afford.
     fn room(&self) -> Room {
         Room::Ample

@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Doorbell, runtime};
+use crate::{WakeHandle, runtime};
 
 struct Shared<T> {
     messages: Vec<T>,
     /// Present while the receiver waits, so that a busy receiver costs its senders no system call.
-    doorbell: Option<Arc<dyn Doorbell>>,
+    wake_handle: Option<Arc<dyn WakeHandle>>,
 }
 
 /// The sending end, for any thread. The queue has no bound: senders limit what they have outstanding.
@@ -26,10 +26,10 @@ impl<T> Postbox<T> {
     pub fn send(&self, messages: impl IntoIterator<Item = T>) {
         let mut shared = self.lock();
         shared.messages.extend(messages);
-        let doorbell = shared.doorbell.take();
+        let wake_handle = shared.wake_handle.take();
         drop(shared);
-        if let Some(doorbell) = doorbell {
-            doorbell.ring();
+        if let Some(wake_handle) = wake_handle {
+            wake_handle.ring();
         }
     }
 
@@ -40,7 +40,7 @@ impl<T> Postbox<T> {
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Mailbox(Postbox(Arc::new(Mutex::new(Shared { messages: Vec::new(), doorbell: None }))))
+        Mailbox(Postbox(Arc::new(Mutex::new(Shared { messages: Vec::new(), wake_handle: None }))))
     }
 }
 
@@ -51,11 +51,11 @@ impl<T> Mailbox<T> {
 
     /// Waits for at least one message, and moves all that have come into `batch`.
     pub async fn receive(&self, batch: &mut Vec<T>) {
-        let rung = runtime::with(|core| core.doorbell.clone());
+        let rung = runtime::with(|core| core.wake_handle.clone());
         rung.until(|| {
             let mut shared = self.0.lock();
             if shared.messages.is_empty() {
-                shared.doorbell = Some(runtime::with(|core| core.host.doorbell()));
+                shared.wake_handle = Some(runtime::with(|core| core.host.wake_handle()));
                 return false;
             }
             batch.append(&mut shared.messages);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 
-use crate::{Listener, Lobby, Stream, sleep, spawn, timeout};
+use crate::{Listener, PendingCallers, Stream, sleep, spawn, timeout};
 
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const MAX_CONNECTIONS: usize = 256;
@@ -35,16 +35,16 @@ pub fn exposition(
 
 pub async fn serve(listener: Listener, node: impl Monitored) {
     // Callers that say nothing give way, or they would make a health check fail.
-    let lobby = Lobby::new(MAX_CONNECTIONS);
+    let pending_callers = PendingCallers::new(MAX_CONNECTIONS);
     loop {
-        lobby.make_room().await;
+        pending_callers.make_room().await;
         let Ok((stream, _)) = listener.accept().await else {
             // The process is out of descriptors, which its other ports report.
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let request =
-            lobby.attend(PATIENCE, async move { read_request(&stream).await.map(|text| (stream, text)) });
+        let request = pending_callers
+            .attend(PATIENCE, async move { read_request(&stream).await.map(|text| (stream, text)) });
         let node = node.clone();
         spawn(async move {
             if let Some(Ok((stream, request))) = request.await {

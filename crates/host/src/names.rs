@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::Doorbell;
+use crate::WakeHandle;
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
@@ -19,7 +19,7 @@ struct Name {
     answer: Option<(Result<SocketAddr, String>, Instant)>,
     is_being_looked_up: bool,
     /// Rung when the first lookup ends.
-    waiting: Vec<Arc<dyn Doorbell>>,
+    waiting: Vec<Arc<dyn WakeHandle>>,
 }
 
 fn names() -> MutexGuard<'static, BTreeMap<String, Name>> {
@@ -28,7 +28,10 @@ fn names() -> MutexGuard<'static, BTreeMap<String, Name>> {
 }
 
 /// Never waits for the name service. After `None`, `answered` is rung when it is worth asking again.
-pub(crate) fn resolve(text: &str, answered: &Arc<impl Doorbell + 'static>) -> io::Result<Option<SocketAddr>> {
+pub(crate) fn resolve(
+    text: &str,
+    answered: &Arc<impl WakeHandle + 'static>,
+) -> io::Result<Option<SocketAddr>> {
     if let Ok(address) = text.parse() {
         return Ok(Some(address));
     }
@@ -40,7 +43,7 @@ pub(crate) fn resolve(text: &str, answered: &Arc<impl Doorbell + 'static>) -> io
         thread::Builder::new().name("lookup".into()).spawn(move || look_up(&text))?;
         name.is_being_looked_up = true;
     }
-    let answered: Arc<dyn Doorbell> = answered.clone();
+    let answered: Arc<dyn WakeHandle> = answered.clone();
     if name.answer.is_none() && !name.waiting.iter().any(|waiting| Arc::ptr_eq(waiting, &answered)) {
         name.waiting.push(answered);
     }
@@ -73,7 +76,7 @@ mod tests {
 
     struct Nobody;
 
-    impl Doorbell for Nobody {
+    impl WakeHandle for Nobody {
         fn ring(&self) {}
     }
 

@@ -20,9 +20,9 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use crate::busyness::{Direction, note_call};
 use crate::descriptors::{self, Counted};
 use crate::waiting::Waiter;
-use crate::{Doorbell, Ends, Event, Host, Instant, Room, Runtime, SocketId, names};
+use crate::{Ends, Event, Host, Instant, Room, Runtime, SocketId, WakeHandle, names};
 
-const DOORBELL: Token = Token(usize::MAX);
+const WAKE_HANDLE: Token = Token(usize::MAX);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
 const BACKLOG: i32 = 4096;
 
@@ -47,10 +47,10 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     main: impl Future<Output = T> + 'static,
 ) -> io::Result<T> {
     let poll = Poll::new()?;
-    let doorbell = Arc::new(mio::Waker::new(poll.registry(), DOORBELL)?);
-    let _poll_and_doorbell = [Counted::own(), Counted::own()];
-    let lookups = Arc::new(Lookups { have_news: AtomicBool::new(false), doorbell: doorbell.clone() });
-    let host = Rc::new(Os { poll, doorbell, lookups, sockets: RefCell::default() });
+    let wake_handle = Arc::new(mio::Waker::new(poll.registry(), WAKE_HANDLE)?);
+    let _poll_and_wake_handle = [Counted::own(), Counted::own()];
+    let lookups = Arc::new(Lookups { have_news: AtomicBool::new(false), wake_handle: wake_handle.clone() });
+    let host = Rc::new(Os { poll, wake_handle, lookups, sockets: RefCell::default() });
     let layer = wrap(host.clone());
     let runtime = Runtime::new(layer.clone());
     let output = Rc::new(RefCell::new(None));
@@ -65,7 +65,7 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
         if let Some(output) = output.take() {
             return Ok(output);
         }
-        // Room for every socket and the doorbell. Otherwise a heartbeat's reply could wait for many turns
+        // Room for every socket and the wake handle. Otherwise a heartbeat's reply could wait for many turns
         // behind the events of clients.
         ready.reserve(host.sockets.borrow().len() + 1);
         waiter.wait(host.poll.registry().as_fd(), &mut ready, due, runtime.has_work_left(), || host.now())?;
@@ -75,8 +75,8 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
 fn translate(event: epoll::Event) -> impl Iterator<Item = Event> {
     use epoll::EventFlags as Flags;
     let (flags, socket) = (event.flags, event.data.u64() as usize);
-    let events = if socket == DOORBELL.0 {
-        [Some(Event::Doorbell), None]
+    let events = if socket == WAKE_HANDLE.0 {
+        [Some(Event::WakeHandle), None]
     } else if flags.intersects(Flags::RDHUP | Flags::HUP | Flags::ERR) {
         [Some(Event::HungUp(socket)), None]
     } else {
@@ -90,7 +90,7 @@ fn translate(event: epoll::Event) -> impl Iterator<Item = Event> {
 
 pub struct Os {
     poll: Poll,
-    doorbell: Arc<mio::Waker>,
+    wake_handle: Arc<mio::Waker>,
     lookups: Arc<Lookups>,
     sockets: RefCell<Slab<Endpoint>>,
 }
@@ -108,17 +108,17 @@ enum Endpoint {
 /// Tells a thread that a name has been looked up.
 struct Lookups {
     have_news: AtomicBool,
-    doorbell: Arc<mio::Waker>,
+    wake_handle: Arc<mio::Waker>,
 }
 
-impl Doorbell for Lookups {
+impl WakeHandle for Lookups {
     fn ring(&self) {
         self.have_news.store(true, Ordering::SeqCst);
-        self.doorbell.ring();
+        self.wake_handle.ring();
     }
 }
 
-impl Doorbell for mio::Waker {
+impl WakeHandle for mio::Waker {
     fn ring(&self) {
         self.wake().expect("an open eventfd accepts a write");
     }
@@ -271,8 +271,8 @@ impl Host for Os {
         Some(Ends { local: local?, remote: remote? })
     }
 
-    fn doorbell(&self) -> Arc<dyn Doorbell> {
-        self.doorbell.clone()
+    fn wake_handle(&self) -> Arc<dyn WakeHandle> {
+        self.wake_handle.clone()
     }
 
     fn room(&self) -> Room {

@@ -34,7 +34,7 @@ pub(crate) struct Core {
     at_next_turn: Suspended,
     pub timers: RefCell<BTreeMap<TimerKey, Waker>>,
     pub sockets: RefCell<Vec<Readiness>>,
-    pub doorbell: Rc<Signal>,
+    pub wake_handle: Rc<Signal>,
     pub turns: Cell<u64>,
     /// When a task first waited for a tick.
     pub first_tick: OnceCell<Instant>,
@@ -71,7 +71,7 @@ impl Runtime {
             at_next_turn: Suspended::default(),
             timers: RefCell::default(),
             sockets: RefCell::default(),
-            doorbell: Rc::default(),
+            wake_handle: Rc::default(),
             turns: Cell::new(0),
             first_tick: OnceCell::new(),
             serial: Cell::new(0),
@@ -134,7 +134,7 @@ impl Core {
 
     fn deliver(&self, event: Event) {
         match event {
-            Event::Doorbell => self.doorbell.notify(),
+            Event::WakeHandle => self.wake_handle.notify(),
             Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket) => {
                 if let Some(readiness) = self.sockets.borrow_mut().get_mut(socket) {
                     readiness.note(event);

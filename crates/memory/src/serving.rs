@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{Instant, Listener, Lobby, Stream, hooks, monitoring};
+use tenure_host::{Instant, Listener, PendingCallers, Stream, hooks, monitoring};
 use tenure_verbs::wire::HEARTBEAT_INTERVAL;
 use tenure_verbs::{ConnectError, Secrets, handshake};
 
@@ -96,16 +96,16 @@ pub async fn serve_monitored(
 
 impl Node {
     async fn accept_forever(self: &Rc<Node>, listener: &Listener) -> Infallible {
-        let lobby = Lobby::new(MOST_UNPROVEN);
+        let pending_callers = PendingCallers::new(MOST_UNPROVEN);
         loop {
-            lobby.make_room().await;
+            pending_callers.make_room().await;
             match listener.accept().await {
                 Ok((_, peer)) if self.connections.borrow().len() >= MOST_CONNECTIONS => {
                     self.warn(Some(peer), &"too many connections")
                 }
                 Ok((stream, peer)) => {
                     let (node, secrets) = (self.clone(), self.options.secrets.clone());
-                    let admission = lobby.attend(HANDSHAKE_PATIENCE, async move {
+                    let admission = pending_callers.attend(HANDSHAKE_PATIENCE, async move {
                         handshake::admit(&stream, &secrets).await.map(|admitted| (stream, admitted))
                     });
                     tenure_host::spawn(async move {

@@ -45,7 +45,7 @@ pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::Review;
 pub use geometry::{KeyHash, Limits};
-pub use index::{Clue, Footprint, Found, Glance, Listed, MOST_KEYS, Nominee, PinnedPage};
+pub use index::{Clue, Footprint, Found, Listed, MOST_KEYS, Nominee, PinnedPage, QuickLookup};
 pub use log::{Key, Write};
 pub use migrate::{Migrated, migrate};
 pub use partition::{Partition, Site, Value};

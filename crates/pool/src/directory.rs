@@ -100,7 +100,7 @@ pub(crate) async fn follow_directory(weak: WeakPool) {
                 pool.look_up(&unsettled).await;
             }
         };
-        join(pool.heed_notices(&mut notices), look_up).await;
+        join(pool.check_notices(&mut notices), look_up).await;
         drop(pool);
         sleep(FOLLOW_INTERVAL).await;
     }

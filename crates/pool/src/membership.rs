@@ -51,9 +51,9 @@ pub async fn add_member<Failure: Display>(
 pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminError> {
     let disk = Disk::require(address, &pool.0.secrets).await?;
     let superblock = disk.superblock().ok().filter(|superblock| superblock.layout == *pool.layout());
-    let stranger =
+    let foreign =
         || AdminError::Invalid(format!("the memory node at {address} is not a member of this pool"));
-    let member = pool.member(superblock.ok_or_else(stranger)?.member)?;
+    let member = pool.member(superblock.ok_or_else(foreign)?.member)?;
     member.address.replace(address.into());
     pool.link(member.id, Lane::Request).await?;
     pool.look_up(&[member.id]).await;

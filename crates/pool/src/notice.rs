@@ -62,8 +62,8 @@ impl Pool {
 
     /// Acts on what has changed in the notices since they were `last` read. It reads them all, because nobody tells a
     /// keeper that it has been declared lost.
-    pub(crate) async fn heed_notices(&self, last: &mut BTreeMap<MemberId, Notice>) {
-        let heed = async |keeper: &Rc<Member>| {
+    pub(crate) async fn check_notices(&self, last: &mut BTreeMap<MemberId, Notice>) {
+        let check = async |keeper: &Rc<Member>| {
             let (link, before) = (self.side_link(keeper).await.ok()?, last.get(&keeper.id));
             let bytes = link.read(self.layout().notice_address(), NOTICE_BYTES).await.ok()?;
             let notice = Notice::read_from_bytes(&bytes).ok()?;
@@ -75,7 +75,7 @@ impl Pool {
             }
             Some((keeper.id, notice))
         };
-        let read = join_all(self.keepers().iter().map(|keeper| timeout(PATIENCE, heed(keeper)))).await;
+        let read = join_all(self.keepers().iter().map(|keeper| timeout(PATIENCE, check(keeper)))).await;
         *last = read.into_iter().flatten().flatten().collect();
     }
 }

@@ -44,10 +44,10 @@ impl Pool {
         let Some((first, superblock)) = members().find(|(_, superblock)| superblock.ready) else {
             return Err(explain_absence(addresses, &found));
         };
-        if let Some((stranger, _)) =
+        if let Some((foreign, _)) =
             members().find(|(_, other)| other.ready && other.layout != superblock.layout)
         {
-            let reason = format!("{} and {} belong to different pools", first.address, stranger.address);
+            let reason = format!("{} and {} belong to different pools", first.address, foreign.address);
             return Err(PoolError::Misconfigured(reason.into()));
         }
 

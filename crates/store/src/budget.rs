@@ -70,13 +70,13 @@ impl Cache {
 
 /// Deals bytes out to partitions, in sizes that the allocator does not round up. What one leaves goes to
 /// the next.
-struct Dealer {
+struct BudgetDivider {
     bytes: usize,
     /// Of the partitions still to come.
     weight: usize,
 }
 
-impl Dealer {
+impl BudgetDivider {
     /// A partition keeps what it `has` if that is near its due, since every change costs pool reads.
     fn deal(&mut self, weight: usize, has: usize, can_use: usize) -> usize {
         let due = ((self.bytes as u128 * weight as u128 / self.weight.max(1) as u128) as usize).min(can_use);
@@ -111,7 +111,7 @@ impl<O: Operation> Store<O> {
     }
 
     pub(crate) fn footprints(&self) -> Vec<(Rc<Partition>, Footprint)> {
-        let partitions = self.tenancies().into_iter().filter_map(|tenancy| tenancy.fenced().cloned());
+        let partitions = self.ownerships().into_iter().filter_map(|ownership| ownership.fenced().cloned());
         partitions.map(|partition| (partition.clone(), partition.footprint())).collect()
     }
 
@@ -120,8 +120,8 @@ impl<O: Operation> Store<O> {
         let (footprints, cache) = (self.footprints(), &mut *self.0.shared.cache.borrow_mut());
         let shares = cache.shares(&footprints);
         let weight = footprints.iter().map(|(_, footprint)| footprint.page_bytes).sum();
-        let mut pages = Dealer { bytes: shares.pages, weight };
-        let mut shortcuts = Dealer { bytes: shares.shortcuts, weight };
+        let mut pages = BudgetDivider { bytes: shares.pages, weight };
+        let mut shortcuts = BudgetDivider { bytes: shares.shortcuts, weight };
         let mut loads = Vec::new();
         for (partition, footprint) in footprints {
             let (all, resident) = (footprint.page_bytes, footprint.resident_page_bytes);
@@ -144,8 +144,8 @@ mod tests {
     use super::*;
 
     fn deal(bytes: usize, held: [usize; 4]) -> [usize; 4] {
-        let mut dealer = Dealer { bytes, weight: 4 * 40_960 };
-        held.map(|has| dealer.deal(40_960, has, 40_960))
+        let mut budget_divider = BudgetDivider { bytes, weight: 4 * 40_960 };
+        held.map(|has| budget_divider.deal(40_960, has, 40_960))
     }
 
     #[test]

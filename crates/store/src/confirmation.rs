@@ -16,7 +16,7 @@ use tenure_pool::{Leases, Moment, Pool, SECOND_CHOICE_AFTER};
 
 use crate::Operation;
 use crate::job::Job;
-use crate::tenancy::{Book, Finished, Tenancy};
+use crate::ownership::{Finished, Ownership, Queues};
 
 /// One partition's jobs that have been executed, and wrote nothing.
 pub(crate) struct Unconfirmed<O> {
@@ -52,7 +52,7 @@ impl<O: Operation> Unconfirmed<O> {
     }
 }
 
-impl<O> Book<O> {
+impl<O> Queues<O> {
     pub fn note_flight(&mut self) {
         self.unconfirmed.before_flight = self.unconfirmed.jobs.len();
     }
@@ -69,12 +69,12 @@ impl<O> Book<O> {
 
 /// The worker's partitions that have such jobs.
 pub(crate) struct Confirmations<O> {
-    waiting: RefCell<Vec<Rc<Tenancy<O>>>>,
+    waiting: RefCell<Vec<Rc<Ownership<O>>>>,
     more_waiting: Signal,
 }
 
 impl<O: Operation> Confirmations<O> {
-    /// The task holds the only lasting reference, since this and tenancies refer to each other.
+    /// The task holds the only lasting reference, since this and ownerships refer to each other.
     pub fn start(pool: Pool, leases: Leases) -> Weak<Confirmations<O>> {
         let confirmations =
             Rc::new(Confirmations { waiting: RefCell::default(), more_waiting: Signal::default() });
@@ -92,7 +92,7 @@ impl<O: Operation> Confirmations<O> {
             loop {
                 // The first time too: the answer may have come between a job's enlisting and this task's waking.
                 std::mem::swap(&mut waiting, &mut self.waiting.borrow_mut());
-                waiting.retain(|tenancy| tenancy.release_confirmed(slow));
+                waiting.retain(|ownership| ownership.release_confirmed(slow));
                 self.waiting.borrow_mut().append(&mut waiting);
                 if slow.is_some() || is_idle() {
                     break;
@@ -105,16 +105,16 @@ impl<O: Operation> Confirmations<O> {
     }
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     #[inline]
     pub fn await_confirmation(
         self: &Rc<Self>,
         partition: &Partition,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         job: Job<O>,
         finished: &mut Finished<O>,
     ) {
-        let unconfirmed = &mut book.unconfirmed;
+        let unconfirmed = &mut queues.unconfirmed;
         if unconfirmed.jobs.back().is_some_and(|last| last.arrived == job.arrived) {
             return unconfirmed.jobs.push_back(job);
         }
@@ -125,7 +125,7 @@ impl<O: Operation> Tenancy<O> {
             return finished.push(job);
         }
         unconfirmed.insert(job);
-        if !std::mem::replace(&mut book.unconfirmed.is_listed, true)
+        if !std::mem::replace(&mut queues.unconfirmed.is_listed, true)
             && let Some(confirmations) = self.confirmations.upgrade()
         {
             confirmations.waiting.borrow_mut().push(self.clone());
@@ -139,8 +139,8 @@ impl<O: Operation> Tenancy<O> {
         if self.serving().is_some_and(|partition| partition.is_deposed()) {
             self.depart_soon();
         }
-        self.run_jobs(|book, finished| {
-            let unconfirmed = &mut book.unconfirmed;
+        self.run_jobs(|queues, finished| {
+            let unconfirmed = &mut queues.unconfirmed;
             if let Some(partition) = self.serving() {
                 unconfirmed.release(partition, finished);
                 if let Some(job) = unconfirmed.jobs.front().filter(|job| Some(job.arrived) <= slow) {

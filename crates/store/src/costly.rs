@@ -16,8 +16,8 @@ use crate::clock::Origin;
 use crate::job::Job;
 use crate::keys::{Change, Keys, Stored, entry_of};
 use crate::meter::{BUDGET_BYTES, BUDGET_TIME, CHEAP_BYTES, Meter};
+use crate::ownership::{Ownership, Queues};
 use crate::room::Charge;
-use crate::tenancy::{Book, Tenancy};
 use crate::view::{Cached, Dependency, View};
 use crate::{Operation, Refusal, Time};
 
@@ -57,7 +57,7 @@ pub(crate) enum Stop {
 
 /// One costly job, as its task sees it.
 pub(crate) struct Run<O> {
-    pub tenancy: Rc<Tenancy<O>>,
+    pub ownership: Rc<Ownership<O>>,
     pub partition: Rc<Partition>,
     /// Of the job among those that wait in lines.
     pub position: usize,
@@ -65,12 +65,12 @@ pub(crate) struct Run<O> {
     progress_tick: Cell<Option<u32>>,
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     #[cold]
     pub fn start_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize) -> Box<Costly> {
         hooks::probe("store: a job was costly");
-        let (tenancy, partition) = (self.clone(), partition.clone());
-        let run = Run { tenancy, partition, position, charge: None.into(), progress_tick: None.into() };
+        let (ownership, partition) = (self.clone(), partition.clone());
+        let run = Run { ownership, partition, position, charge: None.into(), progress_tick: None.into() };
         let (running, task) = abortable(run.run());
         spawn(async { _ = running.await });
         Box::new(Costly { task, executed: None })
@@ -78,21 +78,27 @@ impl<O: Operation> Tenancy<O> {
 
     /// What the job still holds is charged to the batch that it waits for.
     #[cold]
-    pub fn stage_costly(&self, book: &mut Book<O>, job: &mut Job<O>, mut executed: Executed) -> Dependency {
-        let before = book.staged.bytes;
-        book.staged.reserve(executed.changes.len());
-        let dependency = if executed.writes() && self.stage(book, job, &mut executed.changes, executed.origin)
-        {
-            Dependency::Staged
-        } else {
-            View { tenancy: self, book, cached: Cached::Seen(None), time: &OnceCell::new() }.newest_batch(job)
-        };
+    pub fn stage_costly(
+        &self,
+        queues: &mut Queues<O>,
+        job: &mut Job<O>,
+        mut executed: Executed,
+    ) -> Dependency {
+        let before = queues.staged.bytes;
+        queues.staged.reserve(executed.changes.len());
+        let dependency =
+            if executed.writes() && self.stage(queues, job, &mut executed.changes, executed.origin) {
+                Dependency::Staged
+            } else {
+                View { ownership: self, queues, cached: Cached::Seen(None), time: &OnceCell::new() }
+                    .newest_batch(job)
+            };
         if let Some(mut charge) = executed.charge {
-            charge.shrink_to(executed.own_bytes + 2 * book.staged.bytes.saturating_sub(before));
+            charge.shrink_to(executed.own_bytes + 2 * queues.staged.bytes.saturating_sub(before));
             match dependency {
                 Dependency::None => {}
-                Dependency::Flying => book.flying.charges.push(charge),
-                Dependency::Staged => book.staged.charges.push(charge),
+                Dependency::Flying => queues.flying.charges.push(charge),
+                Dependency::Staged => queues.staged.charges.push(charge),
             }
         }
         dependency
@@ -107,8 +113,8 @@ impl<O: Operation> Run<O> {
                 Err(Stop::NoRoom(bytes)) => {
                     hooks::probe("store: a costly job waited for room, and began again");
                     self.charge.take();
-                    self.tenancy.book.borrow_mut().lines.leave_out_long_values(self.position);
-                    self.charge.replace(Some(self.tenancy.shared.rooms.cover(bytes).await));
+                    self.ownership.queues.borrow_mut().lines.leave_out_long_values(self.position);
+                    self.charge.replace(Some(self.ownership.shared.rooms.cover(bytes).await));
                 }
                 Err(Stop::Refused(refusal)) => {
                     self.with_job(|job| job.refuse(refusal));
@@ -117,7 +123,7 @@ impl<O: Operation> Run<O> {
             }
         };
         self.pace().await;
-        self.tenancy.end_costly(&self.partition, self.position, executed);
+        self.ownership.end_costly(&self.partition, self.position, executed);
     }
 
     async fn attempt(&self) -> Result<Executed, Stop> {
@@ -126,7 +132,7 @@ impl<O: Operation> Run<O> {
         }
         let values = self.gather().await?;
         let held_bytes: usize = values.iter().flatten().map(|value| value.bytes.len()).sum();
-        let (mut changes, clock) = (vec![Change::None; values.len()], &*self.tenancy.shared.clock);
+        let (mut changes, clock) = (vec![Change::None; values.len()], &*self.ownership.shared.clock);
         let (time, timed_at, origin_ms) = (OnceCell::from(clock.time()), now(), &Cell::new(None));
         let stored = self.view(&values, &mut changes, &time);
         let firsts = self.with_job(|job| job.firsts.clone());
@@ -134,7 +140,7 @@ impl<O: Operation> Run<O> {
             stored: &stored,
             changes: &mut changes,
             firsts: &firsts,
-            versions: &self.tenancy.shared.versions,
+            versions: &self.ownership.shared.versions,
             holder: if let [Some(only)] = &values[..] { Some(&only.bytes) } else { None },
             gathered: &values,
             clock,
@@ -172,24 +178,24 @@ impl<O: Operation> Run<O> {
         changes: &mut [Change],
         time: &OnceCell<Time>,
     ) -> Vec<Stored<'a>> {
-        let (tenancy, book) = (&*self.tenancy, &*self.tenancy.book.borrow());
+        let (ownership, queues) = (&*self.ownership, &*self.ownership.queues.borrow());
         let stored = |(value, &hash): (&'a Option<Value>, _)| Stored {
             entry: value.as_ref().map(entry_of),
-            identity: Some(tenancy.identity(hash)),
+            identity: Some(ownership.identity(hash)),
         };
         let mut stored: Vec<_> =
-            values.iter().zip(&book.lines.job(self.position).hashes).map(stored).collect();
-        View { tenancy, book, cached: Cached::Seen(None), time }.remove_expired(&mut stored, changes);
+            values.iter().zip(&queues.lines.job(self.position).hashes).map(stored).collect();
+        View { ownership, queues, cached: Cached::Seen(None), time }.remove_expired(&mut stored, changes);
         stored
     }
 
     pub fn with_job<T>(&self, action: impl FnOnce(&mut Job<O>) -> T) -> T {
-        action(self.tenancy.book.borrow_mut().lines.job_mut(self.position))
+        action(self.ownership.queues.borrow_mut().lines.job_mut(self.position))
     }
 
-    /// Called between any two pieces of work. All costly jobs share one stint.
+    /// Called between any two pieces of work. All costly jobs share one time slice.
     pub async fn pace(&self) {
-        let shared = &self.tenancy.shared;
+        let shared = &self.ownership.shared;
         if shared.costly.is_over() {
             shared.costly.next().await;
         }
@@ -197,9 +203,9 @@ impl<O: Operation> Run<O> {
     }
 
     pub fn note_progress(&self) {
-        let tick = self.tenancy.shared.tick.get();
+        let tick = self.ownership.shared.tick.get();
         if self.progress_tick.replace(Some(tick)) != Some(tick) {
-            self.tenancy.book.borrow_mut().lines.renew_patience(self.position, tick);
+            self.ownership.queues.borrow_mut().lines.renew_patience(self.position, tick);
         }
     }
 
@@ -211,7 +217,7 @@ impl<O: Operation> Run<O> {
         if self.charge.borrow().is_none() && hooks::provoke("store: find no room") {
             return Err(Stop::NoRoom(bytes));
         }
-        let rooms = &self.tenancy.shared.rooms;
+        let rooms = &self.ownership.shared.rooms;
         let is_covered =
             bytes <= self.allowed_bytes() || rooms.try_cover(&mut self.charge.borrow_mut(), bytes);
         if is_covered { Ok(()) } else { Err(Stop::NoRoom(bytes)) }

@@ -11,8 +11,8 @@ use crate::clock::Origin;
 use crate::job::Job;
 use crate::keys::{Change, Entry, Keys, Stored};
 use crate::meter::{CHEAP_BYTES, Meter};
+use crate::ownership::{Finished, Ownership, Queues};
 use crate::stats::count;
-use crate::tenancy::{Book, Finished, Tenancy};
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, View};
 use crate::{Access, Operation, Refusal};
 
@@ -36,7 +36,7 @@ macro_rules! per_key {
     };
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     /// Tells the cache of a client's read, once. Keys that must go to the pool are counted when they are back.
     #[inline(always)]
     fn consult<'a>(&self, cache: &'a mut Cache, job: &mut Job<O>) -> Cached<'a> {
@@ -57,30 +57,30 @@ impl<O: Operation> Tenancy<O> {
 
     /// Executes the job and stages its writes, unless that cannot be done on the spot.
     #[inline]
-    pub fn execute(&self, book: &mut Book<O>, job: &mut Job<O>) -> Result<Dependency, Delay> {
+    pub fn execute(&self, queues: &mut Queues<O>, job: &mut Job<O>) -> Result<Dependency, Delay> {
         let cache = &mut *self.shared.cache.borrow_mut();
         let cached = self.consult(cache, job);
         // One key gets a copy of the code to itself, which has no loops.
         match job.hashes.len() {
-            1 => self.execute_with(book, job, cached, 1),
-            _ => self.execute_several(book, job, cached),
+            1 => self.execute_with(queues, job, cached, 1),
+            _ => self.execute_several(queues, job, cached),
         }
     }
 
     #[inline(never)]
     fn execute_several(
         &self,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         job: &mut Job<O>,
         cached: Cached<'_>,
     ) -> Result<Dependency, Delay> {
-        self.execute_with(book, job, cached, job.hashes.len())
+        self.execute_with(queues, job, cached, job.hashes.len())
     }
 
     #[inline(always)]
     fn execute_with(
         &self,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         job: &mut Job<O>,
         cached: Cached<'_>,
         key_count: usize,
@@ -88,7 +88,7 @@ impl<O: Operation> Tenancy<O> {
         per_key!(let stored = [Stored::default(); key_count]);
         per_key!(let changes = [Change::None; key_count]);
         let (mut missing, time) = (Missing::new(), OnceCell::new());
-        let view = View { tenancy: self, book, cached, time: &time };
+        let view = View { ownership: self, queues, cached, time: &time };
         let dependency = view.look_up(job, stored, &mut missing);
         if job.refusal.is_some() {
             return Ok(dependency);
@@ -105,7 +105,7 @@ impl<O: Operation> Tenancy<O> {
         let versions = &self.shared.versions;
         let holder = match stored {
             [Stored { entry: Some(Entry { value, .. }), .. }] if is_worth_sharing(value) => {
-                book.holder_of(job.hashes[0], job.work.key(0), value)
+                queues.holder_of(job.hashes[0], job.work.key(0), value)
             }
             _ => None,
         };
@@ -132,13 +132,13 @@ impl<O: Operation> Tenancy<O> {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
-        Ok(if self.stage(book, job, changes, origin) { Dependency::Staged } else { dependency })
+        Ok(if self.stage(queues, job, changes, origin) { Dependency::Staged } else { dependency })
     }
 
     /// Adds all of a job's changes to the next batch, or refuses it and adds none.
     pub fn stage(
         &self,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         job: &mut Job<O>,
         changes: &mut [Change],
         origin: Option<Origin>,
@@ -149,7 +149,8 @@ impl<O: Operation> Tenancy<O> {
                 return false;
             }
             // A costly job's may be older than the batch.
-            book.staged.origin = book.staged.origin.filter(|first| first.at <= origin.at).or(Some(origin));
+            queues.staged.origin =
+                queues.staged.origin.filter(|first| first.at <= origin.at).or(Some(origin));
         }
         let (site, limit) = (&self.shared.site, self.shared.site.limits().value_bytes);
         let put_bytes =
@@ -175,8 +176,8 @@ impl<O: Operation> Tenancy<O> {
             }
             match std::mem::replace(change, Change::None) {
                 Change::None => {}
-                Change::Expired | Change::Deleted => book.staged.write(hash, job.work.key(number), None),
-                Change::Put(value) => book.staged.write(hash, job.work.key(number), Some(value)),
+                Change::Expired | Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
+                Change::Put(value) => queues.staged.write(hash, job.work.key(number), Some(value)),
             }
         }
         true
@@ -187,16 +188,16 @@ impl<O: Operation> Tenancy<O> {
     pub fn dispatch(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         job: Job<O>,
         dependency: Dependency,
         finished: &mut Finished<O>,
     ) {
         match dependency {
-            Dependency::None => self.await_confirmation(partition, book, job, finished),
-            Dependency::Flying => book.flying.attach(job),
+            Dependency::None => self.await_confirmation(partition, queues, job, finished),
+            Dependency::Flying => queues.flying.attach(job),
             Dependency::Staged => {
-                book.staged.attach(job);
+                queues.staged.attach(job);
                 self.start_committing(partition);
             }
         }
@@ -208,7 +209,7 @@ fn is_worth_sharing(value: &[u8]) -> bool {
     value.len() >= LONG_VALUE_BYTES || hooks::provoke("store: share a short value")
 }
 
-impl<O: Operation> Book<O> {
+impl<O: Operation> Queues<O> {
     /// Another write of a staged key replaces the first, so it always has room.
     #[inline]
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {

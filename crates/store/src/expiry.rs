@@ -21,12 +21,12 @@ impl<O: Operation> Store<O> {
     pub(crate) async fn keep_expiring(self) {
         loop {
             let mut progressed = false;
-            for tenancy in self.tenancies() {
-                if let Some(partition) = tenancy
+            for ownership in self.ownerships() {
+                if let Some(partition) = ownership
                     .serving()
                     .filter(|partition| partition.review_is_due(self.clock().time().earliest_ms))
                 {
-                    progressed |= self.expire_some(tenancy.id, partition).await.is_some();
+                    progressed |= self.expire_some(ownership.id, partition).await.is_some();
                 }
             }
             if !progressed {

@@ -50,7 +50,7 @@ impl<O: Operation> Run<O> {
             return Ok(values);
         }
         self.with_job(|job| {
-            self.tenancy.note_reads(job);
+            self.ownership.note_reads(job);
             (0..count).for_each(|number| is_needed[job.first(number)] |= job.work.needs_value(number));
         });
         let mut gathered = Gathered { values, is_needed, left_out: Vec::new(), bytes: 0 };
@@ -86,21 +86,21 @@ impl<O: Operation> Run<O> {
 
     /// False if the key must be loaded.
     fn note_if_at_hand(&self, number: usize, gathered: &mut Gathered) -> Result<bool, Stop> {
-        let (book, cache) = (self.tenancy.book.borrow(), self.tenancy.shared.cache.borrow());
-        let job = book.lines.job(self.position);
+        let (queues, cache) = (self.ownership.queues.borrow(), self.ownership.shared.cache.borrow());
+        let job = queues.lines.job(self.position);
         let (hash, key) = (job.hashes[number], job.work.key(number));
         if !job.is_first(number) {
             return Ok(true);
         }
-        if let Some((write, _)) = book.pending(hash, key) {
+        if let Some((write, _)) = queues.pending(hash, key) {
             gathered.note(number, write.value.clone(), 0);
-        } else if let Some((loaded, left_out_bytes)) = book.lines.loaded_in_part(hash, key) {
+        } else if let Some((loaded, left_out_bytes)) = queues.lines.loaded_in_part(hash, key) {
             gathered.note(
                 number,
                 loaded.clone().map_err(|error| Stop::Refused(error.into()))?,
                 left_out_bytes,
             );
-        } else if let Some(entry) = cache.values.peek(self.tenancy.number, hash.full, key) {
+        } else if let Some(entry) = cache.values.peek(self.ownership.number, hash.full, key) {
             let bytes = Bytes::copy_from_slice(if gathered.is_needed[number] { entry.value } else { &[] });
             gathered.note(number, Some(Value { kind: entry.kind, deadline_ms: entry.deadline_ms, bytes }), 0);
         } else {
@@ -125,11 +125,11 @@ impl<O: Operation> Run<O> {
                     job.work.is_client_read(job.access),
                 )
             });
-            self.tenancy.count_load();
-            let found = self.tenancy.fetch(&self.partition, &key, hash, most_bytes).await;
+            self.ownership.count_load();
+            let found = self.ownership.fetch(&self.partition, &key, hash, most_bytes).await;
             let found = found.map_err(|error| Stop::Refused(error.into()))?;
             if for_client {
-                self.tenancy.tell_cache(&key, hash, &found, true);
+                self.ownership.tell_cache(&key, hash, &found, true);
             }
             Ok((number, found))
         };
@@ -137,13 +137,13 @@ impl<O: Operation> Run<O> {
         while let Some(loaded) = loads.next().await {
             let (number, found) = loaded?;
             {
-                let book = &mut *self.tenancy.book.borrow_mut();
-                book.obstacle = None;
-                book.lines.share_with_followers(self.position, &found);
+                let queues = &mut *self.ownership.queues.borrow_mut();
+                queues.obstacle = None;
+                queues.lines.share_with_followers(self.position, &found);
             }
             note(number, found.value, found.left_out_bytes)?;
             // Not `pace`, which can take many turns: other readers may be queued behind these loads.
-            if self.tenancy.shared.costly.is_over() {
+            if self.ownership.shared.costly.is_over() {
                 next_turn().await;
             }
             self.note_progress();

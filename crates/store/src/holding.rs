@@ -8,7 +8,7 @@ use tenure_host::{hooks, next_turn, now, spawn};
 use tenure_partition::Error;
 
 use crate::job::Job;
-use crate::tenancy::{Book, Finished, Tenancy};
+use crate::ownership::{Finished, Ownership, Queues};
 use crate::upkeep::TICK;
 use crate::{Operation, Outcome, Refusal, Standing};
 
@@ -21,24 +21,24 @@ const DEPARTURE_PATIENCE: Duration = Duration::from_millis(500);
 const STUCK_AFTER: u32 = 2;
 const JOBS_PER_TURN: usize = 1024;
 
-impl<O: Operation> Tenancy<O> {
-    pub fn hold(&self, book: &mut Book<O>, mut job: Job<O>, finished: &mut Finished<O>) {
+impl<O: Operation> Ownership<O> {
+    pub fn hold(&self, queues: &mut Queues<O>, mut job: Job<O>, finished: &mut Finished<O>) {
         if let Some(Err(damage)) = self.partition.get() {
             job.refuse(damage.clone().into());
             return finished.push(job);
         }
-        book.held.push_back(job);
+        queues.held.push_back(job);
     }
 
     /// Undoes every job that has not been sent, and holds them all in their order of submission.
-    pub fn take_back(self: &Rc<Self>, book: &mut Book<O>) {
-        book.join_flight();
-        book.held.append(&mut book.unconfirmed.jobs);
+    pub fn take_back(self: &Rc<Self>, queues: &mut Queues<O>) {
+        queues.join_flight();
+        queues.held.append(&mut queues.unconfirmed.jobs);
         // These came after the batch left, and wrote nothing. They must not be answered ahead of the others.
-        book.held.extend(book.flying.jobs.drain(book.sent_jobs..));
-        book.staged.drain_into(&mut book.held);
-        book.lines.drain_into(&mut book.held);
-        book.held.make_contiguous().sort_by_key(|job| job.serial);
+        queues.held.extend(queues.flying.jobs.drain(queues.sent_jobs..));
+        queues.staged.drain_into(&mut queues.held);
+        queues.lines.drain_into(&mut queues.held);
+        queues.held.make_contiguous().sort_by_key(|job| job.serial);
         self.resume();
     }
 
@@ -47,18 +47,20 @@ impl<O: Operation> Tenancy<O> {
         if self.resuming.replace(true) {
             return;
         }
-        let tenancy = self.clone();
+        let ownership = self.clone();
         spawn(async move {
-            while let Some(partition) = tenancy.serving().filter(|_| !tenancy.book.borrow().held.is_empty()) {
+            while let Some(partition) =
+                ownership.serving().filter(|_| !ownership.queues.borrow().held.is_empty())
+            {
                 if partition.is_deposed() {
-                    tenancy.depart_soon();
+                    ownership.depart_soon();
                 } else {
-                    tenancy.run_jobs(|book, finished| {
-                        for _ in (0..JOBS_PER_TURN).take_while(|_| !tenancy.shared.resuming.seems_over()) {
-                            let Some(job) = book.held.pop_front() else { break };
-                            let behind = book.held.len();
-                            tenancy.enter(partition, book, job, finished);
-                            if book.held.len() > behind {
+                    ownership.run_jobs(|queues, finished| {
+                        for _ in (0..JOBS_PER_TURN).take_while(|_| !ownership.shared.resuming.seems_over()) {
+                            let Some(job) = queues.held.pop_front() else { break };
+                            let behind = queues.held.len();
+                            ownership.enter(partition, queues, job, finished);
+                            if queues.held.len() > behind {
                                 break;
                             }
                         }
@@ -66,31 +68,31 @@ impl<O: Operation> Tenancy<O> {
                     next_turn().await;
                 }
             }
-            tenancy.resuming.set(false);
+            ownership.resuming.set(false);
         });
     }
 
     /// Whether it has for a moment been unable to serve. Load can make jobs wait too, so waiting counts only if the
     /// worker `has_silent_link`.
     pub fn is_stuck(&self, has_silent_link: bool) -> bool {
-        let book = self.book.borrow();
-        let jobs = book
+        let queues = self.queues.borrow();
+        let jobs = queues
             .flying
             .jobs
             .first()
             .into_iter()
-            .chain(book.lines.jobs())
-            .chain(book.unconfirmed.jobs.front());
+            .chain(queues.lines.jobs())
+            .chain(queues.unconfirmed.jobs.front());
         let is_old = |tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER;
-        matches!(book.obstacle, Some(Error::Pool(_)))
+        matches!(queues.obstacle, Some(Error::Pool(_)))
             || is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some())
             || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old)
     }
 
     /// How long until the batch in flight would be refused, were it still unsent.
     pub fn patience_left(&self) -> Duration {
-        let (book, tick) = (self.book.borrow(), self.shared.tick.get());
-        let age = book.flying.jobs.first().map_or(0, |job| tick.wrapping_sub(job.submitted_tick));
+        let (queues, tick) = (self.queues.borrow(), self.shared.tick.get());
+        let age = queues.flying.jobs.first().map_or(0, |job| tick.wrapping_sub(job.submitted_tick));
         TICK * (UNSENT_PATIENCE.saturating_sub(age) + 1)
     }
 
@@ -105,23 +107,23 @@ impl<O: Operation> Tenancy<O> {
         let age = |job: &Job<O>| tick.wrapping_sub(job.submitted_tick);
         let (mut in_doubt, mut refused) = (Finished::new(), Finished::new());
         let sent_too_long =
-            self.book.borrow().flying.jobs.first().is_some_and(|job| age(job) > sent_patience);
+            self.queues.borrow().flying.jobs.first().is_some_and(|job| age(job) > sent_patience);
         if sent_too_long {
             hooks::probe("store: an append's outcome was not known in time");
             self.take_sent(&mut in_doubt);
         }
         let refusal = {
-            let book = &mut *self.book.borrow_mut();
+            let queues = &mut *self.queues.borrow_mut();
             let unsent =
-                book.held.front().into_iter().chain(book.staged.jobs.first()).chain(book.lines.jobs());
+                queues.held.front().into_iter().chain(queues.staged.jobs.first()).chain(queues.lines.jobs());
             let Some(oldest) =
-                unsent.chain(book.unconfirmed.jobs.front()).map(age).max().or(sent_too_long.then_some(0))
+                unsent.chain(queues.unconfirmed.jobs.front()).map(age).max().or(sent_too_long.then_some(0))
             else {
                 return;
             };
             let pool = &self.shared.pool;
             let is_overdue = oldest > UNSENT_PATIENCE || sent_too_long;
-            let cause = match pool.seat_failure(self.id).map(Error::Pool).or(book.obstacle.clone()) {
+            let cause = match pool.seat_failure(self.id).map(Error::Pool).or(queues.obstacle.clone()) {
                 vague @ (None | Some(Error::TimedOut(_))) if is_overdue => {
                     pool.silence(self.id).map(Error::Pool).or(vague)
                 }
@@ -133,9 +135,9 @@ impl<O: Operation> Tenancy<O> {
                 return;
             }
             hooks::probe("store: held jobs were refused");
-            self.take_back(book);
-            refused.extend(book.held.drain(..));
-            book.obstacle = None;
+            self.take_back(queues);
+            refused.extend(queues.held.drain(..));
+            queues.obstacle = None;
             refusal
         };
         in_doubt.tell(&Outcome::Unknown);
@@ -145,7 +147,7 @@ impl<O: Operation> Tenancy<O> {
     /// Stops answering, at once. Whatever is in flight goes on.
     pub fn pause(self: &Rc<Self>) {
         self.set_standing(Standing::Leaving);
-        self.take_back(&mut self.book.borrow_mut());
+        self.take_back(&mut self.queues.borrow_mut());
     }
 
     /// For a partition that has been lost. Held jobs are sent elsewhere only after the batch in flight has
@@ -156,13 +158,13 @@ impl<O: Operation> Tenancy<O> {
         }
         tracing::info!(partition = self.id, "lost the partition to another owner");
         self.pause();
-        let tenancy = self.clone();
+        let ownership = self.clone();
         spawn(async move {
-            if !tenancy.reaches(now() + DEPARTURE_PATIENCE, || !tenancy.committing.get()).await {
+            if !ownership.reaches(now() + DEPARTURE_PATIENCE, || !ownership.committing.get()).await {
                 hooks::probe("store: a lost partition left its append behind");
-                tenancy.refuse_overdue_by(0);
+                ownership.refuse_overdue_by(0);
             }
-            tenancy.depart();
+            ownership.depart();
         });
     }
 
@@ -170,7 +172,7 @@ impl<O: Operation> Tenancy<O> {
         self.set_standing(Standing::Absent);
         self.fenced().inspect(|partition| partition.abandon());
         self.shared.cache.borrow_mut().values.forget(self.number);
-        let held = std::mem::take(&mut self.book.borrow_mut().held);
+        let held = std::mem::take(&mut self.queues.borrow_mut().held);
         held.into_iter().for_each(|job| job.finish(Outcome::NotOwner));
     }
 }

@@ -6,17 +6,17 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tenure_cache::{Foreseen, Values, prefetch};
+use tenure_cache::{Prefetched, Values, prefetch};
 
 use crate::job::Job;
+use crate::ownership::Ownership;
 use crate::store::Shared;
-use crate::tenancy::Tenancy;
 use crate::{Operation, Store};
 
 /// The submitter cannot see the time that these will take, so they must be few.
 const JOBS_AT_ONCE: usize = 8;
 
-type Arrival<O> = (Rc<Tenancy<O>>, Job<O>);
+type Arrival<O> = (Rc<Ownership<O>>, Job<O>);
 
 pub(crate) struct Intake<O> {
     is_open: Cell<bool>,
@@ -43,14 +43,14 @@ impl<O: Operation> Store<O> {
 
 impl<O: Operation> Intake<O> {
     #[inline]
-    pub fn take(&self, shared: &Shared, tenancy: Rc<Tenancy<O>>, job: Job<O>) {
+    pub fn take(&self, shared: &Shared, ownership: Rc<Ownership<O>>, job: Job<O>) {
         if !self.is_open.get() {
-            return tenancy.submit(job);
+            return ownership.submit(job);
         }
-        prefetch(&*tenancy);
+        prefetch(&*ownership);
         let only_hash = job.only_hash();
-        only_hash.inspect(|hash| shared.cache.borrow().values.foresee_slot(tenancy.number, hash.full));
-        self.jobs.borrow_mut().push_back((tenancy, job));
+        only_hash.inspect(|hash| shared.cache.borrow().values.prefetch_slot(ownership.number, hash.full));
+        self.jobs.borrow_mut().push_back((ownership, job));
         if only_hash.is_none() || self.jobs.borrow().len() >= JOBS_AT_ONCE {
             self.start_all(shared);
         }
@@ -58,22 +58,22 @@ impl<O: Operation> Intake<O> {
 
     fn start_all(&self, shared: &Shared) {
         if self.jobs.borrow().len() > 1 {
-            self.foresee(&shared.cache.borrow().values);
+            self.prefetch(&shared.cache.borrow().values);
         }
         // Nothing stays borrowed, since a job that finishes at once may submit another.
         let next = || self.jobs.borrow_mut().pop_front();
-        while let Some((tenancy, job)) = next() {
-            tenancy.submit(job);
+        while let Some((ownership, job)) = next() {
+            ownership.submit(job);
         }
     }
 
     #[inline]
-    fn foresee(&self, values: &Values) {
+    fn prefetch(&self, values: &Values) {
         let mut entries = [const { None }; JOBS_AT_ONCE];
-        for ((tenancy, job), entry) in self.jobs.borrow().iter().zip(&mut entries) {
+        for ((ownership, job), entry) in self.jobs.borrow().iter().zip(&mut entries) {
             let read = job.only_hash().filter(|_| job.is_news);
-            *entry = read.and_then(|hash| values.foresee_entry(tenancy.number, hash.full));
+            *entry = read.and_then(|hash| values.prefetch_entry(ownership.number, hash.full));
         }
-        entries.iter().flatten().for_each(Foreseen::foresee_value);
+        entries.iter().flatten().for_each(Prefetched::prefetch_value);
     }
 }

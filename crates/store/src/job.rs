@@ -172,16 +172,16 @@ impl<O: Operation> Operation for Work<O> {
     }
 
     #[inline]
-    fn foresee(&self) {
+    fn prefetch(&self) {
         if let Work::Client(operation) = self {
-            operation.foresee();
+            operation.prefetch();
         }
     }
 
     #[inline]
-    fn foresee_further(&self) {
+    fn prefetch_further(&self) {
         if let Work::Client(operation) = self {
-            operation.foresee_further();
+            operation.prefetch_further();
         }
     }
 

@@ -17,7 +17,6 @@
 
 mod batch;
 mod budget;
-mod census;
 mod clock;
 mod commit;
 mod confirmation;
@@ -30,14 +29,15 @@ mod intake;
 mod job;
 mod keys;
 mod lines;
+mod listing;
 mod loads;
 mod meter;
 mod moves;
 mod operation;
+mod ownership;
 mod room;
 mod stats;
 mod store;
-mod tenancy;
 mod upkeep;
 mod versions;
 mod view;

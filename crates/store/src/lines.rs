@@ -21,7 +21,7 @@ use crate::costly::{Costly, Executed};
 use crate::execute::Delay;
 use crate::job::Job;
 use crate::meter::CHEAP_BYTES;
-use crate::tenancy::{Book, Finished, Tenancy};
+use crate::ownership::{Finished, Ownership, Queues};
 use crate::{Access, Operation};
 
 /// Of an `advance`, before it looks at the clock. Most end sooner.
@@ -176,12 +176,12 @@ impl<O: Operation> Lines<O> {
 
     /// The steps from a line to its first job, in order. See [`prefetch`].
     #[inline]
-    pub fn foresee(&self, line: usize) {
+    pub fn prefetch(&self, line: usize) {
         prefetch(&self.lines[line]);
     }
 
     #[inline]
-    pub fn foresee_first(&self, line: usize) {
+    pub fn prefetch_first(&self, line: usize) {
         self.first_in(line).inspect(|&waiting| prefetch(waiting));
     }
 
@@ -284,50 +284,50 @@ impl<O: Operation> Lines<O> {
     }
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     #[inline]
     pub fn enter(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         mut job: Job<O>,
         finished: &mut Finished<O>,
     ) {
         if job.is_wide() {
-            let position = book.lines.join(job);
+            let position = queues.lines.join(job);
             // Whoever is resuming held jobs looks at the clock only now and then, unless made to.
             self.shared.resuming.is_over();
-            return self.advance(partition, book, book.lines.waiting[position].lines[0], finished);
+            return self.advance(partition, queues, queues.lines.waiting[position].lines[0], finished);
         }
         let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;
-        if book.lines.has_line_for(&job) && !overtakes {
+        if queues.lines.has_line_for(&job) && !overtakes {
             self.note_reads(&mut job);
-            book.lines.join(job);
+            queues.lines.join(job);
             return;
         }
-        if book.has_no_room_for(&job) {
+        if queues.has_no_room_for(&job) {
             self.note_reads(&mut job);
-            let position = book.lines.join(job);
-            return book.lines.crowded_out.push_back(book.lines.waiting[position].lines[0]);
+            let position = queues.lines.join(job);
+            return queues.lines.crowded_out.push_back(queues.lines.waiting[position].lines[0]);
         }
-        match self.execute(book, &mut job) {
-            Ok(dependency) => self.dispatch(partition, book, job, dependency, finished),
+        match self.execute(queues, &mut job) {
+            Ok(dependency) => self.dispatch(partition, queues, job, dependency, finished),
             Err(delay) => {
-                let position = book.lines.join(job);
-                self.delay(partition, &mut book.lines, position, delay);
+                let position = queues.lines.join(job);
+                self.delay(partition, &mut queues.lines, position, delay);
             }
         }
     }
 
     /// Fills a fresh batch with the jobs that the last had no room for.
     pub fn admit_crowded_out(self: &Rc<Self>, partition: &Rc<Partition>) {
-        self.run_jobs(|book, finished| {
-            book.batch_bytes = partition.batch_bytes();
-            while book.staged.bytes < book.batch_bytes
-                && let Some(line) = book.lines.crowded_out.pop_front()
+        self.run_jobs(|queues, finished| {
+            queues.batch_bytes = partition.batch_bytes();
+            while queues.staged.bytes < queues.batch_bytes
+                && let Some(line) = queues.lines.crowded_out.pop_front()
             {
                 hooks::probe("store: a write waited for room in a batch");
-                self.advance(partition, book, line, finished);
+                self.advance(partition, queues, line, finished);
             }
         });
     }
@@ -337,18 +337,18 @@ impl<O: Operation> Tenancy<O> {
     fn advance(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         line: u32,
         finished: &mut Finished<O>,
     ) {
-        self.advance_all(partition, book, smallvec![line], finished);
+        self.advance_all(partition, queues, smallvec![line], finished);
     }
 
     /// A job of several keys stirs the lines of the others.
     fn advance_all(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
-        book: &mut Book<O>,
+        queues: &mut Queues<O>,
         mut stirred: Stirred,
         finished: &mut Finished<O>,
     ) {
@@ -357,39 +357,39 @@ impl<O: Operation> Tenancy<O> {
                 return self.advance_next_turn(partition, stirred);
             }
             let Some(line) = stirred.pop() else { return };
-            let Some(position) = book.lines.next_ready(line as usize) else { continue };
-            let Waiting { job, costly, .. } = &book.lines.waiting[position];
+            let Some(position) = queues.lines.next_ready(line as usize) else { continue };
+            let Waiting { job, costly, .. } = &queues.lines.waiting[position];
             let executed = costly.as_ref().and_then(|costly| costly.executed.as_ref());
             if executed.is_none() && job.is_wide() {
-                self.delay(partition, &mut book.lines, position, Delay::Costly);
+                self.delay(partition, &mut queues.lines, position, Delay::Costly);
                 continue;
             }
-            if executed.is_none_or(Executed::writes) && book.has_no_room_for(job) {
-                book.lines.leave_out_long_values(position);
-                book.lines.crowded_out.push_back(line);
+            if executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
+                queues.lines.leave_out_long_values(position);
+                queues.lines.crowded_out.push_back(line);
                 continue;
             }
-            if executed.is_none() && !self.shared.may_copy(book.lines.lines[line as usize].shared_bytes()) {
+            if executed.is_none() && !self.shared.may_copy(queues.lines.lines[line as usize].shared_bytes()) {
                 hooks::probe("store: a line of large replies waited for the next turn");
                 self.advance_next_turn(partition, smallvec![line]);
                 continue;
             }
-            let Waiting { mut job, lines, costly, .. } = book.lines.waiting.remove(position);
+            let Waiting { mut job, lines, costly, .. } = queues.lines.waiting.remove(position);
             let outcome = match costly.and_then(|mut costly| costly.executed.take()) {
-                Some(executed) => Ok(self.stage_costly(book, &mut job, executed)),
-                None => self.execute(book, &mut job),
+                Some(executed) => Ok(self.stage_costly(queues, &mut job, executed)),
+                None => self.execute(queues, &mut job),
             };
             match outcome {
                 Ok(dependency) => {
-                    lines.iter().for_each(|&line| book.lines.lines[line as usize].let_first_go());
+                    lines.iter().for_each(|&line| queues.lines.lines[line as usize].let_first_go());
                     stirred.extend_from_slice(&lines);
-                    self.dispatch(partition, book, job, dependency, finished);
+                    self.dispatch(partition, queues, job, dependency, finished);
                 }
                 Err(delay) => {
                     let again =
-                        book.lines.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None });
+                        queues.lines.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None });
                     assert_eq!(again, position, "a slab reuses the entry that was vacated last");
-                    self.delay(partition, &mut book.lines, position, delay);
+                    self.delay(partition, &mut queues.lines, position, delay);
                 }
             }
         }
@@ -397,10 +397,11 @@ impl<O: Operation> Tenancy<O> {
 
     #[cold]
     fn advance_next_turn(self: &Rc<Self>, partition: &Rc<Partition>, stirred: Stirred) {
-        let (tenancy, partition) = (self.clone(), partition.clone());
+        let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
             next_turn().await;
-            tenancy.run_jobs(|book, finished| tenancy.advance_all(&partition, book, stirred, finished));
+            ownership
+                .run_jobs(|queues, finished| ownership.advance_all(&partition, queues, stirred, finished));
         });
     }
 
@@ -431,11 +432,11 @@ impl<O: Operation> Tenancy<O> {
     }
 
     pub fn end_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize, executed: Executed) {
-        self.run_jobs(|book, finished| {
-            let Waiting { costly, lines, .. } = &mut book.lines.waiting[position];
+        self.run_jobs(|queues, finished| {
+            let Waiting { costly, lines, .. } = &mut queues.lines.waiting[position];
             costly.as_mut().expect("a job that is taken back loses its task").executed = Some(executed);
             let line = lines[0];
-            self.advance(partition, book, line, finished);
+            self.advance(partition, queues, line, finished);
         });
     }
 
@@ -447,18 +448,18 @@ impl<O: Operation> Tenancy<O> {
         line: usize,
         found: Option<Result<Found, Error>>,
     ) {
-        self.run_jobs(|book, finished| {
+        self.run_jobs(|queues, finished| {
             if found.is_some() {
-                book.obstacle = None;
+                queues.obstacle = None;
             }
-            if book.lines.is_overtaken(line) {
+            if queues.lines.is_overtaken(line) {
                 hooks::probe("store: a write committed while its key was being loaded");
             } else if let Some(found) = found {
                 let left_out_bytes = found.as_ref().map_or(0, |found| found.left_out_bytes);
-                book.lines.lines[line].keep(found.map(|found| found.value), left_out_bytes);
+                queues.lines.lines[line].keep(found.map(|found| found.value), left_out_bytes);
             }
-            book.lines.lines[line].loading = false;
-            self.advance(partition, book, line as u32, finished);
+            queues.lines.lines[line].loading = false;
+            self.advance(partition, queues, line as u32, finished);
         });
     }
 }

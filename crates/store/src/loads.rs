@@ -15,15 +15,15 @@ use futures_util::future::{Either, select};
 use smallvec::SmallVec;
 use tenure_cache::{Served, prefetch};
 use tenure_host::{Signal, hooks, sleep, spawn};
-use tenure_partition::{Clue, Error, Found, Glance, Key, KeyHash, Nominee, Partition};
+use tenure_partition::{Clue, Error, Found, Key, KeyHash, Nominee, Partition, QuickLookup};
 use tenure_pool::{Health, Pool, SECOND_CHOICE_AFTER};
 use tenure_verbs::Read;
 
 use crate::job::Job;
 use crate::keys::entry_of;
 use crate::meter::CHEAP_BYTES;
+use crate::ownership::Ownership;
 use crate::stats::count;
-use crate::tenancy::Tenancy;
 use crate::{Operation, Refusal};
 
 const WORK_OF_A_LOAD: usize = 2;
@@ -33,7 +33,7 @@ pub(crate) const LOOKUPS_AT_ONCE: usize = 16;
 pub(crate) const ONE_RECORD_BYTES: usize = 16 << 10;
 
 struct Load<O> {
-    tenancy: Rc<Tenancy<O>>,
+    ownership: Rc<Ownership<O>>,
     line: usize,
     hash: KeyHash,
     /// Whether the cache should learn from it.
@@ -59,7 +59,7 @@ pub(crate) struct Loads<O> {
 }
 
 impl<O: Operation> Loads<O> {
-    /// The task holds the only lasting reference, since loads and tenancies refer to each other.
+    /// The task holds the only lasting reference, since loads and ownerships refer to each other.
     pub fn start(pool: Pool) -> Weak<Loads<O>> {
         let loads = Rc::new(Loads { wanted: RefCell::default(), more_wanted: Signal::default() });
         let handle = Rc::downgrade(&loads);
@@ -120,12 +120,12 @@ fn begin_all<O: Operation>(wanted: &mut Vec<Load<O>>, mut keep: impl FnMut(Readi
         let group = &wanted.as_slice()[..wanted.len().min(LOOKUPS_AT_ONCE)];
         if group.len() > 1 {
             for load in group {
-                load.partition().foresee_index();
-                load.tenancy.book.borrow().lines.foresee(load.line);
+                load.partition().prefetch_index();
+                load.ownership.queues.borrow().lines.prefetch(load.line);
             }
-            group.iter().for_each(|load| load.partition().foresee_tail(load.hash));
-            group.iter().for_each(|load| load.partition().foresee_directory(load.hash));
-            group.iter().for_each(|load| load.partition().foresee_page(load.hash));
+            group.iter().for_each(|load| load.partition().prefetch_tail(load.hash));
+            group.iter().for_each(|load| load.partition().prefetch_directory(load.hash));
+            group.iter().for_each(|load| load.partition().prefetch_page(load.hash));
         }
         let clues: SmallVec<[Clue; LOOKUPS_AT_ONCE]> = group.iter().map(Load::clue).collect();
         clues.iter().zip(&mut wanted).filter_map(|(&clue, load)| load.begin(clue)).for_each(&mut keep);
@@ -152,28 +152,29 @@ fn take_answers<O: Operation>(
 ) {
     while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
         let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
-        foresee_ends(readings);
-        let glance = answer.map_or(Glance::Unsure, |record| {
-            let book = load.tenancy.book.borrow();
-            load.partition().verify(book.lines.key_of(load.line).0, load.hash, nominee, record)
+        prefetch_ends(readings);
+        let quick_lookup = answer.map_or(QuickLookup::Unsure, |record| {
+            let queues = load.ownership.queues.borrow();
+            load.partition().verify(queues.lines.key_of(load.line).0, load.hash, nominee, record)
         });
-        second_reads.extend(load.go_on(glance));
+        second_reads.extend(load.go_on(quick_lookup));
     }
 }
 
 /// Takes each of the next readings one step towards its job. They have usually been answered too.
 #[inline]
-fn foresee_ends<O: Operation>(readings: &VecDeque<Reading<O>>) -> Option<()> {
-    let at =
-        |distance| readings.get(distance).map(|Reading { load, .. }| (load.tenancy.book.borrow(), load.line));
-    at(0).map(|(book, line)| book.lines.first_job(line).map(|job| job.work.foresee_further()))?;
-    at(1).map(|(book, line)| book.lines.first_job(line).map(|job| job.work.foresee()))?;
-    at(2).map(|(book, line)| book.lines.foresee_first(line))?;
-    at(3).map(|(book, line)| book.lines.foresee(line))?;
-    readings.get(4).map(|reading| prefetch(&*reading.load.tenancy))
+fn prefetch_ends<O: Operation>(readings: &VecDeque<Reading<O>>) -> Option<()> {
+    let at = |distance| {
+        readings.get(distance).map(|Reading { load, .. }| (load.ownership.queues.borrow(), load.line))
+    };
+    at(0).map(|(queues, line)| queues.lines.first_job(line).map(|job| job.work.prefetch_further()))?;
+    at(1).map(|(queues, line)| queues.lines.first_job(line).map(|job| job.work.prefetch()))?;
+    at(2).map(|(queues, line)| queues.lines.prefetch_first(line))?;
+    at(3).map(|(queues, line)| queues.lines.prefetch(line))?;
+    readings.get(4).map(|reading| prefetch(&*reading.load.ownership))
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     #[inline]
     pub fn want_load(self: &Rc<Self>, line: usize, hash: KeyHash, job: &Job<O>) {
         let Some(loads) = self.loads.upgrade() else { return };
@@ -184,7 +185,7 @@ impl<O: Operation> Tenancy<O> {
         }
         let most_bytes = ONE_RECORD_BYTES.max(CHEAP_BYTES >> job.hashes.len().ilog2()) as u32;
         let for_client = job.work.is_client_read(job.access);
-        wanted.push(Load { tenancy: self.clone(), line, hash, for_client, most_bytes });
+        wanted.push(Load { ownership: self.clone(), line, hash, for_client, most_bytes });
     }
 
     #[inline]
@@ -205,7 +206,7 @@ impl<O: Operation> Tenancy<O> {
         loop {
             match partition.get_within(key, hash, most_bytes).await {
                 Err(error) if !matches!(error.clone().into(), Refusal::Broken(_)) => {
-                    self.book.borrow_mut().obstacle = Some(error);
+                    self.queues.borrow_mut().obstacle = Some(error);
                 }
                 outcome => return outcome,
             }
@@ -234,30 +235,30 @@ impl<O: Operation> Tenancy<O> {
 
 impl<O: Operation> Load<O> {
     fn partition(&self) -> &Rc<Partition> {
-        self.tenancy.fenced().expect("only a partition that has served has lines")
+        self.ownership.fenced().expect("only a partition that has served has lines")
     }
 
     #[inline]
     fn clue(&self) -> Clue {
-        self.partition().clue(self.tenancy.book.borrow().lines.key_of(self.line).0, self.hash)
+        self.partition().clue(self.ownership.queues.borrow().lines.key_of(self.line).0, self.hash)
     }
 
     #[inline]
     fn begin(self, clue: Clue) -> Option<Reading<O>> {
         // C12: the confirmation travels with the read.
-        self.partition().confirm(self.tenancy.shared.pool.moment());
-        let glance = self.partition().glance(clue);
-        self.go_on(glance)
+        self.partition().confirm(self.ownership.shared.pool.moment());
+        let quick_lookup = self.partition().quick_lookup(clue);
+        self.go_on(quick_lookup)
     }
 
     #[inline]
-    fn go_on(self, glance: Glance) -> Option<Reading<O>> {
-        match glance {
-            Glance::Reading(nominee, read) => {
+    fn go_on(self, quick_lookup: QuickLookup) -> Option<Reading<O>> {
+        match quick_lookup {
+            QuickLookup::Reading(nominee, read) => {
                 return Some(Reading { load: self, nominee, read, is_old: false });
             }
-            Glance::Settled(found) => self.end(found),
-            Glance::Unsure => spawn(self.persevere()),
+            QuickLookup::Settled(found) => self.end(found),
+            QuickLookup::Unsure => spawn(self.persevere()),
         }
         None
     }
@@ -265,14 +266,14 @@ impl<O: Operation> Load<O> {
     /// Tries until the key is found, proves unreadable, or is no longer awaited.
     async fn persevere(self) {
         let (key, hash) = {
-            let book = self.tenancy.book.borrow();
-            let (key, hash) = book.lines.key_of(self.line);
+            let queues = self.ownership.queues.borrow();
+            let (key, hash) = queues.lines.key_of(self.line);
             (Key::from_slice(key), hash)
         };
-        let fetch = self.tenancy.fetch(self.partition(), &key, hash, self.most_bytes as usize);
+        let fetch = self.ownership.fetch(self.partition(), &key, hash, self.most_bytes as usize);
         match self.while_awaited(fetch).await {
             Some(Ok(found)) => self.end(found),
-            failed => self.tenancy.end_load(self.partition(), self.line, failed),
+            failed => self.ownership.end_load(self.partition(), self.line, failed),
         }
     }
 
@@ -281,7 +282,7 @@ impl<O: Operation> Load<O> {
     async fn while_awaited<T>(&self, lookup: impl Future<Output = T>) -> Option<T> {
         let mut lookup = pin!(lookup);
         poll_fn(|context| {
-            let is_awaited = self.tenancy.book.borrow().lines.is_awaited(self.line);
+            let is_awaited = self.ownership.queues.borrow().lines.is_awaited(self.line);
             if is_awaited { lookup.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
         })
         .await
@@ -289,10 +290,10 @@ impl<O: Operation> Load<O> {
 
     fn end(&self, found: Found) {
         if self.for_client {
-            let book = self.tenancy.book.borrow();
-            let (key, hash) = book.lines.key_of(self.line);
-            self.tenancy.tell_cache(key, hash, &found, !book.lines.is_overtaken(self.line));
+            let queues = self.ownership.queues.borrow();
+            let (key, hash) = queues.lines.key_of(self.line);
+            self.ownership.tell_cache(key, hash, &found, !queues.lines.is_overtaken(self.line));
         }
-        self.tenancy.end_load(self.partition(), self.line, Some(Ok(found)));
+        self.ownership.end_load(self.partition(), self.line, Some(Ok(found)));
     }
 }

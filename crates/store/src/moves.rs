@@ -8,7 +8,7 @@ use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
 use tenure_partition::{Error, Offer, Partition};
 use tenure_pool::PartitionId;
 
-use crate::tenancy::Tenancy;
+use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
 
 /// How long a giver waits for its running cycle and its last append.
@@ -28,9 +28,9 @@ pub enum MoveError {
 impl<O: Operation> Store<O> {
     /// Takes the partition from a dead or silent owner, or from none, unless its epoch is past `seen_epoch`.
     pub async fn take_over(&self, id: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {
-        let tenancy = self.expect(id)?;
+        let ownership = self.expect(id)?;
         let (arrived, ()) = join(self.0.shared.site.take_over(id, seen_epoch), self.clock().learn()).await;
-        self.welcome(&tenancy, arrived)
+        self.welcome(&ownership, arrived)
     }
 
     /// Whether this worker reaches a copy of every segment of the partition, and enough memory nodes to write.
@@ -50,43 +50,43 @@ impl<O: Operation> Store<O> {
         shared.clock.learn().await;
         let offering =
             shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
-        let (tenancy, bytes_read) = (self.expect(id)?, offering.bytes_read());
-        self.welcome(&tenancy, offering.receive(now() + patience, is_wanted).await)?;
+        let (ownership, bytes_read) = (self.expect(id)?, offering.bytes_read());
+        self.welcome(&ownership, offering.receive(now() + patience, is_wanted).await)?;
         Ok(bytes_read as u64)
     }
 
     /// Gives the partition to the worker that offers to receive it.
     pub async fn hand_over(&self, id: PartitionId, patience: Duration) -> Result<(), MoveError> {
-        let (tenancy, partition) = self.to_give(id)?;
+        let (ownership, partition) = self.to_give(id)?;
         let receiver = partition.await_offer(now() + patience).await?;
-        self.give(&tenancy, &partition, Some(receiver)).await
+        self.give(&ownership, &partition, Some(receiver)).await
     }
 
     /// Leaves the partition unowned, so that the next owner need revoke nobody.
     pub async fn release(&self, id: PartitionId) -> Result<(), MoveError> {
-        let (tenancy, partition) = self.to_give(id)?;
-        self.give(&tenancy, &partition, None).await
+        let (ownership, partition) = self.to_give(id)?;
+        self.give(&ownership, &partition, None).await
     }
 
     /// Stops serving a partition that is known to have another owner. Nothing is written.
     pub fn let_go(&self, id: PartitionId) {
-        self.tenancy(id).iter().for_each(Tenancy::depart_soon);
+        self.ownership(id).iter().for_each(Ownership::depart_soon);
     }
 
-    fn expect(&self, id: PartitionId) -> Result<Rc<Tenancy<O>>, MoveError> {
-        if self.tenancy(id).is_some() {
+    fn expect(&self, id: PartitionId) -> Result<Rc<Ownership<O>>, MoveError> {
+        if self.ownership(id).is_some() {
             return Err(MoveError::AlreadyHere);
         }
         self.0.arrivals.update(|arrivals| arrivals + 1);
-        let tenancy = Rc::new(Tenancy::new(id, self.0.arrivals.get(), &self.0));
-        self.0.tenancies.borrow_mut().insert(id, tenancy.clone());
+        let ownership = Rc::new(Ownership::new(id, self.0.arrivals.get(), &self.0));
+        self.0.ownerships.borrow_mut().insert(id, ownership.clone());
         self.0.shared.changed.notify();
-        Ok(tenancy)
+        Ok(ownership)
     }
 
     fn welcome(
         &self,
-        tenancy: &Rc<Tenancy<O>>,
+        ownership: &Rc<Ownership<O>>,
         arrived: Result<Rc<Partition>, Error>,
     ) -> Result<(), MoveError> {
         match &arrived {
@@ -94,66 +94,66 @@ impl<O: Operation> Store<O> {
             // It stays, so that its keys get an error that names the cause.
             Err(damage @ Error::Damaged { .. }) => {
                 tracing::error!("{damage}");
-                spawn(tenancy.clone().watch_damage());
+                spawn(ownership.clone().watch_damage());
             }
             Err(error) => {
-                tenancy.depart();
+                ownership.depart();
                 return Err(error.clone().into());
             }
         }
-        tenancy.partition.get_or_init(|| arrived);
-        tenancy.able_tick.set(self.0.shared.tick.get());
-        tenancy.set_standing(Standing::Serving);
-        if tenancy.fenced().is_none() {
-            let held = std::mem::take(&mut tenancy.book.borrow_mut().held);
-            held.into_iter().for_each(|job| tenancy.submit(job));
+        ownership.partition.get_or_init(|| arrived);
+        ownership.able_tick.set(self.0.shared.tick.get());
+        ownership.set_standing(Standing::Serving);
+        if ownership.fenced().is_none() {
+            let held = std::mem::take(&mut ownership.queues.borrow_mut().held);
+            held.into_iter().for_each(|job| ownership.submit(job));
         }
-        tenancy.resume();
+        ownership.resume();
         Ok(())
     }
 
-    fn to_give(&self, id: PartitionId) -> Result<(Rc<Tenancy<O>>, Rc<Partition>), MoveError> {
-        let tenancy = self.tenancy(id).ok_or(MoveError::NotServing)?;
-        if let Some(Err(damage)) = tenancy.partition.get() {
+    fn to_give(&self, id: PartitionId) -> Result<(Rc<Ownership<O>>, Rc<Partition>), MoveError> {
+        let ownership = self.ownership(id).ok_or(MoveError::NotServing)?;
+        if let Some(Err(damage)) = ownership.partition.get() {
             // It cannot be handed over, but it must not keep this worker from leaving.
-            tenancy.depart();
+            ownership.depart();
             return Err(damage.clone().into());
         }
-        let partition = tenancy.serving().ok_or(MoveError::NotServing)?.clone();
-        Ok((tenancy, partition))
+        let partition = ownership.serving().ok_or(MoveError::NotServing)?.clone();
+        Ok((ownership, partition))
     }
 
     async fn give(
         &self,
-        tenancy: &Rc<Tenancy<O>>,
+        ownership: &Rc<Ownership<O>>,
         partition: &Partition,
         receiver: Option<Offer>,
     ) -> Result<(), MoveError> {
         let deadline = now() + SETTLING_PATIENCE;
         // The keys go on being served until the running cycle has ended.
-        tenancy.cycles_barred.set(true);
-        let is_between_cycles = tenancy.reaches(deadline, || !tenancy.cycling.get()).await;
-        tenancy.cycles_barred.set(false);
+        ownership.cycles_barred.set(true);
+        let is_between_cycles = ownership.reaches(deadline, || !ownership.cycling.get()).await;
+        ownership.cycles_barred.set(false);
         if !is_between_cycles {
             return Err(Error::TimedOut("a checkpoint to end").into());
         }
-        tenancy.serving().ok_or(MoveError::NotServing)?;
+        ownership.serving().ok_or(MoveError::NotServing)?;
         // C5: nobody revokes this worker, so it stops answering before it changes the seats.
-        tenancy.pause();
-        if !tenancy.reaches(deadline, || !tenancy.committing.get()).await {
+        ownership.pause();
+        if !ownership.reaches(deadline, || !ownership.committing.get()).await {
             hooks::probe("store: a handover was called off");
-            tenancy.set_standing(Standing::Serving);
-            tenancy.resume();
+            ownership.set_standing(Standing::Serving);
+            ownership.resume();
             return Err(Error::TimedOut("an append to end").into());
         }
         // S3: from here on this worker stays silent, whatever becomes of the CAS.
         let handed = partition.hand_over(receiver).await;
-        tenancy.depart();
+        ownership.depart();
         Ok(handed?)
     }
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     /// A damaged partition is held under no lease, so nothing else tells this worker that another has taken it,
     /// or that the right disk is back.
     async fn watch_damage(self: Rc<Self>) {

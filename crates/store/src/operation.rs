@@ -26,9 +26,9 @@ pub trait Operation: 'static {
     }
     fn session(&self) -> u64;
     /// A hint that it will soon be executed or finished, so it may [`prefetch`](crate::prefetch) itself.
-    fn foresee(&self) {}
+    fn prefetch(&self) {}
     /// The next step, for what it points at.
-    fn foresee_further(&self) {}
+    fn prefetch_further(&self) {}
     /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
     /// counts. It must not call the store. If it can take long, it must ask [`Keys::must_stop`] between steps.
     fn execute(&mut self, keys: &mut Keys<'_>);

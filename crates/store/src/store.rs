@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
-use tenure_host::{Signal, Stint, hooks, next_turn, spawn};
+use tenure_host::{Signal, TimeSlice, hooks, next_turn, spawn};
 use tenure_partition::{Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
@@ -14,9 +14,9 @@ use crate::confirmation::Confirmations;
 use crate::intake::Intake;
 use crate::job::{Job, Work};
 use crate::loads::Loads;
+use crate::ownership::Ownership;
 use crate::room::Rooms;
 use crate::stats::{Counters, count};
-use crate::tenancy::Tenancy;
 use crate::versions::Versions;
 use crate::{Clock, Operation, Outcome};
 
@@ -58,10 +58,10 @@ pub(crate) struct Shared {
     pub running_checks: Cell<usize>,
     pub cycle_ended: Signal,
     /// For running held jobs. Seats that come back release those of many partitions at once.
-    pub resuming: Stint,
+    pub resuming: TimeSlice,
     /// For running jobs that waited in lines.
-    pub advancing: Stint,
-    pub costly: Stint,
+    pub advancing: TimeSlice,
+    pub costly: TimeSlice,
     pub rooms: Rooms,
     copied_bytes: Cell<usize>,
 }
@@ -93,7 +93,7 @@ pub(crate) struct Inner<O> {
     pub loads: Weak<Loads<O>>,
     pub confirmations: Weak<Confirmations<O>>,
     /// One that has departed stays until the next round of upkeep.
-    pub tenancies: RefCell<FxHashMap<PartitionId, Rc<Tenancy<O>>>>,
+    pub ownerships: RefCell<FxHashMap<PartitionId, Rc<Ownership<O>>>>,
     pub arrivals: Cell<u32>,
     submissions: Cell<u64>,
     pub intake: Intake<O>,
@@ -125,9 +125,9 @@ impl<O: Operation> Store<O> {
             running_cycles: Cell::new(0),
             running_checks: Cell::new(0),
             cycle_ended: Signal::default(),
-            resuming: Stint::default(),
-            advancing: Stint::default(),
-            costly: Stint::default(),
+            resuming: TimeSlice::default(),
+            advancing: TimeSlice::default(),
+            costly: TimeSlice::default(),
             rooms: Rooms::default(),
             copied_bytes: Cell::new(0),
         };
@@ -135,7 +135,7 @@ impl<O: Operation> Store<O> {
             shared: Rc::new(shared),
             loads,
             confirmations,
-            tenancies: RefCell::default(),
+            ownerships: RefCell::default(),
             arrivals: Cell::new(0),
             submissions: Cell::new(0),
             intake: Intake::default(),
@@ -154,17 +154,21 @@ impl<O: Operation> Store<O> {
 
     #[inline]
     pub(crate) fn submit_work(&self, partition: PartitionId, work: Work<O>) {
-        let Some(tenancy) = self.tenancy(partition) else { return work.finish(Outcome::NotOwner) };
-        count(&tenancy.requests, 1);
+        let Some(ownership) = self.ownership(partition) else { return work.finish(Outcome::NotOwner) };
+        count(&ownership.requests, 1);
         count(&self.0.submissions, 1);
         let shared = &*self.0.shared;
         let job =
             Job::new(work, &shared.site, self.0.submissions.get(), shared.tick.get(), shared.pool.moment());
-        self.0.intake.take(shared, tenancy, job);
+        self.0.intake.take(shared, ownership, job);
     }
 
     pub fn standing(&self, partition: PartitionId) -> Standing {
-        self.0.tenancies.borrow().get(&partition).map_or(Standing::Absent, |tenancy| tenancy.standing.get())
+        self.0
+            .ownerships
+            .borrow()
+            .get(&partition)
+            .map_or(Standing::Absent, |ownership| ownership.standing.get())
     }
 
     /// Notified when any partition's standing changes.
@@ -174,7 +178,7 @@ impl<O: Operation> Store<O> {
 
     /// The partitions that are not absent, in order.
     pub fn held(&self) -> Vec<PartitionId> {
-        self.tenancies().iter().map(|tenancy| tenancy.id).collect()
+        self.ownerships().iter().map(|ownership| ownership.id).collect()
     }
 
     /// The partitions that have for a moment been unable to serve. While every memory node answers there are none:
@@ -185,21 +189,25 @@ impl<O: Operation> Store<O> {
         if !has_silent_link && pool.members().into_iter().all(|member| pool.failure(member).is_none()) {
             return Vec::new();
         }
-        self.tenancies().iter().filter(|it| it.is_stuck(has_silent_link)).map(|tenancy| tenancy.id).collect()
+        self.ownerships()
+            .iter()
+            .filter(|it| it.is_stuck(has_silent_link))
+            .map(|ownership| ownership.id)
+            .collect()
     }
 
     pub fn unfinished_jobs(&self) -> usize {
-        self.0.tenancies.borrow().values().map(|tenancy| tenancy.book.borrow().jobs()).sum()
+        self.0.ownerships.borrow().values().map(|ownership| ownership.queues.borrow().jobs()).sum()
     }
 
     /// Since the partition arrived.
     pub fn requests(&self, partition: PartitionId) -> u64 {
-        self.tenancy(partition).map_or(0, |tenancy| tenancy.requests.get())
+        self.ownership(partition).map_or(0, |ownership| ownership.requests.get())
     }
 
     /// What its loads and writes have cost since it arrived, in units of a request that the cache answers.
     pub fn pool_work(&self, partition: PartitionId) -> u64 {
-        self.tenancy(partition).map_or(0, |tenancy| tenancy.pool_work.get())
+        self.ownership(partition).map_or(0, |ownership| ownership.pool_work.get())
     }
 
     pub fn clock(&self) -> &Clock {
@@ -211,23 +219,23 @@ impl<O: Operation> Store<O> {
     }
 
     #[inline]
-    pub(crate) fn tenancy(&self, partition: PartitionId) -> Option<Rc<Tenancy<O>>> {
+    pub(crate) fn ownership(&self, partition: PartitionId) -> Option<Rc<Ownership<O>>> {
         self.0
-            .tenancies
+            .ownerships
             .borrow()
             .get(&partition)
-            .filter(|tenancy| tenancy.standing.get() != Standing::Absent)
+            .filter(|ownership| ownership.standing.get() != Standing::Absent)
             .cloned()
     }
 
-    pub(crate) fn tenancies(&self) -> Vec<Rc<Tenancy<O>>> {
-        let tenancies = self.0.tenancies.borrow();
-        let mut present: Vec<_> = tenancies
+    pub(crate) fn ownerships(&self) -> Vec<Rc<Ownership<O>>> {
+        let ownerships = self.0.ownerships.borrow();
+        let mut present: Vec<_> = ownerships
             .values()
-            .filter(|tenancy| tenancy.standing.get() != Standing::Absent)
+            .filter(|ownership| ownership.standing.get() != Standing::Absent)
             .cloned()
             .collect();
-        present.sort_by_cached_key(|tenancy| tenancy.id);
+        present.sort_by_cached_key(|ownership| ownership.id);
         present
     }
 }

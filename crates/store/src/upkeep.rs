@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_host::{next_tick, now, spawn, timeout};
 use tenure_partition::{Error, Urgency};
 
-use crate::tenancy::Tenancy;
+use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -27,33 +27,36 @@ impl<O: Operation> Store<O> {
         loop {
             next_tick(TICK).await;
             self.0.shared.tick.update(|tick| tick.wrapping_add(1));
-            self.0.tenancies.borrow_mut().retain(|_, tenancy| tenancy.standing.get() != Standing::Absent);
-            let so_far = self.0.tenancies.borrow().values().map(|tenancy| tenancy.requests.get()).sum();
+            self.0
+                .ownerships
+                .borrow_mut()
+                .retain(|_, ownership| ownership.standing.get() != Standing::Absent);
+            let so_far = self.0.ownerships.borrow().values().map(|ownership| ownership.requests.get()).sum();
             if std::mem::replace(&mut requests, so_far) < so_far {
                 self.0.shared.site.note_requests();
             }
-            for tenancy in self.tenancies() {
-                if tenancy.serving().is_some_and(|partition| partition.is_deposed()) {
-                    tenancy.depart_soon();
+            for ownership in self.ownerships() {
+                if ownership.serving().is_some_and(|partition| partition.is_deposed()) {
+                    ownership.depart_soon();
                 }
-                tenancy.serving().inspect(|partition| partition.tend());
-                if tenancy.partition.get().is_some()
-                    && tenancy.fenced().is_none_or(|partition| partition.can_confirm())
+                ownership.serving().inspect(|partition| partition.tend());
+                if ownership.partition.get().is_some()
+                    && ownership.fenced().is_none_or(|partition| partition.can_confirm())
                 {
-                    tenancy.able_tick.set(self.0.shared.tick.get());
+                    ownership.able_tick.set(self.0.shared.tick.get());
                 }
-                tenancy.refuse_overdue();
-                let book = &mut *tenancy.book.borrow_mut();
-                book.staged.trim();
-                book.lines.trim();
-                if !tenancy.committing.get() {
-                    book.flying.trim();
+                ownership.refuse_overdue();
+                let queues = &mut *ownership.queues.borrow_mut();
+                queues.staged.trim();
+                queues.lines.trim();
+                if !ownership.committing.get() {
+                    queues.flying.trim();
                 }
-                if book.unconfirmed.jobs.is_empty() {
-                    book.unconfirmed.jobs.shrink_to_fit();
+                if queues.unconfirmed.jobs.is_empty() {
+                    queues.unconfirmed.jobs.shrink_to_fit();
                 }
-                if book.held.is_empty() {
-                    book.held.shrink_to_fit();
+                if queues.held.is_empty() {
+                    queues.held.shrink_to_fit();
                 }
             }
         }
@@ -63,7 +66,7 @@ impl<O: Operation> Store<O> {
     /// those that only the pool's need for space calls for.
     pub(crate) async fn keep_cycling(self) {
         let shared = &self.0.shared;
-        let mut due: Vec<(Urgency, Rc<Tenancy<O>>)> = Vec::new();
+        let mut due: Vec<(Urgency, Rc<Ownership<O>>)> = Vec::new();
         let (mut weighed_tick, mut weighed_at) = (0, now());
         let mut pause = TICK;
         loop {
@@ -75,31 +78,31 @@ impl<O: Operation> Store<O> {
             if is_new_tick || due.is_empty() && weighed_at.elapsed() >= SOONEST_WEIGHING {
                 let everyone = !due.is_empty() || shared.site.is_tight();
                 due.clear();
-                for tenancy in self.tenancies() {
-                    let Some(partition) = tenancy.serving() else { continue };
-                    let has_turn =
-                        is_new_tick && (u32::from(tenancy.id) + tick).is_multiple_of(TICKS_BETWEEN_WEIGHINGS);
+                for ownership in self.ownerships() {
+                    let Some(partition) = ownership.serving() else { continue };
+                    let has_turn = is_new_tick
+                        && (u32::from(ownership.id) + tick).is_multiple_of(TICKS_BETWEEN_WEIGHINGS);
                     if has_turn {
-                        tenancy.start_check();
+                        ownership.start_check();
                     }
                     let weigh = everyone
                         || has_turn
                         || partition.tail_urgency().is_due()
                         || partition.is_repair_due();
                     let urgency = if weigh { partition.urgency() } else { Urgency(0.0) };
-                    due.extend(urgency.is_due().then_some((urgency, tenancy)));
+                    due.extend(urgency.is_due().then_some((urgency, ownership)));
                 }
                 due.sort_by(|left, right| left.0.0.total_cmp(&right.0.0));
                 weighed_at = now();
             }
-            while let Some((_, tenancy)) = due.pop_if(|(_, tenancy)| tenancy.has_room_to_cycle()) {
-                tenancy.start_cycle();
+            while let Some((_, ownership)) = due.pop_if(|(_, ownership)| ownership.has_room_to_cycle()) {
+                ownership.start_cycle();
             }
         }
     }
 }
 
-impl<O: Operation> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
     fn has_room_to_cycle(&self) -> bool {
         let is_overdue = || self.serving().is_some_and(|partition| partition.tail_urgency() >= OVERDUE);
         let running = self.shared.running_cycles.get();
@@ -120,14 +123,14 @@ impl<O: Operation> Tenancy<O> {
         };
         self.cycling.set(true);
         running.update(|running| running + 1);
-        let (tenancy, partition) = (self.clone(), partition.clone());
+        let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
             if let Err(error) = partition.check_copies().await {
-                tracing::debug!(partition = tenancy.id, "a check of copies was put off: {error}");
+                tracing::debug!(partition = ownership.id, "a check of copies was put off: {error}");
             }
-            tenancy.cycling.set(false);
-            tenancy.progressed.notify();
-            tenancy.shared.running_checks.update(|running| running - 1);
+            ownership.cycling.set(false);
+            ownership.progressed.notify();
+            ownership.shared.running_checks.update(|running| running - 1);
         });
     }
 
@@ -141,19 +144,19 @@ impl<O: Operation> Tenancy<O> {
         };
         self.cycling.set(true);
         running.update(|running| running + 1);
-        let (tenancy, partition) = (self.clone(), partition.clone());
+        let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
             match partition.cycle().await {
                 Err(damage @ Error::Damaged { .. }) if partition.confirm_now().await.is_ok() => {
                     tracing::error!("{damage}")
                 }
-                Err(error) => tracing::debug!(partition = tenancy.id, "a checkpoint was put off: {error}"),
+                Err(error) => tracing::debug!(partition = ownership.id, "a checkpoint was put off: {error}"),
                 Ok(()) => {}
             }
-            tenancy.cycling.set(false);
-            tenancy.progressed.notify();
-            tenancy.shared.running_cycles.update(|running| running - 1);
-            tenancy.shared.cycle_ended.notify();
+            ownership.cycling.set(false);
+            ownership.progressed.notify();
+            ownership.shared.running_cycles.update(|running| running - 1);
+            ownership.shared.cycle_ended.notify();
         });
     }
 }

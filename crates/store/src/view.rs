@@ -12,7 +12,7 @@ use tenure_partition::{Error, KeyHash, Write};
 
 use crate::job::Job;
 use crate::keys::{Change, Entry, Stored, entry_of};
-use crate::tenancy::{Book, Tenancy};
+use crate::ownership::{Ownership, Queues};
 use crate::{Access, Operation, Time};
 
 /// A shorter value costs less to copy into a reply than to send as a piece of its own. Nor is it dear to load.
@@ -48,8 +48,8 @@ pub(crate) enum Cached<'a> {
 
 /// For one execution of one job.
 pub(crate) struct View<'a, 'clock, O> {
-    pub tenancy: &'a Tenancy<O>,
-    pub book: &'a Book<O>,
+    pub ownership: &'a Ownership<O>,
+    pub queues: &'a Queues<O>,
     pub cached: Cached<'a>,
     /// Read only if a key has a deadline.
     pub time: &'clock OnceCell<Time>,
@@ -58,7 +58,7 @@ pub(crate) struct View<'a, 'clock, O> {
 impl<'a, O: Operation> View<'a, '_, O> {
     #[inline(always)]
     pub fn has_expired(&self, entry: &Entry<'_>) -> bool {
-        let time = || self.time.get_or_init(|| self.tenancy.shared.clock.time());
+        let time = || self.time.get_or_init(|| self.ownership.shared.clock.time());
         entry.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time().earliest_ms)
     }
 
@@ -70,7 +70,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
                 *change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
                 stored
                     .identity
-                    .inspect(|&identity| self.tenancy.shared.versions.borrow_mut().forget(identity));
+                    .inspect(|&identity| self.ownership.shared.versions.borrow_mut().forget(identity));
             }
         }
     }
@@ -78,7 +78,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
     /// S4: what a job depends on if it saw the newest state of all its keys.
     pub fn newest_batch(&self, job: &Job<O>) -> Dependency {
         let batches = job.keys().map(|(hash, key)| {
-            let written_by = self.book.pending(hash, key).map_or(Dependency::None, |(_, batch)| batch);
+            let written_by = self.queues.pending(hash, key).map_or(Dependency::None, |(_, batch)| batch);
             written_by.max(self.last_involving(job.session, hash))
         });
         batches.fold(Dependency::None, Ord::max)
@@ -126,7 +126,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
     ) -> Dependency {
         let mut dependency = Dependency::None;
         for (number, (&hash, stored)) in job.hashes[..stored.len()].iter().zip(stored).enumerate() {
-            stored.identity = Some(self.tenancy.identity(hash));
+            stored.identity = Some(self.ownership.identity(hash));
             if job.access == Access::Overwrite || !job.is_first(number) || job.refusal.is_some() {
                 continue;
             }
@@ -144,17 +144,17 @@ impl<'a, O: Operation> View<'a, '_, O> {
 
     #[inline(always)]
     fn state(&self, hash: KeyHash, key: &[u8], may_precede: bool) -> State<'a> {
-        let book = self.book;
+        let queues = self.queues;
         let cached = || match self.cached {
             Cached::Seen(entry) => entry,
-            Cached::In(values) => values.peek(self.tenancy.number, hash.full, key),
+            Cached::In(values) => values.peek(self.ownership.number, hash.full, key),
         };
-        let committed = match book.lines.loaded(hash, key) {
+        let committed = match queues.lines.loaded(hash, key) {
             Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),
             Some(Err(error)) => State::Unreadable(error),
             None => cached().map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
         };
-        let Some((write, batch)) = book.pending(hash, key) else { return committed };
+        let Some((write, batch)) = queues.pending(hash, key) else { return committed };
         let pending = write.value.as_ref().map(entry_of);
         match committed {
             State::Known(entry, _)
@@ -175,9 +175,9 @@ impl<'a, O: Operation> View<'a, '_, O> {
     /// The later batch in which this session has a job on this key. Its next must not finish before that.
     #[inline(always)]
     fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {
-        if self.book.staged.involves(session, hash) {
+        if self.queues.staged.involves(session, hash) {
             Dependency::Staged
-        } else if self.book.flying.involves(session, hash) {
+        } else if self.queues.flying.involves(session, hash) {
             Dependency::Flying
         } else {
             Dependency::None
@@ -185,7 +185,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
     }
 }
 
-impl<O: Operation> Book<O> {
+impl<O: Operation> Queues<O> {
     /// The key's newest write that is not committed.
     #[inline(always)]
     pub fn pending(&self, hash: KeyHash, key: &[u8]) -> Option<(&Write, Dependency)> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_host::{Doorbell, Ends, Event, Host, Instant, Room, SocketId};
+use tenure_host::{Ends, Event, Host, Instant, Room, SocketId, WakeHandle};
 
 use crate::Tls;
 use crate::session::{Raw, Session};
@@ -199,8 +199,8 @@ impl Host for Layer {
         self.os.random()
     }
 
-    fn doorbell(&self) -> Arc<dyn Doorbell> {
-        self.os.doorbell()
+    fn wake_handle(&self) -> Arc<dyn WakeHandle> {
+        self.os.wake_handle()
     }
 
     fn ends(&self, socket: SocketId) -> Option<Ends> {

@@ -92,7 +92,7 @@ impl Ghosts {
         count
     }
 
-    pub fn foresee(&self, name: Name) {
+    pub fn prefetch(&self, name: Name) {
         self.locate(name).inspect(|&(chunk, bucket, _)| prefetch(&self.chunks[chunk][bucket]));
     }
 

@@ -42,11 +42,11 @@ pub struct Cached<'a> {
 }
 
 /// An entry that is probably a key's.
-pub struct Foreseen<'a>(entry::Entry<'a>);
+pub struct Prefetched<'a>(entry::Entry<'a>);
 
-impl Foreseen<'_> {
+impl Prefetched<'_> {
     #[inline]
-    pub fn foresee_value(&self) {
+    pub fn prefetch_value(&self) {
         prefetch(&self.0.0[..self.0.span().min(MOST_PREFETCHED_BYTES)]);
     }
 }
@@ -92,20 +92,20 @@ impl Values {
     }
 
     #[inline]
-    pub fn foresee_slot(&self, owner: u32, hash: u64) {
-        self.tables.foresee(Name::new(owner, hash));
+    pub fn prefetch_slot(&self, owner: u32, hash: u64) {
+        self.tables.prefetch(Name::new(owner, hash));
     }
 
     #[inline]
-    pub fn foresee_entry(&self, owner: u32, hash: u64) -> Option<Foreseen<'_>> {
+    pub fn prefetch_entry(&self, owner: u32, hash: u64) -> Option<Prefetched<'_>> {
         let name = Name::new(owner, hash);
         let Some(location) = self.tables.find(name, |_| true) else {
-            self.ghosts.foresee(name);
+            self.ghosts.prefetch(name);
             return None;
         };
         let entry = self.arena.entry(location);
         prefetch(&entry.0[..entry::HEADER_BYTES]);
-        Some(Foreseen(entry))
+        Some(Prefetched(entry))
     }
 
     pub fn peek(&self, owner: u32, hash: u64, key: &[u8]) -> Option<Cached<'_>> {

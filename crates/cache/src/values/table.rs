@@ -179,7 +179,7 @@ impl Tables {
         Some(&table.shards[table.shard_index(name.tag)])
     }
 
-    pub fn foresee(&self, name: Name) {
+    pub fn prefetch(&self, name: Name) {
         self.shard(name).inspect(|shard| prefetch(&shard.slots[shard.home(name.tag)]));
     }
 

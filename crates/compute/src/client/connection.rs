@@ -102,8 +102,8 @@ impl Connection {
     }
 
     #[inline]
-    pub fn foresee_place(&self, ticket: Ticket) {
-        self.output.borrow().foresee_place(ticket);
+    pub fn prefetch_place(&self, ticket: Ticket) {
+        self.output.borrow().prefetch_place(ticket);
     }
 
     #[inline]

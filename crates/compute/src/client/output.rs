@@ -151,7 +151,7 @@ impl Output {
     }
 
     #[inline]
-    pub fn foresee_place(&self, ticket: Ticket) {
+    pub fn prefetch_place(&self, ticket: Ticket) {
         self.places.get(ticket.wrapping_sub(self.first) as usize).inspect(|&place| prefetch(place));
     }
 

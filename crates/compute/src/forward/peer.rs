@@ -132,15 +132,15 @@ async fn write_in_pieces(stream: &Stream, bytes: &[u8]) -> Result<(), Failure> {
 }
 
 async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
-    let (mut input, mut since_yield, stint) = (BytesMut::new(), 0, &worker.channels.receiving);
+    let (mut input, mut since_yield, time_slice) = (BytesMut::new(), 0, &worker.channels.receiving);
     loop {
         if input.capacity() - input.len() < wire::ROOM_TO_READ_BYTES {
             input.reserve(READ_BYTES);
         }
         since_yield += stream.read(&mut input).await?;
         while let Some(message) = wire::decode(&mut input)? {
-            if stint.seems_over() {
-                stint.next().await;
+            if time_slice.seems_over() {
+                time_slice.next().await;
             }
             receive(worker, channel, message);
             channel.activity.until(|| channel.outgoing_bytes() < BACKLOG_BYTES).await;

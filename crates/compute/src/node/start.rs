@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_control::{AddressTooLong, Control, Identity};
-use tenure_host::{Mailbox, Stint, next_turn, now, spawn};
+use tenure_host::{Mailbox, TimeSlice, next_turn, now, spawn};
 use tenure_pool::{Leases, Pool};
 use tenure_store::Store;
 
@@ -80,12 +80,12 @@ pub fn start_worker(
 }
 
 async fn read_inbox(worker: Rc<Worker>, mailbox: Mailbox<ThreadMessage>) {
-    let (mut received, mut since_yield, stint) = (Vec::new(), 0, Stint::default());
+    let (mut received, mut since_yield, time_slice) = (Vec::new(), 0, TimeSlice::default());
     loop {
         mailbox.receive(&mut received).await;
         for item in received.drain(..) {
-            if stint.seems_over() || names_many_keys(&item) && stint.is_over() {
-                stint.next().await;
+            if time_slice.seems_over() || names_many_keys(&item) && time_slice.is_over() {
+                time_slice.next().await;
             }
             match item {
                 ThreadMessage::Forwarded { from, message } => {

@@ -29,17 +29,17 @@ pub async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
 }
 
 pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
-    let lobby = overflow::lobby();
+    let pending_callers = overflow::pending_callers();
     loop {
         for _ in 0..ACCEPTS_PER_TURN {
-            lobby.make_room().await;
+            pending_callers.make_room().await;
             let (stream, address) = next_connection(&listener).await;
             if worker.is_cut_off() {
                 worker.counters.rejected_connections.add();
                 turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
                 continue;
             } else if overflow::is_full(worker) && !anonymous::make_room(worker) {
-                overflow::admit_if_peer(worker, &lobby, stream);
+                overflow::admit_if_peer(worker, &pending_callers, stream);
                 continue;
             }
             worker.node.clients.fetch_add(1, Ordering::Relaxed);

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tenure_host::{Lobby, Room, Stream, room, spawn};
+use tenure_host::{PendingCallers, Room, Stream, room, spawn};
 use tenure_resp::{Parser, Request};
 
 use crate::forward;
@@ -19,17 +19,17 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const LONGEST_HELLO: usize = 256;
 const NO_ROOM: &str = "-ERR max number of clients reached\r\n";
 
-pub fn lobby() -> Lobby {
-    Lobby::new(MOST_WAITING)
+pub fn pending_callers() -> PendingCallers {
+    PendingCallers::new(MOST_WAITING)
 }
 
 pub fn is_full(worker: &Worker) -> bool {
     worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients || room() != Room::Ample
 }
 
-pub fn admit_if_peer(worker: &Rc<Worker>, lobby: &Lobby, stream: Stream) {
+pub fn admit_if_peer(worker: &Rc<Worker>, pending_callers: &PendingCallers, stream: Stream) {
     let (worker, stream) = (worker.clone(), Rc::new(stream));
-    let introduction = lobby.attend(PATIENCE, identify_peer(worker.clone(), stream.clone()));
+    let introduction = pending_callers.attend(PATIENCE, identify_peer(worker.clone(), stream.clone()));
     spawn(async move {
         if introduction.await.flatten().is_some() {
             return forward::serve_peer(&worker, &stream).await;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_host::{Stint, hooks, next_turn};
+use tenure_host::{TimeSlice, hooks, next_turn};
 
 use super::backlog;
 use crate::client::Connection;
@@ -17,20 +17,20 @@ const REQUESTS_PER_TURN: usize = 128;
 const BYTES_PER_REQUEST: usize = 4 << 10;
 pub async fn read_requests(worker: Rc<Worker>) {
     let clients = &worker.clients;
-    let (mut effort, stint) = (0, Stint::default());
+    let (mut effort, time_slice) = (0, TimeSlice::default());
     loop {
         let next = clients.to_visit.borrow_mut().pop_front();
         let Some(connection) = next else {
             clients.visit_wanted.notified().await;
             continue;
         };
-        if stint.is_over() {
-            stint.next().await;
+        if time_slice.is_over() {
+            time_slice.next().await;
         }
         clients.pauses.refresh_events().await;
         connection.awaits_visit.set(false);
         let before = connection.charged.get();
-        let requests = worker.store.together(|| visit(&worker, &connection, &stint));
+        let requests = worker.store.together(|| visit(&worker, &connection, &time_slice));
         if requests > 0 {
             connection.output.borrow_mut().end_burst();
         }
@@ -46,7 +46,7 @@ pub async fn read_requests(worker: Rc<Worker>) {
 
 /// Takes a fair share of one connection's requests, with at most one read, and sees that it is visited again
 /// when there is a reason. Returns how many it took.
-fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usize {
+fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
     let clients = &worker.clients;
     if connection.has_hung_up() && clients.pauses.has_just_woken(&worker.control) {
         hooks::probe("compute: dropped the requests of a client that gave up during a pause");
@@ -64,7 +64,7 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, stint: &Stint) -> usi
             if let Some(request) = connection.next_request().transpose() {
                 commands::dispatch(worker, connection, request);
                 taken += 1;
-                if stint.seems_over() {
+                if time_slice.seems_over() {
                     break;
                 }
                 continue;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, Stint, end_of_turn, now, sleep_until};
+use tenure_host::{Instant, TimeSlice, end_of_turn, now, sleep_until};
 
 use super::backlog;
 use crate::client::Connection;
@@ -22,7 +22,7 @@ const LINGER: Duration = Duration::from_micros(100);
 pub(super) async fn write_replies(worker: Rc<Worker>) {
     let clients = &worker.clients;
     let (mut batch, mut lingering) = (VecDeque::new(), VecDeque::<(Instant, Rc<Connection>)>::new());
-    let stint = Stint::default();
+    let time_slice = TimeSlice::default();
     loop {
         let wanted = clients.write_wanted.until(|| !clients.to_write.borrow().is_empty());
         match lingering.front() {
@@ -35,8 +35,8 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
         let now = now();
         std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
         for connection in batch.drain(..) {
-            if stint.is_over() {
-                stint.next().await;
+            if time_slice.is_over() {
+                time_slice.next().await;
             }
             connection.awaits_write.set(false);
             if !connection.output.borrow().has_only_part_of_a_burst() {
@@ -51,8 +51,8 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
                 if now < *deadline {
                     break;
                 }
-                if stint.is_over() {
-                    stint.next().await;
+                if time_slice.is_over() {
+                    time_slice.next().await;
                 }
                 write(&worker, connection);
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use tenure_control::NodeId;
-use tenure_host::{Signal, Stint};
+use tenure_host::{Signal, TimeSlice};
 
 use super::placement::Placement;
 use crate::operation::Channel;
@@ -20,7 +20,7 @@ pub struct Channels {
     /// The store session of reads that are asked for several connections.
     pub shared_session: u64,
     /// One for all peers, so that a turn does not grow with the fleet.
-    pub receiving: Stint,
+    pub receiving: TimeSlice,
 }
 
 impl Channels {
@@ -31,7 +31,7 @@ impl Channels {
             to_dial: RefCell::default(),
             dial_wanted: Signal::default(),
             shared_session: tenure_host::random() as u64,
-            receiving: Stint::default(),
+            receiving: TimeSlice::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use tenure_pool::{Leases, MemberId, Pool, PoolError};
 use super::cell::{Beat, BoardCell, Serial};
 use super::report::Report;
 use crate::board;
-use crate::rota::RESPITE;
+use crate::rotation::RETRY_DELAY;
 use crate::succession::timing::{IDLE_BEAT, LONGEST, OUT_OF_REACH};
 use crate::worker::{Occupant, State};
 
@@ -111,7 +111,7 @@ impl Heartbeat {
             }
             Err(error) => {
                 tracing::warn!(%error, "waiting for a memory node that keeps the board");
-                sleep(RESPITE).await;
+                sleep(RETRY_DELAY).await;
             }
         }
     }

@@ -17,7 +17,7 @@ use futures_util::future::{Either, join_all, select};
 use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_pool::{CELL_BYTES, Health, Lane, MemberId, Pool, PoolError};
 
-use crate::rota::RESPITE;
+use crate::rotation::RETRY_DELAY;
 use crate::worker::{CellId, Occupant};
 use cell::{Beat, BoardCell, HEAD_BYTES};
 use report::Report;
@@ -28,7 +28,7 @@ pub const JOINING_WINDOW: u32 = 64;
 /// How many cells a joiner looks at after each leap.
 const PROBE: u32 = 8;
 /// Joiners that disagree on the first keeper claim the same cells, so a slow one is not soon dropped.
-const KEEPER_PATIENCE: Duration = RESPITE.saturating_mul(5);
+const KEEPER_PATIENCE: Duration = RETRY_DELAY.saturating_mul(5);
 
 pub async fn read(pool: &Pool, member: MemberId, cells: Range<CellId>) -> Result<Vec<BoardCell>, PoolError> {
     let length = cells.len() as u32 * CELL_BYTES;

@@ -11,7 +11,7 @@ enum Role {
     Absent,
     Receiver(Bin),
     Leaver,
-    /// Keeps what it has, but is given nothing: it is joining, or benched.
+    /// Keeps what it has, but is given nothing: it is joining, or excluded.
     Bystander,
 }
 
@@ -23,12 +23,12 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(workers: &Workers, is_benched: impl Fn(&Worker) -> bool) -> Fleet {
+    pub fn new(workers: &Workers, is_excluded: impl Fn(&Worker) -> bool) -> Fleet {
         let mut fleet = Fleet::default();
         for (&cell, worker) in workers.iter().filter(|(_, worker)| worker.is_alive()) {
             fleet.roles.resize(cell as usize, Role::Absent);
             fleet.roles.push(match worker.state {
-                State::Active if !is_benched(worker) => {
+                State::Active if !is_excluded(worker) => {
                     fleet.receivers.push(cell);
                     Role::Receiver(fleet.receivers.len() - 1)
                 }

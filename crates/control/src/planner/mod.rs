@@ -1,16 +1,16 @@
 //! The planner: one thread of the elected worker's node, which turns the board and the seats into plans. It balances,
 //! names relays and publishes the map. It takes nothing from anyone.
 //!
-//! Its [`census`] says who is there, and its [`survey`] who really owns what. The [`ledger`] keeps a goal for each
+//! Its [`membership`] says who is there, and its [`survey`] who really owns what. The [`assignments`] keep a goal for each
 //! partition, which [`balance`] revises, and turns goals into [`moves`] as fast as the [`pace`] allows. The
 //! [`publisher`] copies each plan to the keepers. A new planner needs nothing from the last but the plan.
 
+mod assignments;
 mod balance;
-mod bench;
-mod census;
+mod exclusions;
 mod fleet;
-mod ledger;
 mod line;
+mod membership;
 mod moves;
 mod pace;
 mod publisher;
@@ -31,7 +31,7 @@ use tenure_pool::{Pool, PoolError};
 
 use crate::plan::Election;
 use crate::plan::log::PlanLog;
-use crate::rota::{RESPITE, Rota};
+use crate::rotation::{RETRY_DELAY, Rotation};
 use term::{TICK, Term};
 
 enum Order {
@@ -82,7 +82,7 @@ impl PlannerThread {
                     Ok(pool) => break pool,
                     Err(error) => tracing::warn!(%error, "the planner cannot open the pool"),
                 }
-                sleep(5 * RESPITE).await;
+                sleep(5 * RETRY_DELAY).await;
             };
             let log = Rc::new(PlanLog::new(pool.clone()));
             loop {
@@ -95,7 +95,7 @@ impl PlannerThread {
 }
 
 async fn serve_term(pool: &Pool, log: &Rc<PlanLog>, election: Election) {
-    let mut keepers = Rota::new(pool.clone());
+    let mut keepers = Rotation::new(pool.clone());
     while log.view().plan.version.election() < election {
         for _ in pool.board_members() {
             let log = log.clone();

@@ -9,7 +9,7 @@ use tenure_pool::{MemberId, Pool, PoolError};
 
 use crate::plan::Election;
 use crate::plan::log::PlanLog;
-use crate::rota::RESPITE;
+use crate::rotation::RETRY_DELAY;
 
 /// After this long without a new plan every reader is at the tail, and a snapshot costs them nothing.
 const QUIET: Duration = Duration::from_millis(500);
@@ -49,7 +49,7 @@ async fn serve(log: Rc<PlanLog>, keeper: MemberId, term: Weak<Election>) {
             Ok(true) => timeout(QUIET, newer).await.is_none(),
             Ok(false) => false,
             Err(_) => {
-                sleep(RESPITE).await;
+                sleep(RETRY_DELAY).await;
                 false
             }
         };

@@ -9,10 +9,10 @@ use futures_util::future::{select, try_join_all};
 use tenure_host::{Instant, Signal, hooks, now, random_below, sleep};
 use tenure_pool::{MemberId, PartitionId, Pool, PoolError};
 
-use super::bench::Bench;
-use super::census::Census;
+use super::assignments::Assignments;
+use super::exclusions::Exclusions;
 use super::fleet::Fleet;
-use super::ledger::Ledger;
+use super::membership::Membership;
 use super::pace::Pace;
 use super::publisher::Publisher;
 use super::relays::HotSlots;
@@ -22,7 +22,7 @@ use super::survey::{Finding, Survey};
 use crate::board::{self, JOINING_WINDOW};
 use crate::plan::log::PlanLog;
 use crate::plan::{Election, Plan, Version, Workers};
-use crate::rota::Rota;
+use crate::rotation::Rotation;
 use crate::worker::{CellId, Occupant};
 
 /// How often the planner reads the board from one keeper, and how often when the fleet is idle and settled.
@@ -47,17 +47,17 @@ pub struct Term {
     host: Occupant,
     /// Notified by the reads of the board and the seats, when they bring something that cannot wait a tick.
     news: Rc<Signal>,
-    keepers: Rota,
-    census: Rc<RefCell<Census>>,
+    keepers: Rotation,
+    membership: Rc<RefCell<Membership>>,
     survey: Survey,
     publisher: Publisher,
-    ledger: Ledger,
+    assignments: Assignments,
     pace: Pace,
     hot_slots: HotSlots,
     sharer: Sharer,
     strain: Strain,
     counts_pool_work: bool,
-    bench: Bench,
+    exclusions: Exclusions,
     fleet: Fleet,
     fleet_changed_at: Instant,
     gathering_since: Instant,
@@ -74,17 +74,17 @@ impl Term {
         Term {
             election: plan.version.election(),
             host,
-            keepers: Rota::new(pool.clone()),
-            census: Rc::new(RefCell::new(Census::new(&plan.workers, host))),
+            keepers: Rotation::new(pool.clone()),
+            membership: Rc::new(RefCell::new(Membership::new(&plan.workers, host))),
             survey: Survey::new(pool.clone(), news.clone()),
             publisher: Publisher::new(pool.clone(), log.clone()),
-            ledger: Ledger::new(plan, now()),
+            assignments: Assignments::new(plan, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&plan.relays, now()),
             sharer: Sharer::new(now()),
             strain: Strain::default(),
             counts_pool_work: plan.counts_pool_work,
-            bench: Bench::default(),
+            exclusions: Exclusions::default(),
             fleet: Fleet::default(),
             fleet_changed_at: now(),
             gathering_since: now(),
@@ -100,15 +100,15 @@ impl Term {
     pub async fn serve(mut self) {
         let (news, mut next_tick) = (self.news.clone(), now());
         while self.log.view().plan.version.election() == self.election
-            && !self.census.borrow().has_left(self.host)
+            && !self.membership.borrow().has_left(self.host)
         {
             let news = news.notified();
             if now() >= next_tick {
                 self.read();
-                let is_idle = self.ledger.is_settled() && !self.census.borrow().is_busy();
+                let is_idle = self.assignments.is_settled() && !self.membership.borrow().is_busy();
                 next_tick = now() + if is_idle { IDLE_TICK } else { TICK };
             }
-            if self.census.borrow().has_been_read() {
+            if self.membership.borrow().has_been_read() {
                 self.plan();
             }
             select(pin!(news), sleep(next_tick - now())).await;
@@ -116,12 +116,12 @@ impl Term {
     }
 
     fn read(&mut self) {
-        let (pool, census, news) = (self.pool.clone(), self.census.clone(), self.news.clone());
-        self.keepers.visit_next(|keeper| read_board(pool, keeper, census, news));
+        let (pool, membership, news) = (self.pool.clone(), self.membership.clone(), self.news.clone());
+        self.keepers.visit_next(|keeper| read_board(pool, keeper, membership, news));
         self.publisher.serve_all();
-        let census = self.census.borrow();
-        self.survey.read(self.ledger.uncertain(&self.fleet, census.disputes(), now()), |at| {
-            self.ledger.placement(at)
+        let membership = self.membership.borrow();
+        self.survey.read(self.assignments.uncertain(&self.fleet, membership.disputes(), now()), |at| {
+            self.assignments.placement(at)
         });
     }
 
@@ -130,12 +130,12 @@ impl Term {
         let mut urgent = self.note_findings(&view.plan.workers);
         let due = self.balanced_at.is_none_or(|then| then.elapsed() >= BALANCE_PERIOD);
         let mut workers = view.plan.workers.clone();
-        if self.census.borrow_mut().take_change() || due || urgent {
+        if self.membership.borrow_mut().take_change() || due || urgent {
             workers = self.review_fleet(workers, &mut urgent);
         }
         let (peak, wants_shares) = {
-            let census = self.census.borrow();
-            let reports = || census.reports().map(|(_, report)| report);
+            let membership = self.membership.borrow();
+            let reports = || membership.reports().map(|(_, report)| report);
             (reports().map(|it| it.requests_per_second).max(), reports().any(|it| it.wants_shares))
         };
         let peak = peak.unwrap_or(0).max(LEAST_SURGING_LOAD);
@@ -144,7 +144,7 @@ impl Term {
             self.balance(&workers);
         } else if Rc::ptr_eq(&workers, &view.plan.workers)
             && !(wants_shares && Sharer::would_open(&view.plan))
-            && (self.ledger.is_settled()
+            && (self.assignments.is_settled()
                 || self.planned_at.elapsed() < (PLAN_GAP * workers.len() as u32).min(TICK))
         {
             return;
@@ -152,22 +152,22 @@ impl Term {
         self.planned_at = now();
 
         let is_reachable = |partition| self.survey.reaches(partition);
-        for cell in self.ledger.withdraw(&self.fleet, is_reachable, now()) {
-            self.bench.note_failure(&workers, cell, now());
+        for cell in self.assignments.withdraw(&self.fleet, is_reachable, now()) {
+            self.exclusions.note_failure(&workers, cell, now());
         }
         if self.fleet_changed_at.elapsed() >= GATHERING || self.gathering_since.elapsed() >= 5 * GATHERING {
             let turn = random_below(1 << 16) as usize;
-            let is_held = self.bench.holds_moves(now());
+            let is_held = self.exclusions.holds_moves(now());
             let is_leavers =
                 |at| view.plan.placement(at).owner.is_some_and(|owner| self.fleet.is_leaving(owner));
             let may_move = |at| is_reachable(at) && (!is_held || is_leavers(at));
-            self.ledger.order_moves(&self.fleet, &mut self.pace, may_move, turn, now());
+            self.assignments.order_moves(&self.fleet, &mut self.pace, may_move, turn, now());
         }
         let mut plan = Plan {
             version: view.plan.version,
             planner: view.plan.planner,
             workers,
-            placements: self.ledger.placements(),
+            placements: self.assignments.placements(),
             relays: self.hot_slots.relays(),
             counts_pool_work: self.counts_pool_work,
             shares: None,
@@ -181,9 +181,9 @@ impl Term {
 
     /// True if a partition has gone somewhere that was not ordered.
     fn note_findings(&mut self, workers: &Workers) -> bool {
-        let (census, mut is_surprised) = (self.census.borrow(), false);
+        let (membership, mut is_surprised) = (self.membership.borrow(), false);
         for (partition, finding) in self.survey.take_findings() {
-            let (before, claimant) = (self.ledger.owner(partition), || claimant(&census, partition));
+            let (before, claimant) = (self.assignments.owner(partition), || claimant(&membership, partition));
             let owner = match finding {
                 Finding::Holder(holder) => holder,
                 Finding::Unknown => claimant().or(before),
@@ -192,11 +192,11 @@ impl Term {
                     .or(before.filter(|&cell| self.fleet.stays(cell)))
                     .or(self.fleet.any_receiver(partition)),
             };
-            if self.ledger.note_owner(partition, owner, now()) {
+            if self.assignments.note_owner(partition, owner, now()) {
                 is_surprised = true;
                 before
                     .filter(|_| owner.is_some())
-                    .inspect(|&cell| self.bench.note_failure(workers, cell, now()));
+                    .inspect(|&cell| self.exclusions.note_failure(workers, cell, now()));
             }
         }
         is_surprised
@@ -204,14 +204,15 @@ impl Term {
 
     /// Returns the workers for the next plan: the same `Rc` if they are unchanged.
     fn review_fleet(&mut self, published: Rc<Workers>, urgent: &mut bool) -> Rc<Workers> {
-        let (named, mut census) = (self.ledger.owners(self.pool.layout().cells), self.census.borrow_mut());
+        let (named, mut membership) =
+            (self.assignments.owners(self.pool.layout().cells), self.membership.borrow_mut());
         // Those that seem dead may be serving what is out of reach, and their cells are their lease words.
         if self.survey.reaches_all() {
-            census.evict_unless(|cell| named[cell as usize]);
+            membership.evict_unless(|cell| named[cell as usize]);
         }
-        let workers = census.workers(|cell| named[cell as usize]);
-        self.bench.review(census.reports().map(|(_, report)| report), now());
-        let mut fleet = Fleet::new(&workers, |worker| self.bench.has(worker.identity.node));
+        let workers = membership.workers(|cell| named[cell as usize]);
+        self.exclusions.review(membership.reports().map(|(_, report)| report), now());
+        let mut fleet = Fleet::new(&workers, |worker| self.exclusions.has(worker.identity.node));
         if fleet.receivers().is_empty() {
             fleet = Fleet::new(&workers, |_| false);
         }
@@ -219,7 +220,7 @@ impl Term {
             if self.fleet_changed_at.elapsed() >= GATHERING {
                 self.gathering_since = now();
             }
-            self.ledger.forget_goals();
+            self.assignments.forget_goals();
             (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
         }
         if workers == *published { published } else { Rc::new(workers) }
@@ -227,47 +228,48 @@ impl Term {
 
     fn balance(&mut self, workers: &Workers) {
         self.balanced_at = Some(now());
-        let (layout, census) = (*self.pool.layout(), self.census.borrow());
-        self.ledger.note_loads(census.last_reports(), now());
-        let reports = census.reports().map(|(_, report)| report);
+        let (layout, membership) = (*self.pool.layout(), self.membership.borrow());
+        self.assignments.note_loads(membership.last_reports(), now());
+        let reports = membership.reports().map(|(_, report)| report);
         self.counts_pool_work = self.strain.review(self.counts_pool_work, reports.clone(), now());
         self.pace.note_traffic(reports);
-        let owner = |slot| self.ledger.owner(layout.partition_of(slot));
-        let owns = self.ledger.owners(layout.cells);
+        let owner = |slot| self.assignments.owner(layout.partition_of(slot));
+        let owns = self.assignments.owners(layout.cells);
         let may_relay = |&(cell, _): &(CellId, _)| self.fleet.bin(cell).is_some() || owns[cell as usize];
-        self.hot_slots.revise(census.reports().filter(may_relay), workers, owner, now());
+        self.hot_slots.revise(membership.reports().filter(may_relay), workers, owner, now());
         for (slot, rate) in self.hot_slots.rates() {
-            self.ledger.raise_load(layout.partition_of(slot), rate);
+            self.assignments.raise_load(layout.partition_of(slot), rate);
         }
-        self.ledger.balance(&self.fleet, self.hot_slots.relayed_loads(), now());
+        self.assignments.balance(&self.fleet, self.hot_slots.relayed_loads(), now());
     }
 }
 
-fn claimant(census: &Census, partition: PartitionId) -> Option<CellId> {
-    let mut claims = census.disputes().filter(|(_, it)| it.is_here && it.partitions.contains(&partition));
+fn claimant(membership: &Membership, partition: PartitionId) -> Option<CellId> {
+    let mut claims = membership.disputes().filter(|(_, it)| it.is_here && it.partitions.contains(&partition));
     claims.next().map(|(cell, _)| cell)
 }
 
 async fn read_board(
     pool: Pool,
     keeper: MemberId,
-    census: Rc<RefCell<Census>>,
+    membership: Rc<RefCell<Membership>>,
     news: Rc<Signal>,
 ) -> Result<(), PoolError> {
     let (mut start, mut squatters) = (0, Vec::new());
     loop {
-        let end = pool.layout().cells.min(census.borrow().extent() + JOINING_WINDOW);
+        let end = pool.layout().cells.min(membership.borrow().extent() + JOINING_WINDOW);
         if end <= start {
             break;
         }
-        let (cells, mut census) = (board::read(&pool, keeper, start..end).await?, census.borrow_mut());
+        let (cells, mut membership) =
+            (board::read(&pool, keeper, start..end).await?, membership.borrow_mut());
         for (number, cell) in (start..).zip(cells) {
-            census.observe(number, &cell, now());
-            squatters.extend(census.squatter(number, cell.serial()));
+            membership.observe(number, &cell, now());
+            squatters.extend(membership.squatter(number, cell.serial()));
         }
         start = end;
     }
-    if census.borrow_mut().conclude() {
+    if membership.borrow_mut().conclude() {
         news.notify();
     }
     // A beat can defeat this, or the link fail. The next read of this keeper shows that.

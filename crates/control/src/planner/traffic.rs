@@ -20,7 +20,7 @@ const RESUMING: Duration = Duration::from_millis(1200);
 /// A worker's running means still show a spell of saturation for as long again as it lasted, up to this.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3);
 
-struct Spell {
+struct Exclusion {
     began: Instant,
     forgotten_at: Instant,
 }
@@ -29,7 +29,7 @@ struct Spell {
 pub struct Traffic {
     busy_at: Option<Instant>,
     paused_at: Option<Instant>,
-    spells: BTreeMap<CellId, Spell>,
+    spells: BTreeMap<CellId, Exclusion>,
 }
 
 impl Traffic {
@@ -45,10 +45,10 @@ impl Traffic {
             self.paused_at = Some(now);
         }
         for (cell, _) in reports.filter(|(_, report)| report.effort.limit != Limit::None) {
-            let spell = self.spells.entry(cell).or_insert(Spell { began: now, forgotten_at: now });
-            spell.forgotten_at = now + (now - spell.began).min(LONGEST_RECOVERY);
+            let exclusion = self.spells.entry(cell).or_insert(Exclusion { began: now, forgotten_at: now });
+            exclusion.forgotten_at = now + (now - exclusion.began).min(LONGEST_RECOVERY);
         }
-        self.spells.retain(|_, spell| now <= spell.forgotten_at);
+        self.spells.retain(|_, exclusion| now <= exclusion.forgotten_at);
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {

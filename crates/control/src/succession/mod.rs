@@ -5,7 +5,7 @@
 //! the heir itself, or a worker that has marked it because it cannot serve.
 //!
 //! Seats are too large to poll. So a worker watches the beats of the owners that the plan names for the nearest
-//! [`order::Estate`]s, and opens a [`case::Case`] only for a partition that is overdue or in doubt.
+//! [`order::WatchedRange`]s, and opens a [`case::Case`] only for a partition that is overdue or in doubt.
 //!
 //! The caller, at each tick: [`Watch::handle_tick`], [`Watch::poll_actions`], and then a round on each of
 //! [`Watch::members`]. After each round or reading: [`Watch::poll_actions`] and [`Watch::poll_readings`].
@@ -32,14 +32,14 @@ use crate::view::View;
 use crate::worker::{CellId, NodeId};
 pub use case::Finding;
 use case::{Case, Reading, Seat};
-use order::{Estate, HEIRS};
+use order::{HEIRS, WatchedRange};
 pub use post::Lateness;
 use post::{Overdue, Post};
 use timing::{BEAT, HASTE, IDLE_BEAT, LONGEST};
 
 /// Clients' requests raise no more doubts while this many are unsettled.
 const MOST_DOUBTS: usize = 16;
-/// Each estate whose owner is not heard brings this many more into view, so the order runs through every worker.
+/// Each watched range whose owner is not heard brings this many more into view, so the order runs through every worker.
 const REACH: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,7 @@ pub struct Heir {
 
 /// The beats that this worker hears.
 #[derive(Default)]
-struct Ears {
+struct HeardBeats {
     posts: BTreeMap<MemberId, Post>,
     /// Workers whose ports refuse connections, and since when.
     gone: BTreeMap<CellId, Instant>,
@@ -86,7 +86,7 @@ struct Ears {
     lateness: Duration,
 }
 
-impl Ears {
+impl HeardBeats {
     fn overdue(
         &self,
         member: MemberId,
@@ -106,7 +106,7 @@ pub struct Watch {
     me: Heir,
     plan: Rc<View>,
     seating: Rc<Seating>,
-    estates: Vec<Estate>,
+    watched_ranges: Vec<WatchedRange>,
     /// How many of them are in view.
     reach: usize,
     /// For those in view whose partitions have cases, when these were last renewed.
@@ -114,25 +114,25 @@ pub struct Watch {
     /// The seats of what the plan gives this worker.
     own_seats: BTreeSet<MemberId>,
     unowned_since: Option<Instant>,
-    ears: Ears,
+    heard_beats: HeardBeats,
     cases: BTreeMap<PartitionId, Case>,
     unsettled: usize,
 }
 
 impl Watch {
     pub fn new(me: Heir, plan: Rc<View>, seating: Rc<Seating>, now: Instant) -> Watch {
-        let (estates, opened, own_seats, ears, cases) = Default::default();
+        let (watched_ranges, opened, own_seats, heard_beats, cases) = Default::default();
         let (reach, unowned_since, unsettled) = (0, None, 0);
         let mut watch = Watch {
             me,
             plan,
             seating,
-            estates,
+            watched_ranges,
             reach,
             opened,
             own_seats,
             unowned_since,
-            ears,
+            heard_beats,
             cases,
             unsettled,
         };
@@ -142,11 +142,11 @@ impl Watch {
 
     pub fn handle_plan(&mut self, me: Heir, view: Rc<View>, seating: Rc<Seating>, now: Instant) {
         let plan = &view.plan;
-        self.estates = match view.version() {
+        self.watched_ranges = match view.version() {
             0 => Vec::new(),
-            _ => order::estates(plan, &seating, me.cell, me.node),
+            _ => order::watched_ranges(plan, &seating, me.cell, me.node),
         };
-        let has_unowned = self.estates.iter().any(|estate| estate.owner.is_none());
+        let has_unowned = self.watched_ranges.iter().any(|watched_range| watched_range.owner.is_none());
         self.unowned_since = has_unowned.then(|| self.unowned_since.unwrap_or(now));
         self.opened.clear();
         let own = plan.placements().filter(|(_, it)| [it.owner, it.target].contains(&Some(me.cell)));
@@ -176,28 +176,28 @@ impl Watch {
 
     /// The worker's port refuses connections.
     pub fn handle_gone(&mut self, cell: CellId, now: Instant) {
-        if self.ears.gone.insert(cell, now).is_none() {
-            self.ears.posts.values_mut().for_each(|post| post.restart_count(cell, now));
+        if self.heard_beats.gone.insert(cell, now).is_none() {
+            self.heard_beats.posts.values_mut().for_each(|post| post.restart_count(cell, now));
         }
     }
 
     /// A beat fell `due` on every member.
     pub fn handle_tick(&mut self, due: Instant) {
-        self.ears.gone.retain(|_, since| due - *since < LONGEST);
-        self.ears.posts.values_mut().for_each(|post| post.handle_tick(due));
+        self.heard_beats.gone.retain(|_, since| due - *since < LONGEST);
+        self.heard_beats.posts.values_mut().for_each(|post| post.handle_tick(due));
     }
 
     /// This worker's beat has landed on `member`, and its [`Watch::wards`] there were read with it.
     pub fn handle_round(&mut self, member: MemberId, beats: Vec<(CellId, Beat)>, now: Instant) {
-        if let Some(post) = self.ears.posts.get_mut(&member) {
+        if let Some(post) = self.heard_beats.posts.get_mut(&member) {
             post.handle_round(beats, now);
         }
-        self.ears.lateness = self.lateness(now);
+        self.heard_beats.lateness = self.lateness(now);
     }
 
     /// `member` has answered, and this worker's beat has not landed.
     pub fn handle_rejection(&mut self, member: MemberId) {
-        self.ears.posts.get_mut(&member).into_iter().for_each(Post::handle_rejection);
+        self.heard_beats.posts.get_mut(&member).into_iter().for_each(Post::handle_rejection);
     }
 
     pub fn handle_reading(
@@ -225,12 +225,12 @@ impl Watch {
 
     /// Where this worker must beat.
     pub fn members(&self) -> impl Iterator<Item = MemberId> {
-        self.ears.posts.keys().copied()
+        self.heard_beats.posts.keys().copied()
     }
 
     /// Whose beats to read there.
     pub fn wards(&self, member: MemberId) -> Vec<CellId> {
-        self.ears.posts.get(&member).map_or_else(Vec::new, |post| post.wards().collect())
+        self.heard_beats.posts.get(&member).map_or_else(Vec::new, |post| post.wards().collect())
     }
 
     /// The partitions whose seats on `member` should be read.
@@ -240,7 +240,7 @@ impl Watch {
 
     /// The time until the next tick, for a worker that has no work of its own.
     pub fn poll_period(&self, now: Instant) -> Duration {
-        let Ears { posts, gone, .. } = &self.ears;
+        let HeardBeats { posts, gone, .. } = &self.heard_beats;
         let awaits = |(&cell, &since): (&CellId, &Instant)| {
             now - since < BEAT && posts.values().any(|post| post.has_just_heard(cell))
         };
@@ -256,19 +256,19 @@ impl Watch {
         local: impl Fn(PartitionId) -> Local,
         now: Instant,
     ) -> Vec<(PartitionId, Action)> {
-        self.review_estates(now);
+        self.review_watched_ranges(now);
         let (mut cases, mut actions) = (std::mem::take(&mut self.cases), Vec::new());
         let in_view =
-            BTreeMap::from_iter(self.estates[..self.reach].iter().map(|it| (it.partitions.start, it)));
+            BTreeMap::from_iter(self.watched_ranges[..self.reach].iter().map(|it| (it.partitions.start, it)));
         cases.retain(|&partition, case| {
-            let nearest = in_view.range(..=partition).next_back().map(|(_, &estate)| estate);
-            let rank = match nearest.filter(|estate| estate.partitions.contains(&partition)) {
+            let nearest = in_view.range(..=partition).next_back().map(|(_, &watched_range)| watched_range);
+            let rank = match nearest.filter(|watched_range| watched_range.partitions.contains(&partition)) {
                 _ if case.planned.is_none()
                     && self.plan.plan.placement(partition).target == Some(self.me.cell) =>
                 {
                     0
                 }
-                Some(estate) => estate.rank(partition),
+                Some(watched_range) => watched_range.rank(partition),
                 None => HEIRS as u32,
             };
             let local = local(partition);
@@ -289,31 +289,36 @@ impl Watch {
         actions
     }
 
-    /// Opens cases for the estates whose owners are overdue: at once for the first heir, and a beat later for the
+    /// Opens cases for the watched ranges whose owners are overdue: at once for the first heir, and a beat later for the
     /// others, who may then find it in the seats and send clients there.
-    fn review_estates(&mut self, now: Instant) {
+    fn review_watched_ranges(&mut self, now: Instant) {
         let (majority, mut reach, mut due) = (self.seating.majority, HEIRS, Vec::new());
         self.reach = 0;
-        for estate in self.estates.iter().filter(|_| !self.me.is_leaving) {
-            if self.reach >= reach && estate.distance >= HEIRS {
+        for watched_range in self.watched_ranges.iter().filter(|_| !self.me.is_leaving) {
+            if self.reach >= reach && watched_range.distance >= HEIRS {
                 break;
             }
             self.reach += 1;
-            let overdue = |member| match estate.owner {
-                Some(cell) => self.ears.overdue(member, cell, estate.partitions.clone(), now).map(|it| it.by),
+            let overdue = |member| match watched_range.owner {
+                Some(cell) => self
+                    .heard_beats
+                    .overdue(member, cell, watched_range.partitions.clone(), now)
+                    .map(|it| it.by),
                 // The planner should have placed it by then.
                 None => (now - self.unowned_since?).checked_sub(LONGEST),
             };
             let is_overdue =
-                |by| estate.seats.iter().filter(|&&it| overdue(it) >= Some(by)).count() >= majority;
-            if is_overdue(Duration::ZERO) || self.is_out_of_reach(&estate.seats, now) {
+                |by| watched_range.seats.iter().filter(|&&it| overdue(it) >= Some(by)).count() >= majority;
+            if is_overdue(Duration::ZERO) || self.is_out_of_reach(&watched_range.seats, now) {
                 reach += REACH;
             }
-            let renewed_at = self.opened.get(&estate.partitions.start);
+            let renewed_at = self.opened.get(&watched_range.partitions.start);
             if is_overdue(Duration::ZERO) && renewed_at.is_none_or(|&then| now - then >= IDLE_BEAT) {
                 let is_late = is_overdue(BEAT);
-                due.extend(estate.partitions.clone().filter(|&at| is_late || estate.rank(at) == 0));
-                self.opened.extend(is_late.then_some((estate.partitions.start, now)));
+                due.extend(
+                    watched_range.partitions.clone().filter(|&at| is_late || watched_range.rank(at) == 0),
+                );
+                self.opened.extend(is_late.then_some((watched_range.partitions.start, now)));
             }
         }
         due.into_iter().for_each(|partition| self.handle_discrepancy(partition, now));
@@ -340,10 +345,10 @@ impl Watch {
     ) -> Option<Action> {
         let (me, majority, planned) = (self.me.cell, self.seating.majority, case.planned);
         let overdue = |seat: &Seat| match seat.names(planned) {
-            _ if self.ears.count([seat.member], |post| post.takes_beats(now)) == 0 => None,
+            _ if self.heard_beats.count([seat.member], |post| post.takes_beats(now)) == 0 => None,
             None => Some(Overdue { by: now - case.opened_at, is_marked: false }),
             Some(cell) if cell == me => Some(Overdue { by: Duration::MAX, is_marked: false }),
-            Some(cell) => self.ears.overdue(seat.member, cell, at..at + 1, now),
+            Some(cell) => self.heard_beats.overdue(seat.member, cell, at..at + 1, now),
         };
         let votes = || case.seats.iter().filter_map(|seat| Some((seat, overdue(seat)?)));
         let holder = case.holder(majority);
@@ -361,7 +366,7 @@ impl Watch {
                 _ if confirmed().filter(|it| !it.1.is_marked).count() < majority => Cause::Marked,
                 None => Cause::Unowned,
                 Some(cell) if cell == me => Cause::Named,
-                Some(cell) if self.ears.gone.contains_key(&cell) => Cause::Gone,
+                Some(cell) if self.heard_beats.gone.contains_key(&cell) => Cause::Gone,
                 Some(_) => Cause::Silent,
             };
             Action::TakeOver { epoch: case.greatest_epoch(), from, cause }
@@ -389,55 +394,63 @@ impl Watch {
 
     fn assign_wards(&mut self) {
         let mut wards = BTreeMap::from_iter(self.own_seats.iter().map(|&member| (member, BTreeSet::new())));
-        let of_estates = self.estates[..self.reach]
+        let of_watched_ranges = self.watched_ranges[..self.reach]
             .iter()
             .flat_map(|it| it.seats.iter().map(|&member| (member, it.owner)));
         let of_cases = self
             .cases
             .values()
             .flat_map(|it| it.seats.iter().map(|seat| (seat.member, seat.names(it.planned))));
-        for (member, cell) in of_estates.chain(of_cases) {
+        for (member, cell) in of_watched_ranges.chain(of_cases) {
             wards.entry(member).or_default().extend(cell.filter(|&cell| cell != self.me.cell));
         }
-        self.ears.posts.retain(|member, _| wards.contains_key(member));
+        self.heard_beats.posts.retain(|member, _| wards.contains_key(member));
         wards
             .into_iter()
-            .for_each(|(member, cells)| self.ears.posts.entry(member).or_default().set_wards(cells));
+            .for_each(|(member, cells)| self.heard_beats.posts.entry(member).or_default().set_wards(cells));
     }
 
     fn beats_on(&self, case: &Case, cell: CellId) -> bool {
         let seats = case.seats.iter().map(|seat| seat.member);
-        self.ears.count(seats, |post| post.beating(cell).is_some()) >= self.seating.majority
+        self.heard_beats.count(seats, |post| post.beating(cell).is_some()) >= self.seating.majority
     }
 
     /// Whether too many of the seats are known not to answer. A partition that is not in view needs a doubt first.
     pub fn is_out_of_reach(&self, seats: &Members, now: Instant) -> bool {
-        let silent = self.ears.count(seats.iter().copied(), |post| post.is_out_of_reach(now));
+        let silent = self.heard_beats.count(seats.iter().copied(), |post| post.is_out_of_reach(now));
         seats.len() - silent < self.seating.majority
     }
 
     pub fn members_out_of_reach(&self, now: Instant) -> impl Iterator<Item = MemberId> {
-        self.ears.posts.iter().filter(move |(_, post)| post.is_out_of_reach(now)).map(|(&member, _)| member)
+        self.heard_beats
+            .posts
+            .iter()
+            .filter(move |(_, post)| post.is_out_of_reach(now))
+            .map(|(&member, _)| member)
     }
 
     /// Whether the planned owner of the partition is overdue, for the first heir at least.
     pub fn is_overdue(&self, at: PartitionId, now: Instant) -> bool {
         let Some(cell) = self.plan.plan.placement(at).owner else { return false };
         let seats = self.seating.around(at).1.iter();
-        seats.filter_map(|&member| self.ears.overdue(member, cell, at..at + 1, now)).count()
+        seats.filter_map(|&member| self.heard_beats.overdue(member, cell, at..at + 1, now)).count()
             >= self.seating.majority
     }
 
     /// False once the worker has taken back its mark on the partition.
     pub fn still_fails(&self, cell: CellId, at: PartitionId) -> bool {
-        self.ears.count(self.seating.around(at).1.iter().copied(), |post| post.is_content(cell, at))
+        self.heard_beats.count(self.seating.around(at).1.iter().copied(), |post| post.is_content(cell, at))
             < self.seating.majority
     }
 
     /// Whether the worker is watched, and silent wherever it is.
     pub fn is_silent(&self, cell: CellId, now: Instant) -> bool {
-        self.members().any(|member| self.ears.overdue(member, cell, 0..0, now).is_some())
-            && self.ears.posts.values().all(|post| !post.takes_beats(now) || post.beating(cell).is_none())
+        self.members().any(|member| self.heard_beats.overdue(member, cell, 0..0, now).is_some())
+            && self
+                .heard_beats
+                .posts
+                .values()
+                .all(|post| !post.takes_beats(now) || post.beating(cell).is_none())
     }
 
     pub fn findings(&self) -> impl Iterator<Item = (PartitionId, Finding)> {
@@ -451,7 +464,7 @@ impl Watch {
 
     /// `(member, cell, generation)` for each ward that beats.
     pub fn beating(&self, now: Instant) -> impl Iterator<Item = (MemberId, CellId, u64)> {
-        let posts = self.ears.posts.iter().filter(move |(_, post)| post.takes_beats(now));
+        let posts = self.heard_beats.posts.iter().filter(move |(_, post)| post.takes_beats(now));
         posts.flat_map(|(&member, post)| {
             post.wards().filter_map(move |cell| Some((member, cell, post.beating(cell)?)))
         })
@@ -459,12 +472,15 @@ impl Watch {
 
     /// The owners for which this worker is among the first heirs.
     pub fn nearest_owners(&self) -> impl Iterator<Item = CellId> {
-        self.estates.iter().take_while(|estate| estate.distance < HEIRS).filter_map(|estate| estate.owner)
+        self.watched_ranges
+            .iter()
+            .take_while(|watched_range| watched_range.distance < HEIRS)
+            .filter_map(|watched_range| watched_range.owner)
     }
 
     /// The worst of this worker's own beats, except on one member if the seats can do without one.
     pub fn lateness(&self, now: Instant) -> Duration {
-        let mut all = Vec::from_iter(self.ears.posts.values().map(|post| post.lateness.at(now)));
+        let mut all = Vec::from_iter(self.heard_beats.posts.values().map(|post| post.lateness.at(now)));
         all.sort_unstable();
         all.into_iter().nth_back(self.seating.majority - 1).unwrap_or_default()
     }

@@ -17,7 +17,7 @@ pub const HEIRS: usize = 8;
 
 /// A run of another worker's partitions, or of unowned ones, that have the same seats and the same heirs.
 #[derive(Clone, Debug)]
-pub struct Estate {
+pub struct WatchedRange {
     pub partitions: Range<PartitionId>,
     pub seats: Members,
     pub owner: Option<CellId>,
@@ -28,7 +28,7 @@ pub struct Estate {
     lot: usize,
 }
 
-impl Estate {
+impl WatchedRange {
     /// How many heirs come before this worker. Beyond a few, the order is left to chance.
     pub fn rank(&self, partition: PartitionId) -> u32 {
         match self.distance < self.sharers {
@@ -39,7 +39,7 @@ impl Estate {
 }
 
 /// Nearest first. The worker `me` counts itself in, whatever the plan says of it.
-pub fn estates(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeId) -> Vec<Estate> {
+pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeId) -> Vec<WatchedRange> {
     let ring = ring(plan, me);
     let node_of =
         |cell| if cell == me { Some(my_node) } else { Some(plan.workers.get(&cell)?.identity.node) };
@@ -48,7 +48,7 @@ pub fn estates(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeId) -> V
     let mine = ring.iter().position(|&(_, cell)| cell == me).expect("it was added");
     let lot = plan.placements.len().div_ceil(ring.len() * HEIRS);
 
-    let mut estates = Vec::new();
+    let mut watched_ranges = Vec::new();
     for (partitions, owner) in plan.owners().filter(|&(_, owner)| owner != Some(me)) {
         let siblings = places.get(&owner.and_then(node_of)).map_or(&[][..], Vec::as_slice);
         let mut start = partitions.start;
@@ -62,12 +62,19 @@ pub fn estates(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeId) -> V
             let others = ring.len() - siblings.len();
             let distance = if siblings.contains(&mine) { others + passed } else { steps_to(mine) - passed };
             let (seats, sharers) = (seats.clone(), others.min(HEIRS));
-            estates.push(Estate { partitions: start..end, seats, owner, distance, sharers, lot });
+            watched_ranges.push(WatchedRange {
+                partitions: start..end,
+                seats,
+                owner,
+                distance,
+                sharers,
+                lot,
+            });
             start = end;
         }
     }
-    estates.sort_by_key(|estate| estate.distance);
-    estates
+    watched_ranges.sort_by_key(|watched_range| watched_range.distance);
+    watched_ranges
 }
 
 /// `(position, cell)`, in order. Workers that own nothing are scattered.

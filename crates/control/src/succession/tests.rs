@@ -218,7 +218,7 @@ fn a_marked_seat_and_a_silent_predecessors_suffice_while_the_third_is_slow() {
     rig.marked.extend(ALL.map(|member| (member, 0)));
     // A mark counts only after three times the heir's own lateness there.
     let late = rig.now + LONGEST;
-    rig.watch.ears.posts.get_mut(&MemberId(2)).unwrap().lateness.note(rig.now, late);
+    rig.watch.heard_beats.posts.get_mut(&MemberId(2)).unwrap().lateness.note(rig.now, late);
     assert!(rig.wait().is_some_and(|wait| wait < OUT_OF_REACH));
 }
 
@@ -239,7 +239,7 @@ fn a_worker_watches_as_many_in_any_fleet() {
 }
 
 #[test]
-fn the_first_heirs_have_a_turn_each_share_the_estate_and_are_on_other_nodes() {
+fn the_first_heirs_have_a_turn_each_share_the_watched_range_and_are_on_other_nodes() {
     for (workers, threads) in [(2, 1), (5, 1), (24, 1), (24, 12), (32, 4)] {
         let mut plan = fleet(workers, PARTITIONS);
         for worker in Rc::make_mut(&mut plan.workers).values_mut().map(Rc::make_mut) {
@@ -248,10 +248,12 @@ fn the_first_heirs_have_a_turn_each_share_the_estate_and_are_on_other_nodes() {
         let (mut heirs, sharers) =
             (BTreeMap::<_, BTreeMap<_, _>>::new(), HEIRS.min((workers - threads) as usize));
         for (&cell, worker) in plan.workers.iter() {
-            for estate in order::estates(&plan, &seating(&ALL, PARTITIONS), cell, worker.identity.node) {
-                for at in estate.partitions.clone().filter(|_| estate.distance < sharers) {
-                    assert_ne!(estate.owner.unwrap() / threads, cell / threads);
-                    assert_eq!(heirs.entry(at).or_default().insert(estate.rank(at), cell), None);
+            for watched_range in
+                order::watched_ranges(&plan, &seating(&ALL, PARTITIONS), cell, worker.identity.node)
+            {
+                for at in watched_range.partitions.clone().filter(|_| watched_range.distance < sharers) {
+                    assert_ne!(watched_range.owner.unwrap() / threads, cell / threads);
+                    assert_eq!(heirs.entry(at).or_default().insert(watched_range.rank(at), cell), None);
                 }
             }
         }

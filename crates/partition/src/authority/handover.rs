@@ -117,7 +117,7 @@ impl Offering {
         let (_, given) = gather(pool, id, recovery.root.seats.members(), await_promise).await?;
         let (root, held) = look_again(pool, id, given).await?;
         let partition = Recovery::finish(Some(recovery), &site, id, (bid, root, held), false).await?;
-        partition.heed_witnesses(false).await?;
+        partition.check_witnesses(false).await?;
         Ok(partition)
     }
 }

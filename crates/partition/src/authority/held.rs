@@ -1,7 +1,7 @@
 //! What an owner has of its partition's seats, for one epoch.
 //!
 //! Invariants:
-//! - `root` is the newest that may have been sent. Each supersedes those before it, and `tending` brings it to every seat.
+//! - `root` is the newest that may have been sent. Each supersedes those before it, and `upkeep` brings it to every seat.
 //! - A root *counts* once a majority of the seats that it names have acknowledged it (C1). Until then the one before
 //!   may be chosen too, so nothing that either needs is freed (C11).
 //! - `saved` is on both copies, and in the root's last run. A root that closes that run ends it there (C7).

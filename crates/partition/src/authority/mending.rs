@@ -27,7 +27,7 @@ const BEAT: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(1);
 
 /// All the seats of a partition that have not been declared lost, with the command's promise on them.
-pub(crate) struct Seizure {
+pub(crate) struct SeizedSeats {
     id: PartitionId,
     pub bid: Bid,
     held: Vec<Held>,
@@ -43,12 +43,12 @@ impl Site {
         &self,
         id: PartitionId,
         (lost, least_epoch): (MemberId, u32),
-        work: impl AsyncFnOnce(Seizure) -> Result<(), Error>,
+        work: impl AsyncFnOnce(SeizedSeats) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let pool = &self.segments.pool;
-        let seizure = self.seize(id, lost, least_epoch).await?;
-        let (bid, held) = (seizure.bid, seizure.held.clone());
-        let Either::Left((outcome, _)) = select(pin!(work(seizure)), pin!(beat(pool, id, &held))).await;
+        let seized_seats = self.seize(id, lost, least_epoch).await?;
+        let (bid, held) = (seized_seats.bid, seized_seats.held.clone());
+        let Either::Left((outcome, _)) = select(pin!(work(seized_seats)), pin!(beat(pool, id, &held))).await;
         let unowned = Promise { bid: Bid::new(bid.epoch + 1), lease: None };
         let release = async |Held { sighting, lease }: &Held| {
             loop {
@@ -63,7 +63,7 @@ impl Site {
         outcome.and(try_join_all(held.iter().map(release)).await.map(drop))
     }
 
-    async fn seize(&self, id: PartitionId, lost: MemberId, least_epoch: u32) -> Result<Seizure, Error> {
+    async fn seize(&self, id: PartitionId, lost: MemberId, least_epoch: u32) -> Result<SeizedSeats, Error> {
         let pool = &self.segments.pool;
         let (mut unread, mut seen) = (pool.seats(id), Vec::<Sighting>::new());
         while let Some(member) = unread.pop() {
@@ -85,14 +85,14 @@ impl Site {
             tracing::warn!(partition = id, "forgot what memory node {lost} lost: the root, and so every key");
             Root::first([].into_iter().collect())
         });
-        Ok(Seizure { id, bid, held, root, may_be_old })
+        Ok(SeizedSeats { id, bid, held, root, may_be_old })
     }
 }
 
-impl Seizure {
+impl SeizedSeats {
     /// Makes its root the choice of every seat, as no worker may (C4), and returns what an owner starts from.
     pub async fn make_trusted(self, pool: &Pool) -> Result<(Bid, Root, Vec<Held>), Error> {
-        let Seizure { id, bid, held, root, .. } = self;
+        let SeizedSeats { id, bid, held, root, .. } = self;
         let root = Root {
             // It follows all that earlier owners can have written, and comes before the command's own.
             rank: Rank { epoch: bid.epoch - 1, sequence: u32::MAX },

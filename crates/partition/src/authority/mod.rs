@@ -3,7 +3,7 @@
 //!
 //! - `quorum` reads seats, and chooses the root that they stand for.
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
-//! - `held` is what the owner then has, and `tending` keeps each seat up to date with it.
+//! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
 mod handover;
@@ -13,12 +13,12 @@ mod mending;
 mod quorum;
 mod recovery;
 mod takeover;
-mod tending;
+mod upkeep;
 mod witnesses;
 
 pub use self::handover::{Offer, Offering};
 pub(crate) use self::held::Authority;
 pub use self::inspect::{SeatState, read_seats};
-pub(crate) use self::mending::Seizure;
+pub(crate) use self::mending::SeizedSeats;
 pub(crate) use self::quorum::{Sighting, greatest_root, read_root};
 pub(crate) use self::recovery::Recovery;

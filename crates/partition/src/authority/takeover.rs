@@ -40,7 +40,7 @@ impl Site {
         let preload = Recovery::read_ahead(segments, id, root).map(|loaded| Ok(loaded.ok()));
         let ((root, held), loaded) = try_join(taking, preload).await?;
         let partition = Recovery::finish(loaded, self, id, (bid, root, held), true).await?;
-        partition.heed_witnesses(true).await?;
+        partition.check_witnesses(true).await?;
         Ok(partition)
     }
 

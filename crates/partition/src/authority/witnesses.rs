@@ -24,19 +24,20 @@ impl Partition {
     }
 
     /// An old disk can hide only a later root, or more log. All else fails validation if it is missing.
-    pub(super) async fn heed_witnesses(&self, is_takeover: bool) -> Result<(), Error> {
+    pub(super) async fn check_witnesses(&self, is_takeover: bool) -> Result<(), Error> {
         let (pool, Some(home)) = (&self.segments().pool, self.only_seat()) else { return Ok(()) };
         let last = self.log.borrow().end.segment.members().first().copied().unwrap_or(home);
         if is_takeover && !hooks::sabotaged("S15.keepers") {
             // An owner that is cut off from an old disk cannot object to it, but can tell the keepers.
-            try_join_all(BTreeSet::from([home, last]).into_iter().map(|member| pool.heed_keepers(member)))
+            try_join_all(BTreeSet::from([home, last]).into_iter().map(|member| pool.check_keepers(member)))
                 .await?;
         }
         let mut notes = BTreeSet::from([(home, home), (home, last), (last, last)]);
         // A disk that shows the giver's promise holds all that the giver saw there.
         notes.retain(|_| (is_takeover || last != home) && !hooks::sabotaged("S15.heir"));
-        let heeding = try_join_all(notes.into_iter().map(|(holder, member)| pool.heed_note(holder, member)));
-        timeout(PATIENCE, heeding).await.ok_or(Error::TimedOut("the notes on a memory node"))??;
+        let checking =
+            try_join_all(notes.into_iter().map(|(holder, member)| pool.check_note(holder, member)));
+        timeout(PATIENCE, checking).await.ok_or(Error::TimedOut("the notes on a memory node"))??;
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tenure_host::{Stint, hooks, next_turn};
+use tenure_host::{TimeSlice, hooks, next_turn};
 
 use super::Snapshot;
 use crate::format::footer::Listing;
@@ -89,7 +89,7 @@ impl Partition {
         entries: Vec<Entry>,
         after_each: impl Fn(&mut Draft),
     ) -> Result<Draft, Error> {
-        let (pages, stint) = (&snapshot.checkpoint.manifest.pages, Stint::default());
+        let (pages, time_slice) = (&snapshot.checkpoint.manifest.pages, TimeSlice::default());
         // S5: such an entry must outlive its own key, or the others would read as absent.
         let met_unreadable = self.cleaner.borrow().met_unreadable;
         if pages.len() > PAGES_AT_ONCE {
@@ -114,7 +114,7 @@ impl Partition {
                 for group in groups {
                     merge.add(group, &mut heads);
                 }
-                if stint.is_over() {
+                if time_slice.is_over() {
                     next_turn().await;
                 }
             }

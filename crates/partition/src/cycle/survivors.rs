@@ -1,6 +1,6 @@
 //! Copying the live records out of victims. They stay on their own pair of memory nodes if that is whole.
 
-use tenure_host::{Stint, hooks, next_turn};
+use tenure_host::{TimeSlice, hooks, next_turn};
 use tenure_pool::{Lane, Members};
 
 use super::Snapshot;
@@ -114,7 +114,7 @@ impl Partition {
 
 /// With their positions in the draft. Oldest victims first, so that records of one age stay together.
 async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
-    let (mut by_slot, stint) = (vec![None; draft.table.len()], Stint::default());
+    let (mut by_slot, time_slice) = (vec![None; draft.table.len()], TimeSlice::default());
     victims.iter().for_each(|&slot| by_slot[slot as usize] = Some(Vec::new()));
     let chunks = draft.entries.chunks(ENTRIES_AT_ONCE).take_while(|_| !victims.is_empty());
     for (entries, first) in chunks.zip((0..).step_by(ENTRIES_AT_ONCE)) {
@@ -123,7 +123,7 @@ async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
                 live.push((entry.pointer, position));
             }
         }
-        if stint.is_over() {
+        if time_slice.is_over() {
             next_turn().await;
         }
     }
@@ -132,7 +132,7 @@ async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
     for mut live in victims.into_iter().filter_map(|slot| by_slot[slot as usize].take()) {
         live.sort_unstable();
         all.append(&mut live);
-        if stint.is_over() {
+        if time_slice.is_over() {
             next_turn().await;
         }
     }

@@ -141,7 +141,7 @@ impl<'a> Page<'a> {
 
     /// Fetches the parts that `find` will probably read of a page that covers `hashes`.
     #[inline]
-    pub fn foresee(bytes: &[u8], hashes: Range<u32>, hash: u32) {
+    pub fn prefetch(bytes: &[u8], hashes: Range<u32>, hash: u32) {
         const USUAL_FRONT_BYTES: usize = 48;
         const USUAL_DRIFT_BYTES: usize = 40;
         let (front, fields) = bytes.split_at(USUAL_FRONT_BYTES.min(bytes.len()));

@@ -142,17 +142,17 @@ impl Checkpoint {
     }
 
     #[inline]
-    pub fn foresee_directory(&self, hash: u32) {
+    pub fn prefetch_directory(&self, hash: u32) {
         let near = self.pages_near(hash);
         prefetch(&self.starts[near.start..=near.end]);
         prefetch(&self.manifest.pages[near]);
     }
 
     #[inline]
-    pub fn foresee_page(&self, hash: u32) -> Option<()> {
+    pub fn prefetch_page(&self, hash: u32) -> Option<()> {
         let (page, pages, resident) = (self.page_of(hash)?, &self.manifest.pages, self.resident.borrow());
         let hashes = pages[page].first_hash..pages.get(page + 1).map_or(u32::MAX, |next| next.first_hash);
-        Page::foresee(resident.page(self.span(page..page + 1))?, hashes, hash);
+        Page::prefetch(resident.page(self.span(page..page + 1))?, hashes, hash);
         Some(())
     }
 

@@ -5,11 +5,11 @@
 //! 3. the [`Checkpoint`]'s pages, by hash, with shortcuts into those that are not in memory.
 
 mod checkpoint;
-mod glance;
 mod inherited;
 mod listing;
 mod lookup;
 mod pins;
+mod quick_lookup;
 mod resident;
 mod tail;
 mod verdict;
@@ -18,12 +18,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use checkpoint::{Checkpoint, PAGES_AT_ONCE};
-pub use glance::{Clue, Glance, Nominee};
 pub(crate) use inherited::Inherited;
 pub use listing::Listed;
 pub use lookup::Found;
 pub use pins::PinnedPage;
 pub(crate) use pins::Pins;
+pub use quick_lookup::{Clue, Nominee, QuickLookup};
 pub(crate) use tail::{Newest, Tail};
 use tenure_cache::Shortcuts;
 use tenure_host::{hooks, timeout};

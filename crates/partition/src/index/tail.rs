@@ -80,7 +80,7 @@ impl Tail {
 
     /// The table has no way to prefetch, so this reads it, in a way that later work does not wait for.
     #[inline]
-    pub fn foresee(&self, hash: u32) {
+    pub fn prefetch(&self, hash: u32) {
         self.by_hash.find(spread(hash), |_| true).inspect(|&&index| prefetch(&self.slots[index as usize]));
     }
 

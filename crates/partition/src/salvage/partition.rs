@@ -9,7 +9,7 @@ use tenure_host::{now, sleep};
 use tenure_pool::{MemberId, PartitionId};
 
 use super::headers::{self, AT_ONCE, Claims};
-use crate::authority::Seizure;
+use crate::authority::SeizedSeats;
 use crate::cycle::Losses;
 use crate::error::if_readable;
 use crate::format::manifest::Manifest;
@@ -27,11 +27,11 @@ impl Site {
     pub(super) async fn keep_what_is_left(
         self: &Rc<Self>,
         id: PartitionId,
-        seizure: Seizure,
+        seized_seats: SeizedSeats,
         lost: MemberId,
         claims: &Claims,
     ) -> Result<(), Error> {
-        let (segments, root, epoch) = (&self.segments, seizure.root, seizure.bid.epoch);
+        let (segments, root, epoch) = (&self.segments, seized_seats.root, seized_seats.bid.epoch);
         let loaded = Checkpoint::load(segments, id, &root).await;
         let has_lost_manifest =
             matches!(&loaded, Err(Error::Damaged { members, .. }) if members.contains(&lost));
@@ -41,13 +41,13 @@ impl Site {
         let replay = replay.read_remains(segments, (id, epoch), &root).await?;
         let needed: FxHashSet<Segment> = checkpoint.segments().chain(replay.chain.segments()).collect();
         let has_lost_copy = needed.iter().any(|segment| segment.copy_on(lost).is_some());
-        if !(seizure.may_be_old || has_lost_manifest || has_lost_copy) {
+        if !(seized_seats.may_be_old || has_lost_manifest || has_lost_copy) {
             return Ok(());
         }
 
         let gone = headers::adopt(segments, Claimant { partition: id, epoch }, needed).await?;
         let checkpoint = checkpoint.without_unreadable_pages(segments).await?;
-        let (bid, root, held) = seizure.make_trusted(&segments.pool).await?;
+        let (bid, root, held) = seized_seats.make_trusted(&segments.pool).await?;
         // No seat learns that the runs are gone before the checkpoint that replaces them.
         let root = Root { run: Root::first(root.seats).run, ..root };
         // If the damage was only a rival's cleaning, this cycle's root never counts. Until it does

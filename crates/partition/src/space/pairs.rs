@@ -96,7 +96,7 @@ impl Space {
     fn allowed_members(&self, partition: PartitionId) -> Vec<MemberId> {
         let mut members = self.preferred_members(partition);
         let is_near = |member: &MemberId| self.is_near(partition, *member);
-        if members.iter().copied().filter(is_near).count() >= self.copies() && !self.had_lasting_famine() {
+        if members.iter().copied().filter(is_near).count() >= self.copies() && !self.had_lasting_shortage() {
             members.retain(is_near);
         } else if !members.iter().all(is_near) {
             // Going back for each segment that a near one frees would cut the log twice.

@@ -22,14 +22,14 @@ const MOST_CREDIT: usize = 128;
 const STALE_GAIN: Duration = Duration::from_millis(300);
 /// Puts this near their deadline take a segment from any memory node.
 const LAST_RESORT: Duration = Duration::from_millis(700);
-/// The pool is called full when a [`Famine`] has lasted this long. Until then another worker's cleaning may end it.
+/// The pool is called full when a [`Shortage`] has lasted this long. Until then another worker's cleaning may end it.
 const HOPELESS: Duration = Duration::from_millis(900);
 /// After one has lasted this long, segments may go to far memory nodes for [`FAR_CLAIMS`]. It is well below
 /// [`HOPELESS`], so that they are tried before the pool is called full.
 const LASTING: Duration = Duration::from_millis(300);
 const FAR_CLAIMS: Duration = Duration::from_secs(5);
 /// One that no put has met for this long is over, for all this worker knows.
-const STALE_FAMINE: Duration = Duration::from_secs(3);
+const STALE_SHORTAGE: Duration = Duration::from_secs(3);
 
 /// What a log needs a segment for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub(crate) enum Purpose {
 
 /// A time in which puts have wanted segments and no batch has had all of its own, and no cycle has had a victim.
 #[derive(Clone, Copy)]
-struct Famine {
+struct Shortage {
     began: Instant,
     last_met: Instant,
 }
@@ -51,30 +51,30 @@ pub(super) struct Throttle {
     credit: Cell<usize>,
     gained: Signal,
     gained_at: Cell<Option<Instant>>,
-    famine: Cell<Option<Famine>>,
-    /// When a famine was last found to be [`LASTING`].
+    shortage: Cell<Option<Shortage>>,
+    /// When a shortage was last found to be [`LASTING`].
     lasted_at: Cell<Option<Instant>>,
     /// Partitions that have to wait take turns, so that none starves.
     queue: Mutex<()>,
 }
 
 impl Throttle {
-    fn famine(&self) -> Option<Famine> {
-        self.famine.get().filter(|famine| famine.last_met.elapsed() < STALE_FAMINE)
+    fn shortage(&self) -> Option<Shortage> {
+        self.shortage.get().filter(|shortage| shortage.last_met.elapsed() < STALE_SHORTAGE)
     }
 
     fn is_hopeless(&self) -> bool {
-        self.famine().is_some_and(|famine| famine.began.elapsed() >= HOPELESS)
+        self.shortage().is_some_and(|shortage| shortage.began.elapsed() >= HOPELESS)
     }
 
     /// For a batch that is waiting.
     fn note_claim(&self, wanted: usize, claimed: usize) {
         // Part is not enough: a batch that gives up frees the part that it had, and the next one takes that again.
-        let began = self.famine().map_or(now(), |famine| famine.began);
+        let began = self.shortage().map_or(now(), |shortage| shortage.began);
         if claimed < wanted && began.elapsed() >= LASTING {
             self.lasted_at.set(Some(now()));
         }
-        self.famine.set((claimed < wanted).then_some(Famine { began, last_met: now() }));
+        self.shortage.set((claimed < wanted).then_some(Shortage { began, last_met: now() }));
     }
 }
 
@@ -94,7 +94,7 @@ impl Space {
         let throttle = &self.throttle;
         throttle.credit.update(|credit| (credit + segments).min(MOST_CREDIT));
         throttle.gained_at.set(Some(now()));
-        throttle.famine.set(None);
+        throttle.shortage.set(None);
         throttle.gained.notify();
     }
 
@@ -111,7 +111,7 @@ impl Space {
         Ok(())
     }
 
-    pub(super) fn had_lasting_famine(&self) -> bool {
+    pub(super) fn had_lasting_shortage(&self) -> bool {
         self.throttle.lasted_at.get().is_some_and(|then| then.elapsed() < FAR_CLAIMS)
     }
 

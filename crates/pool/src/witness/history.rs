@@ -21,7 +21,7 @@ pub(crate) struct Witness {
     /// The note about this member that each keeper last showed.
     pub(super) notes: [Cell<Option<Point>>; KEEPERS],
     /// A note from elsewhere that this worker has set against the member, as if it had seen that itself.
-    pub(super) hearsay: Cell<Option<Point>>,
+    pub(super) noted_elsewhere: Cell<Option<Point>>,
     /// When this worker admitted the member's present run, if the notes did not know of that run.
     pub(super) probation_began: Cell<Option<Instant>>,
 }
@@ -29,7 +29,7 @@ pub(crate) struct Witness {
 /// What others had seen of a member before it was asked.
 pub(crate) struct Notes {
     kept: [Option<Point>; KEEPERS],
-    hearsay: Option<Point>,
+    noted_elsewhere: Option<Point>,
 }
 
 /// A disk's history, up to the latest count that it has reported.
@@ -109,8 +109,8 @@ impl Pool {
         let others = keepers.iter().filter(|keeper| keeper.id != member.id);
         let consulting = join_all(others.map(|keeper| self.consult(keeper)));
         select(consulting, pin!(self.until_known_to_be_old(member, link))).await;
-        let Witness { notes, hearsay, .. } = &member.witness;
-        Some(Notes { kept: notes.each_ref().map(Cell::get), hearsay: hearsay.get() })
+        let Witness { notes, noted_elsewhere, .. } = &member.witness;
+        Some(Notes { kept: notes.each_ref().map(Cell::get), noted_elsewhere: noted_elsewhere.get() })
     }
 
     /// S15: fails unless the disk holds all that the cluster has seen there.
@@ -121,9 +121,9 @@ impl Pool {
         incarnation: u32,
         notes: Option<Notes>,
     ) -> Result<(), PoolError> {
-        let Some(Notes { kept, hearsay }) = notes else { return Ok(()) };
+        let Some(Notes { kept, noted_elsewhere }) = notes else { return Ok(()) };
         let history = History::of(link, incarnation);
-        let objection = self.exchange_objections(member, link, &history, hearsay).await;
+        let objection = self.exchange_objections(member, link, &history, noted_elsewhere).await;
         let objection = objection.map_err(|lost| member.unreachable(lost))?;
         let covers_all = kept.into_iter().chain([objection]).flatten().all(|point| history.covers(point));
         if !(covers_all && incarnation == member.entry.borrow().incarnation || hooks::sabotaged("S15")) {

@@ -29,13 +29,13 @@ impl Pool {
         member: &Member,
         link: &Link,
         history: &History,
-        hearsay: Option<Point>,
+        noted_elsewhere: Option<Point>,
     ) -> Result<Option<Point>, LinkLost> {
         let address = self.note_address(member.id);
         let record = link.read(address, NOTE_BYTES).await?;
         let standing = Point::decode(&record).filter(|&point| !history.covers(point));
         let seen = member.witnessed().map(|seen| seen.end());
-        let own = seen.into_iter().chain(hearsay).find(|&point| !history.covers(point));
+        let own = seen.into_iter().chain(noted_elsewhere).find(|&point| !history.covers(point));
         if let (None, Some(own)) = (standing, own) {
             hooks::probe("pool: a witness objected to a disk");
             // If this loses a race, it is to another objection.

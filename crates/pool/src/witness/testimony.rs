@@ -65,7 +65,7 @@ impl Pool {
     }
 
     /// Fails if `member` lacks what the note about it on `holder` records. Its own note is the objection.
-    pub async fn heed_note(&self, holder: MemberId, member: MemberId) -> Result<(), PoolError> {
+    pub async fn check_note(&self, holder: MemberId, member: MemberId) -> Result<(), PoolError> {
         let record = self.read(holder, Lane::Request, self.note_address(member), NOTE_BYTES).await?;
         let Some(note) = Point::decode(&record) else { return Ok(()) };
         self.confront(&*self.member(member)?, note).await
@@ -73,7 +73,7 @@ impl Pool {
 
     /// Fails if `member` has lately started, and lacks what an owner that could not reach it has noted since.
     /// Later than that, this worker has read the notes in order to replace them.
-    pub async fn heed_keepers(&self, member: MemberId) -> Result<(), PoolError> {
+    pub async fn check_keepers(&self, member: MemberId) -> Result<(), PoolError> {
         let member = self.member(member)?;
         let Some(since) = member.unnoted_start() else { return Ok(()) };
         sleep_until(since + TIME_TO_TESTIFY).await;
@@ -91,7 +91,7 @@ impl Pool {
         // An admission that was already under way may not have heard of the note.
         while member.is_contradicted_by(note) {
             hooks::probe("pool: a change of owner met a note of another run");
-            member.witness.hearsay.set(Some(note));
+            member.witness.noted_elsewhere.set(Some(note));
             member.doubt();
             self.link(member.id, Lane::Request).await?;
         }

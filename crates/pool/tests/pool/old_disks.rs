@@ -212,7 +212,7 @@ fn a_newcomer_that_came_before_the_objection_finds_it() {
             assert_eq!(verdict(&witness, member).await, Some(Refusal::OldCopy));
 
             if takes_over {
-                assert!(newcomer.heed_note(member, member).await.is_err());
+                assert!(newcomer.check_note(member, member).await.is_err());
             }
             assert_eq!(eventually(async || verdict(&newcomer, member).await).await, Refusal::OldCopy);
         });
@@ -234,7 +234,7 @@ fn a_givers_note_stops_a_receiver_that_had_admitted_the_old_copy() {
         replace_disk(&mut nodes[4], &old);
         assert_eq!(verdict(&receiver, spilled_to).await, None);
 
-        assert!(receiver.heed_note(home, spilled_to).await.is_err_and(|error| error.is_permanent()));
+        assert!(receiver.check_note(home, spilled_to).await.is_err_and(|error| error.is_permanent()));
         assert_eq!(verdict(&receiver, spilled_to).await, Some(Refusal::OldCopy));
     });
 }

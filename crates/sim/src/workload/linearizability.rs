@@ -44,7 +44,7 @@ struct Ghosts {
 
 /// When the search tries ghosts. Any order that it finds is a proof; only the last and slowest misses none.
 #[derive(Clone, Copy)]
-enum Haunting {
+enum GhostPolicy {
     Never,
     /// Only if that lets an answered operation go next.
     WhenNeeded,
@@ -65,7 +65,7 @@ struct Frame {
 
 struct Search<'a> {
     skew_ms: u64,
-    haunting: Haunting,
+    ghost_policy: GhostPolicy,
     answered: Vec<Answered<'a>>,
     ghosts: Vec<Ghosts>,
     ghosts_used: Vec<u16>,
@@ -94,7 +94,7 @@ pub struct Terms {
 
 /// `history` is in call order.
 pub fn check(history: &[Operation], terms: Terms) -> Result<(), String> {
-    use Haunting::*;
+    use GhostPolicy::*;
     let within = |most_visits| {
         search(history, terms, Never, most_visits)
             .or_else(|_| search(history, terms, WhenNeeded, most_visits))
@@ -103,8 +103,13 @@ pub fn check(history: &[Operation], terms: Terms) -> Result<(), String> {
     within(SHORT_SEARCH).or_else(|failure| if terms.is_thorough { within(LONG_SEARCH) } else { Err(failure) })
 }
 
-fn search(history: &[Operation], terms: Terms, haunting: Haunting, most_visits: usize) -> Result<(), String> {
-    let mut search = Search::new(history, terms, haunting)?;
+fn search(
+    history: &[Operation],
+    terms: Terms,
+    ghost_policy: GhostPolicy,
+    most_visits: usize,
+) -> Result<(), String> {
+    let mut search = Search::new(history, terms, ghost_policy)?;
     let mut stack = vec![search.frame(None, 0, Cells::default())];
     let (mut furthest, mut visits) = (0, 0);
     while let Some(frame) = stack.last_mut() {
@@ -148,7 +153,7 @@ fn sightings(operation: &Operation) -> impl Iterator<Item = ((usize, Content), D
 }
 
 impl<'a> Search<'a> {
-    fn new(history: &'a [Operation], terms: Terms, haunting: Haunting) -> Result<Search<'a>, String> {
+    fn new(history: &'a [Operation], terms: Terms, ghost_policy: GhostPolicy) -> Result<Search<'a>, String> {
         let tokens = |operation: &'a Operation| operation.steps.iter().filter_map(|(_, step)| step.token());
         let mut revealed_by: FxHashMap<Token, Option<Duration>> =
             history.iter().flat_map(tokens).map(|token| (token, None)).collect();
@@ -162,7 +167,7 @@ impl<'a> Search<'a> {
         }
         let mut search = Search {
             skew_ms: terms.skew_ms,
-            haunting,
+            ghost_policy,
             answered: Vec::new(),
             ghosts: Vec::new(),
             ghosts_used: Vec::new(),
@@ -269,12 +274,12 @@ impl<'a> Search<'a> {
             }
             stuck.extend((moves.len() == before).then_some(answered));
         }
-        let is_worth_trying = |next: &Cells| match self.haunting {
-            Haunting::Never => false,
-            Haunting::WhenNeeded => stuck.iter().any(|Answered { operation, returned, .. }| {
+        let is_worth_trying = |next: &Cells| match self.ghost_policy {
+            GhostPolicy::Never => false,
+            GhostPolicy::WhenNeeded => stuck.iter().any(|Answered { operation, returned, .. }| {
                 self.outcomes(*next, &operation.steps, (operation.called, *returned)).next().is_some()
             }),
-            Haunting::Freely => *next != cells,
+            GhostPolicy::Freely => *next != cells,
         };
         for (class, ghosts) in self.ghosts.iter().enumerate() {
             if let Some(&called) = ghosts.called.get(usize::from(self.ghosts_used[class]))

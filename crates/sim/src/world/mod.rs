@@ -156,7 +156,7 @@ impl World {
         while self.verdict.borrow().is_none() && unfinished() {
             let rung = std::mem::take(&mut *self.doorbells.lock().expect("only this thread locks it"));
             for id in rung {
-                self.thread(id).post(self, tenure_host::Event::Doorbell);
+                self.thread(id).post(self, tenure_host::Event::WakeHandle);
             }
             let next = self.queue.borrow_mut().pop();
             let Some(Reverse((time, due))) = next else { return self.fail("every thread waits for ever") };

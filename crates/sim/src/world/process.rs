@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use slab::Slab;
-use tenure_host::{Doorbell, Event, Host, Instant, Runtime, SocketId};
+use tenure_host::{Event, Host, Instant, Runtime, SocketId, WakeHandle};
 
 use super::network::{Endpoint, PipeId};
 use super::{Due, Step, World};
@@ -243,7 +243,7 @@ struct Bell {
     rung: Arc<Mutex<Vec<ThreadId>>>,
 }
 
-impl Doorbell for Bell {
+impl WakeHandle for Bell {
     fn ring(&self) {
         self.rung.lock().expect("only this thread locks it").push(self.thread);
     }
@@ -345,7 +345,7 @@ impl Host for Machine {
         }
     }
 
-    fn doorbell(&self) -> Arc<dyn Doorbell> {
+    fn wake_handle(&self) -> Arc<dyn WakeHandle> {
         self.bell.clone()
     }
 }

@@ -1,14 +1,14 @@
 //! The time by which deadlines are set and judged. No single machine decides it (S11).
 //!
-//! Once a second a worker reads the clocks of a few memory nodes (`panel`), and they `vote` with its own.
+//! Once a second a worker reads the clocks of a few memory nodes (`time_sources`), and they `vote` with its own.
 //! Between readings its monotonic clock carries theirs forward (`span`), so a jump of its wall clock moves nothing.
 //!
 //! A paused virtual machine has no clock that counts the pause, and wakes with a time that is too early. That
 //! cannot expire a key, but it could give one too short a life. So a write that took its deadline from the time
 //! is sent only after another machine has confirmed that time.
 
-mod panel;
 mod span;
+mod time_sources;
 mod vote;
 
 use std::cell::{Cell, RefCell};
@@ -22,7 +22,7 @@ use tenure_host::{Instant, Signal, hooks, machine, now, sleep, spawn, timeout, w
 use tenure_partition::Error;
 use tenure_pool::{MemberId, Pool};
 
-use self::panel::{Panel, Reading};
+use self::time_sources::{Reading, TimeSources};
 use self::vote::Verdict;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,7 +68,7 @@ pub(crate) struct Origin {
 
 pub struct Clock {
     pool: Pool,
-    panel: RefCell<Panel>,
+    time_sources: RefCell<TimeSources>,
     /// Of the newest poll that had an answer, in the order of their arrival.
     readings: RefCell<Vec<Reading>>,
     polled_at: Cell<Option<Instant>>,
@@ -89,7 +89,7 @@ impl Clock {
     pub(crate) fn start(pool: Pool) -> Rc<Clock> {
         let clock = Rc::new(Clock {
             pool,
-            panel: RefCell::default(),
+            time_sources: RefCell::default(),
             readings: RefCell::default(),
             polled_at: Cell::default(),
             verdict: Cell::default(),
@@ -200,21 +200,22 @@ impl Clock {
         };
         let Some((member, polled)) = witness else { return false };
         let round_trip = Duration::from_millis(polled.most_ms - polled.least_ms);
-        let reading = timeout(STRAGGLER_PATIENCE + round_trip * 2, panel::read(&self.pool, member)).await;
+        let reading =
+            timeout(STRAGGLER_PATIENCE + round_trip * 2, time_sources::read(&self.pool, member)).await;
         reading.flatten().is_some_and(|reading| polled.followed_by(reading.span).is_some())
     }
 
     /// Once the clocks that it has heard agree, it waits only `straggling` for the rest. False if nobody answered.
     async fn poll(&self, straggling: Duration) -> bool {
-        let (began, members) = (now(), self.panel.borrow_mut().choose(&self.pool));
+        let (began, members) = (now(), self.time_sources.borrow_mut().choose(&self.pool));
         let mut answers: FuturesUnordered<_> =
-            members.into_iter().map(|member| panel::read(&self.pool, member)).collect();
+            members.into_iter().map(|member| time_sources::read(&self.pool, member)).collect();
         let (mut readings, mut end, mut is_enough) = (Vec::new(), began + POLL_PATIENCE, false);
         while let Some(Some(answer)) = timeout(end - now(), answers.next()).await {
             let Some(reading) = answer else { continue };
-            let mut panel = self.panel.borrow_mut();
-            panel.note(&reading);
-            is_enough |= reading.machine != machine() || panel.is_all_here(&self.pool);
+            let mut time_sources = self.time_sources.borrow_mut();
+            time_sources.note(&reading);
+            is_enough |= reading.machine != machine() || time_sources.is_all_here(&self.pool);
             readings.push(reading);
             if is_enough && !verdict_of(&readings).time(wall_ms(), now()).is_in_doubt() {
                 end = end.min(now() + straggling);

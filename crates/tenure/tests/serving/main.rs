@@ -2,7 +2,7 @@
 
 mod access;
 mod costly;
-mod exile;
+mod cut_off;
 mod forwarding;
 mod hot_keys;
 mod inspection;

@@ -37,7 +37,7 @@ const HEIRS: usize = 12;
 const TIDY_RUNS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Mood {
+enum Direction {
     Content,
     Shedding,
     Filling,
@@ -45,7 +45,7 @@ enum Mood {
     Stuck,
 }
 
-struct Homeless {
+struct Unplaced {
     run: Range<usize>,
     /// The most weight to give at a time.
     chunk: f64,
@@ -60,8 +60,8 @@ pub struct Balancer {
     noise: f64,
     /// Partitions this close mostly share their homes, so the worker of one has links and leases for the other.
     reach: usize,
-    homeless: VecDeque<Homeless>,
-    moods: Vec<Mood>,
+    unplaced: VecDeque<Unplaced>,
+    moods: Vec<Direction>,
     /// Bins that are saturated, so that their loads may be any amount more than they seem. They are given only
     /// partitions that have no worker.
     saturated: BTreeSet<Bin>,
@@ -80,18 +80,22 @@ impl Balancer {
         let reach = (HEIRS * spots.len()).div_ceil(bins);
         let (spread, unhoused) = Spread::new(spots, weights, base_loads);
         let orphans = unhoused.iter().filter(|(spot, _)| *spot == Spot::Orphaned);
-        let estate: f64 = orphans.map(|(_, run)| spread.weight(run.clone())).sum();
-        let homeless = unhoused.into_iter().map(|(spot, run)| Homeless {
+        let watched_range: f64 = orphans.map(|(_, run)| spread.weight(run.clone())).sum();
+        let unplaced = unhoused.into_iter().map(|(spot, run)| Unplaced {
             run,
-            chunk: if spot == Spot::Orphaned { estate / bins.min(HEIRS) as f64 } else { f64::INFINITY },
+            chunk: if spot == Spot::Orphaned {
+                watched_range / bins.min(HEIRS) as f64
+            } else {
+                f64::INFINITY
+            },
             offered_to_neighbours: false,
         });
         Balancer {
             share: spread.fair_share(),
             noise: 0.0,
             reach,
-            homeless: homeless.collect(),
-            moods: vec![Mood::Content; bins],
+            unplaced: unplaced.collect(),
+            moods: vec![Direction::Content; bins],
             saturated: BTreeSet::new(),
             is_urgent: false,
             forced: BTreeSet::new(),
@@ -137,7 +141,7 @@ impl Balancer {
     }
 
     fn house(&mut self) -> bool {
-        let Some(Homeless { mut run, chunk, offered_to_neighbours }) = self.homeless.pop_front() else {
+        let Some(Unplaced { mut run, chunk, offered_to_neighbours }) = self.unplaced.pop_front() else {
             return false;
         };
         if offered_to_neighbours {
@@ -157,7 +161,7 @@ impl Balancer {
             }
         }
         if !run.is_empty() {
-            self.homeless.push_back(Homeless { run, chunk, offered_to_neighbours: true });
+            self.unplaced.push_back(Unplaced { run, chunk, offered_to_neighbours: true });
         }
         true
     }
@@ -165,26 +169,26 @@ impl Balancer {
     fn level(&mut self) -> bool {
         let Some(left) = self.levelling_steps_left.checked_sub(1) else { return false };
         self.levelling_steps_left = left;
-        for (bin, mood) in self.moods.iter_mut().enumerate() {
+        for (bin, direction) in self.moods.iter_mut().enumerate() {
             let load = self.spread.load(bin) / self.share;
-            *mood = match *mood {
-                Mood::Stuck => Mood::Stuck,
-                Mood::Shedding if load > RELIEVED => Mood::Shedding,
-                Mood::Filling if load < FED => Mood::Filling,
-                _ if load > OVERLOADED => Mood::Shedding,
-                _ if load < STARVED => Mood::Filling,
-                _ => Mood::Content,
+            *direction = match *direction {
+                Direction::Stuck => Direction::Stuck,
+                Direction::Shedding if load > RELIEVED => Direction::Shedding,
+                Direction::Filling if load < FED => Direction::Filling,
+                _ if load > OVERLOADED => Direction::Shedding,
+                _ if load < STARVED => Direction::Filling,
+                _ => Direction::Content,
             };
         }
         let by_load = |a: &Bin, b: &Bin| self.spread.load(*a).total_cmp(&self.spread.load(*b));
         let takers = (0..self.moods.len()).filter(|&bin| self.can_take(bin));
         let Some(lightest) = takers.min_by(by_load) else { return false };
-        let someone_is_hungry = self.moods[lightest] == Mood::Filling;
+        let someone_is_hungry = self.moods[lightest] == Direction::Filling;
         let may_give = |&bin: &Bin| match self.moods[bin] {
             _ if self.spread.count(bin) < 2 => false,
-            Mood::Shedding => true,
-            Mood::Content => someone_is_hungry && self.spread.load(bin) > FED * self.share,
-            Mood::Filling | Mood::Stuck => false,
+            Direction::Shedding => true,
+            Direction::Content => someone_is_hungry && self.spread.load(bin) > FED * self.share,
+            Direction::Filling | Direction::Stuck => false,
         };
         let Some(giver) = (0..self.moods.len()).filter(may_give).max_by(by_load) else { return false };
         match self.best_gift(giver, lightest).or_else(|| self.forced_gift(giver)) {
@@ -193,7 +197,7 @@ impl Balancer {
                     !self.can_take(giver) || self.spread.load(giver) > GROSSLY_OVERLOADED * self.share;
                 self.spread.give(chunk, receiver)
             }
-            None => self.moods[giver] = Mood::Stuck,
+            None => self.moods[giver] = Direction::Stuck,
         }
         true
     }
@@ -203,7 +207,7 @@ impl Balancer {
         let spread = &self.spread;
         let mut best = (0.0, None);
         for (run, end) in spread.runs(giver).iter().flat_map(|run| [(run, End::Low), (run, End::High)]) {
-            let neighbour = spread.neighbour(run, end).filter(|_| self.moods[giver] == Mood::Shedding);
+            let neighbour = spread.neighbour(run, end).filter(|_| self.moods[giver] == Direction::Shedding);
             let neighbour = neighbour.filter(|&bin| self.room(bin) > 0.0 && self.can_take(bin));
             for receiver in neighbour.into_iter().chain([lightest]) {
                 let gap = spread.load(giver) - spread.load(receiver);
@@ -240,7 +244,7 @@ impl Balancer {
         let (partition, weight) = own.min_by(|a, b| a.1.total_cmp(&b.1))?;
         let heaviest = |bin| spread.partitions(bin).map(|(_, weight)| weight).fold(0.0, f64::max);
         let (receiver, lump) = (0..self.moods.len())
-            .filter(|&bin| bin != giver && self.moods[bin] != Mood::Stuck && self.can_take(bin))
+            .filter(|&bin| bin != giver && self.moods[bin] != Direction::Stuck && self.can_take(bin))
             .map(|bin| (bin, spread.base_load(bin) + heaviest(bin)))
             .min_by(|a, b| a.1.total_cmp(&b.1))?;
         (lump < 0.75 * weight && lump + weight < OVERLOADED * self.share).then(|| {
@@ -272,7 +276,7 @@ impl Balancer {
         match gifts.min_by(|a, b| a.0.len().cmp(&b.0.len()).then(a.2.total_cmp(&b.2))) {
             Some((run, receiver, _)) => self.spread.give(run, receiver),
             None => {
-                self.moods[giver] = Mood::Stuck;
+                self.moods[giver] = Direction::Stuck;
                 self.tidying_steps_left += 1;
             }
         }
@@ -281,6 +285,8 @@ impl Balancer {
 
     fn untidiest(&self) -> Option<Bin> {
         let runs = |bin: &Bin| self.spread.runs(*bin).len();
-        (0..self.moods.len()).filter(|bin| self.moods[*bin] != Mood::Stuck && runs(bin) > 1).max_by_key(runs)
+        (0..self.moods.len())
+            .filter(|bin| self.moods[*bin] != Direction::Stuck && runs(bin) > 1)
+            .max_by_key(runs)
     }
 }

@@ -238,6 +238,6 @@ fn most_heirs_of_half_a_fleet_had_a_partition_nearby() {
     fleet.assert_balanced();
     let had_one_near =
         |at: usize| before[at.saturating_sub(512)..before.len().min(at + 512)].contains(&fleet.spots[at]);
-    let strangers = (0..before.len()).filter(|&at| !had_one_near(at)).count();
-    assert!(strangers < 1500, "{strangers}");
+    let unlisted = (0..before.len()).filter(|&at| !had_one_near(at)).count();
+    assert!(unlisted < 1500, "{unlisted}");
 }

@@ -9,23 +9,23 @@ use std::time::Duration;
 use crate::{Instant, end_of_turn, hooks, next_turn, runtime};
 
 /// Longer than ordinary turns take, so that they lose no batching.
-const STINT: Duration = Duration::from_millis(4);
+const TIME_SLICE: Duration = Duration::from_millis(4);
 /// A look at the clock costs a few percent of what a request does.
 const REQUESTS_PER_LOOK: u32 = 8;
 
 /// Begins at its first look at the clock in each turn, so other work cannot use it up beforehand.
 #[derive(Default)]
-pub struct Stint {
+pub struct TimeSlice {
     turn: Cell<Option<u64>>,
     ends: Cell<Instant>,
     requests_until_look: Cell<u32>,
 }
 
-impl Stint {
+impl TimeSlice {
     pub fn is_over(&self) -> bool {
         let (turn, now) = runtime::with(|core| (Some(core.turns.get()), core.now()));
         if self.turn.replace(turn) != turn {
-            self.ends.set(now + STINT);
+            self.ends.set(now + TIME_SLICE);
         } else if hooks::provoke("host: a stint ends early") {
             self.ends.set(now);
         }
@@ -42,7 +42,7 @@ impl Stint {
         left == 0 && self.is_over()
     }
 
-    /// Waits for a turn in which the stint is not over. Tasks that share one have it in rotation.
+    /// Waits for a turn in which the time slice is not over. Tasks that share one have it in rotation.
     pub async fn next(&self) {
         // Those that were already waiting take their places first.
         end_of_turn().await;
@@ -62,10 +62,10 @@ mod tests {
     use crate::os::block_on;
     use crate::spawn;
 
-    /// Each piece of the work outlasts a stint. Returns the task and the turn of each.
-    fn share_a_stint(tasks: usize, pieces: usize) -> Vec<(usize, u64)> {
+    /// Each piece of the work outlasts a time slice. Returns the task and the turn of each.
+    fn share_a_time_slice(tasks: usize, pieces: usize) -> Vec<(usize, u64)> {
         let test = async move {
-            let shared = Rc::new((Stint::default(), RefCell::new(Vec::new())));
+            let shared = Rc::new((TimeSlice::default(), RefCell::new(Vec::new())));
             for task in 0..tasks {
                 let shared = shared.clone();
                 spawn(async move {
@@ -73,7 +73,7 @@ mod tests {
                         if shared.0.is_over() {
                             shared.0.next().await;
                         }
-                        std::thread::sleep(2 * STINT);
+                        std::thread::sleep(2 * TIME_SLICE);
                         shared.1.borrow_mut().push((task, runtime::with(|core| core.turns.get())));
                     }
                 });
@@ -88,21 +88,21 @@ mod tests {
 
     #[test]
     fn long_work_gets_one_piece_a_turn_and_its_tasks_alternate() {
-        let pieces = share_a_stint(3, 4);
+        let pieces = share_a_time_slice(3, 4);
         assert!(pieces.windows(2).all(|pair| pair[0].1 < pair[1].1), "{pieces:?}");
         // The first to be stopped waits with the others, so it may get a second piece before them.
         assert!(pieces[1..].windows(2).all(|pair| pair[0].0 != pair[1].0), "{pieces:?}");
     }
 
     #[test]
-    fn a_stint_that_is_over_is_noticed_within_a_few_requests_and_stays_so() {
+    fn a_time_slice_that_is_over_is_noticed_within_a_few_requests_and_stays_so() {
         let test = async {
-            let stint = Stint::default();
-            assert!(!stint.seems_over());
-            std::thread::sleep(2 * STINT);
-            assert!((0..REQUESTS_PER_LOOK).any(|_| stint.seems_over()) && stint.seems_over());
+            let time_slice = TimeSlice::default();
+            assert!(!time_slice.seems_over());
+            std::thread::sleep(2 * TIME_SLICE);
+            assert!((0..REQUESTS_PER_LOOK).any(|_| time_slice.seems_over()) && time_slice.seems_over());
             next_turn().await;
-            assert!(!stint.seems_over());
+            assert!(!time_slice.seems_over());
         };
         block_on(test).unwrap();
     }

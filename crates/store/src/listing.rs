@@ -63,16 +63,16 @@ impl<O: Operation> Store<O> {
         id: PartitionId,
         look: impl AsyncFnOnce(&Rc<Partition>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let tenancy = self.tenancy(id).ok_or(Error::Deposed)?;
-        let is_settled = || matches!(tenancy.standing.get(), Standing::Serving | Standing::Absent);
-        let settled = async || match tenancy.reaches(now() + PATIENCE, is_settled).await {
-            true if tenancy.standing.get() == Standing::Absent => Err(Error::Deposed),
-            true => tenancy.partition.get().expect("it has arrived").clone(),
+        let ownership = self.ownership(id).ok_or(Error::Deposed)?;
+        let is_settled = || matches!(ownership.standing.get(), Standing::Serving | Standing::Absent);
+        let settled = async || match ownership.reaches(now() + PATIENCE, is_settled).await {
+            true if ownership.standing.get() == Standing::Absent => Err(Error::Deposed),
+            true => ownership.partition.get().expect("it has arrived").clone(),
             false => Err(Error::TimedOut("the partition to move")),
         };
         let partition = settled().await?;
         // A look can wait seconds for a memory node, and requests for the next owner queue behind it.
-        let departure = tenancy.progressed.until(|| tenancy.standing.get() == Standing::Absent);
+        let departure = ownership.progressed.until(|| ownership.standing.get() == Standing::Absent);
         let Either::Left((answer, _)) = select(pin!(look(&partition)), pin!(departure)).await else {
             return Err(Error::Deposed);
         };

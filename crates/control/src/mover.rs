@@ -53,7 +53,7 @@ struct Attempt {
     ended: Option<Instant>,
 }
 
-pub struct Steward<H> {
+pub struct Mover<H> {
     shared: Rc<Shared>,
     holder: Rc<H>,
     /// In order of partition.
@@ -62,10 +62,10 @@ pub struct Steward<H> {
     is_content: Cell<bool>,
 }
 
-impl<H: Holder> Steward<H> {
-    pub fn new(shared: Rc<Shared>, holder: Rc<H>) -> Rc<Steward<H>> {
+impl<H: Holder> Mover<H> {
+    pub fn new(shared: Rc<Shared>, holder: Rc<H>) -> Rc<Mover<H>> {
         let (duties, attempts, is_content) = Default::default();
-        Rc::new(Steward { shared, holder, duties, attempts, is_content })
+        Rc::new(Mover { shared, holder, duties, attempts, is_content })
     }
 
     /// Whether nothing has changed hands lately.
@@ -169,21 +169,21 @@ impl<H: Holder> Steward<H> {
         };
         attempts.insert(partition, Attempt { duty, pause, ended: None });
         self.is_content.set(false);
-        let steward = self.clone();
+        let mover = self.clone();
         spawn(async move {
-            let outcome = steward.perform(partition, duty).await;
-            steward.attempts.borrow_mut().insert(partition, Attempt { duty, pause, ended: Some(now()) });
+            let outcome = mover.perform(partition, duty).await;
+            mover.attempts.borrow_mut().insert(partition, Attempt { duty, pause, ended: Some(now()) });
             // Only the first failure in a row is worth a line.
             if let (Err(error), RETRY) = (&outcome, pause) {
                 tracing::info!(partition, ?duty, %error, "a partition did not change hands");
             }
-            steward.shared.with_watch(|watch| match outcome {
+            mover.shared.with_watch(|watch| match outcome {
                 _ if is_takeover => watch.handle_takeover(partition, outcome.is_ok(), now()),
                 Err(_) => watch.handle_discrepancy(partition, now()),
                 Ok(()) => {}
             });
             if is_takeover {
-                steward.shared.news.notify();
+                mover.shared.news.notify();
             }
         });
     }

@@ -46,7 +46,7 @@ impl Entry {
     }
 }
 
-pub struct Census {
+pub struct Membership {
     entries: BTreeMap<CellId, Entry>,
     host: Occupant,
     time: Duration,
@@ -55,13 +55,13 @@ pub struct Census {
     has_changed: bool,
 }
 
-impl Census {
-    pub fn new(workers: &Workers, host: Occupant) -> Census {
+impl Membership {
+    pub fn new(workers: &Workers, host: Occupant) -> Membership {
         let time = Duration::ZERO;
         // Only a keeper that is now lost may have known the cell's last occupant, whose generation can then be the greater.
         let workers = workers.iter().filter(|(cell, worker)| **cell != host.cell || worker.occupant == host);
         let entries = workers.map(|(&cell, worker)| (cell, Entry::new(worker.clone(), time))).collect();
-        Census { entries, host, time, host_heard_at: None, has_been_read: false, has_changed: false }
+        Membership { entries, host, time, host_heard_at: None, has_been_read: false, has_changed: false }
     }
 
     /// One past the last cell that has had a worker lately.
@@ -184,13 +184,17 @@ mod tests {
     use crate::worker::tests::worker;
 
     /// Cell 0 is the planner's.
-    fn pair() -> Census {
+    fn pair() -> Membership {
         let workers = (0..2).map(|cell| (cell, Rc::new(worker(cell, State::Active)))).collect();
-        Census::new(&workers, worker(0, State::Active).occupant)
+        Membership::new(&workers, worker(0, State::Active).occupant)
     }
 
     /// These cells beat at each of these times. Returns the state of cell 1.
-    fn beat(census: &mut Census, cells: &[CellId], times_ms: impl IntoIterator<Item = u64>) -> Option<State> {
+    fn beat(
+        membership: &mut Membership,
+        cells: &[CellId],
+        times_ms: impl IntoIterator<Item = u64>,
+    ) -> Option<State> {
         for ms in times_ms {
             for &cell in cells {
                 let Worker { occupant, identity, state } = worker(cell, State::Active);
@@ -199,11 +203,11 @@ mod tests {
                     Beat { serial, ..Beat::default() },
                     &Report { state, ..Report::new(identity) },
                 );
-                census.observe(cell, &copy, Instant(0) + Duration::from_millis(ms));
+                membership.observe(cell, &copy, Instant(0) + Duration::from_millis(ms));
             }
-            census.conclude();
+            membership.conclude();
         }
-        census.workers(|_| false).get(&1).map(|worker| worker.state)
+        membership.workers(|_| false).get(&1).map(|worker| worker.state)
     }
 
     fn run(test: fn()) {
@@ -213,11 +217,11 @@ mod tests {
     #[test]
     fn a_silent_worker_is_listed_dead_until_it_beats() {
         run(|| {
-            let mut census = pair();
-            beat(&mut census, &[0, 1], [0]);
-            assert_eq!(beat(&mut census, &[0], [200, 400, 599]), Some(State::Active));
-            assert_eq!(beat(&mut census, &[0], [600]), Some(State::Dead));
-            assert_eq!(beat(&mut census, &[1], [700]), Some(State::Active));
+            let mut membership = pair();
+            beat(&mut membership, &[0, 1], [0]);
+            assert_eq!(beat(&mut membership, &[0], [200, 400, 599]), Some(State::Active));
+            assert_eq!(beat(&mut membership, &[0], [600]), Some(State::Dead));
+            assert_eq!(beat(&mut membership, &[1], [700]), Some(State::Active));
         });
     }
 
@@ -231,31 +235,31 @@ mod tests {
         let host = Occupant { generation: 0, ..worker(0, State::Active).occupant };
         let occupant = Occupant { generation: 1, ..host };
         let workers = Workers::from([(0, Rc::new(Worker { occupant, ..worker(0, State::Dead) }))]);
-        assert!(!Census::new(&workers, host).has_left(host));
+        assert!(!Membership::new(&workers, host).has_left(host));
     }
 
     #[test]
     fn an_inherited_verdict_stands_until_a_new_beat() {
         run(|| {
             let workers = Workers::from([(1, Rc::new(worker(1, State::Dead)))]);
-            let mut census = Census::new(&workers, worker(0, State::Active).occupant);
-            assert_eq!(beat(&mut census, &[1], [10]), Some(State::Dead));
-            assert_eq!(beat(&mut census, &[1], [110]), Some(State::Active));
+            let mut membership = Membership::new(&workers, worker(0, State::Active).occupant);
+            assert_eq!(beat(&mut membership, &[1], [10]), Some(State::Dead));
+            assert_eq!(beat(&mut membership, &[1], [110]), Some(State::Active));
         });
     }
 
     #[test]
     fn a_cell_is_freed_only_once_no_seat_names_it_and_a_late_beat_does_not_undo_that() {
         run(|| {
-            let (mut census, occupant) = (pair(), worker(1, State::Dead).occupant);
+            let (mut membership, occupant) = (pair(), worker(1, State::Dead).occupant);
             let serial = Serial { generation: occupant.generation, count: 1 };
-            beat(&mut census, &[0], (0..=3000).step_by(100));
-            census.evict_unless(|cell| cell == 1);
-            assert_eq!(census.squatter(1, serial), None);
-            census.evict_unless(|_| false);
-            assert_eq!(beat(&mut census, &[1], [3100]), None);
-            assert_eq!(census.squatter(1, serial), Some(occupant));
-            assert_eq!(census.squatter(1, Serial::vacated(occupant.generation)), None);
+            beat(&mut membership, &[0], (0..=3000).step_by(100));
+            membership.evict_unless(|cell| cell == 1);
+            assert_eq!(membership.squatter(1, serial), None);
+            membership.evict_unless(|_| false);
+            assert_eq!(beat(&mut membership, &[1], [3100]), None);
+            assert_eq!(membership.squatter(1, serial), Some(occupant));
+            assert_eq!(membership.squatter(1, Serial::vacated(occupant.generation)), None);
         });
     }
 }

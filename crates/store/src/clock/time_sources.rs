@@ -11,7 +11,7 @@ use tenure_verbs::{ClockRegister, Link};
 
 use super::span::Span;
 
-const PANEL_SIZE: usize = 3;
+const TIME_SOURCES_SIZE: usize = 3;
 /// Enough to outvote one. A link is made just for the time only while there are fewer.
 const ENOUGH_MACHINES: usize = 3;
 
@@ -22,7 +22,7 @@ pub(super) struct Reading {
 }
 
 #[derive(Default)]
-pub(super) struct Panel {
+pub(super) struct TimeSources {
     members: BTreeMap<MemberId, Candidate>,
 }
 
@@ -35,7 +35,7 @@ struct Candidate {
     asked_at: Option<Instant>,
 }
 
-impl Panel {
+impl TimeSources {
     pub fn choose(&mut self, pool: &Pool) -> Vec<MemberId> {
         let mut candidates = pool.members();
         for &member in &candidates {
@@ -53,7 +53,7 @@ impl Panel {
         });
         spares.retain(|&member| is_linked(member) || self.members[&member].machine.is_none());
         chosen.append(&mut spares);
-        chosen.truncate(PANEL_SIZE);
+        chosen.truncate(TIME_SOURCES_SIZE);
         for member in &chosen {
             self.members.entry(*member).and_modify(|candidate| candidate.asked_at = Some(now()));
         }

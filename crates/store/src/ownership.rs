@@ -18,7 +18,7 @@ use crate::{Operation, Outcome, Standing};
 
 const USUAL_FINISHED: usize = 16;
 
-pub(crate) struct Tenancy<O> {
+pub(crate) struct Ownership<O> {
     pub id: PartitionId,
     /// Never recurs on this worker, so nothing cached during another stay can be found in this one (S6).
     pub number: u32,
@@ -30,7 +30,7 @@ pub(crate) struct Tenancy<O> {
     pub standing: Cell<Standing>,
     /// Set once the log is fenced, or has proved unreadable.
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
-    pub book: RefCell<Book<O>>,
+    pub queues: RefCell<Queues<O>>,
     pub requests: Cell<u64>,
     /// See [`crate::Store::pool_work`].
     pub pool_work: Cell<u64>,
@@ -44,7 +44,7 @@ pub(crate) struct Tenancy<O> {
 }
 
 /// Where each unfinished job is, from the youngest to the oldest.
-pub(crate) struct Book<O> {
+pub(crate) struct Queues<O> {
     /// Waiting for the partition to serve. While any job is here, later ones queue behind it.
     pub held: VecDeque<Job<O>>,
     pub lines: Lines<O>,
@@ -59,7 +59,7 @@ pub(crate) struct Book<O> {
     pub obstacle: Option<Error>,
 }
 
-impl<O: Operation> Book<O> {
+impl<O: Operation> Queues<O> {
     pub fn jobs(&self) -> usize {
         let in_batches = self.staged.jobs.len() + self.flying.jobs.len();
         self.held.len() + self.lines.jobs().count() + self.unconfirmed.jobs.len() + in_batches
@@ -94,10 +94,10 @@ impl<O: Operation> Finished<O> {
     #[inline(always)]
     pub fn tell(&mut self, outcome: &Outcome) {
         let Some(first) = self.first.take() else { return };
-        self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.foresee());
+        self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.prefetch());
         first.finish(outcome.clone());
         if !self.rest.is_empty() {
-            self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.foresee_further());
+            self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.prefetch_further());
             self.rest.drain(..).for_each(|job| job.finish(outcome.clone()));
         }
     }
@@ -111,10 +111,10 @@ impl<O: Operation> Extend<Job<O>> for Finished<O> {
     }
 }
 
-impl<O: Operation> Tenancy<O> {
-    pub fn new(id: PartitionId, number: u32, store: &Inner<O>) -> Tenancy<O> {
+impl<O: Operation> Ownership<O> {
+    pub fn new(id: PartitionId, number: u32, store: &Inner<O>) -> Ownership<O> {
         let shared = store.shared.clone();
-        let book = Book {
+        let queues = Queues {
             held: VecDeque::new(),
             lines: Lines::default(),
             unconfirmed: Unconfirmed::default(),
@@ -124,7 +124,7 @@ impl<O: Operation> Tenancy<O> {
             sent_jobs: 0,
             obstacle: None,
         };
-        Tenancy {
+        Ownership {
             id,
             number,
             able_tick: shared.tick.clone(),
@@ -133,7 +133,7 @@ impl<O: Operation> Tenancy<O> {
             confirmations: store.confirmations.clone(),
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),
-            book: book.into(),
+            queues: queues.into(),
             requests: Cell::new(0),
             pool_work: Cell::new(0),
             committing: Cell::new(false),
@@ -165,19 +165,19 @@ impl<O: Operation> Tenancy<O> {
         hash.full ^ u64::from(self.number)
     }
 
-    /// Lends the book to `action`, and then tells the jobs that it finished.
+    /// Lends the queues to `action`, and then tells the jobs that it finished.
     #[inline(always)]
-    pub fn run_jobs(&self, action: impl FnOnce(&mut Book<O>, &mut Finished<O>)) {
+    pub fn run_jobs(&self, action: impl FnOnce(&mut Queues<O>, &mut Finished<O>)) {
         let mut finished = Finished::new();
-        action(&mut self.book.borrow_mut(), &mut finished);
+        action(&mut self.queues.borrow_mut(), &mut finished);
         finished.tell(&Outcome::Done);
     }
 
     #[inline]
     pub fn submit(self: &Rc<Self>, job: Job<O>) {
-        self.run_jobs(|book, finished| match self.serving() {
-            Some(partition) if book.held.is_empty() => self.enter(partition, book, job, finished),
-            _ => self.hold(book, job, finished),
+        self.run_jobs(|queues, finished| match self.serving() {
+            Some(partition) if queues.held.is_empty() => self.enter(partition, queues, job, finished),
+            _ => self.hold(queues, job, finished),
         });
     }
 }

@@ -13,7 +13,7 @@ use crate::format::page::Page;
 use crate::format::place::{Location, Pointer};
 use crate::{KeyHash, Partition, Value};
 
-pub enum Glance {
+pub enum QuickLookup {
     Settled(Found),
     /// For [`Partition::verify`], with what the read brings.
     Reading(Nominee, Read),
@@ -59,25 +59,25 @@ enum Said {
 impl Partition {
     /// The steps to take before [`Self::clue`], in order. See [`tenure_cache::prefetch`].
     #[inline]
-    pub fn foresee_index(&self) {
+    pub fn prefetch_index(&self) {
         prefetch(&self.index);
     }
 
     #[inline]
-    pub fn foresee_tail(&self, hash: KeyHash) {
+    pub fn prefetch_tail(&self, hash: KeyHash) {
         let index = self.index.borrow();
         prefetch(&*index.checkpoint);
-        index.tail.foresee(hash.filed);
+        index.tail.prefetch(hash.filed);
     }
 
     #[inline]
-    pub fn foresee_directory(&self, hash: KeyHash) {
-        self.index.borrow().checkpoint.foresee_directory(hash.filed);
+    pub fn prefetch_directory(&self, hash: KeyHash) {
+        self.index.borrow().checkpoint.prefetch_directory(hash.filed);
     }
 
     #[inline]
-    pub fn foresee_page(&self, hash: KeyHash) {
-        self.index.borrow().checkpoint.foresee_page(hash.filed);
+    pub fn prefetch_page(&self, hash: KeyHash) {
+        self.index.borrow().checkpoint.prefetch_page(hash.filed);
     }
 
     pub fn clue(&self, key: &[u8], hash: KeyHash) -> Clue {
@@ -107,7 +107,7 @@ impl Partition {
         })
     }
 
-    pub fn glance(&self, clue: Clue) -> Glance {
+    pub fn quick_lookup(&self, clue: Clue) -> QuickLookup {
         let index = &mut *self.index.borrow_mut();
         let (location, served, is_page) = match clue.0 {
             Said::Absent(served) => return settled(None, served, 0),
@@ -117,37 +117,39 @@ impl Partition {
                 Some(packed) => (index.checkpoint.locate(Pointer::unpack(packed)), Served::Shortcut, false),
                 None => (index.checkpoint.locate_page(page), Served::Missed, true),
             },
-            Said::Unsure => return Glance::Unsure,
+            Said::Unsure => return QuickLookup::Unsure,
         };
         self.ask_for(location, served, is_page)
     }
 
     #[inline]
-    fn ask_for(&self, location: Location, served: Served, is_page: bool) -> Glance {
+    fn ask_for(&self, location: Location, served: Served, is_page: bool) -> QuickLookup {
         let segments = self.segments();
         let (copy, _) = segments.by_preference(self.id, location.segment);
         let link = segments.pool.live_link(copy.member, Lane::Request);
-        link.filter(Link::has_room_to_read).map_or(Glance::Unsure, |link| {
+        link.filter(Link::has_room_to_read).map_or(QuickLookup::Unsure, |link| {
             let nominee = Nominee { location, member: copy.member, served, is_page };
-            Glance::Reading(nominee, segments.read_on(&link, copy, location))
+            QuickLookup::Reading(nominee, segments.read_on(&link, copy, location))
         })
     }
 
     /// S5: a record settles nothing unless it is valid, and has this very key.
-    pub fn verify(&self, key: &[u8], hash: KeyHash, nominee: Nominee, record: Bytes) -> Glance {
+    pub fn verify(&self, key: &[u8], hash: KeyHash, nominee: Nominee, record: Bytes) -> QuickLookup {
         if nominee.is_page {
-            return self.follow_page(key, hash.filed, nominee.location, &record).unwrap_or(Glance::Unsure);
+            return self
+                .follow_page(key, hash.filed, nominee.location, &record)
+                .unwrap_or(QuickLookup::Unsure);
         }
         let value = match self.judge(key, &[nominee.location], &[record], Order::NewestFirst) {
             Verdict::Present(value) => Some(value),
             Verdict::Deleted => None,
-            Verdict::Silent | Verdict::Unreadable(_) => return Glance::Unsure,
+            Verdict::Silent | Verdict::Unreadable(_) => return QuickLookup::Unsure,
         };
         settled(value, nominee.served, 1 + usize::from(nominee.served == Served::Missed))
     }
 
     /// S6: the page counts only if the index still leads this key to it.
-    fn follow_page(&self, key: &[u8], hash: u32, location: Location, record: &[u8]) -> Option<Glance> {
+    fn follow_page(&self, key: &[u8], hash: u32, location: Location, record: &[u8]) -> Option<QuickLookup> {
         let index = &mut *self.index.borrow_mut();
         let page =
             index.checkpoint.page_of(hash).filter(|&page| index.checkpoint.locate_page(page) == location);
@@ -164,6 +166,6 @@ impl Partition {
 }
 
 #[inline]
-fn settled(value: Option<Value>, served: Served, verbs: usize) -> Glance {
-    Glance::Settled(Found { value, served, verbs, left_out_bytes: 0 })
+fn settled(value: Option<Value>, served: Served, verbs: usize) -> QuickLookup {
+    QuickLookup::Settled(Found { value, served, verbs, left_out_bytes: 0 })
 }

@@ -17,26 +17,26 @@ const LEAST_STAY: Duration = Duration::from_millis(20);
 type Arrival = (Instant, u64);
 
 #[derive(Default)]
-struct Guests {
+struct Callers {
     /// Each with the signal that sends it away.
     by_arrival: RefCell<BTreeMap<Arrival, Rc<Signal>>>,
     departed: Signal,
 }
 
 /// For one listener.
-pub struct Lobby {
-    guests: Rc<Guests>,
+pub struct PendingCallers {
+    callers: Rc<Callers>,
     capacity: usize,
 }
 
-impl Lobby {
-    pub fn new(capacity: usize) -> Lobby {
-        Lobby { guests: Rc::default(), capacity }
+impl PendingCallers {
+    pub fn new(capacity: usize) -> PendingCallers {
+        PendingCallers { callers: Rc::default(), capacity }
     }
 
     /// To be awaited before each accept.
     pub async fn make_room(&self) {
-        let Guests { by_arrival, departed } = &*self.guests;
+        let Callers { by_arrival, departed } = &*self.callers;
         loop {
             let Some((arrival, dismissal)) = self.oldest_if_crowded() else { return };
             let has_left = || departed.until(|| !by_arrival.borrow().contains_key(&arrival));
@@ -48,9 +48,9 @@ impl Lobby {
     }
 
     fn oldest_if_crowded(&self) -> Option<(Arrival, Rc<Signal>)> {
-        let guests = self.guests.by_arrival.borrow();
-        let (&arrival, dismissal) = guests.first_key_value()?;
-        (guests.len() >= self.capacity || room() == Room::Exhausted).then(|| (arrival, dismissal.clone()))
+        let callers = self.callers.by_arrival.borrow();
+        let (&arrival, dismissal) = callers.first_key_value()?;
+        (callers.len() >= self.capacity || room() == Room::Exhausted).then(|| (arrival, dismissal.clone()))
     }
 
     /// Runs a new connection's `introduction`. After `None` its time is up, or it must give way: close it at once.
@@ -61,8 +61,8 @@ impl Lobby {
     ) -> impl Future<Output = Option<Work::Output>> + use<Work> {
         let (arrival, dismissal) =
             ((now(), runtime::with(|core| core.next_serial())), Rc::<Signal>::default());
-        self.guests.by_arrival.borrow_mut().insert(arrival, dismissal.clone());
-        let place = Place { guests: self.guests.clone(), arrival };
+        self.callers.by_arrival.borrow_mut().insert(arrival, dismissal.clone());
+        let place = Place { callers: self.callers.clone(), arrival };
         async move {
             let _place = place;
             match select(pin!(timeout(patience, introduction)), pin!(dismissal.notified())).await {
@@ -74,14 +74,14 @@ impl Lobby {
 }
 
 struct Place {
-    guests: Rc<Guests>,
+    callers: Rc<Callers>,
     arrival: Arrival,
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.guests.by_arrival.borrow_mut().remove(&self.arrival);
-        self.guests.departed.notify();
+        self.callers.by_arrival.borrow_mut().remove(&self.arrival);
+        self.callers.departed.notify();
     }
 }
 
@@ -96,11 +96,11 @@ mod tests {
     #[test]
     fn the_oldest_give_way_but_only_after_their_least_stay() {
         let test = async {
-            let (lobby, dismissed) = (Lobby::new(3), Rc::new(RefCell::new(Vec::new())));
+            let (pending_callers, dismissed) = (PendingCallers::new(3), Rc::new(RefCell::new(Vec::new())));
             for guest in 0..5 {
-                lobby.make_room().await;
+                pending_callers.make_room().await;
                 let (came, dismissed) = (now(), dismissed.clone());
-                let stay = lobby.attend(Duration::from_secs(600), pending::<()>());
+                let stay = pending_callers.attend(Duration::from_secs(600), pending::<()>());
                 spawn(async move {
                     assert!(stay.await.is_none() && came.elapsed() >= LEAST_STAY);
                     dismissed.borrow_mut().push(guest);

@@ -37,7 +37,7 @@ const PERSISTENT: Duration = Duration::from_secs(1);
 /// ...or, if it is urgent, for long enough that every worker has reported: a change in traffic reaches them all.
 const CONFIRMED: Duration = Duration::from_millis(300);
 
-pub struct Ledger {
+pub struct Assignments {
     lines: Vec<Line>,
     moves: Moves,
     traffic: Traffic,
@@ -46,8 +46,8 @@ pub struct Ledger {
     revise_at: Option<Instant>,
 }
 
-impl Ledger {
-    pub fn new(plan: &Plan, now: Instant) -> Ledger {
+impl Assignments {
+    pub fn new(plan: &Plan, now: Instant) -> Assignments {
         let lines = plan.placements.iter().map(|&placement| Line {
             placement,
             goal: placement.target,
@@ -56,7 +56,7 @@ impl Ledger {
             arrived_at: None,
             ordered_at: placement.target.map(|_| now),
         });
-        Ledger {
+        Assignments {
             lines: lines.collect(),
             moves: Moves::new(),
             traffic: Traffic::default(),

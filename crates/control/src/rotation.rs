@@ -9,18 +9,18 @@ use tenure_host::{random_below, sleep, spawn};
 use tenure_pool::{MemberId, Pool, PoolError};
 
 /// How long a member that has failed is left alone.
-pub const RESPITE: Duration = Duration::from_millis(200);
+pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Passes over any keeper that is slow or has just failed.
-pub struct Rota {
+pub struct Rotation {
     pool: Pool,
     turn: usize,
     busy: Rc<RefCell<BTreeSet<MemberId>>>,
 }
 
-impl Rota {
-    pub fn new(pool: Pool) -> Rota {
-        Rota { pool, turn: random_below(1 << 16) as usize, busy: Rc::default() }
+impl Rotation {
+    pub fn new(pool: Pool) -> Rotation {
+        Rotation { pool, turn: random_below(1 << 16) as usize, busy: Rc::default() }
     }
 
     pub fn visit_next<F>(&mut self, visit: impl FnOnce(MemberId) -> F)
@@ -34,7 +34,7 @@ impl Rota {
         let visit = visit(keepers[turn]);
         spawn(async move {
             if visit.await.is_err() {
-                sleep(RESPITE).await;
+                sleep(RETRY_DELAY).await;
             }
             busy.borrow_mut().remove(&keepers[turn]);
         });

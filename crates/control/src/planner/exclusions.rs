@@ -18,13 +18,13 @@ const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
 /// By node, because its workers share a network.
 #[derive(Default)]
-pub struct Bench {
+pub struct Exclusions {
     failed_at: BTreeMap<NodeId, Instant>,
-    benched: BTreeSet<NodeId>,
+    excluded: BTreeSet<NodeId>,
     all_late_since: Option<Instant>,
 }
 
-impl Bench {
+impl Exclusions {
     pub fn note_failure(&mut self, workers: &Workers, cell: CellId, now: Instant) {
         self.failed_at.extend(workers.get(&cell).map(|worker| (worker.identity.node, now)));
     }
@@ -42,7 +42,7 @@ impl Bench {
                 && u64::from(report.requests_per_second) * lateness.len() as u64 > total
         };
         let late = reports.filter(|it| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it));
-        self.benched =
+        self.excluded =
             late.map(|report| report.identity.node).chain(self.failed_at.keys().copied()).collect();
     }
 
@@ -51,7 +51,7 @@ impl Bench {
     }
 
     pub fn has(&self, node: NodeId) -> bool {
-        self.benched.contains(&node)
+        self.excluded.contains(&node)
     }
 }
 
@@ -63,27 +63,27 @@ mod tests {
     use crate::worker::State;
     use crate::worker::tests::worker;
 
-    /// The nodes that are benched, and whether moves are held.
-    fn review(bench: &mut Bench, lateness_ms: [u16; 4], now: Instant) -> (Vec<u128>, bool) {
+    /// The nodes that are excluded, and whether moves are held.
+    fn review(exclusions: &mut Exclusions, lateness_ms: [u16; 4], now: Instant) -> (Vec<u128>, bool) {
         let report =
             |(cell, lateness_ms)| Report { lateness_ms, ..Report::new(worker(cell, State::Active).identity) };
-        bench.review(Vec::from_iter((0..).zip(lateness_ms).map(report)).iter(), now);
-        ((0..4).filter(|&node| bench.has(NodeId(node))).collect(), bench.holds_moves(now))
+        exclusions.review(Vec::from_iter((0..).zip(lateness_ms).map(report)).iter(), now);
+        ((0..4).filter(|&node| exclusions.has(NodeId(node))).collect(), exclusions.holds_moves(now))
     }
 
     #[test]
     fn a_node_that_lost_a_partition_rests_for_as_long_as_its_beats_stand_out() {
-        let (mut bench, now) = (Bench::default(), Instant(0));
-        bench.note_failure(&Workers::from([(2, Rc::new(worker(2, State::Active)))]), 2, now);
-        assert_eq!(review(&mut bench, [0; 4], now), (vec![2], false));
-        assert_eq!(review(&mut bench, [0, 900, 900, 100], now + REST), (vec![1, 2], false));
-        assert_eq!(review(&mut bench, [0, 200, 200, 0], now + REST), (vec![], false));
+        let (mut exclusions, now) = (Exclusions::default(), Instant(0));
+        exclusions.note_failure(&Workers::from([(2, Rc::new(worker(2, State::Active)))]), 2, now);
+        assert_eq!(review(&mut exclusions, [0; 4], now), (vec![2], false));
+        assert_eq!(review(&mut exclusions, [0, 900, 900, 100], now + REST), (vec![1, 2], false));
+        assert_eq!(review(&mut exclusions, [0, 200, 200, 0], now + REST), (vec![], false));
     }
 
     #[test]
     fn what_delays_all_benches_none_and_holds_moves_for_a_while() {
-        let mut bench = Bench::default();
-        assert_eq!(review(&mut bench, [900; 4], Instant(0)), (vec![], true));
-        assert_eq!(review(&mut bench, [900; 4], Instant(0) + LONGEST_HOLD), (vec![], false));
+        let mut exclusions = Exclusions::default();
+        assert_eq!(review(&mut exclusions, [900; 4], Instant(0)), (vec![], true));
+        assert_eq!(review(&mut exclusions, [900; 4], Instant(0) + LONGEST_HOLD), (vec![], false));
     }
 }

@@ -13,11 +13,11 @@ use crate::corrections::Corrections;
 use crate::follower::Follower;
 use crate::holder::Holder;
 use crate::meter::Meter;
+use crate::mover::Mover;
 use crate::planner::PlannerHandle;
 use crate::rounds::Rounds;
 use crate::seating::Seating;
 use crate::shared::Shared;
-use crate::steward::Steward;
 use crate::succession::timing::{BEAT, HASTE};
 use crate::succession::{Heir, Lateness, Watch};
 use crate::view::View;
@@ -28,11 +28,11 @@ const ALERT: Duration = Duration::from_millis(500);
 /// In a larger fleet, a worker that is not alert polls the plan only when it reports.
 const SMALL_FLEET: usize = 128;
 
-pub struct Rhythm<H> {
+pub struct ControlLoop<H> {
     shared: Rc<Shared>,
     holder: Rc<H>,
     rounds: Rc<Rounds>,
-    steward: Rc<Steward<H>>,
+    mover: Rc<Mover<H>>,
     follower: Follower,
     meter: Meter,
     corrections: Corrections,
@@ -46,11 +46,11 @@ pub struct Rhythm<H> {
     is_new: bool,
 }
 
-impl<H: Holder> Rhythm<H> {
-    pub fn new(shared: Rc<Shared>, leases: Leases, holder: H, planner: PlannerHandle) -> Rhythm<H> {
+impl<H: Holder> ControlLoop<H> {
+    pub fn new(shared: Rc<Shared>, leases: Leases, holder: H, planner: PlannerHandle) -> ControlLoop<H> {
         let (holder, rounds) = (Rc::new(holder), Rounds::new(shared.clone(), leases));
-        Rhythm {
-            steward: Steward::new(shared.clone(), holder.clone()),
+        ControlLoop {
+            mover: Mover::new(shared.clone(), holder.clone()),
             follower: Follower::new(shared.clone(), planner),
             meter: Meter::new(&shared.pool),
             corrections: Corrections::new(shared.clone()),
@@ -95,8 +95,8 @@ impl<H: Holder> Rhythm<H> {
         if is_reporting && !self.seating.is_current(&shared.pool) {
             (self.seating, self.followed) = (Rc::new(Seating::of(&shared.pool)), None);
         }
-        if is_reporting || !self.steward.is_content() {
-            self.steward.attend();
+        if is_reporting || !self.mover.is_content() {
+            self.mover.attend();
         }
         self.review();
         shared.with_watch(|watch| watch.handle_tick(due));
@@ -172,11 +172,11 @@ impl<H: Holder> Rhythm<H> {
                 none => *none = Some(Watch::new(me, plan.clone(), self.seating.clone(), now())),
             }
             self.note_predecessors(&plan);
-            self.follower.heed(&plan);
-            self.steward.follow(&plan);
+            self.follower.note_plan(&plan);
+            self.mover.follow(&plan);
         }
-        let actions = shared.with_watch(|watch| watch.poll_actions(|at| self.steward.local(at), now()));
-        actions.into_iter().for_each(|(partition, action)| self.steward.act(partition, action));
+        let actions = shared.with_watch(|watch| watch.poll_actions(|at| self.mover.local(at), now()));
+        actions.into_iter().for_each(|(partition, action)| self.mover.act(partition, action));
         let watch = shared.watch.borrow();
         watch.iter().for_each(|watch| self.rounds.read_seats(watch));
         self.corrections.apply(plan, watch.as_ref());
