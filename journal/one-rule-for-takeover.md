@@ -87,6 +87,9 @@ Each was a virtual machine of 8 cores, at `ec2260f` unless a row says otherwise.
 
 | What | Result |
 |---|---|
+| A kill, 100 trials (`experiments/control_times.py --pause-ms 300`) | Heirs served in 26 ms at the median and 45 at p99; clients waited 78 and 98. A slower machine, at a later commit, gave 43 and 103 for the heirs. |
+| A freeze, 100 trials | 183 and 210 ms; clients waited 225 and 551 |
+| Half the fleet killed, 11 trials | 117 ms at the median, and 159 at worst |
 | Link kinds 14, 15, 16, 17, 18, 19 and 21, three spells each | No violation. The longest waits were 2.1, 0.9, 1.4, 3.6, 1.1, 2.6 and 2.3 s. |
 | 30 minutes at saturation, about 500,000 requests a second (`experiments/no-takeovers.sh`) | No takeover |
 | Disks that stall for one second in three, for 6 minutes | 15 takeovers, all by receivers that had given up a handover just before it landed. None once a receiver looks again after withdrawing its offer. |
