@@ -9,7 +9,8 @@ use std::sync::{LazyLock, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,8 +101,12 @@ impl Process {
         Ok(kill_process(Pid::from_child(&self.child), Signal::CONT)?)
     }
 
+    /// Returns once every thread has stopped. They go on until the one that got the signal has had a core.
     pub fn freeze(&mut self) -> Result<()> {
-        self.signal(Signal::STOP, State::Frozen)
+        self.signal(Signal::STOP, State::Frozen)?;
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), options))?;
+        Ok(())
     }
 
     pub fn thaw(&mut self) -> Result<()> {

@@ -92,16 +92,33 @@ fn a_write_forwarded_to_a_node_that_goes_silent_is_neither_refused_nor_sent_twic
     let port = cluster.add_with_port("--any-key-listen").1;
     let (mut writer, mut reader) = (Wire::connect(port), Wire::connect(port));
     let mut key = String::new();
-    eventually("the first node serves a key", || {
+    eventually("a write is forwarded to the frozen node", || {
         let mut keys = (0..1000).map(|key| format!("k{key}"));
         key = keys.find(|key| cluster.connect(1).named_for(key) == Some(cluster.address(0))).unwrap();
-        let before = writer.counter("forwarded_requests");
-        writer.call(&format!("SET {key} 1")) == ok() && writer.counter("forwarded_requests") > before
+        let before = reader.counter("forwarded_requests");
+        if writer.call(&format!("SET {key} 1")) != ok() || reader.counter("forwarded_requests") == before {
+            return false;
+        }
+        let before = reader.counter("forwarded_requests");
+        cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
+        writer.stream.write_all(&encode(&[format!("INCR {key}")])).unwrap();
+        let mut is_forwarded = false;
+        eventually("the write is forwarded or answered", || {
+            let is_answered = rustix::io::ioctl_fionread(&writer.stream).unwrap() > 0;
+            is_forwarded = reader.counter("forwarded_requests") > before;
+            is_forwarded || is_answered
+        });
+        // The join or the takeover may have brought the key here first.
+        if !is_forwarded {
+            writer.receive().unwrap();
+            cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
+            cluster.wait_until_all_have_slots();
+        }
+        is_forwarded
     });
 
-    cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| assert!(writer.pipeline(&[format!("INCR {key}")]).is_err(), "the outcome is unknown"));
+        scope.spawn(|| assert_eq!(writer.receive().ok(), None, "the outcome is unknown"));
         eventually("the key is back", || error_code(&reader.call(&format!("GET {key}"))) != Some("TRYAGAIN"));
     });
     cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
