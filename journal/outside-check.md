@@ -443,7 +443,7 @@ And one took a single `tenure check` under load for exact: it twice counted a se
 
 | Test | Verdict |
 |---|---|
-| `serving/exile.rs`, `serving/protocol.rs` | As strict; the second also refuses a wrong pool or node. |
+| `serving/cut_off.rs`, `serving/protocol.rs` | As strict; the second also refuses a wrong pool or node. |
 | `pool/leases.rs` | As strict. A lease's lapse by time is gone, and revocation must now hold with no wait. |
 | The memory node's `only_loopback_needs_no_secret` | `cli/safety.rs` covers the refusal, and now another loopback address too. Nothing tries `[::1]`. |
 | A slow disk, and a pausing memory node, are held against nobody | Stricter: any takeover fails them, where a log line did. |

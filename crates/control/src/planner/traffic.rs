@@ -20,7 +20,7 @@ const RESUMING: Duration = Duration::from_millis(1200);
 /// A worker's running means still show a spell of saturation for as long again as it lasted, up to this.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3);
 
-struct Exclusion {
+struct Saturation {
     began: Instant,
     forgotten_at: Instant,
 }
@@ -29,7 +29,7 @@ struct Exclusion {
 pub struct Traffic {
     busy_at: Option<Instant>,
     paused_at: Option<Instant>,
-    spells: BTreeMap<CellId, Exclusion>,
+    saturations: BTreeMap<CellId, Saturation>,
 }
 
 impl Traffic {
@@ -45,10 +45,11 @@ impl Traffic {
             self.paused_at = Some(now);
         }
         for (cell, _) in reports.filter(|(_, report)| report.effort.limit != Limit::None) {
-            let exclusion = self.spells.entry(cell).or_insert(Exclusion { began: now, forgotten_at: now });
-            exclusion.forgotten_at = now + (now - exclusion.began).min(LONGEST_RECOVERY);
+            let saturation =
+                self.saturations.entry(cell).or_insert(Saturation { began: now, forgotten_at: now });
+            saturation.forgotten_at = now + (now - saturation.began).min(LONGEST_RECOVERY);
         }
-        self.spells.retain(|_, exclusion| now <= exclusion.forgotten_at);
+        self.saturations.retain(|_, saturation| now <= saturation.forgotten_at);
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
@@ -63,6 +64,6 @@ impl Traffic {
     /// Their rates show what they can serve, and not what is asked of them. Balancing by those would feed the slowest
     /// and never settle, and each move would send waiting requests to the back of another queue.
     pub fn saturated(&self) -> impl Iterator<Item = CellId> {
-        self.spells.keys().copied()
+        self.saturations.keys().copied()
     }
 }
