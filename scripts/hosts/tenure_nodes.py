@@ -91,12 +91,15 @@ class Tenure:
                 shutil.rmtree(machine.directory / "memory")
             case "repair" if machine.place("operator") == 0:
                 # One that still answers would be drained instead.
-                wait_until("it is down", lambda: self.status()["memory_nodes"][event.nodes[0]]["state"] == "down")
+                wait_until("it is down", lambda: event.nodes[0] in self.members_down())
                 machine.start("repair", self.command("repair", "--lost", *event.nodes, "--wait", "1s"))
 
     def status(self) -> Any:
         status = subprocess.run(self.command("status", "--json"), capture_output=True, check=False)
         return json.loads(status.stdout or "{}")
+
+    def members_down(self) -> list[int]:
+        return [node["id"] for node in self.status().get("memory_nodes", []) if node["state"] == "down"]
 
     def health(self) -> dict[str, object]:
         fields = self.status()
