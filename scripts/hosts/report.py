@@ -15,7 +15,7 @@ from typing import Any
 
 HEADINGS = (
     "at", "event", "nodes", "answered/s", "failed", "GET p50", "p99", "worst p99", "SET p99", "longest",
-    "B/request", "worst", "verbs/read", "frames", "confirms", "moves", "takeovers", "last after",
+    "B/request", "worst", "verbs/read", "frames", "confirms", "moves", "takeovers", "victim's after",
 )  # fmt: skip
 
 
@@ -23,10 +23,11 @@ def readings(path: Path) -> dict[int, Any]:
     return dict(json.loads(line) for line in path.read_text().splitlines())
 
 
-def takeover_times(out: Path) -> list[float]:
+def read_takeovers(out: Path) -> list[tuple[float, str]]:
+    """When each partition was taken, and from which address."""
     lines = (line for log in out.rglob("compute-*.log") for line in log.read_text().splitlines())
-    stamps = (json.loads(line)["timestamp"] for line in lines if "took over a partition" in line)
-    return [datetime.fromisoformat(stamp).timestamp() for stamp in stamps]
+    entries = (json.loads(line) for line in lines if "took over a partition" in line)
+    return [(datetime.fromisoformat(entry["timestamp"]).timestamp(), entry.get("from")) for entry in entries]
 
 
 def figures(seconds: list[Any]) -> list[str]:
@@ -65,13 +66,15 @@ def print_table(rows: Iterable[Iterable[str]]) -> None:
     print("\n" + "\n".join("  ".join(map(str.rjust, row, widths)) for row in table))
 
 
-def print_events(run: Any, seconds: list[Any], takeovers: list[float]) -> None:
+def print_events(run: Any, seconds: list[Any], takeovers: list[tuple[float, str]]) -> None:
     def row(event: Any, end: int) -> list[str]:
         at, since = event["second"], run["start"] + event["second"]
         # An heir's clock may be a little behind the victim's.
-        delays = [time - since for time in takeovers if -0.1 <= time - since < end - at - 0.1]
+        taken = [(time - since, owner) for time, owner in takeovers if -0.1 <= time - since < end - at - 0.1]
+        victims = [run["addresses"][node] for node in event["nodes"] if event["action"] in ("kill", "freeze")]
+        delays = [delay for delay, owner in taken if owner in victims]
         last = f"{max(delays):.3f} s" if delays else ""
-        return [f"{at} s", event["action"], *figures(seconds[at:end]), str(len(delays)), last]
+        return [f"{at} s", event["action"], *figures(seconds[at:end]), str(len(taken)), last]
 
     ends = [event["second"] for event in run["events"][1:]] + [run["seconds"]]
     print_table([HEADINGS, *map(row, run["events"], ends)])
@@ -102,7 +105,7 @@ def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
         return False
     description = next(out.rglob(f"{name}/run.json"))
     run = json.loads(description.read_text())
-    print_events(run, json.loads((merged / "timeline.json").read_text())["seconds"], takeover_times(out))
+    print_events(run, json.loads((merged / "timeline.json").read_text())["seconds"], read_takeovers(out))
     print_usage(run, {path.parents[1].name: readings(path) for path in out.rglob(f"{name}/usage.jsonl")})
     print()
     health = readings(description.with_name("health.jsonl"))

@@ -22,7 +22,7 @@ from subprocess import PIPE
 
 import report
 from machines import Machine, read_hosts, sleep_until, wait_until
-from scenarios import SCENARIOS, WARMUP, Event, Scenario, Size
+from scenarios import SCENARIOS, SEEDS, WARMUP, Event, Scenario, Size
 from tenure_nodes import Tenure
 from valkey_nodes import Valkey
 
@@ -114,7 +114,8 @@ class Part:
     def bench(self, workload: str, out: Path, flags: list[str]) -> None:
         options, machine = self.options, self.machine
         if (place := machine.place("load")) is not None:
-            command = [options.tenure, "bench", workload, "--address", ",".join(self.system.seeds()), "--out", out]
+            seeds = ",".join(map(self.system.address, range(SEEDS)))
+            command = [options.tenure, "bench", workload, "--address", seeds, "--out", out]
             command += ["--password-file", machine.secrets / "password", "--keys", str(options.keys)]
             generators = len(machine.hosts["load"])
             command += ["--sweep-window", str(SWEEP_WINDOW // generators)]
@@ -148,7 +149,9 @@ class Part:
             work = [threads.submit(carry_out, event) for event in scenario.events]
             work += [threads.submit(self.bench, "steady", out, flags), threads.submit(record, "usage", machine.usage)]
             if machine.place("operator") == 0:
-                (out / "run.json").write_text(json.dumps(asdict(scenario) | {"start": start, "hosts": machine.hosts}))
+                addresses = list(map(self.system.address, range(self.nodes)))
+                facts = {"start": start, "hosts": machine.hosts, "addresses": addresses}
+                (out / "run.json").write_text(json.dumps(asdict(scenario) | facts))
                 work.append(threads.submit(record, "health", self.system.health))
             for task in work:
                 task.result()

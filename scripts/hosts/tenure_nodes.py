@@ -9,7 +9,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from typing import Any
 
 from machines import Machine, wait_until
-from scenarios import FREEZE, OUTAGE, SEEDS, Event
+from scenarios import FREEZE, OUTAGE, Event
 
 BYTES_A_KEY = 1014
 POOL_RATIO = 2 * 1.5
@@ -26,9 +26,6 @@ class Tenure:
 
     def full_fleet(self) -> int:
         return len(self.machine.hosts["compute"])
-
-    def seeds(self) -> list[str]:
-        return [self.address(node) for node in range(SEEDS)]
 
     def address(self, node: int) -> str:
         turn, place = divmod(node, self.full_fleet())

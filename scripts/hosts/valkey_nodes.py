@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from signal import SIGKILL
 
 from machines import Machine, wait_until
-from scenarios import SEEDS, Event
+from scenarios import Event
 
 SLOTS = 16384
 # As in valkey-cluster.sh, and a failure is declared after 2 s instead of 15.
@@ -31,8 +31,8 @@ class Valkey:
     def full_fleet(self) -> int:
         return len(self.machine.hosts["valkey"]) // 2 * 2
 
-    def seeds(self) -> list[str]:
-        return [f"{host}:{self.port}" for host in self.machine.hosts["valkey"][:SEEDS]]
+    def address(self, node: int) -> str:
+        return f"{self.machine.hosts['valkey'][node]}:{self.port}"
 
     def ask(self, place: int, *words: object, is_replica: bool = False) -> str:
         """Empty if there is no answer."""
