@@ -233,12 +233,49 @@ handovers timed out, the three receivers marked their partitions, and 46,000 and
 wait was 2.8 s. We did not find which of the two mattered, nor what the stalled requests waited for: links were nearly idle.
 
 With 15,000 writes in flight for each node at a full pool, the planner made 540 moves a second and writes fell to 96,000 a second. With 8,000 they
-ran at 277,000. The script now keeps 3,000.
+ran at 277,000. The script then kept 3,000.
 
 ### A third false alarm
 
 The check across generators reported three wrong keys, each by under 1 ms. Their clocks were measured at 56 ms apart, against the 50 ms allowed, and the
 check passed from 51 ms. Each generator's own exact check was clean. Later runs set the clocks first.
+
+### At full size
+
+Commit `4624aed` ran on 116 memory, 96 compute and 40 load machines for 36 minutes. We had planned one evening, and needed a second.
+
+**The load did not finish.** Keys went in at 4.1 million a second, and overwrites at 1.4 million once cleaning ran. At 1.5 times the data, with the pool 92% used,
+some puts had been refused for 30 s. Our explanation is the closed loop: its 288,000 writes gather at the slowest node, which took 15,000 a second. The script
+now keeps 60,000 in flight, which has not been run at this size. We have not excluded that keeping segments near their seats made it worse: one memory
+machine lagged throughout and stayed 72% full, so its neighbours took its share.
+
+| | First evening | Second |
+|---|---|---|
+| Generators | 40, with two threads; the first also ran `status` and `repair` | 38, with one thread; the two slowest machines left out |
+| Wrong answers | 0 of 948 million | 0 of 948 million |
+| Failed at the peak | 425,000; two generators had 402,000 of the run's failures | 0 |
+| `GET` p99 at the peak, in the median quiet second | 1.8 s | 0.42 s |
+| The generators' own p99s | 0.12 to 11 s | 0.10 to 2.2 s |
+| Moves in the 275 s after the loss | 30,300, which a fault in the sampling may overstate | 4,800 |
+| Repair | 243 s, all at the peak; the last 5% took 90 s | 158 s, mostly after the peak |
+| Failed as 70 nodes left | 8,900 | 307,000 |
+
+Packets at the load machines were the first limit again. A second thread doubles the connections, and halves what each packet carries.
+
+In the second evening our script looked for the dead node by its place in a list that omits lost ones, and never began the repair. So the peak ran for four minutes
+with that node dead and undeclared. We began the repair by hand, and it overlapped the leave.
+
+The benchmark had a fault of its own. A node that first answered `INFO` in mid-run had its whole life counted in that second, so we used no pool figure from
+a span with such a second.
+
+### What is left with two copies
+
+- **A leave does not slow down for receivers that cannot keep up.** They mark partitions, heirs try and decline them, handovers time out, and leavers run out of time.
+  It went badly in all five evenings, and requests failed in four.
+- A lost node's data has two or three owners, so the limit since put on a busy worker's repair would more than double its time here. That has not been run.
+- A join reads 1.5 to 1.6 times the pool's bytes, as it did with one copy.
+- With ten processes to a machine, heirs take partitions from live nodes, probably ones that are short of CPU.
+- On like machines, Valkey answers over three times as many requests. Half of Tenure's machines serve no client, and the rest ran one thread each.
 
 ## What was left with one copy
 
