@@ -94,7 +94,10 @@ fn drained_machines_can_go_and_no_client_notices() {
     for &member in &members[..2] {
         trial.repair(&["--drain", &member.to_string()]);
         destroy(&mut trial, Memory(member));
-        assert_eq!(trial.status()["safe_to_stop_a_memory_node"], true);
+        let status = trial.status();
+        assert!(status["single_copy_bytes"] == 0 && status["partitions"]["short_of_seats"] == 0, "{status}");
+        // A partition whose log has just moved to another member is unchecked for a moment.
+        trial.await_safety();
     }
     let too_many = trial.operate(&["repair", "--drain", &members[2].to_string()]);
     assert!(!too_many.status.success(), "two copies need three nodes: {too_many:?}");
