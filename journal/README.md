@@ -60,6 +60,7 @@ Read these first, in order.
 | [starved-workers](starved-workers.md) | What overload may be blamed for, with 80 workers on two cores |
 | [split-networks](split-networks.md) | Serving every home from one side of a split, with or without a keeper |
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
+| [evening](evening.md) | Why seconds are late; overload without moves; the pace of moves; relays only for a strained owner |
 | [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |

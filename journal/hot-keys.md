@@ -38,7 +38,7 @@ writes. We kept relays.
 
 ## What relays give
 
-The figures and commands are in [docs/hot-keys.md](../docs/hot-keys.md#measured). The aim was three times one node's rate
+These runs had one copy and an earlier generator. The aim was three times one node's rate
 with four relays, and twice a durable Valkey shard's.
 
 On the shared machine, four nodes gave 1.9 to 2.6 times one node pipelined and 2.1 to 3.3 unpipelined. But four nodes are
