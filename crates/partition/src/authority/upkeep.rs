@@ -154,7 +154,13 @@ impl Authority {
         let (pool, Some(root)) = (self.pool(), self.own_root()) else { return };
         let wanted = pool.seats(self.id).into_iter().map(|member| SeatName::present(pool, member));
         let is_outdated = |name: &SeatName| name.is_lost(pool) || !pool.is_active(name.member);
-        let Some(old) = root.seats.iter().find(is_outdated) else { return };
+        // A worker that knew only some of the directory's changes may have chosen it. A repair spreads them all first.
+        let is_stray =
+            |name: &SeatName| pool.is_repair_wanted() && !pool.seats(self.id).contains(&name.member);
+        let Some(old) = root.seats.iter().find(is_outdated).or_else(|| root.seats.iter().find(is_stray))
+        else {
+            return;
+        };
         let is_new = |new: &SeatName| {
             !new.is_lost(pool)
                 && root.seats.iter().all(|kept| kept.member != new.member || kept == old && *new != old)
