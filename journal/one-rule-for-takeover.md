@@ -90,6 +90,7 @@ Each was a virtual machine of 8 cores, at `ec2260f` unless a row says otherwise.
 | A kill, 100 trials (`experiments/control_times.py --pause-ms 300`) | Heirs served in 26 ms at the median and 45 at p99; clients waited 78 and 98. A slower machine, at a later commit, gave 43 and 103 for the heirs. |
 | A freeze, 100 trials | 183 and 210 ms; clients waited 225 and 551 |
 | Half the fleet killed, 11 trials | 117 ms at the median, and 159 at worst |
+| Those three on two machines, at `305372f` | Kill: medians of 28 and 33 ms, and p99 of 56 and 61, which misses the target of 50. Freeze: p99 of 220 and 227. Half the fleet: 170 and 158 at worst. The load average was 12 to 15. |
 | Link kinds 14, 15, 16, 17, 18, 19 and 21, three spells each | No violation. The longest waits were 2.1, 0.9, 1.4, 3.6, 1.1, 2.6 and 2.3 s. |
 | 30 minutes at saturation, about 500,000 requests a second (`experiments/no-takeovers.sh`) | No takeover |
 | Disks that stall for one second in three, for 6 minutes | 15 takeovers, all by receivers that had given up a handover just before it landed. None once a receiver looks again after withdrawing its offer. |

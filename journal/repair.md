@@ -41,7 +41,8 @@ By hand, on a loaded machine: an empty disk, an old disk, a lost node, a drain a
 | None but the first: only weighing every partition each 5 ms, which has since gone | | 1.3 |
 | 32 segments, four at once | 4 | 2.4 |
 
-With each busy worker held to 4 MiB a second, it was 1.47 for `GET` and 1.76 for `SET`, on a machine that had other work.
+With each busy worker held to 4 MiB a second, six runs gave 0.98 to 1.24 for `GET` and 0.85 to 1.20 for `SET`. The worst second's p99 was 22 ms with repair, and 88 without.
+On a machine that had other work, one run gave 1.47 and 1.76.
 
 Large cycles are needed where a round trip takes milliseconds: small ones copied 1.5 MB a second there.
 
