@@ -449,6 +449,30 @@ And one took a single `tenure check` under load for exact: it twice counted a se
 | A slow disk, and a pausing memory node, are held against nobody | Stricter: any takeover fails them, where a log line did. |
 | `serving/forwarding.rs`, on an heir that must wait | Weaker: its takeover took milliseconds, and it no longer asserted that other keys were not held up. It does again, through a takeover of 4 s. |
 
+### The check of 0.3.0
+
+A model that had written none of the product, and did not read it, checked release builds from `d3aae66` to `aa9b91d`. **No answer was wrong and no write was lost.**
+Beside the audit ran clients of its own, which are not in the repository: pipelines of 3,000 small keys, values of 4 MiB, deadlines, and transfers by script and by `MULTI`,
+on both ports. Most caches were too small for the index. The one machine had about twice as much work as cores.
+
+| Run | Commit | Answers | Longest wait for one fault |
+|---|---|---|---|
+| 250 rounds of random faults of both kinds of node, with old, empty and drained disks, on one machine | Up to `fcdf79d` | 73 million | 1.7 s, for a frozen compute node |
+| 42 more | `aa9b91d` | 14 million | Under 1 s |
+| The audit's 53 scenarios; `scripts/audit-links.sh`, kinds 0 to 13 | `aa9b91d` | 9 million; 7 million | 2.6 s; 2.1 s |
+| Ten virtual machines: power losses, pauses, and two of five memory machines destroyed, with a repair after each | `fcdf79d` | 12 million | 1.6 s, for a frozen compute node |
+| The same with cuts and a slow disk in place of pauses, and all three keepers destroyed in turn | `aa9b91d` | 12 million | 0.9 s, for a compute node cut off |
+
+On those machines, no memory machine's failure alone cost over 0.3 s. Power loss of all of them cost 1.5 s, and of every compute machine, with a memory machine gone, 2.8 s.
+
+**The image and the journal lay on separate disks**, in the runs with power cuts on one machine. On one disk, as in `scripts/audit-power.sh`, each sync of the journal
+flushes the image too, and would hide a missing sync. A random part of each disk's cache survived each cut. Journals went round 22 to 88 times where that was measured, and were up to 94% full.
+With syncs ignored on the image's disk, the run failed, as it must. Stalling every node's image at once, for up to 7 s, made clients wait up to 5.7 s.
+
+After a drain, `safe_to_stop_a_memory_node` once in 30 turned false again for a second, with one partition unchecked. It errs on the safe side, but it had failed a test, which now waits.
+
+Not repeated: TLS, RESP3, backups, migration, packet loss, splits, and the scenarios with one copy.
+
 ## Faults that it found
 
 Before two copies, none was a wrong value or a lost write.
