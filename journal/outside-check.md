@@ -451,14 +451,15 @@ And one took a single `tenure check` under load for exact: it twice counted a se
 
 ### The check of 0.3.0
 
-A model that had written none of the product, and did not read it, checked release builds from `d3aae66` to `aa9b91d`. **No answer was wrong and no write was lost.**
+A model that had written none of the product, and did not read it, checked release builds from `d3aae66` to `cb88064`. **No answer was wrong and no write was lost.**
 Beside the audit ran clients of its own, which are not in the repository: pipelines of 3,000 small keys, values of 4 MiB, deadlines, and transfers by script and by `MULTI`,
 on both ports. Most caches were too small for the index. The one machine had about twice as much work as cores.
 
 | Run | Commit | Answers | Longest wait for one fault |
 |---|---|---|---|
-| 250 rounds of random faults of both kinds of node, with old, empty and drained disks, on one machine | Up to `fcdf79d` | 73 million | 1.7 s, for a frozen compute node |
+| 245 rounds of random faults of both kinds of node, with old, empty and drained disks, on one machine | Up to `fcdf79d` | 73 million | 1.7 s, for a frozen compute node; with one copy, 3.2 s beyond a memory node's absence |
 | 42 more | `aa9b91d` | 14 million | Under 1 s |
+| 12 more, mostly with repairs and drains | `cb88064` | 8 million | At most 1.1 s |
 | The audit's 53 scenarios; `scripts/audit-links.sh`, kinds 0 to 13 | `aa9b91d` | 9 million; 7 million | 2.6 s; 2.1 s |
 | Ten virtual machines: power losses, pauses, and two of five memory machines destroyed, with a repair after each | `fcdf79d` | 12 million | 1.6 s, for a frozen compute node |
 | The same with cuts and a slow disk in place of pauses, and all three keepers destroyed in turn | `aa9b91d` | 12 million | 0.9 s, for a compute node cut off |
@@ -471,7 +472,7 @@ With syncs ignored on the image's disk, the run failed, as it must. Stalling eve
 
 After a drain, `safe_to_stop_a_memory_node` once in 30 turned false again for a second, with one partition unchecked. It errs on the safe side, but it had failed a test, which now waits.
 
-Not repeated: TLS, RESP3, backups, migration, packet loss, splits, and the scenarios with one copy.
+Not repeated: TLS, RESP3, migration, packet loss, splits, and the whole audit with one copy.
 
 ## Faults that it found
 
