@@ -10,6 +10,8 @@ from pathlib import Path
 
 COMPUTE_NODES = 4
 PATIENCE_SECONDS = 60
+# Longer than the planner pauses between moves.
+SETTLED_SECONDS = 8
 # For the first nodes, one that joins, and a gateway with two.
 PORTS = COMPUTE_NODES + 3
 
@@ -48,9 +50,16 @@ class Cluster:
         print(command, file=self.process.stdin, flush=True)
         self.await_line(answer)
 
+    def slot_map(self) -> str:
+        return output_of("valkey-cli", "-p", str(self.port), "--json", "CLUSTER", "SLOTS")
+
     def has_slots(self, node: int) -> bool:
-        ranges = json.loads(output_of("valkey-cli", "-p", str(self.port), "--json", "CLUSTER", "SLOTS"))
-        return any(owner[1] == self.port + node for _, _, owner, *_ in ranges)
+        return any(owner[1] == self.port + node for _, _, owner, *_ in json.loads(self.slot_map()))
+
+    def has_settled(self) -> bool:
+        before = self.slot_map()
+        time.sleep(SETTLED_SECONDS)
+        return self.slot_map() == before
 
     def listens(self, node: int) -> bool:
         with socket.socket() as probe:
