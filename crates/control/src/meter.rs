@@ -24,6 +24,8 @@ const LEAST_SURGE: f32 = 500.0;
 const FLARE: u32 = 4;
 /// A worker is strained once it is behind with its work for this many microseconds of each second.
 const STRAINED: f32 = 500_000.0;
+/// Clients that wait for the slowest worker send to all the others in bursts, so those are strained too, and yet have room.
+const SATURATED: f32 = 900_000.0;
 /// The pool holds a worker back once its unfinished requests are this long's worth, and more than a few slow ones.
 const QUEUEING: Duration = Duration::from_millis(20);
 const SHORTEST_QUEUE: usize = 100;
@@ -177,13 +179,14 @@ impl Meter {
 
 /// The latest sample counts at once, since the planner believes rates until it hears of a limit.
 fn limit(behind: &Gauge, unfinished: usize, requests_per_second: u32) -> Limit {
-    if behind.per_second.max(behind.latest_per_second) >= STRAINED {
-        Limit::Processor
-    } else if unfinished >= SHORTEST_QUEUE.max((requests_per_second as f32 * QUEUEING.as_secs_f32()) as usize)
-    {
-        Limit::Pool
-    } else {
-        Limit::None
+    let behind = behind.per_second.max(behind.latest_per_second);
+    let is_queueing =
+        unfinished >= SHORTEST_QUEUE.max((requests_per_second as f32 * QUEUEING.as_secs_f32()) as usize);
+    match (behind >= STRAINED, is_queueing || behind >= SATURATED) {
+        (true, true) => Limit::Processor,
+        (true, false) => Limit::Strain,
+        (false, true) => Limit::Pool,
+        (false, false) => Limit::None,
     }
 }
 
@@ -256,7 +259,8 @@ mod tests {
         let limits =
             [(900, 200_000), (15_000, 20_000), (5, 10)].map(|(queue, rate)| limit(&idle, queue, rate));
         assert_eq!(limits, [Limit::None, Limit::Pool, Limit::None]);
-        assert_eq!(limit(&idle.sample(0, 0.1).sample(0, 0.1).sample(90_000, 0.1), 0, 0), Limit::Processor);
+        let after = |behind| limit(&idle.sample(0, 0.1).sample(0, 0.1).sample(behind, 0.1), 0, 0);
+        assert_eq!([70_000, 95_000].map(after), [Limit::Strain, Limit::Processor]);
     }
 
     #[test]

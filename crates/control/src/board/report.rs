@@ -31,10 +31,12 @@ impl Rate {
 pub enum Limit {
     #[default]
     None,
-    /// It has lately spent most of its time behind with its work.
+    /// It has lately spent nearly all its time behind with its work.
     Processor,
     /// Its requests queue for the pool.
     Pool,
+    /// Nothing yet, but it is behind for most of its time.
+    Strain,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +48,12 @@ pub struct Effort {
 
 impl Effort {
     pub fn is_strained(self) -> bool {
-        self.limit == Limit::Processor
+        matches!(self.limit, Limit::Processor | Limit::Strain)
+    }
+
+    /// Its rates may be any amount less than what is asked of it.
+    pub fn is_saturated(self) -> bool {
+        matches!(self.limit, Limit::Processor | Limit::Pool)
     }
 
     #[cfg(test)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_host::Instant;
 
 use super::line::is_within;
-use crate::board::report::{Limit, Report};
+use crate::board::report::Report;
 use crate::worker::CellId;
 
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
@@ -44,7 +44,7 @@ impl Traffic {
         } else if is_within(LONGEST_PAUSE, self.busy_at, now) {
             self.paused_at = Some(now);
         }
-        for (cell, _) in reports.filter(|(_, report)| report.effort.limit != Limit::None) {
+        for (cell, _) in reports.filter(|(_, report)| report.effort.is_saturated()) {
             let saturation =
                 self.saturations.entry(cell).or_insert(Saturation { began: now, forgotten_at: now });
             saturation.forgotten_at = now + (now - saturation.began).min(LONGEST_RECOVERY);
