@@ -17,8 +17,8 @@ use crate::world::Death;
 pub const SERVICE_DEADLINE: Duration = Duration::from_secs(5);
 /// For work that has no promised time.
 const GENEROUS_DEADLINE: Duration = Duration::from_secs(20);
-/// Away from its usual members, an owner reads 32 headers a second, of each member in turn.
-const SWEEP_DEADLINE: Duration = Duration::from_secs(120);
+/// An idle worker reads few segment headers a second.
+const SWEEP_DEADLINE: Duration = Duration::from_secs(60);
 /// Segments that an owner may hold ready for its log.
 const SPARES_PER_PARTITION: u32 = 2;
 const ERRAND_CLIENTS: usize = 8;
