@@ -43,6 +43,30 @@ One run each on a quiet machine with 12 + 4 nodes and a disk, unless it says oth
 | Fat LTO and one codegen unit | One node: 336,000 against 363,000 (six runs) | No |
 | A missing index page is read by the task that reads records | One node with 100 B values, side by side, in thousands: 278, 355, 373, 395 against 253, 299, 315, 326 | Yes |
 
+## Shorter turns hid saturation
+
+A worker counted as strained by its long turns, so with 128 requests a turn none ever did, and balancing by work stopped. A turn that leaves work over
+now counts too. But in a closed loop most workers are then strained, and the planner gives a saturated worker nothing. So saturation now means 90% of the
+time behind, and strain still 50%. Three alternating runs of 5 s on a host that withheld CPU time gave 1.90, 1.65 and 1.63 million against 1.93, 1.43 and 1.46, and
+pooled 465, 365 and 421 thousand against 416, 432 and 378. That gain is not proved. In all six the rate was still rising as partitions moved.
+
+## Against earlier builds
+
+Three alternating runs of 3 s in one sitting, on a host that withheld a little CPU time, most in the first. A quieter one gave 0bfba13 2.80 million and 564,000.
+
+| | Multiplexed, million | Pooled, thousand | `GET` p99 at 400,000, ms | Pure writes, thousand |
+|---|---|---|---|---|
+| 2ecdb9c | 2.50, 1.93, 2.07 | 460, 427, 458 | 14, 9.5, 3.7 | 231, 224, 229 |
+| The first with two copies, d3b0219 | 1.76, 1.74, 1.69 | 495, 485, 458 | 10, 7.2, 6.9 | 197, 213, 197 |
+| 062b37b, one copy | 2.33, 2.71, 2.92 | 527, 566, 534 | 5.9, 3.7, 2.5 | 348, 348, 365 |
+| The baseline, e19b724, one copy | 2.17, 2.40, 2.30 | 526, 565, 571 | 3.7, 5.4, 3.3 | 274, 295, 316 |
+| The prototype | 5.93, 5.80, 6.35 | 822, 825, 887 | 2.6, 2.6, 1.4 | |
+| Valkey with replicas | 1.27, 1.67, 1.57 | 282, 318, 308 | 12, 7.2, 7.4 | |
+| Valkey with none | 2.11, 2.34, 2.24 | 306, 367, 364 | 7.9, 4.6, 4.2 | |
+
+So this work gained a fifth when multiplexed, and nothing when pooled: those runs are 6% lower. 2ecdb9c had more steps between its overwrite and
+these than the older builds. Offered 2 million it served 0.7 to 1.6, and offered 600,000 pooled, 528,000 to 570,000.
+
 ## What is left
 
 A saturated worker is the limit. It spends about 2.5 µs a request in its own code and 1.6 in the kernel, where a prototype with no
