@@ -24,6 +24,28 @@ Only the last was built; the others were judged on paper. Its details each close
 This is the one answer that rests on the plan. Rival planners in a split network can each draw shares, and a client that asks nodes
 on both sides may miss keys. `CLUSTERSCAN` and the any-key port walk partitions, and need no plan.
 
+## Shares were wrong, and one lister replaced them
+
+The shares rested on two guesses about clients, and both were false: that a map is under 30 s old, and that nobody pauses for 30 s. redis-py keeps a map until it
+is redirected, which a sweeper never is ([B26](bugs/B26-old-map-misses-keys.md)). And maps follow the seats sooner than the plan does ([B25](bugs/B25-scan-after-kill.md)).
+
+A call says nothing of its client's map. So for each key, the nodes that list it must meet every map that was ever given out.
+
+| Option | Why not |
+|---|---|
+| Keep shares, and cover those of nodes that are younger than the connection | redis-py connects lazily, so a new connection can carry an old map. The pause stays. |
+| Every node lists everything | Right, but 96 times the work. Chosen for `FLUSHALL`, where the later nodes find nothing left. |
+| Keep a dead node in the map until the plan has noticed | Delays a slot's recovery by a plan, and for good with no planner. |
+| The oldest process lists | A restart makes an old address young, so an old map can hold only young processes. |
+| **One lister, named in the plan and checked against the seats** | Chosen, with no timer that a client can outlast. |
+
+Only the last was built. Its costs: all pages of a scan pass through one node, `SCAN 0` on the others reads the plan and up to 64 seats, and repeats can last.
+They must: after three nodes at fixed addresses have restarted in turn, clients may hold the maps AB, AC and BC, and no one node is in all three. A successor is
+an address that lists already where there is one, so such a fleet ends with two.
+
+What is left takes four things together: no planner, a lister that loses all its partitions and then inherits one back, a map from between, and every node of
+that map alive again. The plan remembers 1,024 addresses.
+
 ## The other commands over all keys
 
 | Found | Now |
@@ -33,5 +55,5 @@ on both sides may miss keys. `CLUSTERSCAN` and the any-key port walk partitions,
 | `SCAN … TYPE` with a misspelt name listed nothing, with no error | Valkey's error |
 | One `SCAN` page could hold 40 MB of names, and sorted the partition's whole tail | About 3 MiB at most; only the page's hashes are sorted |
 
-On the cluster port `DBSIZE` still counts what the node owns. Monitoring calls it all day, and would keep the shares frozen for good.
+On the cluster port `DBSIZE` still counts what the node owns.
 `KEYS` and `RANDOMKEY` are unknown commands, so they cannot mislead.

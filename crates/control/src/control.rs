@@ -5,26 +5,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, Signal, hooks, host_and_port, now, random_below, sleep, spawn, timeout};
+use tenure_host::{Instant, Signal, hooks, host_and_port, now, random_below, sleep, spawn};
 use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::board::heartbeat::Heartbeat;
 use crate::board::report::Report;
 use crate::control_loop::ControlLoop;
 use crate::holder::Holder;
+use crate::listers;
 use crate::planner::PlannerHandle;
-use crate::share::Share;
 use crate::shared::{Pause, Shared, Stats};
-use crate::shares::NoShares;
 use crate::succession::timing::{BEAT, LONGEST};
 use crate::view::View;
 use crate::worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, State};
 
 /// A leaver that has handed nothing over for this long releases what it has, and after as long again, goes.
 const STALLED_DRAIN: Duration = Duration::from_secs(5);
-/// How long a worker goes on reporting that it wants the shares, and how long it waits for them.
-const SHARES_REPORTED: Duration = Duration::from_secs(1);
-const SHARES_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the advertised address is {0} bytes long, and the limit is {MAX_ADDRESS_BYTES}")]
@@ -86,26 +82,10 @@ impl Control {
         Stats { is_planner: self.shared.is_planner(), ..self.shared.stats.get() }
     }
 
-    /// What this node covers of a command that a client sends to every node in turn. It stands for
-    /// [`crate::LONGEST_PAUSE`] after any worker's last call.
-    pub async fn share(&self) -> Result<Share, NoShares> {
-        let shared = self.shared.clone();
-        shared.shares_wanted_at.set(now());
-        if !std::mem::replace(&mut shared.heartbeat.report.borrow_mut().wants_shares, true) {
-            shared.report_now();
-            let shared = shared.clone();
-            spawn(async move {
-                while shared.shares_wanted_at.get().elapsed() < SHARES_REPORTED {
-                    sleep(SHARES_REPORTED).await;
-                }
-                shared.heartbeat.report.borrow_mut().wants_shares = false;
-            });
-        }
-        let address = shared.heartbeat.report.borrow().identity.address.clone();
-        let look = || Share::of(shared.log.view(), address.clone(), !shared.heartbeat.has_no_keeper());
-        timeout(SHARES_PATIENCE, shared.log.changed.until(|| !matches!(look(), Err(NoShares::Pending))))
-            .await;
-        look()
+    /// Whether this node must list all keys to a client that sends `SCAN` to every node in turn. If not, it lists none.
+    pub async fn lists_keys(&self) -> bool {
+        let address = self.shared.heartbeat.report.borrow().identity.address.clone();
+        !listers::another_lists(&self.shared.pool, &self.shared.log, &address).await
     }
 
     /// The few nodes whose heir this worker is. It should keep a connection to each, and say when one breaks.

@@ -55,7 +55,6 @@ pub struct Shared {
     pub releasing: Cell<bool>,
     /// Partitions held and changes of hands under way, when the mover last looked.
     pub unfinished: Cell<usize>,
-    pub shares_wanted_at: Cell<Instant>,
     pub stats: Cell<Stats>,
 }
 
@@ -78,7 +77,6 @@ impl Shared {
             has_news: Cell::default(),
             releasing: Cell::default(),
             unfinished: Cell::default(),
-            shares_wanted_at: Cell::default(),
             stats: Cell::default(),
         }
     }

@@ -83,8 +83,8 @@ pub struct Report {
     /// How late its beats have been.
     pub lateness_ms: u16,
     pub effort: Effort,
-    /// See [`crate::Shares`].
-    pub wants_shares: bool,
+    /// Unused.
+    pub spare: bool,
     /// `(slot, requests a second)` from this worker's own clients, busiest first.
     pub busy_slots: Vec<(u16, u32)>,
     pub disputes: Vec<Dispute>,
@@ -105,7 +105,7 @@ impl Report {
             bytes_per_move: 0,
             lateness_ms: 0,
             effort: Effort::default(),
-            wants_shares: false,
+            spare: false,
             busy_slots: Vec::new(),
             disputes: Vec::new(),
             other_rate: Rate::default(),

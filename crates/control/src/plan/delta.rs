@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 use tenure_pool::PartitionId;
 
 use super::{Placement, Plan, Relays, Version};
-use crate::shares::Shares;
+use crate::listers::Listers;
 use crate::worker::{CellId, Occupant, Worker};
 
-/// The order of the fields is the stored format.
+/// What release 0.3.0 kept in a plan for scans. It is read past.
+type Retired = Option<(u64, u8, u32, Vec<(PartitionId, Option<CellId>)>)>;
+
+/// The order of the fields is the stored format. The [`Listers`] follow, if they have changed.
 #[derive(Serialize, Deserialize)]
 struct Changes {
     planner: Option<Occupant>,
@@ -21,8 +24,7 @@ struct Changes {
     runs: Vec<(PartitionId, u16, Placement)>,
     /// The whole table, if it has changed.
     relays: Option<Relays>,
-    /// Likewise.
-    shares: Option<Option<Rc<Shares>>>,
+    retired: Option<Retired>,
     counts_pool_work: bool,
 }
 
@@ -52,10 +54,14 @@ impl Delta {
             workers.extend(changed.map(|(_, worker)| worker.clone()));
         }
         let relays = (old.relays != new.relays).then(|| new.relays.clone());
-        let shares = (old.shares != new.shares).then(|| new.shares.clone());
         let Plan { planner, counts_pool_work, .. } = *new;
-        let changes = Changes { planner, departed, workers, runs, relays, shares, counts_pool_work };
-        let changes = postcard::to_stdvec(&changes).expect("a plan has only plain fields").into();
+        let changes = Changes { planner, departed, workers, runs, relays, retired: None, counts_pool_work };
+        let changes = if old.listers == new.listers {
+            postcard::to_stdvec(&changes)
+        } else {
+            postcard::to_stdvec(&(changes, &new.listers))
+        };
+        let changes = changes.expect("a plan has only plain fields").into();
         Delta { base: old.version, version: new.version, changes }
     }
 
@@ -69,7 +75,10 @@ impl Delta {
 
     /// `None` if the changes do not decode, or name a partition or a cell that the pool lacks.
     pub fn apply(&self, mut plan: Plan, cells: u32) -> Option<Plan> {
-        let changes: Changes = postcard::from_bytes(&self.changes).ok()?;
+        let (changes, rest) = postcard::take_from_bytes::<Changes>(&self.changes).ok()?;
+        if !rest.is_empty() {
+            plan.listers = Rc::new(postcard::from_bytes::<Listers>(rest).ok()?);
+        }
         let in_range = |cell: CellId| (cell < cells).then_some(cell);
         for cell in changes.departed {
             Rc::make_mut(&mut plan.workers).remove(&cell);
@@ -83,9 +92,9 @@ impl Delta {
         if let Some(occupant) = changes.planner {
             in_range(occupant.cell)?;
         }
-        let (relays, shares) = (changes.relays.unwrap_or(plan.relays), changes.shares.unwrap_or(plan.shares));
+        let relays = changes.relays.unwrap_or(plan.relays);
         let Changes { planner, counts_pool_work, .. } = changes;
-        Some(Plan { version: self.version, planner, relays, shares, counts_pool_work, ..plan })
+        Some(Plan { version: self.version, planner, relays, counts_pool_work, ..plan })
     }
 }
 
@@ -139,6 +148,17 @@ mod tests {
             new.placements[9000].target = Some(3);
             assert!(Delta::between(&old, &new).changes.len() <= 16);
         }
+    }
+
+    #[test]
+    fn a_plan_that_was_stored_during_a_scan_of_release_0_3_0_opens() {
+        // Partitions 0 to 3 on cell 1; shares number 300, revision 2, closing, of two runs; counts pool work.
+        let changes = [0, 0, 0, 1, 0, 4, 1, 1, 0, 0, 1, 1, 0xac, 2, 2, 1, 2, 0, 1, 1, 2, 0, 1];
+        let version = Version { sequence: 1, ..Version::default() };
+        let delta = Delta { base: Version::default(), version, changes: Bytes::copy_from_slice(&changes) };
+        let plan = delta.apply(Plan::empty(4), 10).unwrap();
+        assert_eq!((plan.placement(3).owner, plan.counts_pool_work), (Some(1), true));
+        assert_eq!(plan.listers.present, None);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tenure_pool::PartitionId;
 
-use crate::shares::Shares;
+use crate::listers::Listers;
 use crate::worker::{CellId, NodeId, Occupant, Worker};
 
 /// A term and a ballot.
@@ -54,7 +54,7 @@ pub struct Plan {
     pub relays: Relays,
     /// Whether workers should report [`crate::Holder::pool_work`] as load.
     pub counts_pool_work: bool,
-    pub shares: Option<Rc<Shares>>,
+    pub listers: Rc<Listers>,
 }
 
 impl Plan {
@@ -66,7 +66,7 @@ impl Plan {
             placements: vec![Placement::default(); partitions],
             relays: Relays::new(),
             counts_pool_work: false,
-            shares: None,
+            listers: Rc::default(),
         }
     }
 

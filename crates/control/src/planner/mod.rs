@@ -15,7 +15,7 @@ mod moves;
 mod pace;
 mod publisher;
 mod relays;
-mod sharer;
+mod seniority;
 mod strain;
 mod survey;
 mod term;

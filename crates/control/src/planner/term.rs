@@ -16,7 +16,7 @@ use super::membership::Membership;
 use super::pace::Pace;
 use super::publisher::Publisher;
 use super::relays::HotSlots;
-use super::sharer::Sharer;
+use super::seniority::Seniority;
 use super::strain::Strain;
 use super::survey::{Finding, Survey};
 use crate::board::{self, JOINING_WINDOW};
@@ -54,7 +54,7 @@ pub struct Term {
     assignments: Assignments,
     pace: Pace,
     hot_slots: HotSlots,
-    sharer: Sharer,
+    seniority: Seniority,
     strain: Strain,
     counts_pool_work: bool,
     exclusions: Exclusions,
@@ -81,7 +81,7 @@ impl Term {
             assignments: Assignments::new(plan, now()),
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&plan.relays, now()),
-            sharer: Sharer::new(now()),
+            seniority: Seniority::new(plan),
             strain: Strain::default(),
             counts_pool_work: plan.counts_pool_work,
             exclusions: Exclusions::default(),
@@ -133,17 +133,12 @@ impl Term {
         if self.membership.borrow_mut().take_change() || due || urgent {
             workers = self.review_fleet(workers, &mut urgent);
         }
-        let (peak, wants_shares) = {
-            let membership = self.membership.borrow();
-            let reports = || membership.reports().map(|(_, report)| report);
-            (reports().map(|it| it.requests_per_second).max(), reports().any(|it| it.wants_shares))
-        };
+        let peak = self.membership.borrow().reports().map(|(_, report)| report.requests_per_second).max();
         let peak = peak.unwrap_or(0).max(LEAST_SURGING_LOAD);
         if urgent || due || f64::from(peak) > SURGE * f64::from(self.balanced_peak) {
             self.balanced_peak = peak;
             self.balance(&workers);
         } else if Rc::ptr_eq(&workers, &view.plan.workers)
-            && !(wants_shares && Sharer::would_open(&view.plan))
             && (self.assignments.is_settled()
                 || self.planned_at.elapsed() < (PLAN_GAP * workers.len() as u32).min(TICK))
         {
@@ -170,9 +165,9 @@ impl Term {
             placements: self.assignments.placements(),
             relays: self.hot_slots.relays(),
             counts_pool_work: self.counts_pool_work,
-            shares: None,
+            listers: view.plan.listers.clone(),
         };
-        plan.shares = self.sharer.revise(&view.plan, &plan, wants_shares, now());
+        plan.listers = self.seniority.revise(&plan, now());
         if plan != view.plan {
             let version = Version { sequence: plan.version.sequence + 1, ..plan.version };
             self.log.advance(Plan { version, ..plan });

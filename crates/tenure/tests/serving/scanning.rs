@@ -1,16 +1,18 @@
 //! Commands over all keys, while partitions move.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
-use tenure_fleet::NodeId;
+use tenure_fleet::{Client, NodeId};
 use tenure_resp::{Value, key_slot};
 
-use crate::support::{Cluster, Wire, error_code, eventually, ok};
+use crate::support::{Cluster, PATIENCE, Wire, error_code, eventually, ok};
 
 const KEYS: usize = 2000;
 
-/// Three nodes, whose keys are written through the any-key port of the last, which is too new to have a share.
+/// Three nodes, whose keys are written through the any-key port of the last.
 fn filled() -> (Cluster, Wire) {
     let mut cluster = Cluster::start_with(|config| {
         (config.compute_nodes, config.init_flags) = (2, vec!["--partitions=64".to_owned()])
@@ -59,6 +61,32 @@ fn scan(cluster: &Cluster, nodes: Range<usize>) -> Vec<String> {
     nodes.flat_map(|node| finish(&mut cluster.connect(node), "SCAN", "0", "COUNT 100")).collect()
 }
 
+fn mapped_by(node: SocketAddr) -> BTreeSet<SocketAddr> {
+    Client::connect(node).unwrap().slots().unwrap().iter().map(|range| range.owner).collect()
+}
+
+fn listed_by<'a>(nodes: impl IntoIterator<Item = &'a SocketAddr>) -> Vec<String> {
+    let listed = |&node: &SocketAddr| finish(&mut Wire::connect(node), "SCAN", "0", "COUNT 10000");
+    Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().flat_map(listed)))
+}
+
+/// Kills the node that lists the most, and returns the first map without it.
+fn kill_chief_lister(cluster: &mut Cluster) -> BTreeSet<SocketAddr> {
+    let mut nodes = cluster.fleet.compute_addresses();
+    nodes.sort_by_cached_key(|node| listed_by([node]).len());
+    let victim = nodes.pop().unwrap();
+    let id = cluster.node_at(victim);
+    cluster.fleet.kill(id).unwrap();
+    let began = std::time::Instant::now();
+    loop {
+        let map = mapped_by(nodes[0]);
+        if !map.contains(&victim) {
+            return map;
+        }
+        assert!(began.elapsed() < PATIENCE, "the map still names the dead node");
+    }
+}
+
 fn join(cluster: &mut Cluster) {
     cluster.fleet.add_compute().unwrap();
     cluster.wait_until_all_have_slots();
@@ -104,12 +132,79 @@ fn flushing_each_node_leaves_nothing_though_one_takes_keys_after_its_turn() {
 }
 
 #[test]
-fn a_cursor_from_other_shares_is_refused() {
-    let (cluster, _) = filled();
-    let mut wire = cluster.connect(0);
-    let cursor: u64 = page(&mut wire, "SCAN 0 COUNT 1", &mut Vec::new()).parse().unwrap();
-    let other = ((cursor >> 49) % 15 + 1) << 49;
-    assert_eq!(error_code(&wire.call(&format!("SCAN {other}"))), Some("ERR"));
+fn the_first_map_without_a_dead_node_leads_to_every_key() {
+    let (mut cluster, _) = filled();
+    join(&mut cluster);
+    for _ in 0..3 {
+        assert_eq!(listed_by(&kill_chief_lister(&mut cluster)), names());
+    }
+}
+
+#[test]
+fn flushing_the_first_map_without_a_dead_node_leaves_nothing() {
+    let (mut cluster, _) = filled();
+    let map = kill_chief_lister(&mut cluster);
+    map.iter().for_each(|&node| assert_eq!(insist(&mut Wire::connect(node), "FLUSHALL"), ok()));
+    let mut wire = Wire::connect(*map.first().unwrap());
+    assert_eq!(finish(&mut wire, "CLUSTERSCAN", "0", "COUNT 1000").len(), 0);
+}
+
+#[test]
+fn a_map_from_while_a_node_was_away_leads_to_every_key_after_its_return() {
+    let (mut cluster, _) = filled();
+    let before = cluster.fleet.running();
+    let map = kill_chief_lister(&mut cluster);
+    let running = cluster.fleet.running();
+    cluster.fleet.restart(before.into_iter().find(|node| !running.contains(node)).unwrap()).unwrap();
+    cluster.wait_until_all_have_slots();
+    assert_eq!(listed_by(&map), names());
+}
+
+#[test]
+fn a_map_from_before_a_join_leads_to_every_key_under_a_new_planner() {
+    let (mut cluster, _) = filled();
+    let map = mapped_by(cluster.address(0));
+    join(&mut cluster);
+    let is_planner = |&node: &usize| cluster.connect(node).counter("is_planner") == 1;
+    let planner = (0..4).find(is_planner).unwrap();
+    let others = Vec::from_iter((0..4).filter(|&node| node != planner).map(|node| cluster.address(node)));
+    cluster.fleet.freeze(NodeId::Compute(planner)).unwrap();
+    eventually("another plans", || others.iter().any(|&node| Wire::connect(node).counter("is_planner") == 1));
+    cluster.fleet.thaw(NodeId::Compute(planner)).unwrap();
+    cluster.wait_until_all_have_slots();
+    assert_eq!(listed_by(&map), names());
+}
+
+#[test]
+fn a_client_may_pause_and_keep_its_map_for_long_after_a_join() {
+    let (mut cluster, mut any_key) = filled();
+    let mut keys = scan(&cluster, 0..1);
+    join(&mut cluster);
+    std::thread::sleep(Duration::from_secs(35));
+    keys.extend(scan(&cluster, 1..3));
+    assert_eq!(Vec::from_iter(BTreeSet::from_iter(keys)), names());
+    (0..3).for_each(|node| assert_eq!(insist(&mut cluster.connect(node), "FLUSHALL"), ok()));
+    assert_eq!(insist(&mut any_key, "DBSIZE"), Value::Integer(0));
+}
+
+#[test]
+fn each_key_is_listed_once_while_a_memory_node_is_frozen() {
+    let (mut cluster, _) = filled();
+    cluster.fleet.freeze(NodeId::Memory(0)).unwrap();
+    let mut keys = scan(&cluster, 0..3);
+    keys.sort();
+    assert_eq!(keys, names());
+}
+
+#[test]
+fn a_cursor_is_good_on_any_node_and_a_foreign_one_is_refused() {
+    let (cluster, mut any_key) = filled();
+    let mut keys = Vec::new();
+    let cursor = page(&mut any_key, "SCAN 0 COUNT 1", &mut keys);
+    keys.extend(finish(&mut cluster.connect(2), "SCAN", &cursor, "COUNT 100"));
+    keys.sort();
+    assert_eq!(keys, names());
+    assert_eq!(error_code(&cluster.connect(0).call(&format!("SCAN {}", 1_u64 << 49))), Some("ERR"));
 }
 
 #[test]

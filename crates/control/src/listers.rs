@@ -1,0 +1,89 @@
+//! Who answers when a client sends `SCAN` to each node of its slot map in turn.
+//!
+//! A node cannot tell which map that is, how old, or how long the client pauses between two nodes. So the keys are not
+//! divided. One node, the **lister**, lists them all, and the others list none. Every map names a lister, because:
+//!
+//! - the lister keeps its post for as long as it has a slot, so joins and moves change nothing;
+//! - its successor is a node that the maps named already, and an address that has held the post lists for good;
+//! - a node lists nothing only if the seats show that the lister still has a slot, since maps follow the seats sooner
+//!   than the plan does. In any doubt it lists everything, which costs only repeats.
+
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, future};
+use serde::{Deserialize, Serialize};
+use tenure_host::timeout;
+use tenure_partition::read_seats;
+use tenure_pool::{Lane, PartitionId, Pool, checksum};
+
+use crate::plan::Plan;
+use crate::plan::log::PlanLog;
+use crate::worker::{CellId, Identity, NodeId};
+
+/// A forgotten address matters only to a map from that many listers ago, all of whose addresses answer again.
+const MOST_ADDRESSES: usize = 1024;
+/// Of the lister's partitions. Any one will do, and some may be moving.
+const MOST_PROOFS: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The order of the fields is the stored format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listers {
+    pub present: Option<NodeId>,
+    /// Checksums of the addresses that have held the post, the latest last.
+    addresses: Vec<u64>,
+}
+
+impl Listers {
+    pub fn has_address(&self, address: &str) -> bool {
+        self.addresses.contains(&checksum(address.as_bytes()))
+    }
+
+    pub fn vacant(&self) -> Listers {
+        Listers { present: None, ..self.clone() }
+    }
+
+    pub fn with_successor(&self, successor: &Identity) -> Listers {
+        let latest = checksum(successor.address.as_bytes());
+        let others = self.addresses.iter().copied().filter(|&address| address != latest);
+        let mut addresses = Vec::from_iter(others.chain([latest]));
+        addresses.drain(..addresses.len().saturating_sub(MOST_ADDRESSES));
+        Listers { present: Some(successor.node), addresses }
+    }
+}
+
+/// Whether every map that names `address` also names another node that lists all keys.
+pub async fn another_lists(pool: &Pool, log: &PlanLog, address: &str) -> bool {
+    let is_lister = || log.view().plan.listers.has_address(address);
+    let check = async {
+        let keepers = pool.board_members();
+        let reads = keepers.iter().map(async |&keeper| log.catch_up(keeper).await.is_ok());
+        holds_for(keepers.len() / 2 + 1, reads).await && lister_has_a_slot(pool, &log.view().plan).await
+    };
+    !is_lister() && timeout(PATIENCE, check).await == Some(true) && !is_lister()
+}
+
+async fn lister_has_a_slot(pool: &Pool, plan: &Plan) -> bool {
+    let is_listers = |cell: &CellId| {
+        plan.workers.get(cell).is_some_and(|worker| Some(worker.identity.node) == plan.listers.present)
+    };
+    let held = Vec::from_iter(plan.placements().filter_map(|(partition, placement)| {
+        Some((partition, placement.owner.or(placement.target).filter(is_listers)?))
+    }));
+    let spread = held.iter().step_by(held.len().div_ceil(MOST_PROOFS).max(1));
+    holds_for(1, spread.map(|&(partition, cell)| is_held_by(pool, partition, cell))).await
+}
+
+async fn is_held_by(pool: &Pool, partition: PartitionId, cell: CellId) -> bool {
+    let reads = pool.seats(partition).into_iter().map(async |member| {
+        let seats = read_seats(pool, member, &[partition], Lane::Control).await;
+        seats.is_ok_and(|seats| seats[0].and_then(|seat| seat.holder).is_some_and(|lease| lease.word == cell))
+    });
+    holds_for(pool.majority(), reads).await
+}
+
+/// Ends as soon as `count` of the checks have held, so that a silent memory node delays nothing.
+async fn holds_for(count: usize, checks: impl Iterator<Item = impl Future<Output = bool>>) -> bool {
+    FuturesUnordered::from_iter(checks).filter(|&held| future::ready(held)).take(count).count().await == count
+}
