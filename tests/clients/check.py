@@ -120,15 +120,11 @@ def observe(event: str, clients: list[Traffic]) -> list[str]:
 
 
 def check_join_and_leave(stack: ExitStack, cluster: Cluster) -> None:
-    watchers = through_driver(stack, "node", "tests/clients/node/watch.js", cluster.seed)
-    assert watchers("watch") == "watching"
     busy = [start(stack, cluster, client, "default", "busy") for client in [*DRIVERS, "valkey-cli"]]
     busy.append(start(stack, cluster, "ioredis", "auto-pipelining", "busy"))
     warm_up(busy)
     join(cluster)
     errors = observe("join", busy)
-    outcome = watchers("commit")
-    assert outcome == "0 lost", f"ioredis's watched updates through a join: {outcome}"
 
     # These have a fresh map, send nothing during the leave, and go on as soon as the node has gone.
     quiet = [start(stack, cluster, client, "default", "quiet") for client in DRIVERS]

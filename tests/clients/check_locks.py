@@ -4,7 +4,6 @@ They run on the cluster port and on an any-key port, and must get over nodes tha
 """
 
 import argparse
-import subprocess
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,7 +11,7 @@ from tempfile import TemporaryDirectory
 
 from cluster import (
     COMPUTE_NODES,
-    Cluster,
+    GATEWAY,
     dev_cluster,
     output_of,
     reserve_ports,
@@ -20,17 +19,7 @@ from cluster import (
 )
 from traffic import through_driver
 
-GATEWAY = COMPUTE_NODES + 1
-ANY_KEY = GATEWAY + 1
 PROGRAMS = [[sys.executable, "tests/clients/locks.py"], ["node", "tests/clients/node/locks.js"]]
-
-
-def start_gateway(stack: ExitStack, tenure: str, cluster: Cluster, pool: str) -> str:
-    own, any_key = (f"127.0.0.1:{cluster.port + node}" for node in (GATEWAY, ANY_KEY))
-    command = [tenure, "compute", "--pool", pool, "--listen", own, "--any-key-listen", any_key, "--threads", "2"]
-    stack.callback(stack.enter_context(subprocess.Popen([*command, "--log", "warn"])).kill)
-    wait_until("the gateway has slots", lambda: cluster.has_slots(GATEWAY))
-    return any_key
 
 
 def main() -> None:
@@ -40,7 +29,7 @@ def main() -> None:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(TemporaryDirectory()))
         cluster = stack.enter_context(dev_cluster(arguments.tenure, reserve_ports(stack), directory))
-        any_key = start_gateway(stack, arguments.tenure, cluster, (directory / "pool").read_text().strip())
+        any_key = cluster.start_gateway(stack)
         drivers = [through_driver(stack, *program, cluster.seed, any_key) for program in PROGRAMS]
 
         def run_round(name: str) -> None:

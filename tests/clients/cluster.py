@@ -12,8 +12,10 @@ COMPUTE_NODES = 4
 PATIENCE_SECONDS = 60
 # Longer than the planner pauses between moves.
 SETTLED_SECONDS = 8
-# For the first nodes, one that joins, and a gateway with two.
-PORTS = COMPUTE_NODES + 3
+# After the first nodes come one that joins, and a gateway with two ports.
+GATEWAY = COMPUTE_NODES + 1
+ANY_KEY = GATEWAY + 1
+PORTS = ANY_KEY + 1
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
@@ -32,8 +34,10 @@ def output_of(*command: str) -> str:
 class Cluster:
     """Compute node N listens on port + N. Node 0 is the clients' seed, and is never harmed."""
 
-    def __init__(self, process: "subprocess.Popen[str]", port: int) -> None:
+    def __init__(self, process: "subprocess.Popen[str]", tenure: str, port: int, directory: Path) -> None:
         self.process = process
+        self.tenure = tenure
+        self.directory = directory
         self.port = port
         self.seed = f"127.0.0.1:{port}"
         self.await_line("The cluster is ready")
@@ -61,6 +65,15 @@ class Cluster:
         time.sleep(SETTLED_SECONDS)
         return self.slot_map() == before
 
+    def start_gateway(self, stack: ExitStack) -> str:
+        """Returns the any-key address of a node that lasts as long as `stack`."""
+        own, any_key = (f"127.0.0.1:{self.port + node}" for node in (GATEWAY, ANY_KEY))
+        pool = (self.directory / "pool").read_text().strip()
+        flags = ["--pool", pool, "--listen", own, "--any-key-listen", any_key, "--threads", "2", "--log", "warn"]
+        stack.callback(stack.enter_context(subprocess.Popen([self.tenure, "compute", *flags])).kill)
+        wait_until("the gateway has slots", lambda: self.listens(ANY_KEY) and self.has_slots(GATEWAY))
+        return any_key
+
     def listens(self, node: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self.port + node)) == 0
@@ -84,7 +97,7 @@ def dev_cluster(tenure: str, port: int, directory: Path) -> Iterator[Cluster]:
     flags = ["--compute", str(COMPUTE_NODES), "--port", str(port), "--dir", str(directory), "--size", "256MiB"]
     with subprocess.Popen([tenure, "dev", *flags], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield Cluster(process, port)
+            yield Cluster(process, tenure, port, directory)
         except BaseException:
             for log in sorted(directory.glob("**/*.log")):
                 print(f"--- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")

@@ -1,27 +1,44 @@
-// Watches keys, lets their slots move, and then tries to commit stale writes. Usage: node watch.js HOST:PORT
-// It answers each line of input: the first when it is watching, and the second with what came of the writes.
+// One watched update, for check_watches.py. Usage: node watch.js LIBRARY cluster|single HOST:PORT
 import { createInterface } from "node:readline";
-import { Cluster } from "ioredis";
+import { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } from "@valkey/valkey-glide";
+import { Cluster, Redis } from "ioredis";
+import { createClient, createCluster } from "redis";
 
-const connect = () => new Cluster([`redis://${process.argv[2]}`]);
-const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
-// A watch belongs to a connection, so each has a client of its own.
-const watchers = Array.from({ length: 48 }, (_, number) => ({ key: `watched:${number}`, client: connect() }));
+const [library, mode, address] = process.argv.slice(2);
+const [url, isCluster, ignore] = [`redis://${address}`, mode === "cluster", () => {}];
+const [host, port] = address.split(":");
 
-await lines.next();
-await Promise.all(watchers.map(({ key, client }) => client.watch(key)));
-console.log("watching");
+// Each watches the key, and returns what commits.
+const libraries = {
+  async ioredis(key) {
+    const client = (isCluster ? new Cluster([url]) : new Redis(url)).on("error", ignore);
+    await client.watch(key);
+    return () => client.multi().set(key, "mine").exec();
+  },
+  async GLIDE(key) {
+    Logger.init("off");
+    const options = { addresses: [{ host, port: Number(port) }], requestTimeout: 5000 };
+    const client = await (isCluster ? GlideClusterClient : GlideClient).createClient(options);
+    await client.watch([key]);
+    return () => client.exec(new (isCluster ? ClusterBatch : Batch)(true).set(key, "mine"), true);
+  },
+  async "node-redis"(key) {
+    const whole = isCluster ? createCluster({ rootNodes: [{ url }] }) : createClient({ url });
+    await whole.on("error", ignore).connect();
+    const client = isCluster ? await whole.getNodeClientForKey(key) : whole;
+    await client.watch(key);
+    return () => client.multi().set(key, "mine").exec();
+  },
+};
 
-await lines.next();
-const rival = connect();
-let lost = 0;
-for (const [number, { key, client }] of watchers.entries()) {
-  await rival.set(key, "changed");
-  // A redirected read would take the transaction with it.
-  if (number % 2) await client.get(key);
-  const replies = await client.multi().set(key, "stale").exec();
-  if (replies !== null || (await rival.get(key)) !== "changed") lost += 1;
-  client.disconnect();
+let commit;
+for await (const line of createInterface({ input: process.stdin })) {
+  const [step, key] = line.split(" ");
+  try {
+    if (step === "watch") commit = await libraries[library](key);
+    console.log(step === "watch" ? "watching" : (await commit()) ? "committed" : "conflict");
+  } catch (error) {
+    console.log(`! ${JSON.stringify(error.message || error.name)}`);
+  }
 }
-rival.disconnect();
-console.log(`${lost} lost`);
+process.exit();

@@ -3,6 +3,9 @@
 //! A watch lives on one connection. A client library answers `MOVED` or `TRYAGAIN` by going to another node, and
 //! sends the transaction there without the `WATCH`. So a watching connection is never redirected: its requests
 //! are forwarded. And a watch that cannot be honoured ends in a null `EXEC`, as a conflict does.
+//!
+//! Some libraries send `EXEC` on whichever connection is the slot's by then, and say nothing. No node can tell that from
+//! a transaction that was never watched, so they may not watch.
 
 use std::rc::Rc;
 
@@ -11,11 +14,23 @@ use tenure_commands::Call;
 
 use super::common::{OK, Replied};
 use super::keyed;
-use crate::client::Connection;
+use crate::client::{Connection, Port};
 use crate::replies::refuse;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{VERSION_BYTES, Work};
 use crate::worker::Worker;
+
+const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
+    b"-ERR this client library drops a WATCH unnoticed when a node leaves or fails, and would lose updates; \
+      use SET with IFEQ, or a script (EVAL)\r\n",
+);
+
+/// By the start of the name that it gave in `CLIENT SETINFO`. redis-rs does so only as a cluster client.
+fn drops_watches(connection: &Connection) -> bool {
+    let library = connection.session.borrow().library.to_ascii_lowercase();
+    ["ioredis", "iovalkey", "glide"].iter().any(|name| library.starts_with(name))
+        || (library.starts_with("redis-rs") && connection.port == Port::Cluster)
+}
 
 pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
     let slot = call.slot().map_err(|rejection| worker.encode_error(rejection))?;
@@ -47,6 +62,9 @@ async fn add(
     call: &Call,
     work: Work,
 ) -> Result<(), Bytes> {
+    if drops_watches(connection) {
+        return Err(UNSAFE_LIBRARY);
+    }
     let versions = ask(worker, slot, work).await?;
     let versions = versions.as_bytes().filter(|versions| versions.len() == call.key_count() * VERSION_BYTES);
     let mut versions = &versions.ok_or(MALFORMED_REPLY)?[..];

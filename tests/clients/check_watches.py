@@ -1,0 +1,114 @@
+"""No library's watched transaction commits over a rival's write, whatever becomes of its connection.
+
+Start it with tests/clients/run. A library either watches safely, or is refused and told what to use instead.
+"""
+
+import argparse
+import itertools
+import json
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from cluster import (
+    COMPUTE_NODES,
+    Cluster,
+    dev_cluster,
+    output_of,
+    reserve_ports,
+    wait_until,
+)
+from redis.crc import key_slot
+from traffic import Send, through_driver
+
+DRIVERS = {
+    "redis-py": [sys.executable, "tests/clients/watch.py"],
+    "redis-rs": ["target/redis-rs/debug/redis-rs-watch"],
+    "go-redis": ["target/go-redis/watch"],
+} | {name: ["node", "tests/clients/node/watch.js", name] for name in ("ioredis", "node-redis", "GLIDE")}
+REFUSED = {("redis-rs", "cluster"), *itertools.product(("ioredis", "GLIDE"), ("cluster", "single"))}
+# For libraries to notice a closed connection, and to open another.
+RECONNECTION_SECONDS = 3
+NUMBERS = itertools.count()
+
+Watchers = dict[tuple[str, str], Send]
+
+
+def keys_on(cluster: Cluster, node: int) -> Iterator[str]:
+    ranges = [row[:2] for row in json.loads(cluster.slot_map()) if row[2][1] == cluster.port + node]
+    assert ranges, f"node {node} has no slots"
+    keys = (f"driver:{number}" for number in NUMBERS)
+    return (key for key in keys if any(first <= key_slot(key.encode()) <= last for first, last in ranges))
+
+
+def call(cluster: Cluster, *words: str) -> str:
+    return output_of("valkey-cli", "-c", "-e", "-p", str(cluster.port), *words).strip()
+
+
+def check_plain_use(cluster: Cluster, watchers: Watchers) -> list[str]:
+    faults = []
+    for (name, send), key in zip(watchers.items(), keys_on(cluster, 1)):
+        answer = send(f"watch {key}")
+        if answer == "watching":
+            answer = send(f"commit {key}")
+        if not ("IFEQ" in answer if name in REFUSED else answer == "committed" and call(cluster, "GET", key) == "mine"):
+            faults.append(f"{name} with no rival: {answer}")
+    return faults
+
+
+def check_rival(cluster: Cluster, watchers: Watchers, event: str, node: int, cause: Callable[[], None]) -> list[str]:
+    keys = {name: key for name, key in zip(watchers, keys_on(cluster, node))}
+    keys = {name: key for name, key in keys.items() if watchers[name](f"watch {key}") == "watching"}
+    assert keys.keys() >= watchers.keys() - REFUSED, f"only {list(keys)} could watch"
+    for key in keys.values():
+        assert call(cluster, "SET", key, "rival") == "OK"
+    cause()
+    time.sleep(RECONNECTION_SECONDS)
+    faults = []
+    for name, key in keys.items():
+        answer = watchers[name](f"commit {key}")
+        print(f"watch through {event}: {name}: {answer}", flush=True)
+        if answer == "committed" or call(cluster, "GET", key) != "rival":
+            faults.append(f"{name} lost an update through {event}")
+    return faults
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tenure", required=True, help="the binary")
+    parser.add_argument("--without", choices=DRIVERS, help="a client that is not at hand")
+    arguments = parser.parse_args()
+    DRIVERS.pop(arguments.without, None)
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(TemporaryDirectory()))
+        cluster = stack.enter_context(dev_cluster(arguments.tenure, reserve_ports(stack), directory))
+        gateway = stack.enter_context(ExitStack())
+        addresses = {"cluster": cluster.seed, "single": cluster.start_gateway(gateway)}
+        watchers = {
+            (library, mode): through_driver(stack, *DRIVERS[library], mode, address)
+            for library, (mode, address) in itertools.product(DRIVERS, addresses.items())
+        }
+
+        def restart() -> None:
+            gateway.close()
+            cluster.order("restart 1", "restarted")
+            cluster.start_gateway(gateway)
+            wait_until("the restarted node has slots", lambda: cluster.has_slots(1))
+
+        def join() -> None:
+            cluster.order("add", "started")
+            wait_until("the new node has slots", lambda: cluster.has_slots(COMPUTE_NODES))
+
+        wait_until("every node has slots", lambda: all(map(cluster.has_slots, range(COMPUTE_NODES))))
+        faults = check_plain_use(cluster, watchers)
+        faults += check_rival(cluster, watchers, "a restart", 1, restart)
+        faults += check_rival(cluster, watchers, "a join", 3, join)
+        faults += check_rival(cluster, watchers, "a kill", 2, lambda: cluster.order("kill 2", "killed"))
+        assert not faults, "\n".join(faults)
+
+
+if __name__ == "__main__":
+    main()
