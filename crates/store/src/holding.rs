@@ -157,6 +157,7 @@ impl<O: Operation> Ownership<O> {
             return;
         }
         tracing::info!(partition = self.id, "lost the partition to another owner");
+        self.shared.losses.update(|losses| losses + 1);
         self.pause();
         let ownership = self.clone();
         spawn(async move {

@@ -15,6 +15,15 @@ use crate::{Operation, Outcome, ScanError, Standing, Store};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl<O: Operation> Store<O> {
+    /// Whether the partition is shown to be served here still. If it has been lost, it departs.
+    pub async fn confirm(&self, id: PartitionId) -> bool {
+        let is_confirmed = self.as_owner(id, async |_| Ok(())).await.is_ok();
+        if self.ownership(id).is_some_and(|it| it.serving().is_some_and(|partition| partition.is_deposed())) {
+            self.let_go(id);
+        }
+        is_confirmed
+    }
+
     /// Expired keys count until they have been deleted.
     pub async fn key_count(&self, id: PartitionId) -> Result<u64, ScanError> {
         Ok(self.as_owner(id, async |partition| partition.key_count().await).await?)

@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     pub versions: RefCell<Versions>,
     pub counters: Counters,
     pub changed: Signal,
+    pub losses: Cell<u64>,
     /// Counts rounds of upkeep. It is the clock for jobs' patience, and stands still while the worker does.
     pub tick: Cell<u32>,
     pub running_cycles: Cell<usize>,
@@ -121,6 +122,7 @@ impl<O: Operation> Store<O> {
             versions: Versions::new().into(),
             counters: Counters::default(),
             changed: Signal::default(),
+            losses: Cell::new(0),
             tick: Cell::new(0),
             running_cycles: Cell::new(0),
             running_checks: Cell::new(0),
@@ -174,6 +176,12 @@ impl<O: Operation> Store<O> {
     /// Notified when any partition's standing changes.
     pub fn changed(&self) -> &Signal {
         &self.0.shared.changed
+    }
+
+    /// How many partitions it has lost without handing them over. Each is counted before any of its jobs is told.
+    #[inline]
+    pub fn losses(&self) -> u64 {
+        self.0.shared.losses.get()
     }
 
     /// The partitions that are not absent, in order.
