@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
 use socket2::{Domain, Socket, Type};
 use tenure_resp::{ReplyParser, Value, write_request};
-use tenure_tls::{Trust, Wire};
+use tenure_tls::{Trust, Wire, requires_tls};
 
 /// The number of Redis Cluster slots.
 pub const SLOTS: usize = 16_384;
@@ -85,6 +85,10 @@ impl Client {
         let wire = Wire::new(socket.into(), &address.to_string(), options.trust.as_ref())?;
         let mut client = Self { stream: BufReader::new(wire), unparsed: BytesMut::new() };
         if let Some(password) = &options.password {
+            // Any other answer shows that the password may be sent.
+            if let Reply::Error(error) = client.call(&["PING"])? {
+                ensure!(!requires_tls(error.as_bytes()), "{address} requires TLS; give --tls-ca");
+            }
             let reply = client.call(&["AUTH", password])?;
             ensure!(matches!(reply, Reply::Status(_)), "{address} did not accept the password: {reply:?}");
         }

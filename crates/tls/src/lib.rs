@@ -40,3 +40,8 @@ impl Tls {
         tenure_host::os::block_on_layer(|os| Rc::new(layer::Layer::new(os, self)), main)
     }
 }
+
+/// Whether the text of an error reply is a TLS port's answer to a plain connection.
+pub fn requires_tls(error: &[u8]) -> bool {
+    error == tenure_host::TLS_REQUIRED[1..].trim_ascii_end().as_bytes()
+}

@@ -21,6 +21,8 @@ pub enum SecretsError {
     Unreadable(PathBuf, io::Error),
     #[error("the secret file {0:?} is empty: write one secret a line")]
     Empty(PathBuf),
+    #[error("the secret file {0:?} is not plain UTF-8 text: it may be UTF-16, binary, or zeroed by a crash")]
+    NotText(PathBuf),
 }
 
 impl Secrets {
@@ -80,10 +82,15 @@ pub fn read_password(path: &Path) -> Result<String, SecretsError> {
     Ok(read_lines(path)?.swap_remove(0))
 }
 
-/// Only text will do: random bytes would fall apart into short secrets wherever one is a line's end.
+/// Only text will do. Random bytes would fall apart into short secrets wherever one is a line's end, and a proof pads
+/// its key with zeros, so a line of those would equal no secret at all.
 fn read_lines(path: &Path) -> Result<Vec<String>, SecretsError> {
-    let text = fs::read_to_string(path).map_err(|error| SecretsError::Unreadable(path.to_owned(), error))?;
-    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim_ascii);
+    let bytes = fs::read(path).map_err(|error| SecretsError::Unreadable(path.to_owned(), error))?;
+    let is_plain = |text: &String| text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
+    let text = String::from_utf8(bytes).ok().filter(is_plain);
+    let text = text.ok_or_else(|| SecretsError::NotText(path.to_owned()))?;
+    // Files that were joined have a byte-order mark each.
+    let lines = text.split(['\r', '\n']).map(|line| line.trim_start_matches('\u{feff}').trim_ascii());
     let secrets: Vec<String> = lines.filter(|line| !line.is_empty()).map(str::to_owned).collect();
     if secrets.is_empty() { Err(SecretsError::Empty(path.to_owned())) } else { Ok(secrets) }
 }
@@ -117,10 +124,12 @@ mod tests {
     #[test]
     fn a_file_is_read_with_any_line_ending_but_must_be_text() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&file, "\u{feff}one \rtwo\r\n\nthree").unwrap();
+        fs::write(&file, "\u{feff}one \rtwo\r\n\n\u{feff}three").unwrap();
         assert_eq!(read_lines(file.path()).unwrap(), ["one", "two", "three"]);
-        fs::write(&file, b"\xff\xfea\0").unwrap();
-        assert!(read_lines(file.path()).unwrap_err().to_string().contains("UTF-8"));
+        for bytes in [&b"\xff\xfea\0"[..], b"a\0\r\0\n\0", &[0; 45], b"good\n\0\0\0", b"good\r\n\x1a"] {
+            fs::write(&file, bytes).unwrap();
+            assert!(read_lines(file.path()).unwrap_err().to_string().contains("UTF-8"), "{bytes:?}");
+        }
     }
 
     #[test]

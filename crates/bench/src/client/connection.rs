@@ -9,7 +9,7 @@ use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use tenure_fleet::ClientOptions;
-use tenure_tls::Wire;
+use tenure_tls::{Wire, requires_tls};
 
 use super::reply::{self, Reply, Unparsed};
 use super::{Attempt, Request};
@@ -24,6 +24,8 @@ const AMPLE_OUTPUT_BYTES: usize = 256 << 10;
 pub struct Connection {
     stream: Wire<TcpStream>,
     pub established: bool,
+    /// Until a first reply has shown that the port does not want TLS instead.
+    unsent_password: Option<String>,
     output: Vec<u8>,
     output_sent: usize,
     input: Vec<u8>,
@@ -56,6 +58,7 @@ impl Connection {
         Ok(Self {
             stream: Wire::new(stream, &address.to_string(), options.trust.as_ref())?,
             established: false,
+            unsent_password: options.password.clone(),
             output: Vec::new(),
             output_sent: 0,
             input: vec![0; FIRST_INPUT_BYTES],
@@ -65,8 +68,18 @@ impl Connection {
         })
     }
 
+    pub fn establish(&mut self, now: Micros) {
+        self.established = true;
+        if self.unsent_password.is_some() {
+            self.prepare(&[b"PING"], now);
+        }
+    }
+
     pub fn has_room(&self, depth: usize) -> bool {
-        self.established && self.awaited.len() < depth && self.output.len() < AMPLE_OUTPUT_BYTES
+        self.established
+            && self.unsent_password.is_none()
+            && self.awaited.len() < depth
+            && self.output.len() < AMPLE_OUTPUT_BYTES
     }
 
     pub fn silence(&self, now: Micros) -> Micros {
@@ -143,6 +156,9 @@ impl Connection {
                 let (reply, rest) = parsed.map_err(|_| unexpected(unparsed))?;
                 match (self.awaited.pop_front(), reply) {
                     (Some(Some(attempt)), _) => answer(attempt, reply, self.heard),
+                    (Some(None), Reply::Error(error)) if requires_tls(error) => {
+                        return Err(unexpected(unparsed));
+                    }
                     (Some(None), _) => {}
                     // This is how a server turns a new connection away.
                     (None, Reply::Error(_)) => return Err(ErrorKind::ConnectionRefused.into()),
@@ -151,6 +167,9 @@ impl Connection {
                 unparsed = rest;
             }
             let left = unparsed.len();
+            if let Some(password) = self.unsent_password.take_if(|_| self.awaited.is_empty()) {
+                self.prepare(&[b"AUTH", password.as_bytes()], self.heard);
+            }
             self.input.copy_within(self.input_filled - left..self.input_filled, 0);
             self.input_filled = left;
             // A short read has drained the socket, and the next byte will raise a new event.

@@ -262,10 +262,7 @@ impl<S: Source> Engine<'_, S> {
         let Lane { connections, replies, .. } = &mut self.lanes[index];
         let Some(connection) = &mut connections[place] else { return };
         if !connection.established {
-            connection.established = true;
-            if let Some(password) = &self.context.topology.options(self.thread).password {
-                connection.prepare(&[b"AUTH", password.as_bytes()], self.context.clock.now());
-            }
+            connection.establish(self.context.clock.now());
         }
         let mut result = Ok(());
         if event.is_readable() {

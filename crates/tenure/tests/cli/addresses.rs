@@ -154,19 +154,23 @@ fn a_node_whose_threads_find_different_pools_stops() {
 
 #[test]
 fn a_tool_sends_no_password_to_a_port_that_requires_tls() {
-    let (directory, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let (password, address) = (file(&directory, "password", "swordfish"), listener.local_addr().unwrap());
-    let server = thread::spawn(move || {
-        let (mut stream, mut heard) = (listener.accept().unwrap().0, String::new());
-        stream.write_all(tenure_host::TLS_REQUIRED.as_bytes()).unwrap();
-        stream.read_to_string(&mut heard).unwrap();
-        heard
-    });
-    fails(
-        &format!("backup {password}.backup --cluster {address} --password-file {password}"),
-        "requires TLS",
-    );
-    assert!(!server.join().unwrap().contains("swordfish"));
+    let directory = TempDir::new().unwrap();
+    let (password, out) = (file(&directory, "password", "swordfish"), directory.path().join("out"));
+    for tool in ["backup {} --cluster", "bench --out {} --keys 100 --duration 1s --address"] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (tool, address) = (tool.replace("{}", out.to_str().unwrap()), listener.local_addr().unwrap());
+        let heard = Arc::new(Mutex::new(String::new()));
+        let record = heard.clone();
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let mut record = record.lock().unwrap();
+                stream.write_all(tenure_host::TLS_REQUIRED.as_bytes()).unwrap();
+                stream.read_to_string(&mut record).unwrap();
+            }
+        });
+        fails(&format!("{tool} {address} --password-file {password}"), "requires TLS");
+        assert_eq!(heard.lock().unwrap().replace("*1\r\n$4\r\nPING\r\n", ""), "", "{tool}");
+    }
 }
 
 #[test]
