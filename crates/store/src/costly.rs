@@ -130,9 +130,12 @@ impl<O: Operation> Run<O> {
         if self.with_job(|job| job.refusal.is_some()) {
             return Ok(Executed::default());
         }
+        let clock = &*self.ownership.shared.clock;
+        let confirmation = clock.confirmation(self.with_job(|job| job.arrived));
         let values = self.gather().await?;
+        confirmation.await;
         let held_bytes: usize = values.iter().flatten().map(|value| value.bytes.len()).sum();
-        let (mut changes, clock) = (vec![Change::None; values.len()], &*self.ownership.shared.clock);
+        let mut changes = vec![Change::None; values.len()];
         let (time, timed_at, origin_ms) = (OnceCell::from(clock.time()), now(), &Cell::new(None));
         let stored = self.view(&values, &mut changes, &time);
         let firsts = self.with_job(|job| job.firsts.clone());

@@ -20,6 +20,8 @@ use crate::{Access, Operation, Refusal};
 pub(crate) enum Delay {
     Loads(Missing),
     Costly,
+    /// S11: it goes by the time, which has not been confirmed since it arrived.
+    Time,
 }
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
@@ -101,6 +103,10 @@ impl<O: Operation> Ownership<O> {
             return Err(Delay::Costly);
         }
         view.remove_expired(stored, changes);
+        let (clock, origin_ms) = (&*self.shared.clock, &Cell::new(None));
+        if time.get().is_some() && !clock.is_confirmed(job.arrived) {
+            return Err(Delay::Time);
+        }
 
         let versions = &self.shared.versions;
         let holder = match stored {
@@ -109,7 +115,6 @@ impl<O: Operation> Ownership<O> {
             }
             _ => None,
         };
-        let (clock, origin_ms) = (&*self.shared.clock, &Cell::new(None));
         let (firsts, meter) = (&job.firsts, Meter::cheap());
         let mut keys = Keys {
             stored,
@@ -128,7 +133,13 @@ impl<O: Operation> Ownership<O> {
         if keys.progress.is_some() || keys.meter.put_bytes > CHEAP_BYTES {
             return Err(Delay::Costly);
         }
-        if changes.iter().all(|change| matches!(change, Change::None)) {
+        let has_used_time = keys.time.get().is_some();
+        let is_unchanged = changes.iter().all(|change| matches!(change, Change::None));
+        // A batch confirms the time that its lifetimes count from.
+        if has_used_time && (is_unchanged || origin_ms.get().is_none()) && !clock.is_confirmed(job.arrived) {
+            return Err(Delay::Time);
+        }
+        if is_unchanged {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });

@@ -1,4 +1,4 @@
-//! Jobs that wait for a key's value to load or for room in a batch, and those behind them.
+//! Jobs that wait for a key's value to load, for the time or for room in a batch, and those behind them.
 //!
 //! A job stands in the line of each of its keys, and runs when it is first in all of them. It joins them all
 //! at once, so there is no deadlock.
@@ -16,6 +16,7 @@ use smallvec::{SmallVec, smallvec};
 use tenure_cache::prefetch;
 use tenure_host::{hooks, next_turn, spawn};
 use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
+use tenure_pool::Moment;
 
 use crate::costly::{Costly, Executed};
 use crate::execute::Delay;
@@ -82,6 +83,8 @@ pub(crate) struct Lines<O> {
     waiting: Slab<Waiting<O>>,
     /// Lines whose first job found the staged batch full, oldest first.
     crowded_out: VecDeque<u32>,
+    /// Lines whose first job waits for the time to be confirmed. While there are any, a task waits for that.
+    untimed: Stirred,
 }
 
 impl<O> Default for Lines<O> {
@@ -91,6 +94,7 @@ impl<O> Default for Lines<O> {
             by_key: HashTable::new(),
             waiting: Slab::new(),
             crowded_out: VecDeque::new(),
+            untimed: Stirred::new(),
         }
     }
 }
@@ -417,6 +421,7 @@ impl<O: Operation> Ownership<O> {
         let is_too_long = |&line: &u32| lines.lines[line as usize].left_out_bytes > 0;
         let missing = match delay {
             Delay::Loads(missing) if !joined.iter().any(is_too_long) => missing,
+            Delay::Time => return self.await_time(partition, lines, joined[0], job.arrived),
             _ => return lines.waiting[position].costly = Some(self.start_costly(partition, position)),
         };
         for number in missing {
@@ -428,6 +433,29 @@ impl<O: Operation> Ownership<O> {
             };
             lines.lines[line].loading = true;
             self.want_load(line, job.hashes[number as usize], job);
+        }
+    }
+
+    fn await_time(
+        self: &Rc<Self>,
+        partition: &Rc<Partition>,
+        lines: &mut Lines<O>,
+        line: u32,
+        arrived: Moment,
+    ) {
+        // A read will need this too, and the two round trips can overlap.
+        partition.confirm(arrived);
+        self.shared.clock.ask(arrived);
+        lines.untimed.push(line);
+        if lines.untimed.len() == 1 {
+            let (ownership, partition) = (self.clone(), partition.clone());
+            spawn(async move {
+                ownership.shared.clock.confirmation(arrived).await;
+                ownership.run_jobs(|queues, finished| {
+                    let stirred = std::mem::take(&mut queues.lines.untimed);
+                    ownership.advance_all(&partition, queues, stirred, finished);
+                });
+            });
         }
     }
 

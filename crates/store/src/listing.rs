@@ -50,7 +50,8 @@ impl<O: Operation> Store<O> {
     ) -> Result<(Vec<(Bytes, u8)>, Option<u32>), ScanError> {
         let (listed, next_hash) =
             self.as_owner(id, async |partition| partition.list(from_hash, count).await).await?;
-        let now_ms = self.clock().time().earliest_ms;
+        let has_deadlines = listed.iter().any(|listed| listed.deadline_ms.is_some());
+        let now_ms = if has_deadlines { self.clock().confirmed_time(PATIENCE).await?.earliest_ms } else { 0 };
         let (overdue, mut present): (Vec<_>, Vec<_>) = listed
             .into_iter()
             .partition(|listed| listed.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms));

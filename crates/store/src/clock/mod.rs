@@ -4,8 +4,8 @@
 //! Between readings its monotonic clock carries theirs forward (`span`), so a jump of its wall clock moves nothing.
 //!
 //! A paused virtual machine has no clock that counts the pause, and wakes with a time that is too early. That
-//! cannot expire a key, but it could give one too short a life. So a write that took its deadline from the time
-//! is sent only after another machine has confirmed that time.
+//! could keep an expired key alive, or give one too short a life. So no answer goes by the time until a reading of
+//! another machine's clock, asked for after the request arrived, has confirmed it.
 
 mod span;
 mod time_sources;
@@ -20,7 +20,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{Instant, Signal, hooks, machine, now, sleep, spawn, timeout, wall_ms};
 use tenure_partition::Error;
-use tenure_pool::{MemberId, Pool};
+use tenure_pool::{MemberId, Moment, Pool};
 
 use self::time_sources::{Reading, TimeSources};
 use self::vote::Verdict;
@@ -34,6 +34,7 @@ const RETRY: Duration = Duration::from_millis(10);
 const EARLINESS_MS: u64 = 100;
 /// A clock that is further than this from the cluster's is reported.
 const FAR_MS: u64 = 1000;
+const UNCONFIRMED: Error = Error::TimedOut("the cluster's time");
 
 /// Unix time. The two are as good as equal unless there are too few clocks to outvote a wrong one. Then each is
 /// the choice that keeps data.
@@ -76,9 +77,9 @@ pub struct Clock {
     verdict: Cell<Option<Verdict>>,
     /// The last reading of the wall clock, and the time that it stands for.
     recent: Cell<Option<(u64, Time)>>,
-    /// Confirmations are numbered. One reading serves all that were wanted before it was asked for.
-    wanted: Cell<u64>,
-    confirmed: Cell<u64>,
+    /// One reading serves all the requests that arrived before it was asked for.
+    wanted: Cell<Moment>,
+    confirmed: Cell<Moment>,
     want_rose: Signal,
     confirmation_came: Signal,
     /// The clocks that have been reported. `None` is this node's.
@@ -153,20 +154,42 @@ impl Clock {
         }
     }
 
+    /// Whether the time counts every pause before `moment`.
+    #[inline]
+    pub(crate) fn is_confirmed(&self, moment: Moment) -> bool {
+        self.confirmed.get() >= moment || hooks::sabotaged("S11.paused")
+    }
+
+    /// Sees to it that a reading for [`Clock::is_confirmed`] is on its way.
+    pub(crate) fn ask(&self, moment: Moment) {
+        if moment > self.wanted.get() {
+            self.wanted.set(moment);
+            self.want_rose.notify();
+        }
+    }
+
+    /// Asks at once, and waits for as long as no memory node answers.
+    pub(crate) fn confirmation(&self, moment: Moment) -> impl Future<Output = ()> {
+        self.ask(moment);
+        self.confirmation_came.until(move || self.confirmed.get() >= moment)
+    }
+
+    /// The time, with every pause until now counted.
+    pub async fn confirmed_time(&self, patience: Duration) -> Result<Time, Error> {
+        timeout(patience, self.confirmation(self.pool.moment())).await.ok_or(UNCONFIRMED)?;
+        Ok(self.time())
+    }
+
     /// Succeeds if deadlines that were set from `origin` until now are not too early.
     pub(crate) async fn confirm(&self, origin: Origin, patience: Duration) -> Result<(), Error> {
         if hooks::sabotaged("S11.paused") {
             return Ok(());
         }
-        let (number, failure) = (self.wanted.get() + 1, Error::TimedOut("the cluster's time"));
-        self.wanted.set(number);
-        self.want_rose.notify();
-        let confirmation = self.confirmation_came.until(|| self.confirmed.get() >= number);
-        timeout(patience, confirmation).await.ok_or(failure.clone())?;
-        let then_ms = self.time().latest_ms.saturating_sub(origin.at.elapsed().as_millis() as u64);
+        let time = self.confirmed_time(patience).await?;
+        let then_ms = time.latest_ms.saturating_sub(origin.at.elapsed().as_millis() as u64);
         if then_ms > origin.unix_ms.saturating_add(EARLINESS_MS) {
             hooks::probe("store: deadlines had been set by a time that was too early");
-            return Err(failure);
+            return Err(UNCONFIRMED);
         }
         Ok(())
     }
@@ -181,9 +204,9 @@ impl Clock {
     async fn keep_confirming(self: Rc<Self>) {
         loop {
             self.want_rose.until(|| self.wanted.get() > self.confirmed.get()).await;
-            let number = self.wanted.get();
+            let moment = self.pool.moment();
             if self.has_kept_pace().await || self.poll(STRAGGLER_PATIENCE).await {
-                self.confirmed.set(number);
+                self.confirmed.set(moment);
                 self.confirmation_came.notify();
             } else {
                 sleep(RETRY).await;
@@ -209,7 +232,7 @@ impl Clock {
     async fn poll(&self, straggling: Duration) -> bool {
         let (began, members) = (now(), self.time_sources.borrow_mut().choose(&self.pool));
         let mut answers: FuturesUnordered<_> =
-            members.into_iter().map(|member| time_sources::read(&self.pool, member)).collect();
+            members.iter().map(|&member| time_sources::read(&self.pool, member)).collect();
         let (mut readings, mut end, mut is_enough) = (Vec::new(), began + POLL_PATIENCE, false);
         while let Some(Some(answer)) = timeout(end - now(), answers.next()).await {
             let Some(reading) = answer else { continue };
@@ -221,6 +244,7 @@ impl Clock {
                 end = end.min(now() + straggling);
             }
         }
+        is_enough |= self.time_sources.borrow().is_all_here_but_one_of(&self.pool, &members);
         let is_answered = !readings.is_empty();
         // An older poll may have been answered before a pause.
         if is_answered && self.polled_at.get() <= Some(began) {

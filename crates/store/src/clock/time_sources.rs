@@ -71,20 +71,37 @@ impl TimeSources {
         self.members.keys().all(|&member| self.likely_machine(pool, member) == machine())
     }
 
+    /// Whether all members but one, which was `asked` in vain, have answered from this machine at several hosts' addresses.
+    /// They are containers then, and the other's address does not show that it is elsewhere.
+    pub fn is_all_here_but_one_of(&self, pool: &Pool, asked: &[MemberId]) -> bool {
+        let (here, others): (Vec<_>, Vec<_>) =
+            pool.members().into_iter().partition(|&member| self.machine_of(member) == Some(machine()));
+        let hosts = BTreeSet::from_iter(here.into_iter().filter_map(|member| host_of(pool, member)));
+        hosts.len() > 1
+            && matches!(others[..], [one] if asked.contains(&one) && self.machine_of(one).is_none())
+    }
+
+    fn machine_of(&self, member: MemberId) -> Option<u128> {
+        self.members.get(&member)?.machine
+    }
+
     /// Of a member that has never answered, there is only the address to go by.
     fn likely_machine(&self, pool: &Pool, member: MemberId) -> u128 {
-        let host_of = |member| Some(host_and_port(&pool.address(member)?)?.0.to_owned());
-        self.members[&member].machine.unwrap_or_else(|| {
-            let host = host_of(member).unwrap_or_default();
+        self.machine_of(member).unwrap_or_else(|| {
+            let host = host_of(pool, member).unwrap_or_default();
             let is_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
             let mut known = self.members.iter().filter_map(|(&other, known)| Some((other, known.machine?)));
-            match known.find(|&(other, _)| host_of(other).as_ref() == Some(&host)) {
+            match known.find(|&(other, _)| host_of(pool, other).as_ref() == Some(&host)) {
                 Some((_, machine)) => machine,
                 None if is_here => machine(),
                 None => FxBuildHasher.hash_one(host).into(),
             }
         })
     }
+}
+
+fn host_of(pool: &Pool, member: MemberId) -> Option<String> {
+    Some(host_and_port(&pool.address(member)?)?.0.to_owned())
 }
 
 /// Tries twice, because a machine that wakes from a long pause finds its connections closed.

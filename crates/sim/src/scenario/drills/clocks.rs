@@ -113,10 +113,16 @@ pub async fn keep_keys_in_doubt(cluster: &Rc<Cluster>) -> Result<(), String> {
 /// No clock of the only compute node counts a pause, so nothing tells it that it has slept.
 pub async fn set_deadlines_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), String> {
     let mut script = Script::start(cluster).await?;
-    sleep(cluster.world.dice.millis(1..=3000)).await;
-    cluster.compute_nodes()[0].process.suspend(&cluster.world, LIFETIME * 2);
-    sleep(LIFETIME * 2).await;
+    let pause = async || {
+        sleep(cluster.world.dice.millis(1..=3000)).await;
+        cluster.compute_nodes()[0].process.suspend(&cluster.world, LIFETIME * 2);
+        sleep(LIFETIME * 2).await;
+    };
+    pause().await;
     script.set("{a}1").await?;
     script.set("{a}2").await?;
-    script.expect_keys_to_last_their_lifetime().await
+    script.expect_keys_to_last_their_lifetime().await?;
+    script.set("{a}1").await?;
+    pause().await;
+    script.expect_keys(0, "after a pause that outlasted their deadline").await
 }
