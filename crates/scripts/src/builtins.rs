@@ -12,8 +12,14 @@ use crate::{from_reply, json, strings, to_reply};
 
 /// How far up the stack the script's own frame can be, from inside a built-in function.
 const BUILTIN_LEVELS: usize = 8;
-const SET_ASIDE: &str = "an error was set aside";
+/// In the registry, from a callback's failure until the script catches it.
+const SET_ASIDE: &str = "the error that was set aside";
 const LOGGED_BYTES: usize = 1024;
+
+/// Stands for the value in [`SET_ASIDE`]. It is a type, so that no script can raise it and get another's value.
+#[derive(Debug, thiserror::Error)]
+#[error("a callback failed")]
+struct SetAside;
 
 pub(crate) fn create(lua: &Lua) -> Result<Table> {
     let builtins = lua.create_table()?;
@@ -101,7 +107,7 @@ pub(crate) fn call_back(lua: &Lua, function: &Function, arguments: MultiValue) -
         (true, result) => Ok(result),
         (false, error) => {
             lua.set_named_registry_value(SET_ASIDE, caught(lua, error)?)?;
-            Err(Error::runtime(SET_ASIDE))
+            Err(Error::external(SetAside))
         }
     }
 }
@@ -118,10 +124,11 @@ fn caught(lua: &Lua, error: Value) -> Result<Value> {
     }
     match error {
         _ if with_context(pause::Context::is_ended) => Err(Error::runtime("the script was ended")),
-        Value::Error(error) => match message_of(&error) {
-            message if message == SET_ASIDE => lua.named_registry_value(SET_ASIDE),
-            message => lua.create_string(message).map(Value::String),
-        },
+        Value::Error(error) if cause_of(&error).downcast_ref::<SetAside>().is_some() => {
+            let value = lua.named_registry_value(SET_ASIDE)?;
+            lua.unset_named_registry_value(SET_ASIDE).map(|()| value)
+        }
+        Value::Error(error) => lua.create_string(message_of(&error)).map(Value::String),
         error => Ok(error),
     }
 }

@@ -153,3 +153,16 @@ fn what_a_script_may_not_do_is_a_quick_error() {
         assert!(error_text(&reply).contains(cause), "{reply:?}");
     }
 }
+
+#[test]
+fn a_script_cannot_catch_the_error_value_of_an_earlier_one() {
+    const FAILS: &str = "return select(2, pcall(string.gsub, 'a', 'a', function() error('private', 0) end))";
+    const PRIES: &str = "local replacements = setmetatable({}, {__index = function() error(TEXT, 0) end}) \
+                         return select(2, pcall(string.gsub, 'a', 'a', replacements))";
+    let cluster = Cluster::start(1, 1);
+    let (mut one, mut other) = (cluster.connect(0), cluster.connect(0));
+    for text in ["an error was set aside", "a callback failed"] {
+        assert_eq!(ask(&mut one, "EVAL", FAILS, "0"), bulk("private"));
+        assert_eq!(ask(&mut other, "EVAL", &PRIES.replace("TEXT", &format!("{text:?}")), "0"), bulk(text));
+    }
+}
