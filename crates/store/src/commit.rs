@@ -108,6 +108,7 @@ impl<O: Operation> Ownership<O> {
             queues.sent_jobs = 0;
             queues.flying.drain_into(&mut queues.held);
             self.take_back(queues);
+            queues.held.iter_mut().for_each(|job| job.was_undone = true);
             queues.obstacle = Some(error.clone());
         }
         in_doubt.tell(&Outcome::Unknown);

@@ -29,6 +29,8 @@ pub(crate) struct Job<O> {
     /// The order of submission.
     pub serial: u64,
     pub submitted_tick: u32,
+    /// An append has failed under it, so its age is no longer renewed.
+    pub was_undone: bool,
     pub arrived: Moment,
     pub hashes: SmallVec<[KeyHash; 1]>,
     /// The number of each key's first occurrence. Empty if there is only one key.
@@ -68,6 +70,7 @@ impl<O: Operation> Job<O> {
             session,
             serial,
             submitted_tick,
+            was_undone: false,
             arrived,
             hashes,
             firsts,

@@ -162,8 +162,12 @@ impl<O: Operation> Lines<O> {
         }
     }
 
-    /// A costly job that makes progress is not waiting for the pool, and nor are those behind it.
+    /// A costly job that makes progress is not waiting for the pool, and nor are those behind it. To execute again
+    /// after a failed append is no progress, or a write that cannot be appended would never be refused.
     pub fn renew_patience(&mut self, position: usize, tick: u32) {
+        if self.waiting[position].job.was_undone {
+            return;
+        }
         for number in 0..self.waiting[position].lines.len() {
             let line = &self.lines[self.waiting[position].lines[number] as usize];
             for &waiting in &line.jobs[line.first..] {

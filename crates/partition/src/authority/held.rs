@@ -146,6 +146,10 @@ impl Authority {
         self.leases.news().notify();
     }
 
+    pub fn has_own_root(&self) -> bool {
+        self.own_root().is_some()
+    }
+
     pub fn has_open_run(&self) -> bool {
         self.own_root().is_some_and(|root| root.run.end.is_none())
     }

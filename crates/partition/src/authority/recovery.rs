@@ -1,5 +1,6 @@
 //! Rebuilding a partition from its root, for a new owner or for a check.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,13 +13,18 @@ use super::quorum::{Held, greatest_epoch, read_root};
 use crate::format::root::Root;
 use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
-use crate::log::{Log, Replay, Settled, Walk, can_settle, longest, read_open_run, settle};
+use crate::log::{Log, LoneBatches, Replay, Settled, Walk, can_settle, longest, read_open_run, settle};
 use crate::segments::Segments;
 use crate::space::Purpose;
 use crate::{Error, Partition, Site};
 
 /// How long a new owner waits for its first root to count.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long it waits for room to append a batch again.
+const ROOM_PATIENCE: Duration = Duration::from_millis(500);
+/// A batch of more bytes than this is appended again only if that is done within [`LARGE_BATCH_PATIENCE`].
+const LARGE_BATCH: usize = 256 << 10;
+const LARGE_BATCH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A checkpoint and the log after it, as far as that has been read.
 pub(crate) struct Recovery {
@@ -106,7 +112,7 @@ impl Recovery {
         is_takeover: bool,
     ) -> Result<Rc<Partition>, Error> {
         let (segments, bid, root) = (&site.segments, choice.0, choice.1);
-        let (checkpoint, Settled { replay, cursor, again }) =
+        let (checkpoint, Settled { replay, cursor, lone }) =
             match Recovery::settle(loaded, segments, id, bid, root).await {
                 // A rival that came later may have freed what this root refers to.
                 Err(Error::Damaged { .. })
@@ -118,13 +124,15 @@ impl Recovery {
             };
         let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));
         let first_root = async {
-            if again.is_empty() {
-                let end = cursor.is_none().then_some(replay.position);
-                partition.authority.counted(partition.authority.amend(|root| root.run.end = end)).await
-            } else {
-                hooks::probe("authority: an heir appended again what had one copy");
-                partition.append_for(Purpose::Relief, &again, PATIENCE, |_| false).await
-            }
+            let rank = match lone {
+                None => {
+                    let end = cursor.is_none().then_some(replay.position);
+                    partition.authority.amend(|root| root.run.end = end)
+                }
+                Some(lone) if partition.append_again(&lone).await? => return Ok(()),
+                Some(lone) => partition.keep_in_place(lone),
+            };
+            partition.authority.counted(rank).await
         };
         match timeout(PATIENCE, first_root).await.ok_or(Error::TimedOut("its seats to take a new root"))? {
             Err(Error::InDoubt) => Err(Error::Deposed),
@@ -154,7 +162,7 @@ impl Recovery {
             None => Recovery::begin(segments, id, root).await?,
         };
         let settled = match root.run.end {
-            Some(_) => Settled { replay: ended, cursor: None, again: Vec::new() },
+            Some(_) => Settled { replay: ended, cursor: None, lone: None },
             None => settle(segments, id, bid.epoch, &root.run, (&ended, walks)).await?,
         };
         Ok((checkpoint, settled))
@@ -162,6 +170,26 @@ impl Recovery {
 }
 
 impl Partition {
+    /// Makes the batches the start of a new run, under a first root that counts. False, with no root sent, if that
+    /// needs room or time that a takeover must not wait for (S10).
+    async fn append_again(self: &Rc<Self>, lone: &LoneBatches) -> Result<bool, Error> {
+        hooks::probe("authority: an heir appended again what had one copy");
+        let mut appending = pin!(async {
+            let writes = lone.read(self.segments(), self.id).await?;
+            self.append_for(Purpose::Relief, &writes, ROOM_PATIENCE, |_| false).await
+        });
+        let is_large = lone.bytes() > LARGE_BATCH;
+        let outcome = match timeout(LARGE_BATCH_PATIENCE, &mut appending).await {
+            Some(outcome) => outcome,
+            None if is_large && !self.authority.has_own_root() => return Ok(false),
+            None => appending.await,
+        };
+        match outcome {
+            Err(Error::TimedOut(_)) if is_large || self.site.is_tight() => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     pub(crate) fn assemble(
         site: &Rc<Site>,
         id: PartitionId,

@@ -14,9 +14,10 @@ use tenure_verbs::Link;
 use super::Write;
 use super::encode::Encoded;
 use super::layout::{Step, lay_out};
+use crate::authority::Authority;
 use crate::format::opening::FIRST_BATCH_AT;
 use crate::format::record::Marker;
-use crate::format::root::Run;
+use crate::format::root::{Rank, Run};
 use crate::segments::{Cursor, Piece, RETRY_PAUSE, Written};
 use crate::space::{Claimed, Purpose};
 use crate::{Error, Partition};
@@ -31,8 +32,18 @@ struct Attempt {
     purpose: Purpose,
     /// S3: it was sent to a run that a root names, so an heir may find it there.
     is_in_doubt: bool,
-    /// C11: an heir may follow links to these, until a root that closes their run counts.
-    abandoned: Vec<Claimed>,
+    /// The root that ends that run before it. Once this counts, no heir can find the batch (C9).
+    closed_by: Option<Rank>,
+    /// For room, or for memory nodes that keep answering.
+    deadline: Instant,
+}
+
+impl Attempt {
+    fn settle(&mut self, authority: &Authority) {
+        if self.closed_by.take_if(|&mut rank| authority.counts(rank)).is_some() {
+            self.is_in_doubt = false;
+        }
+    }
 }
 
 impl Partition {
@@ -44,7 +55,7 @@ impl Partition {
     }
 
     /// Commits `writes`, whose keys are distinct and within the limits, all or none. Until they are first sent, it
-    /// waits for room no longer than `room_patience`. After that it goes on until they are saved or it is deposed.
+    /// waits for room no longer than `room_patience`. While an heir might find them, it gives up only if it is deposed.
     ///
     /// At the moment that they become visible, `committed` is called for each. It returns true if it knows
     /// that the key had a value until now, which spares the next checkpoint a read.
@@ -71,21 +82,23 @@ impl Partition {
         room_patience: Duration,
         committed: impl FnMut(&Write) -> bool,
     ) -> Result<(), Error> {
-        let mut attempt = Attempt { purpose, is_in_doubt: false, abandoned: Vec::new() };
+        let deadline = now() + PATIENCE.min(room_patience);
+        let mut attempt = Attempt { purpose, is_in_doubt: false, closed_by: None, deadline };
         assert!(!self.log.borrow().is_appending, "one batch is in flight at a time");
         self.log.borrow_mut().is_appending = true;
-        let mut deadline = now() + PATIENCE.min(room_patience);
         let saved = loop {
-            match self.try_append(writes, &mut attempt, deadline).await {
+            let outcome = self.try_append(writes, &mut attempt).await;
+            attempt.settle(&self.authority);
+            match outcome {
                 Ok(Some(saved)) => break Ok(saved),
-                Ok(None) if attempt.is_in_doubt || now() < deadline => {}
+                Ok(None) if attempt.is_in_doubt || now() < attempt.deadline => {}
                 Ok(None) => break Err(Error::TimedOut("memory nodes that keep answering")),
                 Err(Error::Deposed | Error::InDoubt) if attempt.is_in_doubt => break Err(Error::InDoubt),
                 Err(_) if attempt.is_in_doubt => sleep(RETRY_PAUSE).await,
                 Err(error) => break Err(error),
             }
             if attempt.is_in_doubt {
-                (attempt.purpose, deadline) = (Purpose::Relief, now() + PATIENCE);
+                attempt.deadline = now() + PATIENCE;
             }
         };
         {
@@ -100,7 +113,6 @@ impl Partition {
         let (steps, encoded, _linked) = saved?;
         self.publish(&steps, writes, encoded, committed);
         assert!(self.is_log_published(), "S4: what has become visible is exactly what is saved");
-        attempt.abandoned.into_iter().for_each(Claimed::free);
         self.fetch_spare_in_time();
         Ok(())
     }
@@ -110,7 +122,6 @@ impl Partition {
         &self,
         writes: &'a [Write],
         attempt: &mut Attempt,
-        deadline: Instant,
     ) -> Result<Option<(Vec<Step<'a>>, Encoded, Vec<Claimed>)>, Error> {
         let (segments, authority) = (self.segments(), &self.authority);
         if !authority.may_send() {
@@ -128,7 +139,7 @@ impl Partition {
         if self.log.borrow().spares.len() < needed
             || attempt.purpose == Purpose::Puts && self.tail_is_at_limit()
         {
-            Box::pin(self.make_room(needed, attempt.purpose, deadline)).await?;
+            Box::pin(self.make_room(needed, attempt.purpose, attempt.deadline)).await?;
             self.close_run_if_unfit();
             if self.log.borrow().spares.len() < needed || self.open_cursor().is_some() != open.is_some() {
                 return Ok(None);
@@ -140,7 +151,7 @@ impl Partition {
         {
             hooks::probe("cut: the next segment was on another pair");
             authority.close_run();
-            return Box::pin(self.try_append(writes, attempt, deadline)).await;
+            return Box::pin(self.try_append(writes, attempt)).await;
         }
 
         let bytes = self.buffer_for(&steps, needed).await;
@@ -190,7 +201,15 @@ impl Partition {
         }
         hooks::probe("cut: a batch in flight was unanswered");
         self.authority.close_run();
-        attempt.abandoned.append(linked);
+        let (authority, abandoned) = (self.authority.clone(), std::mem::take(linked));
+        let rank = authority.root().rank;
+        (attempt.closed_by, attempt.deadline) = (Some(rank), now() + PATIENCE);
+        // C11: an heir may follow links to these until that root counts. S10: the next try may need their room.
+        spawn(async move {
+            if authority.counted(rank).await.is_ok() {
+                abandoned.into_iter().for_each(Claimed::free);
+            }
+        });
         Ok(false)
     }
 
@@ -211,7 +230,7 @@ impl Partition {
             return Ok(false);
         }
         fresh.iter_mut().for_each(Claimed::keep);
-        attempt.is_in_doubt = true;
+        (attempt.is_in_doubt, attempt.closed_by) = (true, None);
         hooks::probe("cut: both copies had a new run");
         let Cursor { segment: start, boots, .. } = encoded.pieces[0].at;
         let rank = self.authority.open_run(Run { start, boots, end: None }, encoded.end_in(start.generation));

@@ -6,6 +6,7 @@
 mod append;
 mod encode;
 mod layout;
+mod lone;
 mod remains;
 mod replay;
 mod settle;
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+pub(crate) use lone::LoneBatches;
 pub(crate) use replay::Replay;
 pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
 

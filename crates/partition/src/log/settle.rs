@@ -4,31 +4,31 @@
 //! |---|---|
 //! | both copies trusted and re-stamped, at the same place | goes on in the same run |
 //! | both trusted and re-stamped, apart | cuts at the shorter, since a saved write is on both |
-//! | one trusted and re-stamped | cuts where both are known to reach, and appends that copy's later batches again |
+//! | one trusted and re-stamped | cuts where both are known to reach, and keeps that copy's later batches too ([`LoneBatches`]) |
 //! | neither trusted, both read | the same, from the longer |
 //! | one untrusted copy only | waits |
 
 use std::pin::pin;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use futures_util::StreamExt;
-use futures_util::future::{Either, select, try_join_all};
+use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
+use super::LoneBatches;
 use super::replay::{Ending, Replay};
-use super::{Key, Write};
+use crate::Error;
 use crate::format::place::{Location, Place};
-use crate::format::record::{Kind, Marker, Record};
+use crate::format::record::Marker;
 use crate::format::root::Run;
 use crate::segments::{Cursor, Segments};
-use crate::{Error, Value};
 
 /// One copy of the open run, as far as it has been read.
 #[derive(Clone)]
 pub(crate) struct Walk {
-    member: MemberId,
+    pub member: MemberId,
     /// The run's.
     boot: u128,
     pub replay: Replay,
@@ -42,8 +42,8 @@ pub(crate) struct Settled {
     pub replay: Replay,
     /// `None` if the run ends there.
     pub cursor: Option<Cursor>,
-    /// Writes that may have been acknowledged, and may have only one copy. No root may end the run without them.
-    pub again: Vec<Write>,
+    /// They follow `replay`. No root may end the run without them.
+    pub lone: Option<LoneBatches>,
 }
 
 impl Walk {
@@ -219,13 +219,13 @@ pub(crate) async fn settle(
         let mut boots = position.segment.members().into_iter().map(boot_of);
         let boots = std::array::from_fn(|_| boots.next().unwrap_or(0));
         let cursor = Cursor { segment: position.segment, offset: position.offset as usize, marker, boots };
-        return Ok(Settled { replay: source.replay, cursor: Some(cursor), again: Vec::new() });
+        return Ok(Settled { replay: source.replay, cursor: Some(cursor), lone: None });
     }
 
     let unsaved = source.marker().map_or(1, |marker| marker.unsaved_batches.into());
-    let (kept, again) = if is_all_trusted {
+    let (kept, lone) = if is_all_trusted {
         hooks::probe("settle: cut at the shorter of two trusted copies");
-        (if hooks::sabotaged("C8.longer") { source.batches() } else { common }, Vec::new())
+        (if hooks::sabotaged("C8.longer") { source.batches() } else { common }, None)
     } else {
         hooks::probe(if restamped > 0 {
             "settle: cut by one trusted copy"
@@ -233,55 +233,13 @@ pub(crate) async fn settle(
             "settle: cut by untrusted copies"
         });
         let kept = common.max(source.batches().saturating_sub(unsaved));
-        (kept, read_writes(segments, partition, &source, kept).await?)
+        (
+            kept,
+            LoneBatches::after(kept, source.member, source.replay.clone(), segments.geometry.segment_bytes),
+        )
     };
     assert!(kept >= common, "C8: no batch that both copies have is cut off");
     let mut replay = source.replay;
     replay.cut_at(kept);
-    Ok(Settled { replay, cursor: None, again: if hooks::sabotaged("C8.again") { Vec::new() } else { again } })
-}
-
-/// The newest write of each key in the walk's whole batches after `boundary`.
-async fn read_writes(
-    segments: &Segments,
-    partition: PartitionId,
-    walk: &Walk,
-    boundary: usize,
-) -> Result<Vec<Write>, Error> {
-    let listings = walk.replay.committed_after(boundary);
-    let locations: Vec<_> =
-        listings.iter().map(|&(slot, listing)| walk.replay.chain.locate(listing.pointer(slot))).collect();
-    // The other copy may never have got these, and must not be counted as short for that (C13).
-    let read = async |&location: &Location| {
-        let copy = location.segment.copy_on(walk.member).expect("it was read there");
-        let bytes = segments.read_copy(copy, location, Lane::Bulk).await?;
-        match Record::decode_indexed(&bytes, location.place(partition)).and_then(|record| record.value()) {
-            Some(_) => Ok(bytes),
-            None => segments.read(partition, location, Lane::Bulk).await,
-        }
-    };
-    let records = try_join_all(locations.iter().map(read)).await?;
-    let mut writes: Vec<(Write, Vec<u8>)> = Vec::new();
-    for (&location, bytes) in locations.iter().zip(&records) {
-        let record = Record::decode_indexed(bytes, location.place(partition));
-        let (head, part) = record
-            .and_then(|record| Some((record.head, record.value()?)))
-            .ok_or_else(|| Error::damaged_at(partition, location, "its record"))?;
-        // A value's fragments follow one another in order.
-        if head.kind == Kind::Tombstone || head.starts_value() {
-            let value = Value { kind: head.value_kind, deadline_ms: head.deadline_ms, bytes: Bytes::new() };
-            let (key, hash) = (Key::from_slice(head.key), segments.geometry.hash(head.key));
-            writes
-                .push((Write { key, hash, value: (head.kind == Kind::Value).then_some(value) }, Vec::new()));
-        }
-        writes.last_mut().expect("a batch starts with a key's first record").1.extend_from_slice(part);
-        segments.counters.reappended_bytes.update(|total| total + part.len() as u64);
-    }
-    let mut met = rustc_hash::FxHashSet::default();
-    let newest = writes.into_iter().rev().filter(|(write, _)| met.insert(write.key.clone()));
-    let whole = |(write, bytes): (Write, Vec<u8>)| Write {
-        value: write.value.map(|value| Value { bytes: bytes.into(), ..value }),
-        ..write
-    };
-    Ok(newest.map(whole).collect())
+    Ok(Settled { replay, cursor: None, lone: lone.filter(|_| !hooks::sabotaged("C8.again")) })
 }
