@@ -57,6 +57,7 @@ const SABOTAGES: &[&str] = &[
     "C6.one",
     "C7.believed",
     "C8.again",
+    "C8.complete",
     "C8.untrusted",
     "C9",
     "C10.short",

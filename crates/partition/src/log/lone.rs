@@ -5,8 +5,10 @@
 //! claimed before the batches were sent, so they can be completed in place, and a takeover needs no space (S10).
 
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::{hooks, sleep, spawn};
 use tenure_pool::{Lane, MemberId, PartitionId};
@@ -22,6 +24,8 @@ use crate::{Error, Partition, Value};
 
 /// An heir that stops waiting leaves no more than this many in the way of requests.
 const READS_AT_ONCE: usize = 256;
+const SEGMENTS_AT_ONCE: usize = 8;
+const LATE_FINDINGS: Duration = Duration::from_millis(200);
 
 pub(crate) struct LoneBatches {
     /// Of the copy that has them.
@@ -128,14 +132,14 @@ impl Partition {
     }
 
     /// Gives the copy on `short` what it lacks of the stretch, if it ends in a marker there. A copy that has lost
-    /// more is left to `repair`.
+    /// more is left to `repair`. True if that has made the two alike.
     ///
     /// C6: the bytes are those that were sent to it. S2: its marker is valid only in this use of the segment.
     async fn complete_copy(
         &self,
         stretch: Location,
         (whole, short): (MemberId, MemberId),
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let (segments, Location { segment, offset, length }) = (self.segments(), stretch);
         let [whole, short] =
             [whole, short].map(|member| segment.copy_on(member).expect("a run lies on one pair"));
@@ -144,10 +148,12 @@ impl Partition {
         let held = segments.read_copy(short, all, Lane::Bulk).await?;
         let mut records = record::walk(&held[offset as usize..], offset as usize, place);
         let marker = records.find(|(_, record)| record.head.kind == Kind::Marker);
-        let Some((at, _)) = marker.filter(|&(at, _)| at < (offset + length) as usize) else { return Ok(()) };
+        let Some((at, _)) = marker.filter(|&(at, _)| at < (offset + length) as usize) else {
+            return Ok(false);
+        };
         let truth = segments.read_copy(whole, all, Lane::Bulk).await?;
         if Record::decode(&truth[at..], place(at)).is_none_or(|record| record.head.kind == Kind::Marker) {
-            return Ok(());
+            return Ok(false);
         }
         let (address, length) = (segments.address(short, at), (size - at) as u32);
         let marker = &held[at..at + MARKER_BYTES];
@@ -155,12 +161,7 @@ impl Partition {
         let swap = link.cas(address, length, marker, truth.slice(at..));
         swap.await.map_err(|lost| segments.pool.unreachable(short.member, lost))?;
         hooks::probe("settle: a short copy was completed");
-        let is_mended =
-            segments.read_copy(short, all, Lane::Bulk).await?[HEADER_BYTES..] == truth[HEADER_BYTES..];
-        if is_mended && segments.bad_copies.find(self.id, segment) == Some(short.member) {
-            segments.bad_copies.forget(self.id, &[segment]);
-        }
-        Ok(())
+        Ok(segments.read_copy(short, all, Lane::Bulk).await?[HEADER_BYTES..] == truth[HEADER_BYTES..])
     }
 }
 
@@ -171,20 +172,31 @@ async fn complete_copies(
     mut stretches: Vec<Location>,
     members: (MemberId, MemberId),
 ) {
-    while let Some(&stretch) = stretches.last() {
+    let mut mended = Vec::new();
+    while !stretches.is_empty() {
         let Some(partition) = partition.upgrade().filter(|partition| !partition.is_deposed()) else { return };
         // Until that root counts, a rival may be settling the run by what each copy has.
         if partition.authority.counts(rank) {
-            match partition.complete_copy(stretch, members).await {
-                Err(Error::Pool(error)) if error.is_final() => return,
-                Err(_) => {}
-                Ok(()) => {
-                    stretches.pop();
+            let batch = stretches.split_off(stretches.len().saturating_sub(SEGMENTS_AT_ONCE));
+            match try_join_all(batch.iter().map(|&stretch| partition.complete_copy(stretch, members))).await {
+                Ok(outcomes) => {
+                    mended.extend(
+                        batch.iter().zip(outcomes).filter_map(|(at, is_so)| is_so.then_some(at.segment)),
+                    );
                     continue;
                 }
+                Err(Error::Pool(error)) if error.is_final() => return,
+                Err(_) => stretches.extend(batch),
             }
         }
         drop(partition);
         sleep(RETRY_PAUSE).await;
+    }
+    // A read that found a copy short says so only once the other has answered.
+    sleep(LATE_FINDINGS).await;
+    if let Some(partition) = partition.upgrade() {
+        let bad_copies = &partition.segments().bad_copies;
+        mended.retain(|&segment| bad_copies.find(partition.id, segment) == Some(members.1));
+        bad_copies.forget(partition.id, &mended);
     }
 }

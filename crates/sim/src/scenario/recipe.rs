@@ -74,6 +74,8 @@ pub enum Recipe {
     /// Workers with no control plane take partitions from each other at whim, under any faults
     Contest,
     FullPool,
+    /// Values of many segments are written to a full pool, while power fails and nodes die
+    Brimful,
     FlippedBits,
     OldDisk,
     EmptyDisk,
@@ -250,6 +252,15 @@ impl Recipe {
                 (setup.busy_groups, setup.outage_ms) = (setup.busy_groups.min(40), 1..=1000);
             }
             Recipe::FullPool => setup.theme = Theme::FullPool,
+            Recipe::Brimful => {
+                press(
+                    &[PowerCut, KillMemoryAtStep, FreezeMemory, DieAtStep, KillCompute, CutOneWay],
+                    500,
+                    &[],
+                );
+                (setup.theme, setup.large_segments) = (Theme::FullPool, 16);
+                (setup.busy_groups, setup.reads_percents) = (setup.busy_groups.min(6), &[20]);
+            }
             Recipe::FlippedBits => {
                 press(&[Join, Leave, KillCompute, KillFleet], 700, &[EARLY_CYCLES, ANY_VICTIM]);
                 (setup.theme, setup.trouble) = (Theme::FlippedBits, Duration::from_secs(1));
@@ -292,6 +303,7 @@ impl Recipe {
             "C4.run" => Recipe::Drill(Drill::RestartThenLoss),
             "C10.short" | "C10.either" => Recipe::Drill(Drill::ShortCopy),
             "C8.untrusted" => Recipe::Drill(Drill::OldCopyAlone),
+            "C8.complete" => Recipe::Drill(Drill::NoRoomToSettle),
             "C7.believed" => Recipe::Drill(Drill::AnswerAfterTheCut),
             "C9" | "S3.append" => Recipe::Drill(Drill::RefusedByOne),
             "S4.half" => Recipe::HotKey,

@@ -91,6 +91,8 @@ pub struct Setup {
     /// Logs spill on to a new memory node, and the run's last fault strikes that one.
     pub spills: bool,
     pub fill_percent: u64,
+    /// The most that a large value fills.
+    pub large_segments: usize,
 }
 
 impl Setup {
@@ -151,6 +153,7 @@ impl Setup {
             lasting_fault_odds: 2,
             spills: false,
             fill_percent: dice.between(5..=40),
+            large_segments: 3,
         }
     }
 
@@ -174,7 +177,7 @@ impl Setup {
         let busy = (0..self.busy_groups).map(|index| {
             let tag = format!("{index}.{:x}", dice.bits() as u8);
             if large.contains(&index) {
-                return strings(tag, segment_bytes * 3);
+                return strings(tag, segment_bytes * self.large_segments.min(segment_bytes / 1024));
             }
             let family = dice.pick(&[Strings, Strings, Strings, Strings, Strings, Fields, Counters, Lists]);
             let family = if self.theme == Theme::Contest || self.drill.is_some() { Strings } else { family };

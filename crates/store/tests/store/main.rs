@@ -4,6 +4,7 @@ mod capacity;
 mod damage;
 mod floods;
 mod losses;
+mod patience;
 mod pins;
 mod rig;
 

@@ -6,6 +6,7 @@ mod clocks;
 mod losses;
 mod owners;
 mod puppet;
+mod room;
 mod rot;
 mod runs;
 mod seats;
@@ -59,6 +60,10 @@ pub enum Drill {
     RefusedByOne,
     /// A drill: an heir appends again a batch that one sound copy never got
     BatchInFlight,
+    /// A drill: an heir has no room to append again a batch that one copy never got
+    NoRoomToSettle,
+    /// A drill: an owner has no room to write twice a batch that was cut off
+    NoRoomAfterACut,
     /// A drill: a member loses a write before any check has covered it
     UncheckedNewcomer,
     /// A drill: a busy owner is deposed, and not yet fenced
@@ -101,6 +106,7 @@ impl Drill {
             ForgottenPromise | AnswerAfterTheCut | RefusedByOne | UncheckedNewcomer | BatchInFlight => {
                 Some(2)
             }
+            NoRoomToSettle | NoRoomAfterACut => Some(2),
             _ => Some(1),
         }
     }
@@ -147,6 +153,8 @@ impl Drill {
             Drill::AnswerAfterTheCut => told(runs::answer_after_the_cut(cluster).await),
             Drill::UncheckedNewcomer => told(runs::unchecked_newcomer(cluster).await),
             Drill::BatchInFlight => told(runs::batch_in_flight(cluster).await),
+            Drill::NoRoomToSettle => told(room::no_room_to_settle(cluster).await),
+            Drill::NoRoomAfterACut => told(room::no_room_after_a_cut(cluster).await),
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await
