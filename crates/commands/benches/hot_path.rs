@@ -28,6 +28,10 @@ impl Keyspace for Constant<'_> {
 
     fn delete(&mut self, _: usize) {}
 
+    fn version(&self, _: usize) -> u128 {
+        0
+    }
+
     fn max_value_bytes(&self) -> usize {
         1 << 20
     }

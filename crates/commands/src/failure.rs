@@ -20,6 +20,8 @@ pub(crate) enum Failure {
     NotAFloat,
     #[error("ERR reply is larger than the limit of {0} bytes")]
     ReplyTooLarge(usize),
+    #[error("CHANGED the key may have been written since that version")]
+    Changed,
     #[error("ERR Unsupported option {0}")]
     UnsupportedOption(Box<str>),
     #[error(transparent)]

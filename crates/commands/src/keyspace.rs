@@ -47,6 +47,8 @@ pub trait Keyspace {
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes);
     /// Under `Access::Overwrite`, the key may be absent: a write with a past deadline is a blind delete.
     fn delete(&mut self, key: usize);
+    /// Two executions get the same one only if the key was not written between them.
+    fn version(&self, key: usize) -> u128;
     fn max_value_bytes(&self) -> usize;
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
     fn must_stop(&mut self, _held_bytes: usize) -> bool {

@@ -64,6 +64,10 @@ impl<'a> Scope<'a> {
         self.keys.delete(self.first + key);
     }
 
+    pub fn version(&self, key: usize) -> u128 {
+        self.keys.version(self.first + key)
+    }
+
     #[inline]
     pub fn max_value_bytes(&self) -> usize {
         self.keys.max_value_bytes()

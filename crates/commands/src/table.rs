@@ -81,8 +81,10 @@ const ROWS: &[Command] = &[
     keyed("generic", "expiretime", 2, First, Read, expire::expiretime, "Read a key's deadline in Unix seconds").using(Presence),
     keyed("generic", "pexpiretime", 2, First, Read, expire::pexpiretime, "Read a key's deadline in Unix milliseconds").using(Presence),
     keyed("generic", "tenure.dump", 2, First, Read, dump::dump, "Read a key's kind, deadline and stored value at one instant"),
-    keyed("generic", "tenure.load", 5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned").using(Presence),
-    keyed("generic", "tenure.loadnx", 5, First, Update, dump::loadnx, "Write a key from what TENURE.DUMP returned, if it is absent").using(Presence),
+    keyed("generic", "tenure.load", -5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned").using(Presence),
+    keyed("generic", "tenure.loadnx", -5, First, Update, dump::loadnx, "Write a key from what TENURE.DUMP returned, if it is absent").using(Presence),
+    keyed("generic", "tenure.unload", 3, First, Overwrite, dump::unload, "Delete a key that still has a version").using(Presence),
+    keyed("generic", "tenure.version", 2, First, Overwrite, dump::version, "Get a word that any write of the key changes").using(Presence),
 
     keyed("hash", "hset", -4, First, Update, hash_write::hset, "Write fields").using(Fields),
     keyed("hash", "hmset", -4, First, Update, hash_write::hmset, "Write fields").using(Fields),

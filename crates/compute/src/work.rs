@@ -351,6 +351,10 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.delete(key);
     }
 
+    fn version(&self, key: usize) -> u128 {
+        self.keys.version(key)
+    }
+
     fn max_value_bytes(&self) -> usize {
         self.max_value_bytes
     }

@@ -17,13 +17,22 @@ pub struct Model {
     pub now_ms: u64,
     pub max_value_bytes: usize,
     map: Map,
+    /// To any key. It serves as every key's version.
+    writes: u128,
     scripts: Library,
 }
 
 impl Model {
     pub fn new(protocol: Protocol) -> Model {
         let now_ms = UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64;
-        Model { protocol, now_ms, max_value_bytes: 1 << 20, map: Map::new(), scripts: Library::default() }
+        Model {
+            protocol,
+            now_ms,
+            max_value_bytes: 1 << 20,
+            map: Map::new(),
+            writes: 0,
+            scripts: Library::default(),
+        }
     }
 
     pub fn encoded_reply(&mut self, command: &[impl AsRef<[u8]>]) -> BytesMut {
@@ -78,6 +87,11 @@ impl<'a> CheckedKeys<'a> {
         CheckedKeys { model, call, access, changed: false, has_just_stopped: false }
     }
 
+    fn note_write(&mut self) {
+        self.changed = true;
+        self.model.writes += 1;
+    }
+
     fn needs_value(&self, key: usize) -> bool {
         let is_same = |&other: &usize| self.call.key(other) == self.call.key(key);
         (0..self.call.key_count()).filter(is_same).any(|other| self.call.needs_value(other))
@@ -106,13 +120,17 @@ impl Keyspace for CheckedKeys<'_> {
 
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
         assert!(value.len() <= self.max_value_bytes() && deadline_ms.is_none_or(|ms| ms > self.now_ms()));
-        self.changed = true;
+        self.note_write();
         self.model.map.insert(self.name(key, Access::Read), (kind, deadline_ms, value));
     }
 
     fn delete(&mut self, key: usize) {
-        self.changed = true;
+        self.note_write();
         self.model.map.remove(&self.name(key, Access::Read));
+    }
+
+    fn version(&self, _: usize) -> u128 {
+        self.model.writes
     }
 
     fn max_value_bytes(&self) -> usize {

@@ -222,6 +222,10 @@ impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
         self.keys.delete(self.outer(key));
     }
 
+    fn version(&self, key: usize) -> u128 {
+        self.keys.version(self.outer(key))
+    }
+
     fn max_value_bytes(&self) -> usize {
         self.keys.max_value_bytes()
     }

@@ -3,7 +3,6 @@
 //! The walk is by partition, not by node, so it misses nothing whatever the fleet does meanwhile. Each partition is
 //! saved as it was at one instant, and read again if its owner loses that state.
 
-use std::fs::File;
 use std::io::Seek;
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
@@ -11,13 +10,14 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tempfile::{NamedTempFile, SpooledTempFile, spooled_tempfile_in};
+use tempfile::{SpooledTempFile, spooled_tempfile_in};
 
 use crate::archive::{Reader, Writer};
 use crate::cluster::Cluster;
 use crate::options::Options;
 use crate::pace::{Pace, Tally};
 use crate::snapshot::Snapshot;
+use crate::unnamed_file;
 use crate::workers::run_jobs;
 
 const PAGE_KEYS: usize = 128;
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let mut cluster = Cluster::open(args.options.endpoint()?)?;
     let pace = Pace::new(args.options.rate, cluster.key_count()?);
-    let partial = NamedTempFile::with_prefix_in(".tenure-backup-", directory).with_context(unwritable)?;
+    let partial = unnamed_file::create_in(directory).with_context(unwritable)?;
     let writer = Mutex::new(Writer::new(partial).with_context(unwritable)?);
 
     let first_slots = cluster.partitions()?.into_iter().map(Ok);
@@ -57,9 +57,7 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     let whole = writer.into_inner().expect("no worker panics").finish().with_context(unwritable)?;
-    whole.as_file().sync_all().with_context(unwritable)?;
-    whole.persist_noclobber(&path).with_context(unwritable)?;
-    File::open(directory).and_then(|directory| directory.sync_all()).with_context(unwritable)?;
+    unnamed_file::name(whole, directory, &path).with_context(unwritable)?;
     pace.finish("Saved");
     Ok(())
 }

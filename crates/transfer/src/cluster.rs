@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::thread::sleep;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -14,7 +15,8 @@ use crate::slot_map::SlotMap;
 /// How long one batch is retried.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
-const RETRIED_ERRORS: [&[u8]; 4] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING"];
+const RETRIED_ERRORS: [&[u8]; 5] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING", b"UNKNOWN"];
+const MAP_PERIOD: Duration = Duration::from_secs(1);
 const PEEKS_AT_ONCE: usize = 64;
 
 struct Peek {
@@ -27,11 +29,10 @@ pub(crate) struct Cluster {
     seed: Endpoint,
     /// Every connection must show it, because a node's address can pass to another cluster.
     pool: Option<String>,
-    map: SlotMap,
+    /// Shared by all clones, and kept fresh, so that a job that has waited for long still knows a live node.
+    map: Arc<Mutex<Arc<SlotMap>>>,
     connections: BTreeMap<String, Connection>,
     refreshes: usize,
-    /// A request that was on one of them may still run.
-    pub lost_connections: u64,
 }
 
 /// A client of the same cluster, with connections of its own.
@@ -43,7 +44,6 @@ impl Clone for Cluster {
             map: self.map.clone(),
             connections: BTreeMap::new(),
             refreshes: 0,
-            lost_connections: 0,
         }
     }
 }
@@ -55,13 +55,28 @@ impl Cluster {
         ensure!(known != Value::Array(vec![Value::Null]), "{} is not a Tenure node", seed.address);
         let map = SlotMap::fetch(&mut connection, &seed.address)?;
         let pool = pool_of(&mut connection)?;
-        Ok(Cluster { seed, pool, map, connections: BTreeMap::new(), refreshes: 0, lost_connections: 0 })
+        let map = Arc::new(Mutex::new(Arc::new(map)));
+        let cluster = Cluster { seed, pool, map, connections: BTreeMap::new(), refreshes: 0 };
+        let mut watcher = cluster.clone();
+        thread::spawn(move || {
+            while Arc::strong_count(&watcher.map) > 1 {
+                sleep(MAP_PERIOD);
+                watcher.refresh();
+                // A leaving node would wait for it to close.
+                watcher.connections.clear();
+            }
+        });
+        Ok(cluster)
+    }
+
+    fn map(&self) -> MutexGuard<'_, Arc<SlotMap>> {
+        self.map.lock().expect("no thread panics with it")
     }
 
     /// The sum of the nodes' counts, which is approximate while partitions move.
     pub fn key_count(&mut self) -> Result<u64> {
         self.retry(|cluster| {
-            let map = cluster.map.clone();
+            let map = cluster.map().clone();
             let counts = map.nodes().into_iter().map(|node| {
                 let count = cluster.using(node, |connection| connection.call(&["DBSIZE"]))?;
                 Ok(count.as_integer().context("DBSIZE is not a number")? as u64)
@@ -114,7 +129,7 @@ impl Cluster {
     }
 
     /// Runs one command for each slot, written by `queue(index, connection)`, and returns the replies in order.
-    /// Redirects, passing refusals and lost connections are retried; other error replies are returned.
+    /// Redirects, passing refusals and unknown outcomes are retried; other error replies are returned.
     pub fn pipeline(&mut self, slots: &[u16], queue: impl Fn(usize, &mut Connection)) -> Result<Vec<Value>> {
         let mut replies = vec![None; slots.len()];
         self.retry(|cluster| cluster.attempt(slots, &queue, &mut replies))?;
@@ -127,9 +142,9 @@ impl Cluster {
         queue: &impl Fn(usize, &mut Connection),
         replies: &mut [Option<Value>],
     ) -> Result<()> {
-        let mut by_node = BTreeMap::<&str, Vec<usize>>::new();
+        let (map, mut by_node) = (self.map().clone(), BTreeMap::<&str, Vec<usize>>::new());
         for index in (0..slots.len()).filter(|&index| replies[index].is_none()) {
-            by_node.entry(self.map.owner(slots[index])).or_default().push(index);
+            by_node.entry(map.owner(slots[index])).or_default().push(index);
         }
         let mut batches: Vec<_> =
             by_node.into_iter().map(|(node, indices)| (node.to_owned(), indices)).collect();
@@ -144,15 +159,17 @@ impl Cluster {
         });
         for (node, indices) in batches {
             let received = self.using(&node, |connection| {
+                let mut outcome = Ok(());
                 for index in indices {
                     match connection.receive()? {
                         Value::Error(text) if RETRIED_ERRORS.iter().any(|code| text.starts_with(code)) => {
-                            trouble = Some(anyhow!("{node} answered: {}", printable(&text)));
+                            outcome = Err(anyhow!("{node} answered: {}", printable(&text)));
                         }
                         reply => replies[index] = Some(reply),
                     }
                 }
-                Ok(())
+                // To keep a connection's order, a node does not serve a slot again where it has refused it.
+                outcome
             });
             trouble = received.err().or(trouble);
         }
@@ -172,12 +189,13 @@ impl Cluster {
 
     /// Asks for the map, a different node each time, as any of them may be the one that failed.
     fn refresh(&mut self) {
-        let mut nodes = self.map.nodes();
+        let map = self.map().clone();
+        let mut nodes = map.nodes();
         nodes.insert(&self.seed.address);
         self.refreshes += 1;
         let node = nodes.iter().nth(self.refreshes % nodes.len()).expect("it is in range").to_string();
         if let Ok(map) = self.using(&node, |connection| SlotMap::fetch(connection, &node)) {
-            self.map = map;
+            *self.map() = Arc::new(map);
         }
     }
 
@@ -190,10 +208,7 @@ impl Cluster {
                 entry.insert(connection)
             }
         };
-        action(connection).inspect_err(|_| {
-            self.connections.remove(node);
-            self.lost_connections += 1;
-        })
+        action(connection).inspect_err(|_| _ = self.connections.remove(node))
     }
 }
 

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::thread;
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PATIENCE};
 use crate::destination::Loader;
 use crate::listing::{Job, list_ahead};
 use crate::node::Node;
 use crate::pace::Batcher;
 use crate::record::Omission;
+use crate::source::{Batch, Source};
 use crate::workers::run_jobs;
 
 /// A clone has connections of its own.
@@ -47,13 +49,7 @@ impl Copier {
     pub fn copy(&mut self, job: &Job, loader: &Loader) -> Result<Unwritten> {
         let (mut keys, mut unwritten) = (&job.keys[..], Unwritten::default());
         while let Some(names) = self.batcher.take(&mut keys) {
-            let (mut batch, time) = self.nodes[job.node].using(|source| {
-                let batch = source.read(names)?;
-                source.time_of(&batch.records).map(|time| (batch, time))
-            })?;
-            if let Some(time) = time {
-                time.translate(&mut batch.records, &mut self.cluster)?;
-            }
+            let batch = self.read(job.node, names)?;
             self.batcher.observe(&batch.records);
             unwritten.gone.extend(batch.absent(names));
             unwritten.omissions.extend(batch.omissions);
@@ -62,13 +58,33 @@ impl Copier {
         Ok(unwritten)
     }
 
+    /// With its deadlines in the cluster's time.
+    fn read(&mut self, node: usize, keys: &[Bytes]) -> Result<Batch> {
+        let began = Instant::now();
+        loop {
+            let (mut batch, time) = self.nodes[node].using(|source| {
+                let batch = source.read(keys)?;
+                source.time_of(&batch.records).map(|time| (batch, time))
+            })?;
+            if time.map_or(Ok(true), |time| time.translate(&mut batch.records, &mut self.cluster))? {
+                return Ok(batch);
+            }
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "the source and the cluster answer too slowly to compare their clocks"
+            );
+        }
+    }
+
+    pub fn ask_each<T>(&mut self, question: fn(&mut Source) -> Result<T>) -> Result<Vec<T>> {
+        self.nodes.iter_mut().map(|node| node.using(question)).collect()
+    }
+
     /// Each of the source's databases that holds keys, such as `db0`, and how many.
     pub fn databases(&mut self) -> Result<BTreeMap<String, u64>> {
         let mut databases = BTreeMap::new();
-        for node in &mut self.nodes {
-            for (name, keys) in node.using(|source| source.databases())? {
-                *databases.entry(name).or_default() += keys;
-            }
+        for (name, keys) in self.ask_each(Source::databases)?.into_iter().flatten() {
+            *databases.entry(name).or_default() += keys;
         }
         Ok(databases)
     }

@@ -18,16 +18,20 @@ pub(crate) struct SourceTime {
 }
 
 impl SourceTime {
-    /// Leaves each key the time that it had left at the source.
-    pub fn translate(&self, records: &mut [Record], cluster: &mut Cluster) -> Result<()> {
+    /// Leaves each key the time that it had left at the source. False if the two clocks were read too far apart.
+    pub fn translate(&self, records: &mut [Record], cluster: &mut Cluster) -> Result<bool> {
         let reply = cluster.pipeline(&[0], |_, connection| connection.queue(&["TIME"]))?;
         let lag_ms = unix_ms(&reply[0]).context("the reply to TIME is malformed")? - self.unix_ms;
-        if !(-AGREEMENT_MS..=AGREEMENT_MS + self.asked.elapsed().as_millis() as i64).contains(&lag_ms) {
+        let apart_ms = self.asked.elapsed().as_millis() as i64;
+        if apart_ms > AGREEMENT_MS {
+            return Ok(false);
+        }
+        if !(-AGREEMENT_MS..=AGREEMENT_MS + apart_ms).contains(&lag_ms) {
             for record in records.iter_mut().filter(|record| record.deadline_ms != 0) {
                 record.deadline_ms = (record.deadline_ms as i64).saturating_add(lag_ms).max(1) as u64;
             }
         }
-        Ok(())
+        Ok(true)
     }
 }
 

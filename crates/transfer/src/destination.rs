@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use indicatif::HumanCount;
-use tenure_resp::{Value, key_slot};
+use tenure_resp::Value;
 
 use crate::cluster::Cluster;
 use crate::connection::printable;
 use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::{Omission, Record};
+use crate::writing::write;
 
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`.
 pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
@@ -22,16 +23,14 @@ pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &
 }
 
 pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
-    let slots: Vec<_> = keys.iter().map(|key| key_slot(key)).collect();
-    let replies =
-        cluster.pipeline(&slots, |index, connection| connection.queue(&[b"DEL", &keys[index][..]]))?;
+    let replies = write(cluster, &Vec::from_iter(keys), |index| vec![b"TENURE.UNLOAD", &keys[index]])?;
     for (key, reply) in keys.iter().zip(replies) {
         match reply {
-            Value::Integer(_) => {}
+            Value::Status(_) => {}
             // Such a key was never written.
             Value::Error(text) if is_over_a_limit(&printable(&text)) => {}
             Value::Error(text) => bail!("cannot delete \"{}\": {}", key.escape_ascii(), printable(&text)),
-            _ => bail!("the reply to DEL is malformed"),
+            _ => bail!("the reply to TENURE.UNLOAD is malformed"),
         }
     }
     Ok(())
@@ -62,11 +61,12 @@ impl Loader {
     /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
     pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
         let command = if self.only_missing { "TENURE.LOADNX" } else { "TENURE.LOAD" };
-        let slots: Vec<_> = records.iter().map(|record| key_slot(&record.key)).collect();
-        let replies = cluster.pipeline(&slots, |index, connection| {
-            let Record { key, kind, deadline_ms, value } = &records[index];
-            let (kind, deadline_ms) = (kind.to_string(), deadline_ms.to_string());
-            connection.queue(&[command.as_bytes(), &key[..], kind.as_bytes(), deadline_ms.as_bytes(), value]);
+        let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
+        let (keys, numbers): (Vec<_>, Vec<_>) =
+            records.iter().map(|record| (&record.key, numbers(record))).unzip();
+        let replies = write(cluster, &keys, |index| {
+            let [kind, deadline_ms] = numbers[index].each_ref().map(String::as_bytes);
+            vec![command.as_bytes(), keys[index], kind, deadline_ms, &records[index].value]
         })?;
         let (mut loaded, mut omissions) = (Vec::with_capacity(records.len()), Vec::new());
         for (record, reply) in records.into_iter().zip(replies) {

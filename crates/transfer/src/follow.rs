@@ -4,7 +4,6 @@
 //! follows a newer one. Changes are heard of from before the first copy.
 
 use std::collections::HashSet;
-use std::mem::take;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -52,20 +51,19 @@ pub(crate) struct Follower<'a> {
     unfinished: AtomicUsize,
     /// The keys that could not be taken when they were last read.
     left_out: Mutex<HashSet<Bytes>>,
-    /// Keys with a write that got no answer. It may have run after a later one, so they are copied again at the end.
-    doubtful: Mutex<HashSet<(usize, Bytes)>>,
 }
 
 impl Follower<'_> {
     pub fn subscribe<'a>(copier: &Copier, loader: &'a Loader, cut_over: CutOver) -> Result<Follower<'a>> {
         let changes = Changes::subscribe(&Vec::from_iter(copier.nodes.iter().map(|node| &node.endpoint)))?;
-        let (unfinished, left_out, doubtful) = Default::default();
-        Ok(Follower { loader, changes, cut_over, unfinished, left_out, doubtful })
+        let (unfinished, left_out) = Default::default();
+        Ok(Follower { loader, changes, cut_over, unfinished, left_out })
     }
 
     /// Returns when the cluster has all that the source has, but for the keys that the loader counts as left out.
     pub fn run(self, copier: &mut Copier, threads: u16) -> Result<()> {
-        let whole_at = Mutex::new(Instant::now());
+        let (whole_at, unreported) =
+            (Mutex::new(Instant::now()), copier.ask_each(Source::unreported_writes)?);
         copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;
         self.loader.summarise("Imported");
         eprintln!(
@@ -81,23 +79,27 @@ impl Follower<'_> {
                     follower.report(behind);
                 }
             });
-            self.follow(copier, threads, whole_at)
+            self.follow(copier, threads, whole_at, unreported)
         })?;
         self.loader.count_omitted(lock(&self.left_out).len() as u64);
         Ok(())
     }
 
-    fn follow(&self, copier: &mut Copier, threads: u16, whole_at: &Mutex<Instant>) -> Result<()> {
+    /// `unreported` is from before the last copy of all keys.
+    fn follow(
+        &self,
+        copier: &mut Copier,
+        threads: u16,
+        whole_at: &Mutex<Instant>,
+        mut unreported: Vec<String>,
+    ) -> Result<()> {
         let mut copiers = vec![copier.clone(); threads.into()];
         // The source's counts of writes, and since when it has shown them with a cut-over asked for.
         let (mut writes, mut still_since) = (Vec::new(), Instant::now());
         loop {
             let started = Instant::now();
-            let (mut keys, heard_until) = self.changes.take()?;
+            let (keys, heard_until) = self.changes.take()?;
             let may_end = heard_until >= still_since + STILLNESS;
-            if may_end {
-                keys.extend(take(&mut *lock(&self.doubtful)));
-            }
             self.unfinished.store(keys.len(), Relaxed);
             let jobs = jobs_of(keys);
             let busy = jobs.len().min(copiers.len());
@@ -109,12 +111,18 @@ impl Follower<'_> {
             copier.confirm()?;
             *lock(whole_at) = heard_until;
 
-            let counts = copier.nodes.iter_mut().map(|node| node.using(Source::write_count));
-            let counts = counts.collect::<Result<Vec<_>>>()?;
+            let counts = copier.ask_each(Source::write_count)?;
             if counts != writes || !self.cut_over.is_asked() {
                 (writes, still_since) = (counts, Instant::now());
-            } else if may_end && lock(&self.doubtful).is_empty() {
-                return self.changes.confirm();
+            } else if may_end {
+                let latest = copier.ask_each(Source::unreported_writes)?;
+                if std::mem::replace(&mut unreported, latest) == unreported {
+                    return self.changes.confirm();
+                }
+                eprintln!(
+                    "The source ran BITFIELD or PFDEBUG, whose changes it may not report. Copying all keys again."
+                );
+                copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;
             }
             sleep(SHORTEST_ROUND.saturating_sub(started.elapsed()));
         }
@@ -123,13 +131,9 @@ impl Follower<'_> {
     /// Makes the cluster's keys what the source's are now. One that cannot be taken is removed, not left stale.
     fn copy(&self, copier: &mut Copier, job: &Job) -> Result<()> {
         self.changes.confirm()?;
-        let lost_connections = copier.cluster.lost_connections;
         let Unwritten { omissions, mut gone } = copier.copy(job, self.loader)?;
         gone.extend(omissions.iter().map(|omission| omission.key.clone()));
         delete(&mut copier.cluster, &gone)?;
-        if copier.cluster.lost_connections != lost_connections {
-            lock(&self.doubtful).extend(job.keys.iter().map(|key| (job.node, key.clone())));
-        }
 
         let mut left_out = lock(&self.left_out);
         let named: HashSet<_> = job.keys.iter().filter_map(|key| left_out.take(key)).collect();

@@ -22,5 +22,7 @@ pub mod restore;
 mod slot_map;
 mod snapshot;
 mod source;
+mod unnamed_file;
 mod wholeness;
 mod workers;
+mod writing;

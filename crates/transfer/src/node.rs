@@ -3,13 +3,13 @@
 use std::thread::sleep;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use crate::cluster::{PATIENCE, RETRY_PAUSE};
 use crate::connection::{Connection, Disconnected, Endpoint};
 use crate::slot_map::SlotMap;
 use crate::source::Source;
-use crate::wholeness::{DataSet, confirm_slots};
+use crate::wholeness::{DataSet, await_catch_up, confirm_room, confirm_slots};
 
 pub(crate) struct Node {
     pub endpoint: Endpoint,
@@ -37,7 +37,9 @@ impl Node {
         let addresses = slots.as_ref().map_or_else(|| [seed.address.as_str()].into(), SlotMap::nodes);
         let open = |address| {
             let endpoint = seed.at(address);
-            let source = Source::open(&endpoint)?;
+            let mut source = Source::open(&endpoint)?;
+            confirm_room(&mut source.connection)?;
+            await_catch_up(&mut source.connection, &endpoint)?;
             let data_set = source.data_set.clone();
             let mut node = Node { endpoint, data_set, slots: slots.clone(), source: Some(source) };
             node.confirm().map(|()| node)
@@ -75,7 +77,7 @@ impl Node {
 
     fn connected(&mut self) -> Result<&mut Source> {
         let source = self.source.take().map_or_else(|| Source::open(&self.endpoint), Ok)?;
-        ensure!(source.data_set == self.data_set, DataSet::replaced_at(&self.endpoint.address));
+        self.data_set.confirm_same(&source.data_set, &self.endpoint.address)?;
         Ok(self.source.insert(source))
     }
 }

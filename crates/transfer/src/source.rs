@@ -75,6 +75,12 @@ impl Source {
         Ok((count.to_owned(), info.field("rdb_last_save_time").map(str::to_owned)))
     }
 
+    /// Differs after any command that can change a key with no report, as `BITFIELD` does if it only lengthens a string.
+    pub fn unreported_writes(&mut self) -> Result<String> {
+        let commands = self.connection.report(&["INFO", "commandstats"])?;
+        Ok(["cmdstat_bitfield", "cmdstat_pfdebug"].map(|name| commands.field(name).unwrap_or("")).join(" "))
+    }
+
     /// A page of keys, and the next cursor unless this is the last page.
     pub fn scan(&mut self, cursor: &str) -> Result<(Vec<Bytes>, Option<String>)> {
         let reply = self.connection.call(&["SCAN", cursor, "COUNT", SCAN_KEYS])?;

@@ -1,13 +1,32 @@
 //! Whether a source holds all its data. One that does not still answers `SCAN`, with fewer keys and no error.
 
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::connection::{Connection, printable};
+use crate::cluster::RETRY_PAUSE;
+use crate::connection::{Connection, Endpoint, Report, printable};
 use crate::slot_map::SlotMap;
 
-/// Changes when a server's data is replaced, which also voids its `SCAN` cursors.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) struct DataSet([Option<String>; 4]);
+/// With less, a source would evict keys for the import's first requests, before anything could count them.
+const LEAST_ROOM_BYTES: u64 = 1 << 20;
+const RAISE_MAXMEMORY: &str =
+    "raise its maxmemory by a tenth, and by 64 MiB or more, until the import has ended";
+const MIGRATIONS: [&str; 3] =
+    ["cmdstat_migrate", "cmdstat_cluster|migrateslots", "cmdstat_cluster|syncslots"];
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
+/// Of replicas of replicas.
+const LONGEST_CHAIN: usize = 8;
+
+/// Changes when a server's data is replaced, which also voids its `SCAN` cursors, or when it evicts keys or sends them away.
+#[derive(Clone)]
+pub(crate) struct DataSet {
+    marks: [Option<String>; 4],
+    evictions: Option<String>,
+    /// A slot can leave and come back between two looks at the map.
+    migrations: Vec<String>,
+}
 
 impl DataSet {
     /// An error unless the server is whole now.
@@ -25,11 +44,10 @@ impl DataSet {
         if role != "master"
             && (info.field("master_link_status") != Some("up") || is_set("master_sync_in_progress"))
         {
-            let [host, port] = ["master_host", "master_port"].map(|name| info.field(name).unwrap_or("?"));
             bail!(
                 "{address} is a replica that is not in sync with its primary, so it may lack keys; import from the \
                  primary, {}, or when the link is up",
-                printable(format!("{host}:{port}").as_bytes())
+                printable(primary_of(&info).as_bytes())
             );
         }
         // A primary's own replication id changes when its first replica attaches.
@@ -40,18 +58,95 @@ impl DataSet {
             info.field("rdb_last_load_keys_loaded"),
             commands.field("cmdstat_swapdb"),
         ];
-        Ok(DataSet(marks.map(|mark| mark.map(str::to_owned))))
+        let evictions = info.field("evicted_keys").map(str::to_owned);
+        let is_clustered = is_set("cluster_enabled");
+        let migrations = commands.fields().filter(|(name, _)| is_clustered && MIGRATIONS.contains(name));
+        let mut migrations = Vec::from_iter(migrations.map(|(name, calls)| format!("{name}:{calls}")));
+        migrations.sort();
+        Ok(DataSet { marks: marks.map(|mark| mark.map(str::to_owned)), evictions, migrations })
     }
 
     /// An error unless the server is whole, and has had this data set since.
     pub fn confirm(&self, connection: &mut Connection) -> Result<()> {
-        ensure!(DataSet::of(connection)? == *self, DataSet::replaced_at(connection.address()));
-        Ok(())
+        self.confirm_same(&DataSet::of(connection)?, connection.address())
     }
 
-    pub fn replaced_at(address: &str) -> String {
-        format!("{address} restarted, changed its role, or swapped or reloaded its data meanwhile")
+    pub fn confirm_same(&self, later: &DataSet, address: &str) -> Result<()> {
+        ensure!(
+            later.marks == self.marks,
+            "{address} restarted, changed its role, or swapped or reloaded its data meanwhile"
+        );
+        ensure!(
+            later.migrations == self.migrations,
+            "the source cluster has been moving slots, at {address}"
+        );
+        ensure!(
+            later.evictions == self.evictions,
+            "{address} has evicted keys meanwhile, perhaps to make room for the import's requests; {RAISE_MAXMEMORY}"
+        );
+        Ok(())
     }
+}
+
+/// An error if reading the server would make it evict keys at once.
+pub(crate) fn confirm_room(connection: &mut Connection) -> Result<()> {
+    let info = connection.report(&["INFO"])?;
+    let bytes = |name| number(&info, name).unwrap_or(0);
+    let evicts = info.field("role") == Some("master")
+        && bytes("maxmemory") > 0
+        && info.field("maxmemory_policy") != Some("noeviction");
+    let used = bytes("used_memory").saturating_sub(bytes("mem_not_counted_for_evict"));
+    ensure!(
+        !evicts || used + LEAST_ROOM_BYTES <= bytes("maxmemory"),
+        "{} is so full that reading it would make it evict keys; {RAISE_MAXMEMORY}",
+        connection.address()
+    );
+    Ok(())
+}
+
+/// Waits until the server has all that its primary has now, if it is a replica. A stalled link is `up` for a minute.
+pub(crate) fn await_catch_up(connection: &mut Connection, endpoint: &Endpoint) -> Result<()> {
+    let replication = |connection: &mut Connection| connection.report(&["INFO", "replication"]);
+    let is_primary = |info: &Report| info.field("role") == Some("master");
+    let (mut upstream, address) = (replication(connection)?, &endpoint.address);
+    if is_primary(&upstream) {
+        return Ok(());
+    }
+    let mut primary = String::new();
+    for _ in 0..LONGEST_CHAIN {
+        if is_primary(&upstream) {
+            break;
+        }
+        let next = primary_of(&upstream);
+        primary = printable(next.as_bytes());
+        upstream = Connection::open(&endpoint.at(&next)).and_then(|mut it| replication(&mut it)).with_context(|| {
+            format!("{address} is a replica, and only its primary can show that it is in sync; import from that, {primary}")
+        })?;
+    }
+    let history =
+        |info: &Report| (info.field("master_replid").map(str::to_owned), number(info, "master_repl_offset"));
+    let (began, (id, offset)) = (Instant::now(), history(&upstream));
+    while is_primary(&upstream) && began.elapsed() < CATCH_UP_PATIENCE {
+        let (own_id, own_offset) = history(&replication(connection)?);
+        if own_id == id && offset.is_some() && own_offset >= offset {
+            return Ok(());
+        }
+        sleep(RETRY_PAUSE);
+    }
+    bail!(
+        "{address} is a replica that is not in sync, though its link is up; import from its primary, {primary}"
+    )
+}
+
+fn primary_of(info: &Report) -> String {
+    match ["master_host", "master_port"].map(|name| info.field(name).unwrap_or("?")) {
+        [host, port] if host.contains(':') => format!("[{host}]:{port}"),
+        [host, port] => format!("{host}:{port}"),
+    }
+}
+
+fn number(info: &Report, name: &str) -> Option<u64> {
+    info.field(name)?.parse().ok()
 }
 
 /// An error unless a cluster's node has this map, and is moving no slot. `SCAN` misses keys that move to a node whose

@@ -1,5 +1,8 @@
 //! `TENURE.DUMP` and `TENURE.LOAD`: a whole key in one step, for backup, restore and import. A deadline of 0
 //! means none.
+//!
+//! A write that names its key's version applies only if nothing has been written there since. So one that its sender gave
+//! up can never land on a later one, wherever it was held meanwhile.
 
 use tenure_resp::{Reply, Request};
 
@@ -21,14 +24,29 @@ pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> 
     Ok(())
 }
 
-/// `TENURE.LOAD key kind deadline value`
+/// `TENURE.VERSION key`. It needs no old value, and so counts as an overwrite.
+pub(crate) fn version(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    reply.bulk(version_text(keys));
+    Ok(())
+}
+
+/// `TENURE.UNLOAD key version`
+pub(crate) fn unload(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    check_version(request, 2, keys)?;
+    reply.ok();
+    keys.delete(0);
+    Ok(())
+}
+
+/// `TENURE.LOAD key kind deadline value [version]`
 pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (kind, deadline_ms) = kind_and_deadline(request)?;
+    check_version(request, 5, keys)?;
     reply.ok();
     store(keys, kind, deadline_ms, request.argument_bytes(4))
 }
 
-/// `TENURE.LOADNX key kind deadline value`, which answers null if the key exists.
+/// `TENURE.LOADNX key kind deadline value [version]`, which answers null if the key exists.
 pub(crate) fn loadnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     if keys.get(0).is_none() {
         return load(request, keys, reply);
@@ -36,6 +54,20 @@ pub(crate) fn loadnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
     kind_and_deadline(request)?;
     reply.null();
     Ok(())
+}
+
+fn version_text(keys: &Scope<'_>) -> String {
+    format!("{:x}", keys.version(0))
+}
+
+/// The version is the last argument, if there is one at `index`.
+fn check_version(request: &Request, index: usize, keys: &Scope<'_>) -> Outcome {
+    match request.argument_count() - index {
+        0 => Ok(()),
+        1 if request.argument(index) == version_text(keys).as_bytes() => Ok(()),
+        1 => Err(Failure::Changed),
+        _ => Err(Failure::Syntax),
+    }
 }
 
 fn kind_and_deadline(request: &Request) -> Result<(u8, Option<u64>), Failure> {

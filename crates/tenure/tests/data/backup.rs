@@ -1,5 +1,5 @@
 use std::fs;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -30,6 +30,45 @@ fn fill(cluster: &Cluster) -> Vec<String> {
     keys
 }
 
+/// It shows that the backup has the slot map, and no longer needs the node that it was given.
+fn await_first_file(cluster: &Cluster, backup: &Child) {
+    let directory = cluster.directory.path();
+    let is_writing = || {
+        let open = fs::read_dir(format!("/proc/{}/fd", backup.id())).unwrap().flatten();
+        open.flat_map(|file| fs::read_link(file.path())).any(|path| path.starts_with(directory))
+    };
+    while !is_writing() && !directory.join("saved").exists() {
+        sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_backup_that_is_killed_leaves_nothing() {
+    let cluster = Cluster::start(16);
+    fill(&cluster);
+    let names =
+        || Vec::from_iter(fs::read_dir(&cluster.directory).unwrap().map(|it| it.unwrap().file_name()));
+    let before = names();
+    let mut backup = cluster.command(&["backup", "saved", "--rate", "64KiB"]).spawn().unwrap();
+    await_first_file(&cluster, &backup);
+    backup.kill().and_then(|()| backup.wait()).unwrap();
+    assert_eq!(names(), before);
+}
+
+#[test]
+fn a_backup_outlives_every_node_that_it_began_with() {
+    let mut cluster = Cluster::start(16);
+    fill(&cluster);
+    let backup =
+        cluster.command(&["backup", "saved", "--rate", "512KiB"]).stderr(Stdio::piped()).spawn().unwrap();
+    await_first_file(&cluster, &backup);
+    cluster.fleet.add_compute().unwrap();
+    // The fleet overlaps its successor for a few of the backup's looks at the map, and then goes at once.
+    sleep(Duration::from_secs(4));
+    (0..3).for_each(|node| cluster.fleet.kill(NodeId::Compute(node)).unwrap());
+    assert_ends(&backup.wait_with_output().unwrap(), 0, "Saved 4,004 keys");
+}
+
 #[test]
 fn a_backup_taken_through_a_join_a_kill_and_a_leave_restores_every_key() {
     let mut source = Cluster::start(16);
@@ -39,13 +78,7 @@ fn a_backup_taken_through_a_join_a_kill_and_a_leave_restores_every_key() {
     source.fleet.add_compute().unwrap();
     sleep(Duration::from_secs(1));
     source.fleet.kill(NodeId::Compute(1)).unwrap();
-    // The partial file shows that the backup has the slot map, and no longer needs the node that it was given.
-    while !fs::read_dir(&source.directory).unwrap().any(|entry| {
-        let name = entry.unwrap().file_name().into_string().unwrap();
-        name.starts_with(".tenure-backup") || name == "saved"
-    }) {
-        sleep(Duration::from_millis(20));
-    }
+    await_first_file(&source, &backup);
     sleep(Duration::from_secs(1));
     source.fleet.terminate(NodeId::Compute(0)).unwrap();
     assert_ends(&backup.wait_with_output().unwrap(), 0, "Saved 4,004 keys");

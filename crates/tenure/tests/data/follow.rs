@@ -155,6 +155,19 @@ fn whatever_could_hide_a_change_ends_a_follow() {
 }
 
 #[test]
+fn a_change_that_the_source_does_not_report_is_copied_at_the_cut_over() {
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
+    let mut source = valkey.connect();
+    source.say("SET flags a");
+    let mut import = Import::start(&cluster, &valkey, &[]);
+    import.says("Following");
+    source.say("BITFIELD flags OVERFLOW FAIL INCRBY u2 100 9");
+    import.cut_over();
+    import.ends(0, "is a whole copy");
+    assert_eq!(cluster.connect().say("STRLEN flags"), Value::Integer(13));
+}
+
+#[test]
 fn a_slot_that_moves_ends_a_follow_and_stops_an_import() {
     let (cluster, nodes) = (Cluster::start(8), Valkey::start_cluster());
     let mut import = Import::start(&cluster, &nodes[0], &[]);

@@ -3,6 +3,7 @@
 mod backup;
 #[cfg(feature = "valkey")]
 mod follow;
+mod late_writes;
 #[cfg(feature = "valkey")]
 mod valkey;
 

@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use tenure_conformance::{Connection, Script, Server, Valkey, compare};
 use tenure_fleet::{Client, Port};
-use tenure_resp::Value;
+use tenure_resp::{Value, key_slot};
 
 use crate::{Cluster, assert_ends};
 
@@ -156,6 +156,31 @@ fn an_import_reads_every_node_of_a_cluster() {
     }
 }
 
+#[test]
+fn an_import_fails_if_a_slot_leaves_and_returns_meanwhile() {
+    let (cluster, valkeys) = (Cluster::start(8), Valkey::start_cluster());
+    let mut nodes = valkeys.each_ref().map(Valkey::connect);
+    (0..3000).for_each(|number| drop(nodes[1].say(&format!("SET {{a}}{number} v"))));
+    assert_eq!(nodes[0].say("SET b v"), Value::Status("OK".into()));
+    let import = ["import", "--rate", "1MiB", "--from", &valkeys[0].address().to_string()];
+    let slow = cluster.command(&import).stderr(Stdio::piped()).spawn().unwrap();
+    while cluster.connect().say("DBSIZE") == Value::Integer(0) {}
+    let (slot, ids) = (key_slot(b"b"), nodes.each_mut().map(|node| node.say("CLUSTER MYID")));
+    for (from, to) in [(0, 1), (1, 0)] {
+        let (giver, taker) = (ids[from].as_text().unwrap(), ids[to].as_text().unwrap());
+        for (node, command) in [
+            (to, format!("CLUSTER SETSLOT {slot} IMPORTING {giver}")),
+            (from, format!("CLUSTER SETSLOT {slot} MIGRATING {taker}")),
+            (from, format!("MIGRATE 127.0.0.1 {} b 0 5000", valkeys[to].address().port())),
+            (to, format!("CLUSTER SETSLOT {slot} NODE {taker}")),
+            (from, format!("CLUSTER SETSLOT {slot} NODE {taker}")),
+        ] {
+            assert_eq!(nodes[node].say(&command), Value::Status("OK".into()), "{command}");
+        }
+    }
+    assert_ends(&slow.wait_with_output().unwrap(), 1, "slots");
+}
+
 fn wait_for_info(server: &Valkey, line: &str) {
     while !server.connect().say("INFO").as_text().is_some_and(|info| info.contains(line)) {
         thread::sleep(Duration::from_millis(20));
@@ -185,6 +210,57 @@ fn an_import_takes_a_replica_only_while_it_is_in_sync() {
     follow(primary.address());
     wait_for_info(&replica, "master_link_status:up");
     assert_ends(&cluster.run(&import), 0, "Imported 2,000 keys");
+}
+
+#[test]
+fn an_import_refuses_a_replica_that_lags_with_its_link_up() {
+    let (cluster, primary) = (Cluster::start(8), Valkey::start(&["--repl-diskless-sync-delay", "0"]));
+    let (relay, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), primary.address());
+    let replica =
+        Valkey::start(&["--replicaof", "127.0.0.1", &relay.local_addr().unwrap().port().to_string()]);
+    // Nothing reaches the replica from this write on. The import's own questions to the primary are answered.
+    thread::spawn(move || {
+        for mut near in relay.incoming().flatten() {
+            let mut far = TcpStream::connect(address).unwrap();
+            let (mut requests, mut onward) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut requests, &mut onward));
+            thread::spawn(move || {
+                let mut chunk = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = far.read(&mut chunk)
+                    && !chunk[..length].windows(6).any(|word| word == b"unseen")
+                    && near.write_all(&chunk[..length]).is_ok()
+                {}
+            });
+        }
+    });
+    wait_for_info(&replica, "master_link_status:up");
+    primary.connect().say("SET trip unseen");
+    assert_ends(&cluster.run(&["import", "--from", &replica.address().to_string()]), 1, "not in sync");
+}
+
+#[test]
+fn an_import_neither_makes_its_source_evict_nor_overlooks_it() {
+    let flags = ["--enable-debug-command", "yes", "--maxmemory-policy", "allkeys-lru"];
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&flags));
+    let mut source = valkey.connect();
+    source.say("DEBUG POPULATE 4000 key 1000");
+    let mut limit_to = |percent: u64| {
+        let info = source.say("INFO memory");
+        let used = info.as_text().unwrap().lines().find_map(|line| line.strip_prefix("used_memory:"));
+        source
+            .say(&format!("CONFIG SET maxmemory {}", used.unwrap().parse::<u64>().unwrap() * percent / 100));
+    };
+    let import = ["import", "--overwrite", "--from", &valkey.address().to_string()];
+    // Room for the requests that ask how much there is.
+    limit_to(112);
+    assert_ends(&cluster.run(&import), 1, "maxmemory");
+    assert_eq!(valkey.connect().say("DBSIZE"), Value::Integer(4000));
+
+    limit_to(1000);
+    let slow = cluster.command(&import).args(["--rate", "1MiB"]).stderr(Stdio::piped()).spawn().unwrap();
+    while cluster.connect().say("DBSIZE") == Value::Integer(0) {}
+    limit_to(50);
+    assert_ends(&slow.wait_with_output().unwrap(), 1, "has evicted keys");
 }
 
 #[test]

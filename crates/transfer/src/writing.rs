@@ -1,0 +1,61 @@
+//! Writes that are safe to give up on.
+//!
+//! An unanswered request may still be in the kernel, a proxy or a frozen node, and arrive after the tool has ended. So
+//! each write names the version that its key had just before. Whatever is written next, its own repetition included,
+//! makes it void.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use tenure_resp::{Value, key_slot};
+
+use crate::cluster::{Cluster, PATIENCE};
+
+/// A worker remembers some thousands of versions, for all jobs together.
+const KEYS_AT_ONCE: usize = 512;
+
+/// Runs `command(index)`, with the version added, for each key. Returns the replies in order.
+pub(crate) fn write<'a>(
+    cluster: &mut Cluster,
+    keys: &[&Bytes],
+    command: impl Fn(usize) -> Vec<&'a [u8]>,
+) -> Result<Vec<Value>> {
+    let slots_of = |indices: &[usize]| Vec::from_iter(indices.iter().map(|&index| key_slot(keys[index])));
+    let (mut replies, mut unwritten) = (vec![Value::Null; keys.len()], Vec::from_iter((0..keys.len()).rev()));
+    let mut progressed_at = Instant::now();
+    while !unwritten.is_empty() {
+        let left = unwritten.len();
+        let asked = Vec::from_iter(unwritten.drain(left.saturating_sub(KEYS_AT_ONCE)..).rev());
+        let answers = cluster.pipeline(&slots_of(&asked), |place, connection| {
+            connection.queue(&[b"TENURE.VERSION", &keys[asked[place]][..]])
+        })?;
+        let (mut sent, mut versions) = (Vec::new(), Vec::new());
+        for (index, answer) in asked.into_iter().zip(answers) {
+            match answer {
+                Value::Bulk(version) => {
+                    sent.push(index);
+                    versions.push(version);
+                }
+                refusal => replies[index] = refusal,
+            }
+        }
+        let answers = cluster.pipeline(&slots_of(&sent), |place, connection| {
+            connection.queue(&[&command(sent[place])[..], &[&versions[place]]].concat())
+        })?;
+        for (index, answer) in sent.into_iter().zip(answers).rev() {
+            match answer {
+                Value::Error(text) if text.starts_with(b"CHANGED") => unwritten.push(index),
+                answer => replies[index] = answer,
+            }
+        }
+        if unwritten.len() < left {
+            progressed_at = Instant::now();
+        }
+        ensure!(
+            progressed_at.elapsed() < PATIENCE,
+            "others have kept writing the same keys for {PATIENCE:?}; stop them, or lower --jobs"
+        );
+    }
+    Ok(replies)
+}

@@ -1,0 +1,16 @@
+# B1 (K8): writes of `restore` and `import` landed after they had exited 0
+
+- **Found by** dropping a tool's packets for some seconds, on real processes.
+- **Showed as** hundreds of the application's writes going back to the backup's values, 6 to 12 s after exit 0.
+- **Cause.** After a time-out the tool closed its socket and sent the writes again on another. The kernel went on retransmitting the first ones, even after the process had ended.
+- **Fix.** Each write names the version that its key had a round trip earlier, and the owner refuses it if that has changed. Any later write, its own repetition included, makes it void,
+  and so does a change of owner. These are the versions of `WATCH`. `--follow` no longer needs to copy doubtful keys again.
+- **Costs.** One more round trip, and one more small request, for each key. The tools need nodes of this release.
+- **Tests.** `data::late_writes`, in which a relay keeps the first writes until the application has changed one key and deleted another. Both fail on 0.3.0.
+
+| Not chosen | Why |
+|---|---|
+| Reset the socket | A proxy or a frozen node may hold the bytes already. |
+| Have the node close the old connection | That node may be out of reach for good, and the write may have been forwarded. |
+| A deadline on each write | It would make a clock decide what is stored. |
+| One fence for each partition | Half the requests, but new state in the store, and one job's fence would void the others' writes. |
