@@ -8,9 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tenure_audit::{
-    Connection, Options, Outcome, Record, Recording, Reply, Role, SlotMap, is_retry_hint, slot,
-};
+use tenure_audit::{Connection, Options, Outcome, Record, Recording, Reply, Role, SlotMap, is_retry_hint};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 
 pub const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
@@ -270,8 +268,7 @@ pub fn test_name() -> String {
 }
 
 fn chosen_copies() -> u32 {
-    let by_name = if slot(&test_name()).is_multiple_of(3) { 1 } else { 2 };
-    std::env::var("AUDIT_COPIES").map_or(by_name, |copies| copies.parse().unwrap())
+    std::env::var("AUDIT_COPIES").map_or(2, |copies| copies.parse().unwrap())
 }
 
 pub fn rounds(usual: usize) -> std::ops::Range<usize> {
