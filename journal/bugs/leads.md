@@ -1,0 +1,44 @@
+# Leads
+
+Things that were seen once, or only suspected, in the last testing of 0.3.0. None has a script. The [loads](../../tests/known-bugs/README.md#loads) are the place to start.
+
+## Client libraries and the protocol
+
+Seen:
+
+- `EXEC x` inside `MULTI` leaves the transaction open and doomed. Valkey discards it with `EXECABORT`.
+- A go-redis `SCAN` on every node got "TRYAGAIN the nodes have not yet agreed" in a join: once, on busy cores, and not in 971 further scans.
+- redis-rs's blocking cluster client cannot send `MULTI` pipelines at all, which is the library's limit.
+
+To try:
+
+- B73 with pipelines of 33 to 192 on new connections, or shorter ones with large replies.
+- B74 on the cluster port.
+- B75 with default time-outs and a longer cut, and with the other tuned libraries.
+- go-redis and redis-rs through relays, TLS, passwords or splits; go-redis 9.18; malformed RESP before login.
+
+What held:
+
+- Busy go-redis (default, any-key, `RouteByLatency` with RESP2, IPv6, two threads) sent about 290,000 commands, pipelines, transactions, watches, scripts and scans through joins, leaves
+  and faults of memory nodes, with only that one error. Through kills and freezes it had errors and resends, but no torn transaction, unwatched commit, reordering or missed key.
+  193,059 tuned rounds of `SET` and `GET` never went back. Its typed parsers took 40 calls in RESP2 and RESP3.
+- redis-rs's commands, `MGET`, scripts, transactions and pipelines of 4 and 30 had no error in joins and leaves, busy or quiet.
+- 189,180 odd commands got one reply each. Of 14,091 mutated streams, 170 differed from Valkey: `HELLO` (133), `EXEC x` (23), stated limits (13) and a vertical tab (1). Nothing crashed.
+- `WATCH` saw expiry, a flush, a rename, `PERSIST`, and a key that came and expired.
+
+## Takeovers and the clients' record
+
+To try:
+
+- The loop over seats in [B81](B81-heir-never-finishes.md) may be part of K29, since every move and takeover spins so.
+- B80 in a handover under steady large writes. The preload is thrown away when the checkpoint changes.
+- B81 at higher rates, with many partitions that each have a large last batch.
+- `storm` with a disk that hangs in a sync, fast crash loops, certificates rotated during faults, or TLS 1.2. Rule C13 and repair were not read against their code.
+
+What held:
+
+- 11 runs of `storm`, 9 of them with TLS, had 2,063,585 requests in 27,426 groups, all linearizable. Five had relays, with 130 changes of them: 108 million requests for the hot key and
+  128,958 acknowledged `INCR`s, none wrong.
+- Seed 209 (`compute_faults=part,part,kill,freeze gap=0.5 memory_at_once=0`) reported a wait of 6.7 s, which is put down to the probe: it will not follow `MOVED` to a node that has any cut.
+  Seeds 202 and 206 had closed connections just after a leaver's restart, which fit cached connections to the old process.
+- Rules C1 to C12, read against `authority/`, `log/settle.rs`, `log/append.rs` and `pool/src/lease.rs`, showed no breach of safety.
