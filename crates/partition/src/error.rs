@@ -32,6 +32,9 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) const NO_ROOM: Error =
+        Error::TimedOut("the cleaner to make room; if this lasts, add two memory nodes");
+
     pub(crate) fn damaged(partition: PartitionId, what: impl Display) -> Error {
         Error::Damaged { partition, what: what.to_string().into(), members: Members::new() }
     }

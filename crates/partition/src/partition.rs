@@ -14,7 +14,7 @@ use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
 use crate::log::Log;
 use crate::segments::Segments;
-use crate::space::Space;
+use crate::space::{Demand, Space};
 use crate::{Counters, Error, KeyHash, Limits};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,6 +95,7 @@ pub struct Partition {
     pub(crate) log: RefCell<Log>,
     pub(crate) index: RefCell<Index>,
     pub(crate) cleaner: RefCell<Cleaner>,
+    pub(crate) demand: RefCell<Demand>,
 }
 
 impl Partition {
@@ -134,6 +135,7 @@ impl Partition {
     /// To be called about ten times a second.
     pub fn tend(self: &Rc<Self>) {
         self.tend_log();
+        self.tend_demand();
         self.authority.follow_directory();
     }
 

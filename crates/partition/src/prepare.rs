@@ -6,7 +6,7 @@ use tenure_verbs::Link;
 
 use crate::Error;
 use crate::format::header::{Header, State};
-use crate::format::reserve::encode_list;
+use crate::format::reserve::ReserveList;
 use crate::format::root::{Root, SeatName};
 use crate::format::seat::{OFFER_AT, Promise, Seat, encode_offer};
 use crate::segments::Segments;
@@ -65,7 +65,7 @@ async fn format_with(
         )
     };
     let list =
-        (pool.reserve_address(member), encode_list(&Vec::from_iter(reserved.clone()), quota, member).into());
+        (pool.reserve_address(member), ReserveList::new(reserved.clone().collect()).encode(member).into());
     fill_if_zero(&link, (0..pool.segment_count(member)).map(header).chain([list])).await?;
     format_seats(pool, member, root).await
 }

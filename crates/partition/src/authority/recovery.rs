@@ -176,7 +176,11 @@ impl Partition {
         hooks::probe("authority: an heir appended again what had one copy");
         let mut appending = pin!(async {
             let writes = lone.read(self.segments(), self.id).await?;
-            self.append_for(Purpose::Relief, &writes, ROOM_PATIENCE, |_| false).await
+            // Values would not give back what they took of the reserve, which has a segment for each partition.
+            let is_small = lone.bytes() <= self.segments().geometry.segment_bytes / 2;
+            let is_relief = is_small || writes.iter().all(|write| write.value.is_none());
+            let purpose = if is_relief { Purpose::Relief } else { Purpose::Settling };
+            self.append_for(purpose, &writes, ROOM_PATIENCE, |_| false).await
         });
         let is_large = lone.bytes() > LARGE_BATCH;
         let outcome = match timeout(LARGE_BATCH_PATIENCE, &mut appending).await {
@@ -218,6 +222,7 @@ impl Partition {
             log: log.into(),
             index: index.into(),
             cleaner: Default::default(),
+            demand: Default::default(),
         })
     }
 }

@@ -13,6 +13,7 @@ mod losses;
 mod packing;
 mod publish;
 mod resolve;
+mod room;
 mod spool;
 mod survivors;
 mod urgency;
@@ -133,6 +134,7 @@ impl Partition {
         if is_repair && self.open_cursor().is_some_and(|open| self.needs_repair(open.segment)) {
             self.authority.close_run();
         }
+        self.give_back_log_segment().await;
         let mut copied = 0;
         let outcome = async {
             let snapshot = self.snapshot();

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures_util::future::try_join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_host::hooks;
-use tenure_pool::{Health, Lane, MemberId, Members};
+use tenure_pool::Lane;
 
 use super::Snapshot;
 use super::resolve::Draft;
@@ -148,47 +148,6 @@ impl Partition {
         !self.segments().has_restarted(open)
             && self.segments().bad_copies.find(self.id, open.segment).is_none()
             && open.segment.members().into_iter().all(|member| self.site.space.is_fit(member))
-    }
-
-    /// Segments for the survivors, then for the pages.
-    async fn claim_for_cycle(
-        &self,
-        survivors: &Survivors,
-        for_pages: usize,
-        dead: &[Segment],
-    ) -> Result<Vec<Claimed>, Error> {
-        let (space, claimant) = (&self.site.space, self.claimant());
-        let pages = space.claim_anywhere(claimant, for_pages).await;
-        let missing = survivors.spool.new_segments() + for_pages - pages.len();
-        if missing == 0 {
-            return Ok(pages);
-        }
-        let (dead_on, usual) =
-            (|member| dead.iter().filter_map(|dead| dead.copy_on(member)).count(), self.usual_members());
-        let gain = |pair: &Members| (pair.iter().map(|&member| dead_on(member)).min(), *pair == usual);
-        let best_paid = || {
-            let pair =
-                dead.iter().map(|dead| dead.members()).max_by_key(gain).filter(|pair| !pair.is_empty());
-            space.pair_for_survivors(self.id, pair.as_ref().unwrap_or(&usual))
-        };
-        let pair =
-            survivors.pair.clone().or_else(best_paid).ok_or(Error::TimedOut("memory nodes to write to"))?;
-        space.check_choice(self.id, &pair)?;
-        // S10: only a cycle that will give back what it takes may have the last bundle.
-        let leave = |member: MemberId, taken| match dead_on(member) >= taken {
-            _ if hooks::sabotaged("S10") => usize::MAX,
-            true => 0,
-            false => space.bundle(member),
-        };
-        match space.claim_with_reserve(&pair, claimant, missing, leave).await {
-            Some(claimed) => Ok(claimed.into_iter().chain(pages).collect()),
-            None => {
-                Err(match pair.iter().find(|&&member| self.segments().pool.health(member) != Health::Sound) {
-                    Some(&member) => self.segments().pool.why_unsound(member).into(),
-                    None => Error::Full,
-                })
-            }
-        }
     }
 
     fn keep_open(&self, survivors: Option<Cursor>, pages: Option<Cursor>, dead: &[Segment]) {

@@ -16,6 +16,7 @@ use super::encode::Encoded;
 use super::layout::{Step, lay_out};
 use crate::authority::Authority;
 use crate::format::opening::FIRST_BATCH_AT;
+use crate::format::place::Segment;
 use crate::format::record::Marker;
 use crate::format::root::{Rank, Run};
 use crate::segments::{Cursor, Piece, RETRY_PAUSE, Written};
@@ -119,7 +120,7 @@ impl Partition {
 
     /// `None` if the log has moved, and the batch must be laid out again.
     async fn try_append<'a>(
-        &self,
+        self: &Rc<Self>,
         writes: &'a [Write],
         attempt: &mut Attempt,
     ) -> Result<Option<(Vec<Step<'a>>, Encoded, Vec<Claimed>)>, Error> {
@@ -136,10 +137,15 @@ impl Partition {
             None => lay_out(&segments.geometry, FIRST_BATCH_AT, 0, writes),
         };
         let needed = steps.iter().filter(|step| step.opens_segment).count() + usize::from(open.is_none());
-        if self.log.borrow().spares.len() < needed
-            || attempt.purpose == Purpose::Puts && self.tail_is_at_limit()
-        {
-            Box::pin(self.make_room(needed, attempt.purpose, attempt.deadline)).await?;
+        let is_puts = attempt.purpose == Purpose::Puts;
+        if is_puts && !self.has_index_room(steps.len()) {
+            Box::pin(self.await_index_room(steps.len(), attempt.deadline)).await?;
+            return Box::pin(self.try_append(writes, attempt)).await;
+        }
+        // S10: frees repay the reserve first, so a free segment shows that puts take nothing from it.
+        let wanted = needed.max((is_puts && self.borrowed_log_segment().is_some()).into());
+        if self.log.borrow().spares.len() < wanted || is_puts && self.tail_is_at_limit() {
+            Box::pin(self.make_room(wanted, attempt.purpose, attempt.deadline)).await?;
             self.close_run_if_unfit();
             if self.log.borrow().spares.len() < needed || self.open_cursor().is_some() != open.is_some() {
                 return Ok(None);
@@ -245,6 +251,14 @@ impl Partition {
         self.log.borrow().cursor.filter(|_| self.authority.has_open_run())
     }
 
+    /// The open segment, if it may have come from the reserve: it has only tombstones, and space has run out.
+    pub(crate) fn borrowed_log_segment(&self) -> Option<Segment> {
+        let listings = &self.log.borrow().listings;
+        let has_only_deletes = !listings.is_empty() && listings.iter().all(|listing| listing.is_tombstone());
+        let segment = has_only_deletes.then(|| self.open_cursor())??.segment;
+        segment.members().into_iter().any(|member| self.site.space.is_starved(member)).then_some(segment)
+    }
+
     /// For a check of copies, which must see all that was written before a restart. Fails while an append is under
     /// way that may yet add to that.
     pub(crate) fn leave_earlier_boots(&self) -> Result<(), Error> {
@@ -289,7 +303,9 @@ impl Partition {
             if missing == 0 {
                 return Ok(());
             }
-            let claimed = space.claim_for_log(self.claimant(), purpose, missing, deadline).await?;
+            // Only puts gather theirs bit by bit, and notice when that leads nowhere.
+            let count = if purpose == Purpose::Puts { missing } else { needed };
+            let claimed = space.claim_for_log(self.claimant(), purpose, count, deadline).await?;
             let spares = &mut self.log.borrow_mut().spares;
             spares.retain(|spare| spare.cursor().shares_boots_with(claimed[0].cursor()));
             spares.extend(claimed);

@@ -104,7 +104,7 @@ pub(crate) struct Log {
     /// Claimed, empty, and not yet named by any link. All are on one pair.
     spares: Vec<Claimed>,
     is_fetching_spare: bool,
-    is_appending: bool,
+    pub is_appending: bool,
     /// Nothing has been appended since it was last tended.
     was_quiet: bool,
 }

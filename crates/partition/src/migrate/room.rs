@@ -9,7 +9,7 @@ use crate::Error;
 use crate::error::if_readable;
 use crate::format::footer::Listing;
 use crate::format::header::{HEADER_BYTES, Header, State};
-use crate::format::reserve::{decode_list, encode_list};
+use crate::format::reserve::ReserveList;
 use crate::index::{Checkpoint, Inherited};
 use crate::prepare::format_seats;
 use crate::segments::Segments;
@@ -147,10 +147,10 @@ pub(super) async fn make_table(
     }
 
     let (quota, address) = (quota(pool, member), pool.reserve_address(member));
-    let old = pool.read(member, Lane::Bulk, address, quota.list_bytes() as u32).await?;
-    if decode_list(&old, member).is_none() {
-        reserved.truncate(quota.total);
-        let new = encode_list(&reserved, quota, member);
+    let old = pool.read(member, Lane::Bulk, address, tenure_pool::RESERVE_BYTES).await?;
+    reserved.truncate(quota.total);
+    if ReserveList::decode(&old, member).is_none_or(|list| list.indices != reserved) {
+        let new = ReserveList::new(reserved).encode(member);
         pool.swap(member, Lane::Bulk, address, new.len() as u32, &old, new.into()).await?;
     }
     Ok(())

@@ -13,6 +13,7 @@ use super::Space;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::{Place, Segment, SegmentCopy};
 use crate::format::record::Marker;
+use crate::format::reserve::Quota;
 use crate::segments::Cursor;
 
 /// A claim or a search that takes longer is given up.
@@ -147,13 +148,13 @@ impl Space {
     }
 
     /// `count` segments on `pair` or none. Where a member has too few that are free it draws on its reserve, provided
-    /// that `leave` of those remain, which is told the member and how many it lacks.
+    /// that `leave` of those remain, which is told the member, how many it lacks, and its quota.
     pub async fn claim_with_reserve(
         self: &Rc<Self>,
         pair: &Members,
         claimant: Claimant,
         count: usize,
-        leave: impl Fn(MemberId, usize) -> usize,
+        leave: impl Fn(MemberId, usize, Quota) -> usize,
     ) -> Option<Vec<Claimed>> {
         let claiming = async {
             let claimed = self.claim_free(pair, claimant, count).await;
@@ -163,7 +164,10 @@ impl Space {
             for (member, position) in order {
                 let lacking: Vec<_> = claimed.iter().filter(|claimed| claimed.lacks(position)).collect();
                 if !lacking.is_empty() {
-                    self.claim_reserved(member, position, &lacking, leave(member, lacking.len())).await?;
+                    self.claim_reserved(member, position, &lacking, |quota| {
+                        leave(member, lacking.len(), quota)
+                    })
+                    .await?;
                     hooks::probe("space: the reserve was drawn on");
                 }
             }
@@ -204,7 +208,12 @@ impl Space {
     }
 
     /// Reads headers until one has been seen free. `fruitless` counts those that have led to nothing.
-    async fn search(self: &Rc<Self>, member: MemberId, wanted: usize, fruitless: &mut u32) -> bool {
+    pub(super) async fn search(
+        self: &Rc<Self>,
+        member: MemberId,
+        wanted: usize,
+        fruitless: &mut u32,
+    ) -> bool {
         let knowledge = self.knowledge(member);
         let has_none = || knowledge.candidates.borrow().len() == 0;
         if !has_none() {

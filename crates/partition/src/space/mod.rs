@@ -7,6 +7,7 @@
 mod balance;
 mod candidates;
 mod claim;
+mod demand;
 mod free;
 mod headers;
 mod pairs;
@@ -28,6 +29,7 @@ use tenure_pool::{MemberId, PartitionId};
 
 use self::balance::Balance;
 pub(crate) use self::claim::{Claimant, Claimed};
+pub(crate) use self::demand::Demand;
 pub(crate) use self::headers::all_headers;
 pub use self::headers::used_segments;
 pub(crate) use self::reserve::quota;

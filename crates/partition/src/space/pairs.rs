@@ -11,6 +11,7 @@ use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError};
 
 use super::{Claimant, Claimed, Space};
 use crate::Partition;
+use crate::format::reserve::Quota;
 
 /// New segments leave a usual memory node when it has less free than this and another node has plenty.
 const CROWDED: f32 = 0.04;
@@ -72,7 +73,7 @@ impl Space {
     /// Of those that take new segments and are not down: the sound first, and of those the nearest; then the usual
     /// while they have room, and the others, emptiest first. Those that have yet to be sampled tie, and then the newest
     /// goes first: members are added when the older ones fill.
-    fn preferred_members(&self, partition: PartitionId) -> Vec<MemberId> {
+    pub(super) fn preferred_members(&self, partition: PartitionId) -> Vec<MemberId> {
         let (pool, usual) = (&self.segments.pool, self.usual_members(partition));
         let mut members = pool.members();
         members.retain(|&member| self.is_usable(member));
@@ -221,23 +222,28 @@ impl Space {
         Vec::new()
     }
 
-    /// `count` segments on one pair, with the reserve's help. A whole bundle is left, for the cycle that turns
-    /// deletes into free space.
-    pub(super) async fn claim_from_any_reserve(
+    /// [`Self::claim_with_reserve`] on any pair.
+    pub async fn claim_from_any_reserve(
         self: &Rc<Self>,
         claimant: Claimant,
         count: usize,
+        leave: impl Fn(MemberId, usize, Quota) -> usize,
     ) -> Option<Vec<Claimed>> {
-        let (mut members, mut tried) = (self.preferred_members(claimant.partition), None);
-        loop {
-            let pair = self.next_pair(&mut members, tried.as_ref())?;
-            let claimed =
-                self.claim_with_reserve(&pair, claimant, count, |member, _| self.bundle(member)).await;
-            if claimed.is_some() {
-                return claimed;
+        let (preferred, mut tried) = (self.preferred_members(claimant.partition), Vec::new());
+        // When all are spent, every pair in turn has the first member, whose reserve may be the one that is short.
+        for mut members in (0..self.copies()).filter_map(|skipped| Some(preferred.get(skipped..)?.to_vec())) {
+            let mut last = None;
+            while let Some(pair) = self.next_pair(&mut members, last.as_ref()) {
+                if !tried.contains(&pair) {
+                    if let claimed @ Some(_) = self.claim_with_reserve(&pair, claimant, count, &leave).await {
+                        return claimed;
+                    }
+                    tried.push(pair.clone());
+                }
+                last = Some(pair);
             }
-            tried = Some(pair);
         }
+        None
     }
 
     /// Why no pair can be written to, if none can.

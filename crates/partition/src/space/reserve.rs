@@ -1,59 +1,67 @@
 //! The segments that each memory node keeps for deletes and for cleaning, so that a full pool can always
 //! make room (S10). Puts never take them.
 
+use std::rc::{Rc, Weak};
+
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tenure_host::hooks;
-use tenure_pool::{Lane, MemberId, Pool, Swapped};
+use tenure_pool::{Lane, MemberId, PartitionId, Pool, RESERVE_BYTES, Swapped};
 
 use super::{Claimed, Space};
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::SegmentCopy;
-use crate::format::reserve::{Quota, decode_list, encode_list};
+use crate::format::reserve::{Quota, ReserveList};
 
 const ATTEMPTS: usize = 4;
 
 pub(crate) fn quota(pool: &Pool, member: MemberId) -> Quota {
-    let layout = pool.layout();
-    Quota::new(pool.segment_count(member), layout.partitions * layout.copies, layout.ring as usize)
+    Quota::new(pool.segment_count(member), pool.layout())
 }
 
-struct List {
+/// A list, and the bytes that a change to it must expect.
+struct Read {
     bytes: Bytes,
-    indices: Vec<u32>,
+    list: ReserveList,
 }
 
 impl Space {
-    pub fn bundle(&self, member: MemberId) -> usize {
-        quota(&self.segments.pool, member).bundle
+    /// With the demands that the member's list had when it was last read.
+    pub fn quota(&self, member: MemberId) -> Quota {
+        quota(&self.segments.pool, member).with_demand(self.knowledge(member).demand.get())
     }
 
-    /// Takes a copy for each of `lacking` off the list with one CAS, if `leave` remain. It is all or nothing, so that
-    /// two cycles cannot each hold half of what they need.
+    pub fn bundle(&self, member: MemberId) -> usize {
+        self.quota(member).bundle
+    }
+
+    /// Takes a copy for each of `lacking` off the list with one CAS, if as many remain as it must `leave`. It is all or
+    /// nothing, so that two cycles cannot each hold half of what they need.
     pub(super) async fn claim_reserved<'a>(
         &self,
         member: MemberId,
         position: usize,
         lacking: &[&'a Claimed],
-        leave: usize,
+        leave: impl Fn(Quota) -> usize,
     ) -> Option<()> {
         let count = lacking.len();
         for _ in 0..ATTEMPTS {
-            let mut list = self.read_list(member).await?;
+            let Read { bytes, mut list } = self.read_list(member).await?;
             let (listed, mut chosen) = (list.indices.len(), Vec::new());
+            let leave = leave(self.quota(member));
             while chosen.len() < count {
                 let missing = count - chosen.len();
                 let Some(kept) = list.indices.len().checked_sub(missing).filter(|&kept| kept >= leave) else {
                     // Entries that are no longer reserved would hide the shortfall from those who repay it.
                     list.indices.extend(chosen.iter().map(|&(index, _)| index));
                     if list.indices.len() < listed {
-                        self.write_list(member, &list).await;
+                        self.write_list(member, &bytes, &list).await;
                     }
                     return None;
                 };
                 chosen.extend(self.still_reserved(member, list.indices.split_off(kept)).await?);
             }
-            if self.write_list(member, &list).await {
+            if self.write_list(member, &bytes, &list).await {
                 let take = |(claimed, &(index, header)): (&'_ &'a Claimed, _)| {
                     claimed.take(position, SegmentCopy { member, index }, header)
                 };
@@ -71,29 +79,78 @@ impl Space {
     /// Unlike a claim, this has no other way to go, so it does not give up. Each lost race is another's progress.
     async fn strike_off(&self, member: MemberId, taken: Vec<u32>) -> Option<()> {
         loop {
-            let mut list = self.read_list(member).await?;
+            let Read { bytes, mut list } = self.read_list(member).await?;
             list.indices.retain(|index| !taken.contains(index));
-            if self.write_list(member, &list).await {
+            if self.write_list(member, &bytes, &list).await {
                 return Some(());
             }
         }
     }
 
     pub(super) async fn reserve_shortfall(&self, member: MemberId) -> usize {
-        let list = self.read_list(member).await;
-        list.map_or(0, |list| quota(&self.segments.pool, member).total.saturating_sub(list.indices.len()))
+        self.shortfall_if_known(member).await.unwrap_or(0)
+    }
+
+    async fn shortfall_if_known(&self, member: MemberId) -> Option<usize> {
+        let listed = self.read_list(member).await?.list.indices.len();
+        Some(self.quota(member).total.saturating_sub(listed))
+    }
+
+    /// Whether half of what deletes may take is gone.
+    pub async fn is_reserve_low(&self, member: MemberId) -> bool {
+        let (shortfall, quota) = (self.reserve_shortfall(member).await, self.quota(member));
+        2 * shortfall >= quota.total - quota.bundle
+    }
+
+    /// Zero withdraws it. What the reserve then has too much of becomes free.
+    pub(super) async fn record_demand(
+        &self,
+        member: MemberId,
+        partition: PartitionId,
+        segments: usize,
+    ) -> Option<()> {
+        loop {
+            let Read { bytes, mut list } = self.read_list(member).await?;
+            if !list.set_demand(partition, segments) {
+                return Some(());
+            }
+            let total = quota(&self.segments.pool, member).with_demand(list.greatest_demand()).total;
+            let surplus = list.indices.split_off(total.min(list.indices.len()));
+            if self.write_list(member, &bytes, &list).await {
+                return self.enlist(member, surplus).await;
+            }
+        }
+    }
+
+    /// Reserves free segments until the quota is met. `None` if there are too few.
+    pub(super) async fn fill_reserve(self: &Rc<Self>, member: MemberId) -> Option<()> {
+        let mut fruitless = 0;
+        loop {
+            let missing = self.shortfall_if_known(member).await?;
+            if missing == 0 {
+                return Some(());
+            }
+            self.search(member, missing, &mut fruitless).await.then_some(())?;
+            let candidates = self.knowledge(member).candidates.borrow_mut().take(missing);
+            let reserve =
+                async |(index, seen)| self.restate(member, index, seen, State::Reserved).await.map(|_| index);
+            let reserved =
+                Vec::from_iter(join_all(candidates.into_iter().map(reserve)).await.into_iter().flatten());
+            fruitless = if reserved.is_empty() { fruitless + 1 } else { 0 };
+            self.enlist(member, reserved).await?;
+        }
     }
 
     /// Lists reserved segments that the list lacks, and makes those that it has no room for free.
     pub(super) async fn enlist(&self, member: MemberId, mut indices: Vec<u32>) -> Option<()> {
         while !indices.is_empty() {
-            let mut list = self.read_list(member).await?;
+            let Read { bytes, mut list } = self.read_list(member).await?;
             indices.retain(|index| !list.indices.contains(index));
             let mut reserved = self.still_reserved(member, indices.clone()).await?;
-            let room = quota(&self.segments.pool, member).total.saturating_sub(list.indices.len());
+            let room = self.quota(member).total.saturating_sub(list.indices.len());
             let surplus = reserved.split_off(room.min(reserved.len()));
             list.indices.extend(reserved.iter().map(|&(index, _)| index));
-            if reserved.is_empty() || self.write_list(member, &list).await {
+            if reserved.is_empty() || self.write_list(member, &bytes, &list).await {
                 join_all(surplus.into_iter().map(|(index, header)| self.unreserve(member, index, header)))
                     .await;
                 break;
@@ -103,16 +160,20 @@ impl Space {
     }
 
     async fn unreserve(&self, member: MemberId, index: u32, seen: Header) {
-        let (pool, free) = (&self.segments.pool, Header::fresh(State::Free));
-        let (expected, new) =
-            (seen.encode(member, index), Bytes::copy_from_slice(&free.encode(member, index)));
-        let address = pool.segment_address(member, index);
-        if pool.swap(member, Lane::Request, address, HEADER_BYTES as u32, &expected, new).await
-            == Ok(Swapped::Applied)
-        {
+        if let Some(free) = self.restate(member, index, seen, State::Free).await {
             hooks::probe("space: a surplus reserved segment was released");
             self.note_freed(member, index, free);
         }
+    }
+
+    /// From free to reserved, or back. Returns the new header.
+    async fn restate(&self, member: MemberId, index: u32, seen: Header, state: State) -> Option<Header> {
+        let (pool, header) = (&self.segments.pool, Header::fresh(state));
+        let (expected, new) =
+            (seen.encode(member, index), Bytes::copy_from_slice(&header.encode(member, index)));
+        let address = pool.segment_address(member, index);
+        let swapped = pool.swap(member, Lane::Request, address, HEADER_BYTES as u32, &expected, new).await;
+        (swapped == Ok(Swapped::Applied)).then_some(header)
     }
 
     async fn still_reserved(&self, member: MemberId, indices: Vec<u32>) -> Option<Vec<(u32, Header)>> {
@@ -124,27 +185,29 @@ impl Space {
     }
 
     /// A damaged list counts as empty; surveys fill it again.
-    async fn read_list(&self, member: MemberId) -> Option<List> {
+    async fn read_list(&self, member: MemberId) -> Option<Read> {
         let pool = &self.segments.pool;
         pool.link(member, Lane::Request).await.ok()?;
-        let length = quota(pool, member).list_bytes() as u32;
-        let bytes = pool.read(member, Lane::Request, pool.reserve_address(member), length).await.ok()?;
-        Some(List { indices: decode_list(&bytes, member).unwrap_or_default(), bytes })
+        let bytes =
+            pool.read(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES).await.ok()?;
+        let list = ReserveList::decode(&bytes, member).unwrap_or_default();
+        self.knowledge(member).demand.set(list.greatest_demand());
+        // An earlier owner may have left a demand that is no longer needed.
+        for owned in list.demanders().filter_map(|id| self.fenced.borrow().get(&id).and_then(Weak::upgrade)) {
+            owned.demand.borrow_mut().note_listed_on(member);
+        }
+        Some(Read { bytes, list })
     }
 
-    async fn write_list(&self, member: MemberId, list: &List) -> bool {
-        let pool = &self.segments.pool;
-        let new = encode_list(&list.indices, quota(pool, member), member);
-        let (address, length) = (pool.reserve_address(member), new.len() as u32);
-        pool.swap(member, Lane::Request, address, length, &list.bytes, new.into()).await
+    async fn write_list(&self, member: MemberId, expected: &[u8], list: &ReserveList) -> bool {
+        let (pool, new) = (&self.segments.pool, list.encode(member).into());
+        pool.swap(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES, expected, new).await
             == Ok(Swapped::Applied)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::rc::Rc;
-
     use futures_util::future::join;
 
     use super::*;
@@ -153,7 +216,7 @@ mod tests {
     /// Gives `test` a full reserve, and its list.
     fn with_reserve(test: impl AsyncFnOnce(Rc<Space>, MemberId, Vec<u32>) + 'static) {
         with_space(async |space, member| {
-            let listed = space.read_list(member).await.unwrap().indices;
+            let listed = space.read_list(member).await.unwrap().list.indices;
             assert_eq!(space.reserve_shortfall(member).await, 0);
             test(space, member, listed).await;
         });
@@ -161,7 +224,7 @@ mod tests {
 
     async fn claim_reserved(space: &Rc<Space>, member: MemberId, count: usize) -> Option<Vec<Claimed>> {
         let claimed: Vec<_> = (0..count).map(|_| Claimed::blank(space, CLAIMANT)).collect();
-        space.claim_reserved(member, 0, &Vec::from_iter(&claimed), 0).await.map(|()| claimed)
+        space.claim_reserved(member, 0, &Vec::from_iter(&claimed), |_| 0).await.map(|()| claimed)
     }
 
     #[test]
@@ -181,8 +244,8 @@ mod tests {
     fn a_claim_that_fails_for_stale_entries_reveals_the_shortfall() {
         with_reserve(async |space, member, listed| {
             let _claimed = claim_reserved(&space, member, 3).await.unwrap();
-            let stale = List { indices: listed.clone(), ..space.read_list(member).await.unwrap() };
-            assert!(space.write_list(member, &stale).await);
+            let bytes = space.read_list(member).await.unwrap().bytes;
+            assert!(space.write_list(member, &bytes, &ReserveList::new(listed.clone())).await);
             assert!(claim_reserved(&space, member, listed.len()).await.is_none());
             assert_eq!(space.reserve_shortfall(member).await, 3);
         });

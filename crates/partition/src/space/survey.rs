@@ -39,6 +39,8 @@ pub(super) struct Knowledge {
     pub stranding: Stranding,
     pub candidates: RefCell<Candidates>,
     pub exhausted_at: Cell<Option<Instant>>,
+    /// The greatest in the list of its reserve.
+    pub demand: Cell<usize>,
     /// Headers that the patrol still has to read.
     owed: Cell<u32>,
     owed_for_claims: Cell<u32>,

@@ -14,6 +14,7 @@ use tenure_pool::MemberId;
 
 use super::{Claimant, Claimed, Space};
 use crate::Error;
+use crate::format::reserve::Quota;
 use crate::segments::RETRY_PAUSE;
 
 const TIGHT_FREE_SHARE: f32 = 0.02;
@@ -35,8 +36,10 @@ const STALE_SHORTAGE: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Puts,
-    /// Deletes, or a batch that must be written again after a cut. These may use the reserve.
+    /// Deletes, or a small batch that an heir appends again. These may use the reserve.
     Relief,
+    /// A large one. It takes only free segments, and is not rationed.
+    Settling,
 }
 
 /// A time in which puts have wanted segments and no batch has had all of its own, and no cycle has had a victim.
@@ -142,7 +145,7 @@ impl Space {
         }
     }
 
-    /// At least one segment and at most `count`, on one pair.
+    /// Segments on one pair: all `count`, or for puts at least one.
     pub async fn claim_for_log(
         self: &Rc<Self>,
         claimant: Claimant,
@@ -152,27 +155,33 @@ impl Space {
     ) -> Result<Vec<Claimed>, Error> {
         let claimed = match purpose {
             Purpose::Puts => self.claim_for_puts(claimant, count, deadline).await,
-            Purpose::Relief => self.claim_for_relief(claimant, count, deadline).await,
+            // A whole bundle is left, for the cycle that turns deletes into free space.
+            Purpose::Relief => self.claim_all(claimant, count, deadline, |quota| quota.bundle).await,
+            Purpose::Settling => self.claim_all(claimant, count, deadline, |_| usize::MAX).await,
         };
         claimed.map_err(|error| self.lack_of_pair(claimant.partition).unwrap_or(error))
     }
 
-    async fn claim_for_relief(
+    async fn claim_all(
         self: &Rc<Self>,
         claimant: Claimant,
         count: usize,
         deadline: Instant,
+        leave: fn(Quota) -> usize,
     ) -> Result<Vec<Claimed>, Error> {
         loop {
             let claimed = self.claim_anywhere(claimant, count).await;
-            if !claimed.is_empty() {
+            if claimed.len() == count {
                 return Ok(claimed);
             }
-            if let Some(claimed) = self.claim_from_any_reserve(claimant, count).await {
+            drop(claimed);
+            if let Some(claimed) =
+                self.claim_from_any_reserve(claimant, count, |_, _, quota| leave(quota)).await
+            {
                 return Ok(claimed);
             }
             if now() >= deadline {
-                return Err(Error::TimedOut("the cleaner to make room"));
+                return Err(Error::NO_ROOM);
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -212,7 +221,7 @@ impl Space {
                 None => turn = timeout(deadline - now(), throttle.queue.lock()).await,
             }
         }
-        Err(Error::TimedOut("the cleaner to make room"))
+        Err(Error::NO_ROOM)
     }
 }
 

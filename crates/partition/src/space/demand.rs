@@ -1,0 +1,147 @@
+//! S10: a cycle writes its partition's whole index before it frees anything, so the room for that must be kept.
+//!
+//! Every reserve has room for an ordinary index. A partition that outgrows it records a *demand* in the lists of a few
+//! members, whose reserves grow to match, and takes puts only as far as a pair of those covers its next checkpoint.
+//! The demand lies in the pool, so it outlasts its owner, and large partitions share the room.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
+use tenure_pool::MemberId;
+
+use super::quota;
+use crate::format::reserve::GREATEST_DEMAND;
+use crate::segments::RETRY_PAUSE;
+use crate::{Error, Partition};
+
+/// More than a record adds to the pages and the manifest.
+const BYTES_PER_RECORD: usize = 8;
+/// A page's framing and rounding.
+const BYTES_PER_PAGE: usize = 32;
+/// At the end of a segment, where the next page does not fit.
+const WASTED_BYTES: usize = 1024;
+/// Members come and go, and a list can be damaged.
+const RENEWAL: Duration = Duration::from_secs(2);
+/// With one member.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Demand {
+    /// The segments that a pair of members has been seen to keep.
+    covered: usize,
+    /// The greatest index that puts are waiting to have covered.
+    awaited: usize,
+    /// Those whose lists may name the partition.
+    members: BTreeSet<MemberId>,
+    is_asking: bool,
+    asked_at: Option<Instant>,
+    was_refused: bool,
+}
+
+impl Demand {
+    pub(super) fn note_listed_on(&mut self, member: MemberId) {
+        self.members.insert(member);
+    }
+}
+
+impl Partition {
+    /// The segments that the next checkpoint may take once `records` more are logged. Zero if any reserve has room.
+    fn index_need(&self, records: usize) -> usize {
+        let (checkpoint, segments) = (&self.index.borrow().checkpoint, self.segments());
+        let bytes = checkpoint.page_bytes() * 17 / 16
+            + checkpoint.directory_bytes()
+            + checkpoint.manifest.pages.len() * BYTES_PER_PAGE
+            + (self.log.borrow().records + records) * BYTES_PER_RECORD;
+        let need = bytes.div_ceil(segments.geometry.segment_bytes - WASTED_BYTES);
+        // One segment is left for survivors.
+        let fits = |member| need < quota(&segments.pool, member).bundle;
+        if need <= 2 || segments.pool.seats(self.id).into_iter().all(fits) || hooks::sabotaged("S10.index") {
+            return 0;
+        }
+        need.min(GREATEST_DEMAND)
+    }
+
+    /// Whether a cycle could still be finished in a full pool, were `records` more logged.
+    pub(crate) fn has_index_room(&self, records: usize) -> bool {
+        self.index_need(records) <= self.demand.borrow().covered
+    }
+
+    pub(crate) async fn await_index_room(
+        self: &Rc<Self>,
+        records: usize,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let space = &self.site.space;
+        while !self.has_index_room(records) {
+            hooks::probe("space: puts waited for room for their index");
+            if now() >= deadline {
+                return Err(space.lack_of_pair(self.id).unwrap_or(Error::NO_ROOM));
+            }
+            if self.demand.borrow().was_refused {
+                space.note_claim(1, 0)?;
+            }
+            self.demand.borrow_mut().awaited = self.index_need(records);
+            self.tend_demand();
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    }
+
+    /// Keeps the demand a little ahead of the index, so that puts seldom wait for it.
+    pub(crate) fn tend_demand(self: &Rc<Self>) {
+        let (need, mut demand) = (self.index_need(0), self.demand.borrow_mut());
+        if demand.is_asking || need == 0 && demand.awaited == 0 && demand.members.is_empty() {
+            return;
+        }
+        let awaited = std::mem::take(&mut demand.awaited);
+        let need = need.max(awaited);
+        let is_short = (need + need / 16).min(GREATEST_DEMAND) > demand.covered;
+        let pause = match (awaited > demand.covered, demand.was_refused) {
+            (true, true) => RETRY_PAUSE,
+            (_, false) if is_short => Duration::ZERO,
+            _ => RENEWAL,
+        };
+        if demand.asked_at.is_some_and(|then| then.elapsed() < pause) {
+            return;
+        }
+        let is_changed = is_short || 2 * demand.covered > 3 * need + 2 || need == 0;
+        let wanted = if is_changed { (need + need.div_ceil(8)).min(GREATEST_DEMAND) } else { demand.covered };
+        (demand.is_asking, demand.covered) = (true, demand.covered.min(wanted));
+        let partition = self.clone();
+        spawn(async move {
+            let is_granted = partition.ask_members(wanted).await;
+            let mut demand = partition.demand.borrow_mut();
+            (demand.is_asking, demand.asked_at, demand.was_refused) = (false, Some(now()), !is_granted);
+            if is_granted {
+                demand.covered = wanted;
+            }
+        });
+    }
+
+    /// True if a pair keeps `wanted` segments. A third member is asked too, so that any one may be down.
+    async fn ask_members(&self, wanted: usize) -> bool {
+        let (space, asked) = (&self.site.space, self.demand.borrow().members.clone());
+        let (mut keepers, enough) = (0, if wanted == 0 { 0 } else { self.segments().pool.layout().seats() });
+        let others = space.preferred_members(self.id).into_iter().filter(|member| !asked.contains(member));
+        for member in asked.iter().copied().chain(others.take(enough)) {
+            if self.is_deposed() || !self.segments().pool.is_active(member) {
+                self.demand.borrow_mut().members.remove(&member);
+            } else if keepers < enough && space.is_usable(member) {
+                self.demand.borrow_mut().members.insert(member);
+                let keeping = async {
+                    space.record_demand(member, self.id, wanted).await?;
+                    space.fill_reserve(member).await
+                };
+                keepers += usize::from(timeout(PATIENCE, keeping).await.flatten().is_some());
+            } else if asked.contains(&member)
+                && space.is_usable(member)
+                && timeout(PATIENCE, space.record_demand(member, self.id, 0)).await.flatten().is_some()
+            {
+                self.demand.borrow_mut().members.remove(&member);
+            }
+        }
+        keepers >= space.copies().min(enough)
+    }
+}
