@@ -1,0 +1,25 @@
+# B34: one large partition stopped every put and delete for good
+
+**Found by** two testers on the real system, one filling pools and one reading the code. K12 had been the same thing, seen once.
+
+**How it showed.** A million small keys under one hash tag were overwritten at random, with no fault. Every put then got `OOM` in a pool
+43% live. A pool that had been filled that way served a few percent of its deletes. No restart helped.
+
+**Cause.** A cycle writes the whole index before it frees anything. The reserve had room for an *average* partition's index, and puts could
+take all other space. Three smaller holes made it worse:
+
+- A cycle borrowed everything from one pair, though a large index lies on several, so it counted as unable to repay.
+- A cycle that repaid all but one segment had to leave a whole bundle, as if it repaid nothing.
+- When all members were spent, every pair that was tried had the first of them.
+
+**Fix.** A partition whose next index would not fit the usual reserve records a demand in the reserve lists of three members, and takes puts
+only while a pair of them covers it ([the choice](../room-for-the-index.md)). A cycle borrows pair by pair, as much as it will free there, and what it
+cannot repay must leave a bundle *after* its repayment. A pool that is already wedged needs two more memory nodes, and the error says so.
+
+**Cost.** Up to three members each keep a little over twice the largest index, which is about 5 bytes a key. Pools of even partitions keep nothing
+more. The reserve list gains demands where it had padding.
+
+**Limit.** A demand stops at 900 segments. That covers the 12 million keys of a partition at the default segment size, but with segments of
+64 KiB or less a partition can outgrow it.
+
+**Test.** The simulator's drill `large-index`, and the sabotage `S10.index`, which removes the demand.

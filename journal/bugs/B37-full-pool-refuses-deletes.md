@@ -1,0 +1,25 @@
+# B37: a full pool refused deletes while a memory node was down
+
+**Found by** a tester of storage, on the real system.
+
+**How it showed.** With one of three nodes killed, up to a quarter of the partitions refused every `DEL`.
+
+**Cause.** Each partition that leaves the dead node needs a segment on another pair. The reserve had one for each partition that was usually on a node,
+and a segment with one tombstone was never given back. Puts could fill the rest of it, and survivors that were moved off the dead node could take the
+remainder of the reserve.
+
+**Fix.**
+
+- A node reserves a segment for each partition that has a seat on it, as far as that is under a 24th of it.
+- When half of that is gone, a cycle ends a run whose last segment has only tombstones, and so frees it. Partitions take turns, however many there are.
+- While space has run out, a put enters such a segment only once it has claimed a free one.
+- Survivors that repay nothing leave the room for deletes alone.
+
+**At the brief's size** there are 16,384 partitions. On 16 nodes of 67 GB, each reserved 1,000 segments for 2,048 partitions, so deletes could stop with no
+failure. Now they take turns. A failure also moves the indexes of 1,024 partitions, about a segment each, to each neighbour, whose list holds 2,000.
+With 8 nodes it is 2,048, which does not fit: in a pool that is completely full, with a node down, some partitions' deletes would wait until others' had freed
+space. This is arithmetic, and was not run.
+
+**Cost.** With default settings, up to 1.4% more of each node is reserved.
+
+**Test.** The drill `many-small-deletes`.
