@@ -47,7 +47,7 @@ impl Pool {
     }
 
     async fn connect(&self, member: &Member, previous: Option<Link>) -> Result<Link, PoolError> {
-        if member.is_lost() {
+        if member.is_lost() || member.is_given_up.get() {
             return Err(member.refused(Refusal::Lost));
         }
         let (address, secrets) = (member.address(), &self.0.secrets);
@@ -62,8 +62,9 @@ impl Pool {
         Ok(link)
     }
 
-    async fn check_superblock(&self, member: &Member, link: &Link) -> Result<(), PoolError> {
+    pub(crate) async fn check_superblock(&self, member: &Member, link: &Link) -> Result<(), PoolError> {
         let record = link.read(0, SUPERBLOCK_BYTES).await.map_err(|lost| member.unreachable(lost))?;
+        self.compare_layouts(member, link, &record)?;
         let superblock = match Superblock::decode_any_format(&record) {
             Ok((found, _))
                 if self.0.takes_any_format.get() && found.layout.pool_id == self.layout().pool_id =>
@@ -86,7 +87,7 @@ impl Pool {
     }
 
     async fn admit(&self, member: &Rc<Member>, link: &Link) -> Result<(), PoolError> {
-        let notes = self.gather_notes(member, link).await;
+        let (notes, seconded) = join(self.gather_notes(member, link), self.have_seconded(member, link)).await;
         let entry_and_pages =
             try_join(self.read_own_entry(member, link), self.layout().read_seat_index(link));
         let (identity, entry_and_pages) = join(self.check_superblock(member, link), entry_and_pages).await;
@@ -103,6 +104,7 @@ impl Pool {
                 return Err(member.refused(Refusal::OldCopy));
             }
         }
+        seconded?;
         let needs_no_index = member.excused.get() || self.0.takes_any_format.get();
         let pages = pages.or_else(|| needs_no_index.then(|| member.seat_pages.take()));
         member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);

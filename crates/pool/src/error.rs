@@ -48,6 +48,8 @@ pub enum Refusal {
     WrongDisk,
     #[error("its disk is an old copy that lacks acknowledged writes")]
     OldCopy,
+    #[error("its disk is an old copy, from before the pool was migrated")]
+    BeforeMigration,
     #[error("its superblock or directory is damaged")]
     Damaged,
     #[error("it has been declared lost")]

@@ -342,6 +342,8 @@ impl Leases {
             let (id, address) =
                 (LeaseId { word, stamp: tenure_host::random() }, pool.layout().lease_words().at(word));
             let Ok(old) = link.read(address, STAMP_BYTES).await else { continue };
+            // A migration changes the superblock and then this word, so no lease of the earlier layout outlives it.
+            pool.look_at_layout(&*pool.member(member)?, &link).await?;
             if link.cas(address, STAMP_BYTES, &old, stored(id.stamp)).await == Ok(true)
                 && self.cell() == Some(word)
             {

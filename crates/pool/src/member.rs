@@ -34,6 +34,8 @@ pub(crate) struct Member {
     pub excused: Cell<bool>,
     /// Set only inside a migration, which checks the history of one boot and so may use no other.
     pub only_boot: Cell<Option<u128>>,
+    /// Set only inside a migration that does without this member, whose disk is empty.
+    pub is_given_up: Cell<bool>,
 }
 
 impl Member {
@@ -52,6 +54,7 @@ impl Member {
             witness: Witness::default(),
             excused: Cell::default(),
             only_boot: Cell::default(),
+            is_given_up: Cell::default(),
         }
     }
 

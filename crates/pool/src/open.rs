@@ -1,5 +1,6 @@
 //! Finding a pool from the addresses of some of its members.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +12,16 @@ use tenure_verbs::{ConnectError, Secrets};
 use crate::directory::follow_directory;
 use crate::disk::{Disk, may_pass};
 use crate::pool::WeakPool;
-use crate::{MemberId, Pool, PoolError, Refusal};
+use crate::records::Superblock;
+use crate::witness::UNSECONDED;
+use crate::{Layout, MemberId, Pool, PoolError, Refusal};
 
 const RETRY: Duration = Duration::from_millis(50);
 /// How long the other addresses are waited for, once one has shown the pool.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(300);
 const STRAGGLER_RETRY: Duration = Duration::from_millis(500);
+
+type Answer = Result<Disk, ConnectError>;
 
 impl Pool {
     /// Waits until one of the addresses leads to an initialised pool, and logs what it is waiting for.
@@ -24,7 +29,7 @@ impl Pool {
     pub async fn open(addresses: &[impl AsRef<str>], secrets: &Secrets) -> Result<Pool, PoolError> {
         let mut awaited = None;
         loop {
-            match Pool::open_now(addresses, secrets).await {
+            match Pool::try_open(addresses, secrets, true).await {
                 Err(PoolError::NotReady(reason)) => {
                     if awaited.replace(reason.clone()).as_ref() != Some(&reason) {
                         tracing::info!("waiting for the pool: {reason}");
@@ -36,31 +41,43 @@ impl Pool {
         }
     }
 
-    /// As [`Pool::open`], but fails where that would wait.
+    /// For an operator's command. It fails where [`Pool::open`] would wait, but goes by one disk if no other answers.
     pub async fn open_now(addresses: &[impl AsRef<str>], secrets: &Secrets) -> Result<Pool, PoolError> {
-        let found = survey(addresses, secrets).await;
-        let disks = || found.iter().flatten();
-        let members = || disks().filter_map(|disk| Some((disk, disk.superblock().ok()?)));
-        let Some((first, superblock)) = members().find(|(_, superblock)| superblock.ready) else {
+        Pool::try_open(addresses, secrets, false).await
+    }
+
+    async fn try_open(
+        addresses: &[impl AsRef<str>],
+        secrets: &Secrets,
+        is_for_serving: bool,
+    ) -> Result<Pool, PoolError> {
+        let mut found = survey(addresses, secrets).await;
+        let Some((first, Superblock { layout, .. })) = members(&found).next() else {
             return Err(explain_absence(addresses, &found));
         };
-        if let Some((foreign, _)) =
-            members().find(|(_, other)| other.ready && other.layout != superblock.layout)
+        if let Some((foreign, _)) = members(&found).find(|(_, other)| other.layout.pool_id != layout.pool_id)
         {
             let reason = format!("{} and {} belong to different pools", first.address, foreign.address);
             return Err(PoolError::Misconfigured(reason.into()));
         }
 
-        let pool = Pool::new(superblock.layout, secrets);
-        let own = members().filter(|(_, other)| other.layout == superblock.layout);
-        futures_util::future::join_all(own.map(|(disk, _)| pool.read_directory(&disk.link))).await;
-        if let Some(missing) =
-            (0..superblock.layout.ring as u16).find(|&id| pool.member(MemberId(id)).is_err())
-        {
-            return Err(PoolError::NotReady(
-                format!("no directory entry for memory node {missing} can be read").into(),
-            ));
+        let mut pool = Pool::latest_of(&found, layout, secrets).await?;
+        if pool.needs_witnesses() && pool.shown_by(&found).len() < 2 {
+            let others = pool.other_addresses(addresses, &found);
+            let answers = survey(&others, secrets).await;
+            let silent = others.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
+            let silent = Vec::from_iter(silent.map(|(address, _)| address.as_str())).join(", ");
+            found.extend(answers);
+            pool = Pool::latest_of(&found, layout, secrets).await?;
+            if is_for_serving
+                && pool.needs_witnesses()
+                && pool.shown_by(&found).len() < 2
+                && !silent.is_empty()
+            {
+                return Err(PoolError::NotReady(format!("{UNSECONDED}; no answer from {silent}").into()));
+            }
         }
+        pool.0.belief.is_for_serving.set(is_for_serving);
         for (address, disk) in addresses.iter().map(AsRef::as_ref).zip(&found) {
             let listed = pool.0.members.borrow().values().any(|member| *member.address() == *address);
             if !disk.as_ref().is_ok_and(|disk| pool.prefer_address(disk)) && !listed {
@@ -72,17 +89,67 @@ impl Pool {
         Ok(pool)
     }
 
+    /// By the disks that have come furthest, of the pool that `layout` is or was of.
+    async fn latest_of(found: &[Answer], layout: Layout, secrets: &Secrets) -> Result<Pool, PoolError> {
+        let layouts = members(found).map(|(_, superblock)| superblock.layout);
+        let own = layouts.filter(|other| other.pool_id == layout.pool_id);
+        let layout = own.max_by_key(|other| other.copies).unwrap_or(layout);
+        let pool = Pool::new(layout, secrets);
+        let own = members(found).filter(|(_, other)| other.layout == layout);
+        futures_util::future::join_all(own.map(|(disk, _)| pool.read_directory(&disk.link))).await;
+        if let Some(missing) = (0..layout.ring as u16).find(|&id| pool.member(MemberId(id)).is_err()) {
+            return Err(PoolError::NotReady(
+                format!("no directory entry for memory node {missing} can be read").into(),
+            ));
+        }
+        for disk in found.iter().flatten() {
+            if let Ok((Superblock { member, .. }, _)) = disk.superblock_of_any_format()
+                && let Ok(member) = pool.member(member)
+                && pool
+                    .compare_layouts(&member, &disk.link, disk.record())
+                    .is_err_and(|it| !it.is_permanent())
+            {
+                let reason = format!("memory node {}: {}", disk.address, Refusal::Migrating);
+                return Err(PoolError::Misconfigured(reason.into()));
+            }
+        }
+        Ok(pool)
+    }
+
+    /// The members that were found with this layout.
+    fn shown_by(&self, found: &[Answer]) -> BTreeSet<MemberId> {
+        let own = members(found).filter(|(_, superblock)| superblock.layout == *self.layout());
+        own.map(|(_, superblock)| superblock.member).collect()
+    }
+
+    /// Where else a disk of this pool may be. An old directory may lack some of the given addresses.
+    fn other_addresses(&self, given: &[impl AsRef<str>], found: &[Answer]) -> Vec<String> {
+        let shown = self.shown_by(found);
+        let unseen = self.members().into_iter().filter(|member| !shown.contains(member));
+        let listed = unseen.filter_map(|member| Some(self.address(member)?.to_string()));
+        let all = BTreeSet::from_iter(listed.chain(given.iter().map(|address| address.as_ref().to_owned())));
+        all.into_iter()
+            .filter(|address| found.iter().flatten().all(|disk| disk.address != *address))
+            .collect()
+    }
+
     /// An address that this worker was given is known to work from here, which the directory's may not. The disk
     /// there may have been replaced, and be running still.
     fn prefer_address(&self, disk: &Disk) -> bool {
-        let superblock = disk.superblock().ok().filter(|superblock| superblock.layout == *self.layout());
+        let superblock = disk.superblock_of_any_format().ok().map(|(superblock, _)| superblock);
+        let superblock = superblock.filter(|superblock| superblock.layout.pool_id == self.layout().pool_id);
         let member = superblock.and_then(|superblock| self.member(superblock.member).ok());
         let member = member.filter(|member| member.entry.borrow().disk == disk.identity());
         member.map(|member| member.address.replace(disk.address.as_str().into())).is_some()
     }
 }
 
-async fn survey(addresses: &[impl AsRef<str>], secrets: &Secrets) -> Vec<Result<Disk, ConnectError>> {
+/// The disks of the present format that are ready.
+fn members(found: &[Answer]) -> impl Iterator<Item = (&Disk, Superblock)> {
+    found.iter().flatten().filter_map(|disk| Some((disk, disk.superblock().ok().filter(|it| it.ready)?)))
+}
+
+async fn survey(addresses: &[impl AsRef<str>], secrets: &Secrets) -> Vec<Answer> {
     let mut found: Vec<_> = addresses.iter().map(|_| Err(ConnectError::TimedOut)).collect();
     let find = async |(index, address): (usize, &str)| (index, Disk::find(address, secrets).await);
     let mut pending: FuturesUnordered<_> =
@@ -104,9 +171,9 @@ async fn survey(addresses: &[impl AsRef<str>], secrets: &Secrets) -> Vec<Result<
     found
 }
 
-fn explain_absence(addresses: &[impl AsRef<str>], found: &[Result<Disk, ConnectError>]) -> PoolError {
+fn explain_absence(addresses: &[impl AsRef<str>], found: &[Answer]) -> PoolError {
     let mut hopeless = true;
-    let explain = |(address, disk): (&str, &Result<Disk, ConnectError>)| {
+    let explain = |(address, disk): (&str, &Answer)| {
         let (may_change, reason) = match disk.as_ref().map(Disk::superblock) {
             Err(error) if may_pass(error) => (true, format!("unreachable ({error})")),
             Err(error) => (false, error.to_string()),

@@ -116,14 +116,21 @@ impl Options {
         };
         sizes.iter().try_for_each(|&size| check_member_size(&layout, size))?;
         let segments: u64 = sizes.iter().map(|&size| u64::from(layout.segments_in(size))).sum();
-        let each = MIN_SEGMENTS_PER_PARTITION * u64::from(self.copies);
-        if segments < u64::from(partitions) * each {
+        if segments < layout.least_segments() {
+            let each = layout.least_segments() / u64::from(partitions);
             return Err(AdminError::Invalid(format!(
                 "{partitions} partitions need {each} segments each, and the pool has \
                  {segments} in all; use fewer partitions, smaller segments or larger memory nodes"
             )));
         }
         Ok(layout)
+    }
+}
+
+impl Layout {
+    /// Over all members.
+    pub fn least_segments(&self) -> u64 {
+        u64::from(self.partitions * self.copies) * MIN_SEGMENTS_PER_PARTITION
     }
 }
 

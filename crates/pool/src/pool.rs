@@ -14,6 +14,7 @@ use tenure_verbs::{Link, Secrets, Traffic};
 use crate::member::Member;
 use crate::placement::Placement;
 use crate::records::Stage;
+use crate::witness::Belief;
 use crate::{Layout, MemberId, Members, PartitionId, PoolError};
 
 /// The first members keep the board, the notes on all members, and the copies of the directory that
@@ -37,6 +38,8 @@ pub struct Pool(pub(crate) Rc<Shared>);
 
 pub(crate) struct Shared {
     layout: Layout,
+    /// Whether that is still the pool's.
+    pub belief: Belief,
     /// Computed when first needed after a change of the directory.
     pub placement: RefCell<Option<Placement>>,
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
@@ -64,6 +67,7 @@ impl Pool {
     pub(crate) fn new(layout: Layout, secrets: &Secrets) -> Pool {
         Pool(Rc::new(Shared {
             layout,
+            belief: Belief::default(),
             placement: RefCell::default(),
             members: RefCell::default(),
             secrets: secrets.clone(),

@@ -85,7 +85,12 @@ impl WorkerTask {
             hand_over_and_linger(&worker).await;
             wait_for_all_threads(&node.still_needed).await;
         };
-        select(pin!(futures_util::future::join_all(accepting)), pin!(until_unneeded)).await;
+        let (accepting, until_unneeded) = (futures_util::future::join_all(accepting), pin!(until_unneeded));
+        if let Either::Left((error, _)) =
+            select(pin!(worker.pool.superseded()), select(accepting, until_unneeded)).await
+        {
+            return Err(error.into());
+        }
 
         worker.clients.end_all();
         timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;

@@ -10,11 +10,11 @@ mod seating;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
-use tenure_pool::{AdminError, Layout, Migration, MigrationOptions, PartitionId, Phase};
+use tenure_pool::{AdminError, Layout, MemberId, Migration, MigrationOptions, PartitionId, Phase, Pool};
 use tenure_verbs::Secrets;
 
-use crate::Error;
 use crate::segments::Segments;
+use crate::{Error, survey};
 
 const PARTITIONS_AT_ONCE: usize = 64;
 
@@ -56,8 +56,27 @@ pub async fn migrate(
     }
 }
 
+/// If the member's disk is from before the pool's migration, makes it an old disk like any other, and returns true.
+/// Unless `accepts_loss`, all that the member should hold must have a copy elsewhere.
+pub async fn migrate_laggard(pool: &Pool, member: MemberId, accepts_loss: bool) -> Result<bool, AdminError> {
+    let Some(migration) = Migration::of_laggard(pool, member).await? else { return Ok(false) };
+    if !accepts_loss && survey(pool).await.other_losses.contains_key(&member) {
+        return Err(AdminError::Invalid(format!(
+            "the disk of memory node {member} is from before the migration, and may lack data that has no other copy. \
+             Bring its latest disk back, or else run `tenure accept-loss --member {member}`"
+        )));
+    }
+    let segments = Segments::new(migration.pool.clone());
+    let give_empty_seats = async {
+        room::make_table(&migration, &segments, member).await?;
+        for_each_partition(&migration, async |id| seating::unseat(&migration.pool, id, member).await).await
+    };
+    migration.while_all_are_up(give_empty_seats).await?;
+    migration.finish_laggard().await.map(|()| true)
+}
+
 async fn give_seats(migration: &Migration, segments: &Segments) -> Result<(), AdminError> {
-    let members = migration.pool.members().into_iter();
+    let members = migration.members().into_iter();
     try_join_all(members.map(|member| room::make_table(migration, segments, member))).await?;
     for_each_partition(migration, async |id| seating::seat(migration, segments, id).await).await.map(drop)
 }

@@ -17,12 +17,14 @@ use crate::space::{all_headers, quota};
 
 /// Of the room for two copies. Beyond it the cleaner, which makes them, has too little to work with.
 const FULLEST: f64 = 0.8;
+/// Each partition's log, survivors, index and manifest end in segments that are only partly filled.
+const PART_FILLED_SEGMENTS: u64 = 4;
 const MIB: f64 = (1 << 20) as f64;
 
 /// Before anything is changed.
 pub(super) async fn insist_on_room(migration: &Migration, segments: &Segments) -> Result<(), AdminError> {
     let (pool, layout) = (&migration.pool, migration.pool.layout());
-    try_join_all(pool.members().into_iter().map(|member| choose_pages(segments, member))).await?;
+    try_join_all(migration.members().into_iter().map(|member| choose_pages(segments, member))).await?;
     if layout.copies == 1 {
         return Ok(());
     }
@@ -31,8 +33,19 @@ pub(super) async fn insist_on_room(migration: &Migration, segments: &Segments) -
         u64::from(pool.segment_count(member).saturating_sub(kept_back)) * u64::from(layout.segment_bytes)
     };
     let sizes: Vec<u64> = pool.members().into_iter().map(usable).collect();
+    let segments_in_all: u64 =
+        pool.members().into_iter().map(|member| u64::from(pool.segment_count(member))).sum();
+    if segments_in_all < layout.least_segments() {
+        return Err(AdminError::Invalid(format!(
+            "two copies of {} partitions need {} segments, and the pool has {segments_in_all}; nothing was changed. \
+             Migrate with --copies 1, run `tenure add-memory`, and migrate again with --copies 2",
+            layout.partitions,
+            layout.least_segments()
+        )));
+    }
     let (total, largest) = (sizes.iter().sum::<u64>(), sizes.iter().max().unwrap_or(&0));
-    let most = (total / 2).min(total - largest) as f64 * FULLEST;
+    let part_filled = PART_FILLED_SEGMENTS * u64::from(layout.partitions) * u64::from(layout.segment_bytes);
+    let most = (total / 2).min(total - largest).saturating_sub(part_filled) as f64 * FULLEST;
     let count = async |is_exact| {
         let each =
             for_each_partition(migration, async |id| live_bytes(migration, segments, id, is_exact).await)

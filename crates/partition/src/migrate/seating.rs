@@ -19,10 +19,12 @@ use crate::index::Checkpoint;
 use crate::log::{Replay, Walk};
 use crate::segments::Segments;
 
-/// A partition whose root is damaged gets seats without one, which `accept-loss` mends.
+/// A partition whose root is damaged or lost gets seats without one, which `accept-loss` mends.
 pub(super) async fn seat(migration: &Migration, segments: &Segments, id: PartitionId) -> Result<(), Error> {
     let pool = &migration.pool;
+    let present = migration.members();
     let root = match migration.earlier_format() {
+        _ if !present.contains(&migration.home(id).0) => None,
         Some(_) => match old_root::read(migration, id, true).await? {
             Some(old) => Some(successor(segments, id, old, old.rank.epoch + 1).await?),
             None => None,
@@ -36,12 +38,31 @@ pub(super) async fn seat(migration: &Migration, segments: &Segments, id: Partiti
             return Ok(());
         }
     };
-    try_join_all(root.seats.members().into_iter().map(fill)).await.map(drop)
+    let seats = root.seats.members().into_iter().filter(|member| present.contains(member));
+    try_join_all(seats.map(fill)).await.map(drop)
+}
+
+/// Forgets a lone root, which has been superseded on other members. No worker of two copies ever writes one.
+pub(super) async fn unseat(pool: &Pool, id: PartitionId, member: MemberId) -> Result<(), Error> {
+    loop {
+        let link = pool.link(member, Lane::Request).await?;
+        let old = Sighting::read(pool, id, member, &link).await?;
+        let new = Seat { promise: Promise { lease: None, ..old.seat.promise }, root: None, ..old.seat };
+        if !old.seat.root.as_ref().is_some_and(is_lone) || old.replace(pool, id, &link, new).await?.is_some()
+        {
+            return Ok(());
+        }
+    }
+}
+
+fn is_lone(root: &Root) -> bool {
+    root.seats.iter().count() == 1
 }
 
 /// The root that the partition has had until now. Nothing is changed.
 pub(super) async fn present_root(migration: &Migration, id: PartitionId) -> Result<Option<Root>, Error> {
     match migration.earlier_format() {
+        _ if !migration.members().contains(&migration.home(id).0) => Ok(None),
         Some(_) => old_root::read(migration, id, false).await,
         None => Ok(read_seat(&migration.pool, id, migration.home(id).0).await?.seat.root),
     }
@@ -54,7 +75,7 @@ async fn convert_lone_seat(
 ) -> Result<Option<Root>, Error> {
     loop {
         let old = read_seat(&segments.pool, id, home).await?;
-        let Some(lone) = old.seat.root.filter(|root| root.seats.iter().count() == 1) else {
+        let Some(lone) = old.seat.root.filter(is_lone) else {
             return Ok(old.seat.root);
         };
         match successor(segments, id, lone, old.seat.promise.bid.epoch + 1).await {
@@ -116,9 +137,14 @@ pub(super) async fn read_log(
     if if_readable(replay.read_ended_runs(segments, root).await)?.is_none() || root.run.end.is_some() {
         return Ok((replay, root.run.end));
     }
+    let beyond = |damage| LogPosition { offset: segments.geometry.segment_bytes as u32, ..damage };
     loop {
         let start = replay.position.segment;
-        let link = segments.pool.link(start.copies()[0].member, Lane::Request).await?;
+        let link = segments.pool.link(start.copies()[0].member, Lane::Request).await;
+        let Some(link) = if_readable(link.map_err(Error::from))? else {
+            let end = beyond(replay.position);
+            return Ok((replay, Some(end)));
+        };
         let boot = epoch.map_or(0, |_| link.greeting().boot);
         let mut walk = Walk::begin(&replay, &Run { start, boots: [boot, 0], end: None }).remove(0);
         if_readable(walk.fence(segments, id, Marker::fresh(epoch.unwrap_or(0), 0)).await)?;
@@ -129,7 +155,7 @@ pub(super) async fn read_log(
         }
         // A walk stops where the log goes on to another memory node.
         if !has_marker && end.segment.is_on(&start.members()) {
-            return Ok((replay, Some(LogPosition { offset: segments.geometry.segment_bytes as u32, ..end })));
+            return Ok((replay, Some(beyond(end))));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The pool's own part of a migration: from an earlier format to the present one, or from one copy to two.
 //!
-//! 1. One CAS on member 0 **raises** its superblock and directory, which fixes the new layout. The others follow. No
+//! 1. One CAS on the first member **raises** its superblock and directory, which fixes the new layout. The others follow. No
 //!    release uses a disk that has been raised.
 //! 2. The caller gives every partition its seats.
 //! 3. Leases are revoked and waited out, the board is cleared, and the seat indices replace the old roots.
@@ -11,8 +11,12 @@
 //! A pool of two copies has no witnesses (S15), and needs none for what still has one copy. That is never written again,
 //! and it reached its disk before the finished superblock did. So a disk that lacks any of it is refused by its superblock.
 //! Until then the migration is the witness: it checks and notes each disk's history, and uses that boot alone.
+//!
+//! An empty disk stops a migration, because the real one may come back. Once an operator has accepted its loss, the
+//! migration goes on without it, and leaves the pool as if the disk had been lost just afterwards.
 
 mod homes;
+mod laggard;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -35,11 +39,13 @@ pub struct MigrationOptions {
     pub zones: Vec<String>,
     /// How long the board must stand still to show that no compute node runs.
     pub quiet: Duration,
+    /// A member whose loss is being accepted, and where its empty disk is if not where the member was.
+    pub lost: Option<(MemberId, Option<String>)>,
 }
 
 impl Default for MigrationOptions {
     fn default() -> MigrationOptions {
-        MigrationOptions { copies: None, zones: Vec::new(), quiet: Duration::from_millis(600) }
+        MigrationOptions { copies: None, zones: Vec::new(), quiet: Duration::from_millis(600), lost: None }
     }
 }
 
@@ -67,6 +73,7 @@ pub struct Migration {
     origin: Origin,
     /// As it was, with one copy.
     old: Pool,
+    /// All but those whose disks are empty.
     members: BTreeMap<MemberId, Found>,
 }
 
@@ -78,7 +85,7 @@ impl Migration {
         options: &MigrationOptions,
     ) -> Result<Migration, AdminError> {
         loop {
-            let (old, members) = find_members(addresses, secrets).await?;
+            let (old, members) = find_members(addresses, secrets, options).await?;
             let furthest = members.values().max_by_key(|found| {
                 (found.origin.is_raised, found.origin.version, found.superblock.layout.copies)
             });
@@ -104,12 +111,35 @@ impl Migration {
                 (false, _) if options.copies > Some(layout.copies) => Phase::Proposed,
                 (false, _) => Phase::Finished,
             };
+            insist_on_consent(&old, phase, options)?;
             if matches!(phase, Phase::Proposed | Phase::Raised) {
-                insist_on_latest_disks(&old, origin).await?;
+                insist_on_latest_disks(&old, &members, origin).await?;
             }
             let pool = new_pool(&old, layout, phase, &zones_of(addresses, &members, options)?, options)?;
             return Ok(Migration { phase, pool, origin, old, members });
         }
+    }
+
+    /// Whether the pool cannot be used until it has been migrated. If a member that is out of reach may hide that, the
+    /// migration is left to name it.
+    pub async fn is_due(
+        addresses: &[impl AsRef<str>],
+        secrets: &Secrets,
+        options: &MigrationOptions,
+    ) -> bool {
+        match find_members(addresses, secrets, options).await {
+            Ok((_, members)) => {
+                let origins = || members.values().map(|found| found.origin);
+                origins().any(|origin| origin.is_raised) || origins().all(|origin| origin != Origin::PRESENT)
+            }
+            Err(AdminError::Unreachable { .. }) => Pool::open_now(addresses, secrets).await.is_err(),
+            Err(_) => false,
+        }
+    }
+
+    /// Those that take part. The others are refused as lost.
+    pub fn members(&self) -> Vec<MemberId> {
+        self.members.keys().copied().collect()
     }
 
     /// The format that the pool is migrated from, unless that is the present one.
@@ -127,6 +157,7 @@ impl Migration {
 async fn find_members(
     addresses: &[impl AsRef<str>],
     secrets: &Secrets,
+    options: &MigrationOptions,
 ) -> Result<(Pool, BTreeMap<MemberId, Found>), AdminError> {
     let read = async |address: &str| {
         let disk = Disk::require(address, secrets).await?;
@@ -134,10 +165,14 @@ async fn find_members(
             address: address.into(),
             cause: refusal.to_string(),
         };
+        if disk.is_blank() {
+            return Ok(None);
+        }
         let (superblock, origin) = disk.superblock_of_any_format().map_err(unusable)?;
-        Ok::<_, AdminError>(Found { disk, superblock, origin })
+        Ok::<_, AdminError>(Some(Found { disk, superblock, origin }))
     };
-    let mut unlisted = try_join_all(addresses.iter().map(|address| read(address.as_ref()))).await?;
+    let listed = try_join_all(addresses.iter().map(|address| read(address.as_ref()))).await?;
+    let mut unlisted = Vec::from_iter(listed.into_iter().flatten());
     let Some(first) = unlisted.iter().find(|found| found.superblock.ready) else {
         return Err(AdminError::Invalid("`tenure init` has not finished on these memory nodes".into()));
     };
@@ -155,11 +190,21 @@ async fn find_members(
             members.insert(id, found);
         }
         let missing = old.members().into_iter().filter(|id| !members.contains_key(id));
-        let find = async |id| match read(&old.member(id)?.address()).await? {
-            found if found.superblock.member == id => Ok::<_, AdminError>(found),
-            _ => Err(old.member(id)?.refused(Refusal::WrongDisk).into()),
+        let find = async |id| {
+            let member = old.member(id)?;
+            if let Some((_, Some(address))) = options.lost.as_ref().filter(|(lost, _)| *lost == id) {
+                member.address.replace(address.as_str().into());
+            }
+            let found = read(&member.address()).await?;
+            member.is_given_up.set(found.is_none());
+            match found {
+                Some(found) if found.superblock.member != id => {
+                    Err(member.refused(Refusal::WrongDisk).into())
+                }
+                found => Ok::<_, AdminError>(found),
+            }
         };
-        unlisted = try_join_all(missing.map(find)).await?;
+        unlisted = try_join_all(missing.map(find)).await?.into_iter().flatten().collect();
     }
     // One that `add-memory` did not finish holds nothing.
     members.retain(|id, _| old.members().contains(id));
@@ -190,9 +235,34 @@ async fn read_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
     Ok(())
 }
 
+/// Only an operator gives up an empty disk. Finishing decides nothing, and so needs no consent.
+fn insist_on_consent(old: &Pool, phase: Phase, options: &MigrationOptions) -> Result<(), AdminError> {
+    let members = old.0.members.borrow();
+    let empty = members.values().find(|member| member.is_given_up.get());
+    match (phase, &options.lost, empty) {
+        (Phase::Finishing, ..) | (Phase::Finished, Some(_), _) | (_, None, None) => Ok(()),
+        (Phase::Finished, None, Some(empty)) => Err(empty.refused(Refusal::Empty).into()),
+        (_, None, Some(empty)) => Err(AdminError::Invalid(format!(
+            "the disk of memory node {id} ({}) is empty. Bring its latest disk back, or give up its keys with \
+             `tenure accept-loss --member {id}`; then run this again",
+            empty.address(),
+            id = empty.id
+        ))),
+        (_, Some((id, _)), _) if old.member(*id)?.is_given_up.get() => Ok(()),
+        (_, Some((id, _)), _) => Err(AdminError::Invalid(format!(
+            "the pool has yet to be migrated; stop the compute nodes and run `tenure migrate`. To do without the \
+             disk of memory node {id}, start that with an empty directory, and run this again"
+        ))),
+    }
+}
+
 /// S15: this is the last chance to notice an old disk.
-async fn insist_on_latest_disks(old: &Pool, origin: Origin) -> Result<(), AdminError> {
-    match try_join_all(old.members().into_iter().map(|id| old.link(id, Lane::Request))).await {
+async fn insist_on_latest_disks(
+    old: &Pool,
+    members: &BTreeMap<MemberId, Found>,
+    origin: Origin,
+) -> Result<(), AdminError> {
+    match try_join_all(members.keys().map(|&id| old.link(id, Lane::Request))).await {
         Err(error) if error.is_permanent() && origin.version != FORMAT_VERSION => Err(AdminError::Invalid(
             format!("{error} with the release that wrote the pool, before you migrate"),
         )),
@@ -224,7 +294,9 @@ fn new_pool(
     zones: &BTreeMap<MemberId, &str>,
     options: &MigrationOptions,
 ) -> Result<Pool, AdminError> {
-    let layout = if phase == Phase::Proposed { propose(old, options.copies)? } else { found };
+    // Two copies are for good, so accepting a loss never chooses them.
+    let wanted = options.copies.or(options.lost.as_ref().map(|_| 1));
+    let layout = if phase == Phase::Proposed { propose(old, wanted)? } else { found };
     let pool = Pool::of_any_format(layout, &old.0.secrets);
     let mut is_as_asked = options.copies.is_none_or(|copies| copies == layout.copies);
     for member in old.0.members.borrow().values() {
@@ -239,6 +311,7 @@ fn new_pool(
         pool.learn(member.id, entry);
         pool.member(member.id)?.address.replace(member.address());
         pool.member(member.id)?.only_boot.set(member.only_boot.get());
+        pool.member(member.id)?.is_given_up.set(member.is_given_up.get());
     }
     is_as_asked.then_some(pool).ok_or_else(|| {
         let copies = layout.copies;

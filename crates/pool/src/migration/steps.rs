@@ -60,7 +60,7 @@ impl Migration {
         if !hooks::sabotaged("S15.migrate") && !self.old.note_alone().await {
             return Err(AdminError::Invalid("a memory node could not be written to; run this again".into()));
         }
-        self.raise(&self.members[&MemberId(0)]).await
+        self.raise(self.members.values().next().expect("one was found")).await
     }
 
     /// False if that changed nothing. Otherwise the pool must be found again.

@@ -24,6 +24,8 @@ pub(crate) struct Witness {
     pub(super) noted_elsewhere: Cell<Option<Point>>,
     /// When this worker admitted the member's present run, if the notes did not know of that run.
     pub(super) probation_began: Cell<Option<Instant>>,
+    /// The boot that is known not to be of a disk from before a migration.
+    pub(super) seconded: Cell<Option<u128>>,
 }
 
 /// What others had seen of a member before it was asked.
@@ -145,7 +147,7 @@ impl Pool {
     }
 
     /// Ends only if the disk lacks what this worker saw itself. Its objection must not wait for a silent keeper.
-    async fn until_known_to_be_old(&self, member: &Member, link: &Link) {
+    pub(super) async fn until_known_to_be_old(&self, member: &Member, link: &Link) {
         let seen = member.witnessed().map(|seen| seen.end()).filter(|_| !hooks::sabotaged("S15.prompt"));
         if let Some(seen) = seen.filter(|seen| seen.boot != link.greeting().boot)
             && !History::of(link, seen.incarnation).covers(seen)

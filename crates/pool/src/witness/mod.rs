@@ -2,9 +2,11 @@
 //!
 //! With two copies an old disk is harmless, and none of this runs. With one, it is refused. `history` decides, by
 //! what this worker has seen, by the `notes` that any worker has left on other members, and by an `objection` on
-//! the disk itself. `testimony` carries that knowledge from one owner of a partition to the next.
+//! the disk itself. `testimony` carries that knowledge from one owner of a partition to the next. `layouts` deals with
+//! disks from before a migration.
 
 mod history;
+mod layouts;
 mod notes;
 mod objection;
 mod testimony;
@@ -14,6 +16,7 @@ use std::time::Duration;
 use tenure_host::spawn;
 
 pub(crate) use self::history::Witness;
+pub(crate) use self::layouts::{Belief, UNSECONDED};
 use crate::pool::KEEPERS;
 use crate::{MemberId, Pool};
 

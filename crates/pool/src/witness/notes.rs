@@ -58,7 +58,8 @@ impl Pool {
         let note = async |keeper: &Rc<Member>| {
             self.persist(keeper, &seen, async || self.side_link(keeper).await.ok()).await
         };
-        join_all(keepers.iter().map(note)).await.into_iter().all(|has_all| has_all)
+        let present = keepers.iter().filter(|keeper| !keeper.is_given_up.get());
+        join_all(present.map(note)).await.into_iter().all(|has_all| has_all)
     }
 
     /// For a worker whose partitions may be taken over while it cannot reach `member` to object.

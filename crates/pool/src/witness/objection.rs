@@ -7,6 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join;
 use tenure_host::{hooks, sleep, spawn};
 use tenure_verbs::{Link, LinkLost};
 
@@ -62,7 +63,8 @@ async fn look_for_objection(member: &Member, link: &Link, address: u64) -> Resul
     Ok(())
 }
 
-/// Visits the members in use in turn, because a worker that started after a restart cannot know to listen.
+/// Visits the members in use in turn, because a worker that started after a restart cannot know to listen. One
+/// that holds no lease learns here of a migration.
 pub(crate) async fn patrol_for_objections(weak: WeakPool) {
     for turn in 0usize.. {
         sleep(PATROL_INTERVAL).await;
@@ -74,7 +76,11 @@ pub(crate) async fn patrol_for_objections(weak: WeakPool) {
         if let Some(index) = turn.checked_rem(in_use.len()) {
             let (member, link) = in_use.swap_remove(index);
             let address = pool.note_address(member.id);
-            spawn(async move { _ = look_for_objection(&member, &link, address).await });
+            let pool = pool.clone();
+            spawn(async move {
+                _ = join(look_for_objection(&member, &link, address), pool.look_at_layout(&member, &link))
+                    .await
+            });
         }
     }
 }

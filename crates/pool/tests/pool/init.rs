@@ -116,7 +116,7 @@ fn bad_settings_change_nothing() {
 #[test]
 fn opening_waits_for_init_and_not_for_every_member() {
     run(async {
-        let mut nodes = start(2);
+        let mut nodes = start(3);
         let later = async {
             sleep(Duration::from_millis(200)).await;
             init_at(&addresses(&nodes), options()).await.unwrap()

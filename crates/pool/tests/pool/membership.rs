@@ -1,8 +1,9 @@
 use futures_util::future::join;
-use tenure_pool::{AdminError, MemberId, add_member, set_address};
+use tenure_pool::{AdminError, MemberId, Pool, add_member, set_address};
+use tenure_verbs::Secrets;
 
 use crate::support::{
-    copy_disk, eventually, format, initialised, open, replace_disk, run, start, word, write,
+    addresses, copy_disk, eventually, format, initialised, open, replace_disk, run, start, word, write,
 };
 
 #[test]
@@ -62,7 +63,8 @@ fn running_workers_follow_a_member_to_its_new_address() {
         nodes[0].stop();
         replace_disk(&mut elsewhere[0], &disk);
 
-        assert_eq!(set_address(&open(&nodes).await, elsewhere[0].address()).await, Ok(moved));
+        let operator = Pool::open_now(&addresses(&nodes), &Secrets::none()).await.unwrap();
+        assert_eq!(set_address(&operator, elsewhere[0].address()).await, Ok(moved));
         assert_eq!(eventually(async || word(&running, moved).await.ok()).await, written);
         assert_eq!(word(&open(&nodes).await, moved).await.unwrap(), written);
     });

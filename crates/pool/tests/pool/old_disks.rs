@@ -76,13 +76,15 @@ fn notes_outlive_their_witness() {
 #[test]
 fn an_old_copy_admitted_while_its_witness_was_down_is_refused_later() {
     run(async {
-        let mut nodes = initialised(2).await;
+        // The last is no keeper, and so has no notes.
+        let mut nodes = initialised(4).await;
         let old = copy_disk(&mut nodes[1]);
         let witness = open(&nodes).await;
         write(&witness, VICTIM).await;
         while !witness.note_now().await {}
         drop(witness);
         nodes[0].stop();
+        nodes[2].stop();
         replace_disk(&mut nodes[1], &old);
 
         let newcomer = open(&nodes).await;

@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use tenure_partition::{accept_loss, format_member, lacks_data};
-use tenure_pool::MemberId;
+use tenure_partition::{accept_loss, format_member, lacks_data, migrate, migrate_laggard};
+use tenure_pool::{MemberId, Migration, MigrationOptions};
 
 use crate::flags::{self, PoolArgs};
 
@@ -21,8 +21,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let member = MemberId(args.member);
+    migrate_without(member, &args)?;
     args.pool.with_pool(async move |pool| {
-        let member = MemberId(args.member);
+        migrate_laggard(&pool, member, true).await?;
         tenure_pool::accept_loss(
             &pool,
             member,
@@ -37,4 +39,18 @@ pub fn run(args: Args) -> Result<()> {
             "Memory node {member} is in service again. The writes that its disk lacks are lost."
         )?)
     })
+}
+
+/// A pool that awaits its migration cannot be opened, and `migrate` gives up no disk.
+fn migrate_without(lost: MemberId, args: &Args) -> Result<()> {
+    let options =
+        MigrationOptions { lost: Some((lost, args.address.clone())), ..MigrationOptions::default() };
+    let (addresses, secrets) = (args.pool.pool.clone(), args.pool.secret.load()?);
+    args.pool.tls()?.block_on(async move {
+        if Migration::is_due(&addresses, &secrets, &options).await {
+            let layout = migrate(&addresses, &secrets, &options).await?.layout;
+            writeln!(io::stdout(), "Migrated the pool without memory node {lost}: {layout:?}.")?;
+        }
+        Ok(())
+    })?
 }

@@ -8,7 +8,9 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use tenure_host::{Instant, now, sleep};
-use tenure_partition::{Wholeness, declare_lost, drain, repair, replace_empty_disks, survey};
+use tenure_partition::{
+    Wholeness, declare_lost, drain, migrate_laggard, repair, replace_empty_disks, survey,
+};
 use tenure_pool::{MemberId, Pool};
 
 use super::patience::Patience;
@@ -46,6 +48,13 @@ pub fn run(args: Args) -> Result<()> {
         } else if !args.watch {
             join_all(pool.members().into_iter().map(|member| args.patience.finds_in_service(&pool, member)))
                 .await;
+            for member in pool.members() {
+                if migrate_laggard(&pool, member, false).await? {
+                    say(format_args!(
+                        "Memory node {member} had a disk from before the migration, and is back."
+                    ))?;
+                }
+            }
             for member in replace_empty_disks(&pool).await? {
                 say(format_args!("Memory node {member} has a new disk."))?;
             }

@@ -6,6 +6,7 @@ mod descriptors;
 mod dev;
 mod flags;
 mod load;
+mod migration_faults;
 mod migrations;
 mod operations;
 mod safety;

@@ -45,22 +45,8 @@ impl Grown {
         format!("--pool {}", self.addresses().join(","))
     }
 
-    /// Abandons the migration once it has been woken `wakings` times. True if it had finished by then.
-    fn migrate(&self, copies: u32, mut wakings: usize) -> bool {
-        let (addresses, secrets) = (self.addresses(), Secrets::default());
-        let options = MigrationOptions { copies: Some(copies), quiet: Duration::ZERO, zones: Vec::new() };
-        let run = async move {
-            let mut migration = pin!(migrate(&addresses, &secrets, &options));
-            poll_fn(|context| match wakings.checked_sub(1) {
-                None => Poll::Ready(false),
-                Some(left) => {
-                    wakings = left;
-                    migration.as_mut().poll(context).map(|outcome| outcome.unwrap().layout.copies == copies)
-                }
-            })
-            .await
-        };
-        block_on(run).unwrap()
+    fn migrate(&self, copies: u32, wakings: usize) -> bool {
+        migrate_until(self.addresses(), copies, wakings)
     }
 
     /// All that `check` finds, every record having been read.
@@ -81,6 +67,25 @@ impl Grown {
         check_expected(port.address, &self.directory);
         compute
     }
+}
+
+/// Abandons the migration once it has been woken `wakings` times. True if it had finished by then.
+pub fn migrate_until(addresses: Vec<String>, copies: u32, mut wakings: usize) -> bool {
+    let secrets = Secrets::default();
+    let options =
+        MigrationOptions { copies: Some(copies), quiet: Duration::ZERO, ..MigrationOptions::default() };
+    let run = async move {
+        let mut migration = pin!(migrate(&addresses, &secrets, &options));
+        poll_fn(|context| match wakings.checked_sub(1) {
+            None => Poll::Ready(false),
+            Some(left) => {
+                wakings = left;
+                migration.as_mut().poll(context).map(|outcome| outcome.unwrap().layout.copies == copies)
+            }
+        })
+        .await
+    };
+    block_on(run).unwrap()
 }
 
 /// A migration is woken about 200 times, and is interrupted at one in `stride` of those. The pool is first given
@@ -210,4 +215,33 @@ fn a_pool_of_one_copy_gets_a_second_once_its_nodes_are_quiet_and_its_data_fits()
     succeeds(&format!("repair --pool {}", fleet.pool()));
     fleet.kill(Memory(0)).unwrap();
     check_keys(heir, "after");
+}
+
+#[test]
+fn an_earlier_format_is_migrated_without_a_disk_whose_loss_is_accepted() {
+    for (lost, wakings) in [(0, 0), (0, 90), (3, 110), (1, 130), (2, 150)] {
+        let (mut pool, empty) = (Grown::start(&latest_grown()), TempDir::new().unwrap());
+        pool.migrate(2, wakings);
+        pool.nodes[lost].config.dir = empty.path().into();
+        pool.nodes[lost].restart();
+        let address = pool.nodes[lost].address();
+        succeeds(&format!("accept-loss --member {lost} --address {address} {}", pool.flag()));
+        assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
+        pool.nodes.clear();
+    }
+}
+
+#[test]
+fn a_disk_of_an_earlier_format_is_repaired() {
+    let (mut pool, before) = (Grown::start(&latest_grown()), unpack(&latest_grown()));
+    assert!(pool.migrate(2, usize::MAX));
+    let compute = pool.serve();
+    succeeds(&format!("repair {}", pool.flag()));
+    pool.nodes[1].config.dir = before.path().join(Memory(1).to_string());
+    pool.nodes[1].restart();
+    succeeds(&format!("repair {}", pool.flag()));
+    drop(compute);
+    pool.nodes[0].stop();
+    pool.serve();
+    pool.nodes.clear();
 }

@@ -1,0 +1,23 @@
+# B16: one disk lost during `migrate` took every key
+
+**Found by** reading (K7), and then by killing a memory node and emptying its disk in mid-command.
+
+**How it showed.** 0 of 4,000 keys could be read after one disk of four was lost. `migrate` refused the empty member, and `accept-loss` the raised pool.
+
+**Cause.** Each command needed the other to have finished first.
+
+**Fix.** `accept-loss` first finishes a migration that is due, without the members whose disks are empty, and then mends the pool as it would after any loss. A root that was
+on such a member is skipped, and a log that leads there is closed beyond the damage. `migrate` alone still gives up nothing, and names the command.
+
+The same dead end lay before the first step: a pool of an earlier format with an empty disk could be neither migrated nor mended by this release. It is now
+migrated with one copy, and `migrate --copies 2` can follow.
+
+| Option | Why not |
+|---|---|
+| `migrate` goes on by itself | An empty directory may be a volume that failed to mount. |
+| `migrate --lost N`, which formats the empty disk first | A second command that gives up data, with a half-formatted member to recover from. |
+
+**Cost.** `accept-loss` asks every member for its superblock first. If several disks are empty, the migration does without them all: otherwise neither loss could be accepted first.
+
+**Tests**, both seen to fail before: `a_disk_that_is_lost_during_a_migration_costs_only_its_own_keys` loses a different member at every twelfth step and checks each key, and
+`an_earlier_format_is_migrated_without_a_disk_whose_loss_is_accepted` does it to a full pool of 0.2.2 whose logs cross members.
