@@ -6,10 +6,10 @@ use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool};
+use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool, Sharing};
 
 use crate::Error;
-use crate::authority::{Recovery, read_root};
+use crate::authority::{Recovery, read_root, read_seats};
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::page::Entry;
 use crate::format::place::{Location, Segment, SegmentCopy};
@@ -55,6 +55,10 @@ pub struct Report {
     pub logged_records: u64,
     /// Of the segments that have only one copy which can be read whole.
     pub single_copy_bytes: u64,
+    /// Of those with both copies on one host or in one zone, where the pool has others.
+    pub same_zone_bytes: u64,
+    /// By memory node, how many of its seats, and of its copies of segments in use, are damaged or missing.
+    pub bad_copies: BTreeMap<u16, u32>,
     /// Why some memory nodes were left out. Their copies count as missing.
     pub absences: Vec<String>,
     /// Empty if every key can be read.
@@ -71,7 +75,8 @@ struct Verified {
     recovery: Recovery,
     replay: Replay,
     logged_records: usize,
-    single_copy_segments: BTreeSet<Segment>,
+    /// Those that were read, and found lacking.
+    bad_copies: BTreeSet<(Segment, MemberId)>,
 }
 
 /// What the sound partitions hold.
@@ -82,6 +87,27 @@ struct Holders {
 }
 
 impl Report {
+    /// Whether every copy that the pool should have was read, and is sound.
+    pub fn is_sound(&self, copies: u32) -> bool {
+        self.problems.is_empty()
+            && self.absences.is_empty()
+            && self.bad_copies.is_empty()
+            && (copies == 1 || self.single_copy_bytes == 0)
+    }
+
+    fn count_bad_copy(&mut self, member: MemberId) {
+        *self.bad_copies.entry(member.0).or_default() += 1;
+    }
+
+    fn count_copies(&mut self, pool: &Pool, segment: Segment, bad_copies: &BTreeSet<(Segment, MemberId)>) {
+        let (members, bytes) = (segment.members(), u64::from(self.segment_bytes));
+        let is_bad = |member| bad_copies.contains(&(segment, member));
+        members.iter().filter(|&&member| is_bad(member)).for_each(|&member| self.count_bad_copy(member));
+        let sound = members.iter().filter(|&&member| !is_bad(member) && pool.health(member) != Health::Down);
+        self.single_copy_bytes += if !members.is_empty() && sound.count() < 2 { bytes } else { 0 };
+        self.same_zone_bytes += if pool.sharing(&members) == Sharing::Nothing { 0 } else { bytes };
+    }
+
     fn count_segments(&mut self, member: MemberId, headers: Vec<Option<Header>>, holders: &Holders) {
         let space = self.space.entry(member.0).or_default();
         for (header, index) in headers.into_iter().zip(0..) {
@@ -131,10 +157,11 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                 recovery: Recovery { checkpoint, .. },
                 replay,
                 logged_records,
-                single_copy_segments,
+                bad_copies,
             }) => {
                 holders.epochs.insert(id, epoch);
-                for segment in checkpoint.segments().chain(replay.chain.segments()) {
+                for segment in BTreeSet::from_iter(checkpoint.segments().chain(replay.chain.segments())) {
+                    report.count_copies(pool, segment, &bad_copies);
                     holders
                         .reachable
                         .extend(segment.copies().iter().map(|&copy| ((copy, segment.generation), id)));
@@ -144,8 +171,6 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                         report.space.entry(member.0).or_default().live_bytes += u64::from(holding.live_bytes);
                     }
                 }
-                report.single_copy_bytes +=
-                    single_copy_segments.len() as u64 * u64::from(report.segment_bytes);
                 report.checkpointed_keys += checkpoint.manifest.keys;
                 report.logged_records += logged_records as u64;
             }
@@ -159,14 +184,18 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     for (member, link) in pool.members().into_iter().zip(links) {
         match link {
             Err(absence) if pool.layout().copies > 1 => report.absences.push(absence.to_string()),
-            _ => report.count_segments(member, all_headers(&segments, member).await?, &holders),
+            _ => {
+                report.count_segments(member, all_headers(&segments, member).await?, &holders);
+                let seats = read_seats(pool, member, &pool.seated_on(member), Lane::Bulk).await?;
+                seats.iter().filter(|seat| seat.is_none()).for_each(|_| report.count_bad_copy(member));
+            }
         }
     }
     Ok(report)
 }
 
 async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
-    let (mut suspects, mut seemed_single) = (Vec::new(), None);
+    let (mut suspects, mut seemed_bad) = (Vec::new(), None);
     for _ in 0..ATTEMPTS {
         let segments = &Segments::new(pool.clone());
         let (root, mut invalid) = (read_root(pool, id).await?.0, None);
@@ -177,10 +206,10 @@ async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
                 suspects.extend(invalid)
             }
             // A copy that is being written or freed looks bad, but not twice with a look at the root between.
-            Ok(mut verified) if segments.bad_copies.has_any(id) => match &seemed_single {
-                None => seemed_single = Some(verified.single_copy_segments),
+            Ok(mut verified) if !verified.bad_copies.is_empty() => match &seemed_bad {
+                None => seemed_bad = Some(verified.bad_copies),
                 Some(earlier) => {
-                    verified.single_copy_segments.retain(|segment| earlier.contains(segment));
+                    verified.bad_copies.retain(|copy| earlier.contains(copy));
                     return Ok(verified);
                 }
             },
@@ -216,15 +245,16 @@ async fn verify_once(
     let entries = verify_pages(segments, &recovery).await?;
     let logged = Inherited::new(replay.committed());
     verify_records(segments, &recovery, &entries, (&replay, &logged), invalid).await?;
-    let is_single = |&segment: &Segment| {
-        let sound =
-            segment.members().into_iter().filter(|&member| segments.pool.health(member) != Health::Down);
-        sound.filter(|&member| segments.bad_copies.find(id, segment) != Some(member)).count() == 1
-    };
-    let single_copy_segments =
-        recovery.checkpoint.segments().chain(replay.chain.segments()).filter(is_single).collect();
+    // A copy of the open run ends in a marker, however far behind it is.
+    let broken = recovery.walks.iter().filter(|walk| walk.marker().is_none());
+    let broken = broken.map(|walk| (walk.replay.position.segment, walk.member));
+    let in_use = recovery.checkpoint.segments().chain(replay.chain.segments());
+    let copies =
+        in_use.flat_map(|segment| segment.members().into_iter().map(move |member| (segment, member)));
+    let noted = copies.filter(|&(segment, member)| segments.bad_copies.lack(id, segment).may_be_on(member));
+    let bad_copies = noted.chain(broken).collect();
     let logged_records = logged.all().len();
-    Ok(Verified { epoch: root.rank.epoch, logged_records, single_copy_segments, recovery, replay })
+    Ok(Verified { epoch: root.rank.epoch, logged_records, bad_copies, recovery, replay })
 }
 
 /// Every segment that the partition needs has a copy that is still in the use that it names.

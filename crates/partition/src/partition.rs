@@ -136,6 +136,7 @@ impl Partition {
     pub fn tend(self: &Rc<Self>) {
         self.tend_log();
         self.tend_demand();
+        self.tend_reading();
         self.authority.follow_directory();
     }
 

@@ -23,6 +23,8 @@ const LAG_FACTOR: u32 = 4;
 /// One that lags is tested this often, and must pass [`PASSES`] tests in a row.
 const TEST_INTERVAL: Duration = Duration::from_millis(100);
 const PASSES: u32 = 5;
+/// One that lags and takes this long to sync is of no more use than one that is down.
+const STALL: Duration = Duration::from_secs(1);
 const CHOICE_LIFE: Duration = Duration::from_secs(1);
 
 /// From the best to the worst.
@@ -53,6 +55,15 @@ impl Pool {
     #[inline]
     pub fn health(&self, member: MemberId) -> Health {
         self.0.members.borrow().get(&member).map_or(Health::Sound, |member| member.health())
+    }
+
+    /// Whether the member is down, or lags so far that its disk may hang for good.
+    pub fn is_out_of_service(&self, member: MemberId) -> bool {
+        self.member(member).is_ok_and(|member| match member.health() {
+            Health::Sound => false,
+            Health::Lagging => member.syncing_since.get().is_some_and(|since| since.elapsed() >= STALL),
+            Health::Down => true,
+        })
     }
 
     /// Tests each of `members` against the next, in the background.
@@ -115,6 +126,10 @@ impl Pool {
                 passes_due -= 1;
             } else {
                 passes_due = PASSES;
+                if member.syncing_since.get().is_none() {
+                    member.syncing_since.set(Some(now()));
+                    spawn(self.clone().await_sync(member.clone()));
+                }
                 if !member.is_lagging.replace(true) {
                     hooks::probe("pool: a memory node lagged");
                     tracing::warn!(member = %member.id, "a memory node lags, and is avoided");
@@ -128,6 +143,11 @@ impl Pool {
         }
         member.is_lagging.set(false);
         member.is_being_tested.set(false);
+    }
+
+    async fn await_sync(self, member: Rc<Member>) {
+        self.sync(&member).await;
+        member.syncing_since.set(None);
     }
 
     async fn is_prompt(&self, member: &Member, partner: &Member) -> bool {

@@ -8,6 +8,7 @@ mod admission;
 mod departure;
 mod directory;
 mod disk;
+mod domains;
 mod error;
 mod health;
 mod init;
@@ -29,6 +30,7 @@ mod swap;
 mod witness;
 
 pub use departure::{begin_leaving, declare_lost, finish_leaving, spread_directory};
+pub use domains::Sharing;
 pub use error::{AdminError, PoolError, Refusal};
 pub use health::{Health, SECOND_CHOICE_AFTER};
 pub use init::init;

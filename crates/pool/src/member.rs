@@ -29,6 +29,8 @@ pub(crate) struct Member {
     pub seat_pages: RefCell<Vec<u32>>,
     pub is_lagging: Cell<bool>,
     pub is_being_tested: Cell<bool>,
+    /// While it lags: since when it has owed a sync.
+    pub syncing_since: Cell<Option<Instant>>,
     pub witness: Witness,
     /// Set only inside `accept_loss`, which must reach the disk that everybody else refuses.
     pub excused: Cell<bool>,
@@ -51,6 +53,7 @@ impl Member {
             seat_pages: RefCell::default(),
             is_lagging: Cell::default(),
             is_being_tested: Cell::default(),
+            syncing_since: Cell::default(),
             witness: Witness::default(),
             excused: Cell::default(),
             only_boot: Cell::default(),

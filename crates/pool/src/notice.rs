@@ -18,16 +18,25 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_LIFE: Duration = Duration::from_millis(1200);
 const PATIENCE: Duration = Duration::from_millis(500);
 
-/// Each field is set to a random number whenever what it stands for happens.
+/// A field is set to a random number whenever what it stands for happens.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Notice {
     stamp: U128,
     directory_change: U64,
     repair_request: U64,
+    /// Except this, which each run of `repair` raises.
+    reading_request: U64,
 }
 
 const NOTICE_BYTES: u32 = size_of::<Notice>() as u32;
+
+impl Notice {
+    /// A notice has no checksum, and whatever is found there must leave room to count on.
+    fn reading_request(&self) -> u64 {
+        Some(self.reading_request.get()).filter(|&number| number <= u32::MAX.into()).unwrap_or(0)
+    }
+}
 
 impl Pool {
     /// Whether an operator's `repair` is running.
@@ -37,8 +46,24 @@ impl Pool {
     }
 
     /// To be called again and again, for as long as owners are to go on.
-    pub async fn ask_for_repair(&self) {
-        join(self.post(|notice, number| notice.repair_request = number), sleep(REQUEST_INTERVAL)).await;
+    pub async fn ask_for_repair(&self, reading: u64) {
+        let ask = |notice: &mut Notice, number| {
+            notice.repair_request = number;
+            notice.reading_request = notice.reading_request().max(reading).into();
+        };
+        join(self.post(ask), sleep(REQUEST_INTERVAL)).await;
+    }
+
+    /// The number of the latest request that owners read both copies of everything, as far as has been heard.
+    pub fn reading_request(&self) -> u64 {
+        self.0.reading_request.get()
+    }
+
+    /// The same, as the keepers have it now.
+    pub async fn last_reading_request(&self) -> u64 {
+        let mut notices = BTreeMap::new();
+        self.check_notices(&mut notices).await;
+        notices.values().map(Notice::reading_request).max().unwrap_or(0)
     }
 
     pub(crate) async fn post_directory_change(&self) {
@@ -72,6 +97,7 @@ impl Pool {
             }
             if before.is_some_and(|before| before.repair_request != notice.repair_request) {
                 self.0.repair_wanted_until.set(Some(now() + REQUEST_LIFE));
+                self.0.reading_request.set(notice.reading_request());
             }
             Some((keeper.id, notice))
         };

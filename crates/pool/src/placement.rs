@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::domains::Domains;
 use crate::records::{Departure, Entry, Stage};
 use crate::{Layout, MemberId, Members, PartitionId};
 
@@ -20,6 +21,7 @@ pub(crate) struct Placement {
     pub seats: Vec<Members>,
     /// By member of the ring, its place there.
     places: Vec<usize>,
+    pub domains: Domains,
 }
 
 impl Placement {
@@ -29,7 +31,11 @@ impl Placement {
         for (place, member) in ring(layout, directory).into_iter().enumerate() {
             places[usize::from(member.0)] = place;
         }
-        Placement { seats: seats(layout, directory), places }
+        let (domains, mut seats) = (Domains::new(layout, directory), seats(layout, directory));
+        for (seats, partition) in seats.iter_mut().zip(0..) {
+            domains.separate(seats, piece_of(layout, partition));
+        }
+        Placement { seats, places, domains }
     }
 
     /// Steps round the ring from the partition's three places there. Zero for its seats, and for a member that was
@@ -44,6 +50,10 @@ impl Placement {
     }
 }
 
+fn piece_of(layout: &Layout, partition: u32) -> u32 {
+    partition * layout.ring * PIECES / layout.partitions
+}
+
 /// By partition.
 fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
     let by_first_seat = ring_seats(layout, directory);
@@ -51,7 +61,7 @@ fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
         directory.iter().filter_map(|(&member, entry)| Some((entry.departure?, member))).collect();
     departures.sort_unstable();
     let seats_of = |partition: u32| {
-        let piece = partition * layout.ring * PIECES / layout.partitions;
+        let piece = piece_of(layout, partition);
         let mut seats = by_first_seat[(piece / PIECES) as usize].clone();
         for &(departure, departed) in &departures {
             if let Some(position) = seats.iter().position(|&seat| seat == departed) {
@@ -119,16 +129,7 @@ mod tests {
     use super::*;
 
     fn pool(domains: &[u32]) -> (Layout, Directory) {
-        let entry = |&domain: &u32| Entry {
-            incarnation: 0,
-            revision: 0,
-            stage: Stage::Active,
-            disk: 0,
-            size: 0,
-            address: String::new(),
-            domain,
-            departure: None,
-        };
+        let entry = |&domain: &u32| Entry { domain, ..Entry::example() };
         let layout = Layout { partitions: 1024, copies: 2, ring: domains.len() as u32, ..Layout::example() };
         (layout, (0..).map(MemberId).zip(domains.iter().map(entry)).collect())
     }

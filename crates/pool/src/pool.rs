@@ -13,7 +13,7 @@ use tenure_verbs::{Link, Secrets, Traffic};
 
 use crate::member::Member;
 use crate::placement::Placement;
-use crate::records::Stage;
+use crate::records::{Entry, Stage};
 use crate::witness::Belief;
 use crate::{Layout, MemberId, Members, PartitionId, PoolError};
 
@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     pub urgent_news: Rc<Signal>,
     pub found_lagging: Signal,
     pub repair_wanted_until: Cell<Option<Instant>>,
+    pub reading_request: Cell<u64>,
 }
 
 /// What background tasks hold between rounds, so that they end with the last [`Pool`].
@@ -77,6 +78,7 @@ impl Pool {
             urgent_news: Rc::default(),
             found_lagging: Signal::default(),
             repair_wanted_until: Cell::default(),
+            reading_request: Cell::default(),
         }))
     }
 
@@ -130,12 +132,6 @@ impl Pool {
     /// The latest boot of the member that this worker has linked to.
     pub fn boot(&self, member: MemberId) -> Option<u128> {
         self.0.members.borrow().get(&member)?.boot.get()
-    }
-
-    /// Whether the two are on one host, or in one zone.
-    pub fn may_fail_together(&self, one: MemberId, other: MemberId) -> bool {
-        let domain = |member| self.member(member).ok().map(|member| member.entry.borrow().domain);
-        domain(one) == domain(other)
     }
 
     pub(crate) fn member(&self, id: MemberId) -> Result<Rc<Member>, PoolError> {
@@ -199,7 +195,8 @@ impl Pool {
         self.0.layout.partition_of(slot)
     }
 
-    /// The members that should hold the partition's seats: one or three. They change only when a member departs.
+    /// The members that should hold the partition's seats: one or three. They change only when a member departs,
+    /// or when that takes one off a host that has two.
     pub fn seats(&self, partition: PartitionId) -> Members {
         self.placement().seats[usize::from(partition)].clone()
     }
@@ -209,12 +206,12 @@ impl Pool {
         self.placement().distance(partition, member)
     }
 
-    fn placement(&self) -> RefMut<'_, Placement> {
-        let place = || {
-            let members = self.0.members.borrow();
-            let directory = members.values().map(|member| (member.id, member.entry.borrow().clone()));
-            Placement::new(&self.0.layout, &directory.collect())
-        };
+    pub(crate) fn directory(&self) -> BTreeMap<MemberId, Entry> {
+        self.0.members.borrow().values().map(|member| (member.id, member.entry.borrow().clone())).collect()
+    }
+
+    pub(crate) fn placement(&self) -> RefMut<'_, Placement> {
+        let place = || Placement::new(&self.0.layout, &self.directory());
         RefMut::map(self.0.placement.borrow_mut(), |placement| placement.get_or_insert_with(place))
     }
 

@@ -185,7 +185,7 @@ pub(crate) struct Entry {
     pub disk: u128,
     pub size: u64,
     pub address: String,
-    /// Members with the same number may fail together: a hash of the zone's name, or else of the host's.
+    /// A hash of its zone's name, or else of its first host's. It orders the ring, and so never changes.
     pub domain: u32,
     /// Set when it begins to leave, or is lost and not replaced.
     pub departure: Option<Departure>,
@@ -305,6 +305,22 @@ impl Point {
             boot: stored.boot.get(),
             count: stored.count.get(),
         })
+    }
+}
+
+#[cfg(test)]
+impl Entry {
+    pub fn example() -> Entry {
+        Entry {
+            incarnation: 0,
+            revision: 0,
+            stage: Stage::Active,
+            disk: 0,
+            size: 0,
+            address: String::new(),
+            domain: 0,
+            departure: None,
+        }
     }
 }
 

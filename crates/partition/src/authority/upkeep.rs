@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::{select, try_join_all};
 use tenure_host::{hooks, sleep, spawn, timeout};
-use tenure_pool::{Lease, PoolError};
+use tenure_pool::{Lease, PoolError, Sharing};
 
 use super::Authority;
 use super::held::Place;
@@ -155,8 +155,15 @@ impl Authority {
         let wanted = pool.seats(self.id).into_iter().map(|member| SeatName::present(pool, member));
         let is_outdated = |name: &SeatName| name.is_lost(pool) || !pool.is_active(name.member);
         // A worker that knew only some of the directory's changes may have chosen it. A repair spreads them all first.
-        let is_stray =
-            |name: &SeatName| pool.is_repair_wanted() && !pool.seats(self.id).contains(&name.member);
+        let shares_a_host = |member| {
+            root.seats
+                .iter()
+                .any(|other| other.member != member && pool.sharing(&[member, other.member]) == Sharing::Host)
+        };
+        let is_stray = |name: &SeatName| {
+            (pool.is_repair_wanted() || shares_a_host(name.member))
+                && !pool.seats(self.id).contains(&name.member)
+        };
         let Some(old) = root.seats.iter().find(is_outdated).or_else(|| root.seats.iter().find(is_stray))
         else {
             return;

@@ -10,8 +10,9 @@ use std::pin::pin;
 use futures_util::future::{Either, join_all, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
-use tenure_pool::{Health, Lane, MemberId, Pool};
+use tenure_pool::{Health, Lane, MemberId, Pool, Sharing};
 
+use super::reading::Readings;
 use super::{hash_of_boots, is_gone};
 use crate::format::footer::Footer;
 use crate::format::header::{HEADER_BYTES, Header};
@@ -24,9 +25,12 @@ use crate::{Error, Partition};
 const READS_AT_ONCE: usize = 64;
 const PAGES_AT_ONCE: usize = 128;
 
-/// The boot in which each member's copies were last checked.
 #[derive(Default)]
-pub(crate) struct Checks(BTreeMap<MemberId, u128>);
+pub(crate) struct Checks {
+    /// The boot in which each member's copies were last checked.
+    boots: BTreeMap<MemberId, u128>,
+    pub(super) readings: Readings,
+}
 
 /// The last thing that is needed of a segment.
 #[derive(Clone, Copy)]
@@ -85,12 +89,17 @@ impl Partition {
             return false;
         }
         let (index, log) = (self.index.borrow(), self.log.borrow());
-        let is_new = |segment: Segment| segment.copies().iter().any(|copy| !recorded.has(copy.member));
+        let is_new = |segment: Segment| {
+            segment.copies().iter().any(|copy| !recorded.has(copy.member))
+                || pool.sharing(&segment.members()) != Sharing::Nothing
+        };
         let may_differ = !recorded.is_current(|member| pool.boot(member), pool)
-            || self.cleaner.borrow().checks.0.is_empty()
+            || self.cleaner.borrow().checks.boots.is_empty()
             || recorded.lack != Lack::None
             || self.segments().bad_copies.has_any(self.id)
+            || recorded.colocated_segments > 0
             || pool.is_repair_wanted()
+            || self.is_cut_off(recorded)
             || index.checkpoint.segments().chain(log.chain.segments()).any(is_new);
         may_differ && (self.unchecked_members().next().is_some() || self.copy_check() != recorded)
     }
@@ -123,28 +132,29 @@ impl Partition {
             .copied()
             .zip(links)
             .filter_map(|(member, link)| Some((member, link.ok()?.greeting().boot)));
-        let boots: Vec<_> =
-            boots.filter(|(member, boot)| self.cleaner.borrow().checks.0.get(member) != Some(boot)).collect();
+        let boots: Vec<_> = boots
+            .filter(|(member, boot)| self.cleaner.borrow().checks.boots.get(member) != Some(boot))
+            .collect();
         if !boots.is_empty() {
             hooks::probe("repair: a restarted node's copies were checked");
             self.leave_earlier_boots()?;
             let ends = self.ends().await?;
             for (member, boot) in boots {
                 self.check_member(member, &ends).await?;
-                self.cleaner.borrow_mut().checks.0.insert(member, boot);
+                self.cleaner.borrow_mut().checks.boots.insert(member, boot);
             }
         }
         Ok(())
     }
 
-    fn members_in_use(&self) -> BTreeSet<MemberId> {
+    pub(super) fn members_in_use(&self) -> BTreeSet<MemberId> {
         self.segments_in_use().into_iter().flat_map(Segment::members).collect()
     }
 
     fn unchecked_members(&self) -> impl Iterator<Item = MemberId> {
         let pool = &self.segments().pool;
         self.members_in_use().into_iter().filter(|&member| {
-            let checked = self.cleaner.borrow().checks.0.get(&member).copied();
+            let checked = self.cleaner.borrow().checks.boots.get(&member).copied();
             pool.health(member) == Health::Sound && (checked.is_none() || checked != pool.boot(member))
         })
     }
@@ -152,7 +162,7 @@ impl Partition {
     /// An heir repeats the check, unless the root says that it was finished in these boots and found nothing.
     fn adopt_check(&self) {
         let (pool, recorded) = (&self.segments().pool, self.authority.root().check);
-        let checks = &mut self.cleaner.borrow_mut().checks.0;
+        let checks = &mut self.cleaner.borrow_mut().checks.boots;
         let is_current =
             recorded.is_current(|member| pool.boot(member), pool) || hooks::sabotaged("C13.heir");
         if checks.is_empty() && recorded.lack == Lack::None && is_current {
@@ -160,25 +170,35 @@ impl Partition {
         }
     }
 
+    /// Whether a seat or a copy is out of this worker's reach. An operator's tool may reach it all the same.
+    fn is_cut_off(&self, check: CopyCheck) -> bool {
+        let pool = &self.segments().pool;
+        let mut members = self.authority.root().seats.members().into_iter().chain(check.members());
+        members.any(|member| pool.is_out_of_service(member) && !is_gone(pool, member))
+    }
+
     fn copy_check(&self) -> CopyCheck {
         let (segments, members, checks) =
-            (self.segments(), self.members_in_use(), &self.cleaner.borrow().checks.0);
+            (self.segments(), self.members_in_use(), &self.cleaner.borrow().checks.boots);
         let mut check = CopyCheck::default();
         members.iter().for_each(|&member| check.add(member));
-        check.boots =
-            hash_of_checked(members.into_iter(), |member| checks.get(&member).copied(), &segments.pool);
-        for lack in self.segments_in_use().into_iter().map(|segment| self.lack_of(segment)) {
+        if !self.is_cut_off(check) {
+            check.boots =
+                hash_of_checked(members.into_iter(), |member| checks.get(&member).copied(), &segments.pool);
+        }
+        for segment in self.segments_in_use() {
+            let (lack, sharing) = (self.lack_of(segment), segments.pool.sharing(&segment.members()));
             check.lack = check.lack.and(lack);
             check.single_copy_bytes +=
                 if lack == Lack::None { 0 } else { segments.geometry.segment_bytes as u64 };
+            check.colocated_segments += u32::from(sharing != Sharing::Nothing);
+            check.shares_a_host |= sharing == Sharing::Host;
         }
-        // What an earlier owner found stands until this one has looked there too.
         let recorded = self.authority.root().check;
-        if let Lack::On(member) = recorded.lack
-            && check.has(member)
-            && !checks.contains_key(&member)
-            && !is_gone(&segments.pool, member)
-        {
+        check.reading =
+            self.finished_reading().filter(|_| segments.pool.is_repair_wanted()).unwrap_or(recorded.reading);
+        // What an earlier owner found stands until this one has read all that is there.
+        if !self.suspects().is_empty() {
             check.lack = check.lack.and(recorded.lack);
             check.single_copy_bytes = check.single_copy_bytes.max(recorded.single_copy_bytes);
         }

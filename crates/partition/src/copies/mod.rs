@@ -1,10 +1,13 @@
 //! C13: knowing which segments lack their second copy, and giving them one.
 //!
 //! The owner `check`s its copies on each memory node that has restarted, and records the outcome in its root, where a
-//! `survey` finds it. While an operator's `repair` runs, the segments that lack a copy are the cleaner's victims.
+//! `survey` finds it. While an operator's `repair` runs, owners also do a `reading` of all their copies, and the segments
+//! that lack one, or have both in one place, are the cleaner's victims.
 
 mod check;
+mod goal;
 mod pace;
+mod reading;
 mod repair;
 mod survey;
 
@@ -50,7 +53,7 @@ impl Partition {
             return Lack::Several;
         }
         let gone = segment.members().into_iter().filter(|&member| is_gone(pool, member));
-        gone.chain(segments.bad_copies.find(self.id, segment)).map(Lack::On).fold(Lack::None, Lack::and)
+        gone.map(Lack::On).fold(segments.bad_copies.lack(self.id, segment), Lack::and)
     }
 
     /// Whether repair should move the segment's records now. A disk that is only refused may yet be brought back.
@@ -60,7 +63,8 @@ impl Partition {
             && !segment.copies().is_empty()
             && (segment.copies().len() < pool.layout().copies as usize
                 || segments.bad_copies.find(self.id, segment).is_some()
-                || segment.copies().iter().any(|copy| !pool.is_active(copy.member)))
+                || segment.copies().iter().any(|copy| !pool.is_active(copy.member))
+                || self.site.space.can_separate(&segment.members()))
     }
 
     /// Whether a cycle would give some segment its second copy. Every partition of every worker is asked often during a
@@ -68,7 +72,9 @@ impl Partition {
     pub fn is_repair_due(&self) -> bool {
         let has_reason = || {
             let check = self.authority.root().check;
-            check.lack != Lack::None || check.members().any(|member| !self.segments().pool.is_active(member))
+            check.lack != Lack::None
+                || check.colocated_segments > 0
+                || check.members().any(|member| !self.segments().pool.is_active(member))
         };
         self.site.may_repair() && has_reason() && {
             let (index, log) = (self.index.borrow(), self.log.borrow());

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use futures_util::lock::Mutex;
 use tenure_host::Instant;
 
 const BUSY_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
@@ -19,6 +20,8 @@ pub(crate) struct Pace {
     rests_until: Cell<Instant>,
     busy_until: Cell<Instant>,
     is_behind: Cell<bool>,
+    /// Held by the one partition whose copies are being read.
+    pub reading: Mutex<()>,
 }
 
 impl Pace {
@@ -30,14 +33,18 @@ impl Pace {
         now < self.rests_until.get()
     }
 
+    pub fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until.get()
+    }
+
     pub fn is_hurried(&self, now: Instant) -> bool {
-        self.is_behind.get() || now >= self.busy_until.get()
+        self.is_behind.get() || !self.is_busy(now)
     }
 
     /// A worker rests for at least as long as the cycle took, so the busier it or the pool is, the slower repair goes.
     pub fn note_cycle(&self, began: Instant, bytes: u64, now: Instant) {
         let due = |bytes: u64| Duration::from_secs_f64(bytes as f64 / BUSY_BYTES_PER_SECOND);
-        let (took, is_busy) = (now - began, now < self.busy_until.get());
+        let (took, is_busy) = (now - began, self.is_busy(now));
         let paid_at = if is_busy { self.rests_until.get().max(began) + due(bytes) } else { now };
         self.rests_until.set(paid_at.max(now + took));
         self.is_behind.set(2 * took > due(bytes.max(USUAL_BYTES)));

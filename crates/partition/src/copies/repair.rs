@@ -10,6 +10,7 @@ use futures_util::future::{Either, select};
 use tenure_host::{now, sleep};
 use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, PoolError};
 
+use super::goal::Goal;
 use super::{Wholeness, survey};
 use crate::{format_member, used_segments};
 
@@ -102,27 +103,37 @@ pub async fn repair(pool: &Pool, progress: Progress<'_>) -> Result<Wholeness, Re
         return Err(RepairError::OneCopy);
     }
     tenure_pool::spread_directory(pool).await;
+    let goal = Goal::new(pool).await;
     let Either::Left((outcome, _)) =
-        select(pin!(await_wholeness(pool, progress)), pin!(keep_asking(pool))).await;
+        select(pin!(await_wholeness(pool, &goal, progress)), pin!(keep_asking(&goal))).await;
     outcome
 }
 
-async fn keep_asking(pool: &Pool) -> Infallible {
+async fn keep_asking(goal: &Goal<'_>) -> Infallible {
     loop {
-        pool.ask_for_repair().await;
+        goal.ask().await;
     }
 }
 
-async fn await_wholeness(pool: &Pool, progress: Progress<'_>) -> Result<Wholeness, RepairError> {
+async fn await_wholeness(
+    pool: &Pool,
+    goal: &Goal<'_>,
+    progress: Progress<'_>,
+) -> Result<Wholeness, RepairError> {
     let (mut last, mut changed_at) = (Wholeness::default(), now());
     loop {
-        let wholeness = survey(pool).await;
+        let wholeness = goal.survey().await;
         progress(&wholeness);
         let leaving: Vec<_> = pool.members().into_iter().filter(|&member| !pool.is_active(member)).collect();
         let is_drained = leaving.iter().all(|member| !wholeness.members_in_use.contains(member));
         let has_seats_to_fill = pool.members().len() - leaving.len() >= pool.layout().seats();
         let is_seated = wholeness.misplaced == 0 && (wholeness.short_of_seats == 0 || !has_seats_to_fill);
-        if wholeness.single_copy_bytes == 0 && wholeness.unchecked == 0 && is_seated && is_drained {
+        if wholeness.single_copy_bytes == 0
+            && wholeness.unchecked == 0
+            && is_seated
+            && is_drained
+            && goal.is_met(&wholeness).await
+        {
             for member in leaving {
                 tenure_pool::finish_leaving(pool, member).await?;
             }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 
 use crate::authority::{Sighting, greatest_root};
-use crate::format::root::{Lack, Root, SeatName};
+use crate::format::root::{Lack, Reading, Root, SeatName};
 
 const SEATS_AT_ONCE: usize = 1024;
 
@@ -15,13 +15,21 @@ const SEATS_AT_ONCE: usize = 1024;
 pub struct Wholeness {
     /// Of the segments that owners know to lack a copy. Zero in a pool of one copy, where all do.
     pub single_copy_bytes: u64,
+    /// Of the segments with both copies on one host or in one zone, where the pool has others.
+    pub same_zone_bytes: u64,
+    /// Whether any of those has them on one host.
+    pub shares_a_host: bool,
     /// Partitions that have a seat which is out of reach or not trusted.
     pub short_of_seats: u32,
-    /// Partitions whose copies have not been checked since one of their memory nodes restarted.
+    /// Partitions whose copies have not been checked since one of their memory nodes restarted, or whose owner
+    /// cannot reach one.
     pub unchecked: u32,
     /// Partitions with a seat that has yet to move to where the directory wants it.
     #[serde(skip)]
     pub misplaced: u32,
+    /// How many partitions last had both copies of everything read for each request.
+    #[serde(skip)]
+    pub(super) readings: BTreeMap<Reading, u32>,
     /// Those that hold a seat or a copy.
     #[serde(skip)]
     pub members_in_use: BTreeSet<MemberId>,
@@ -53,6 +61,10 @@ impl Wholeness {
             return;
         }
         self.single_copy_bytes += root.check.single_copy_bytes;
+        self.same_zone_bytes +=
+            u64::from(root.check.colocated_segments) * u64::from(pool.layout().segment_bytes);
+        self.shares_a_host |= root.check.shares_a_host;
+        *self.readings.entry(root.check.reading).or_default() += 1;
         self.unchecked += u32::from(!root.check.is_current(|member| boots.get(&member).copied(), pool));
         let used = BTreeSet::from_iter(root.seats.members().into_iter().chain(root.check.members()));
         for &member in &used {

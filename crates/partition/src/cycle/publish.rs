@@ -148,6 +148,8 @@ impl Partition {
         !self.segments().has_restarted(open)
             && self.segments().bad_copies.find(self.id, open.segment).is_none()
             && open.segment.members().into_iter().all(|member| self.site.space.is_fit(member))
+            && self.site.space.may_pair(&open.segment.members())
+            && !self.needs_repair(open.segment)
     }
 
     fn keep_open(&self, survivors: Option<Cursor>, pages: Option<Cursor>, dead: &[Segment]) {

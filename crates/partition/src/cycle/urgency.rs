@@ -59,7 +59,9 @@ impl Partition {
             return Urgency(0.0);
         }
         if self.is_repair_due() {
-            return Urgency(tail.0.max(REPAIR.0));
+            // Neighbours have the same pair. In their order, one pair would take all the room that several need.
+            let turn = f32::from(self.id.reverse_bits()) / f32::from(u16::MAX) / 8.0;
+            return Urgency(tail.0.max(REPAIR.0 + turn));
         }
         if tail.is_due() || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));

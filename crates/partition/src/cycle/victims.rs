@@ -65,6 +65,9 @@ impl Partition {
             let bundle = pair.iter().map(|&member| self.site.space.bundle(member)).min().unwrap_or(0);
             segments = bundle.saturating_sub(index_segments + 2).clamp(1, segments);
         }
+        if self.needs_repair(table[best as usize].segment) {
+            segments = segments.min(self.room_for_repair(&pair));
+        }
         let mut room = size * segments;
         let allowance = cleaner.allowance.after(log_segments, cleaner.ended_at.elapsed());
         let mut victims = Victims { allowance, ..Victims::default() };
@@ -89,6 +92,14 @@ impl Partition {
             victims.allowance = victims.allowance.without_savings();
         }
         victims
+    }
+
+    /// In segments. A cycle that asks for more than its destination has gets none, and other cycles ask too.
+    fn room_for_repair(&self, source: &[MemberId]) -> usize {
+        let (space, pool) = (&self.site.space, &self.segments().pool);
+        let free = |member| (space.free_share(member) * pool.segment_count(member) as f32) as usize;
+        let destination = space.pair_for_survivors(self.id, source).unwrap_or_default();
+        destination.into_iter().map(|member| free(member) / 4).min().unwrap_or(0).max(1)
     }
 
     /// S10: a starved pair is cleaned out of its reserve, which deletes need too. So its victims wait until together

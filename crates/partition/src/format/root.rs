@@ -89,9 +89,40 @@ pub struct CopyCheck {
     pub boots: u64,
     pub single_copy_bytes: u64,
     pub lack: Lack,
+    /// The segments with both copies on one host or in one zone, where the pool has others.
+    pub colocated_segments: u32,
+    /// Whether any of those has them on one host.
+    pub shares_a_host: bool,
+    /// The last for which both copies of everything were read.
+    pub reading: Reading,
 }
 
+/// The low bits of the number of an operator's request to read the copies. Zero for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reading(u16);
+
+impl Reading {
+    pub const KINDS: usize = 1 << 12;
+
+    pub fn of(number: u64) -> Reading {
+        Reading((number % Reading::KINDS as u64) as u16)
+    }
+}
+
+/// A check's counts share one word: `shares a host 1 | colocated segments 23 | bytes with one copy 28 | reading 12`.
+/// The bytes are a multiple of 4 KiB, so they stand there unshifted.
+const COLOCATED_AT: u32 = 40;
+const MOST_COLOCATED: u32 = (1 << 23) - 1;
+const SINGLE_COPY_MASK: u64 = (1 << COLOCATED_AT) - Reading::KINDS as u64;
+
 impl CopyCheck {
+    fn counts(self) -> u64 {
+        u64::from(self.shares_a_host) << 63
+            | u64::from(self.colocated_segments.min(MOST_COLOCATED)) << COLOCATED_AT
+            | self.single_copy_bytes.min(SINGLE_COPY_MASK) & SINGLE_COPY_MASK
+            | u64::from(self.reading.0)
+    }
+
     pub fn add(&mut self, member: MemberId) {
         self.members[usize::from(member.0) / 8] |= 1 << (member.0 % 8);
     }
@@ -112,6 +143,10 @@ pub enum Lack {
 }
 
 impl Lack {
+    pub fn may_be_on(self, member: MemberId) -> bool {
+        self == Lack::Several || self == Lack::On(member)
+    }
+
     pub fn and(self, other: Lack) -> Lack {
         match (self, other) {
             (Lack::None, lack) | (lack, Lack::None) => lack,
@@ -175,7 +210,7 @@ pub(super) struct StoredRoot {
     end_offset: U32,
     checked_members: [u8; 32],
     checked_boots: U64,
-    single_copy_bytes: U64,
+    counts: U64,
     /// Zero for none, one for several, or else two more than the member.
     lack: U16,
 }
@@ -200,7 +235,7 @@ impl From<Root> for StoredRoot {
             end_offset: run.end.map_or(0, |end| end.offset).into(),
             checked_members: check.members,
             checked_boots: check.boots.into(),
-            single_copy_bytes: check.single_copy_bytes.into(),
+            counts: check.counts().into(),
             lack: U16::new(match check.lack {
                 Lack::None => 0,
                 Lack::Several => 1,
@@ -216,7 +251,7 @@ impl From<&StoredRoot> for Root {
             member: MemberId(stored.member.get()),
             incarnation: stored.incarnation.get(),
         };
-        let start = Segment::from(stored.run_start);
+        let (start, counts) = (Segment::from(stored.run_start), stored.counts.get());
         let end = LogPosition {
             run: start.generation,
             segment: stored.end_segment.into(),
@@ -235,7 +270,10 @@ impl From<&StoredRoot> for Root {
             check: CopyCheck {
                 members: stored.checked_members,
                 boots: stored.checked_boots.get(),
-                single_copy_bytes: stored.single_copy_bytes.get(),
+                single_copy_bytes: counts & SINGLE_COPY_MASK,
+                colocated_segments: (counts >> COLOCATED_AT) as u32 & MOST_COLOCATED,
+                shares_a_host: counts >> 63 == 1,
+                reading: Reading::of(counts),
                 lack: match stored.lack.get() {
                     0 => Lack::None,
                     1 => Lack::Several,

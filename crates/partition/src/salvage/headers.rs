@@ -45,7 +45,11 @@ pub async fn restamp_unclaimed(segments: &Segments, member: MemberId) -> Result<
     revise_all(segments, member, |_, header| Some(Header::fresh(header.filter(is_unclaimed)?.state))).await
 }
 
-/// Leaves to the sweep the segments whose headers are invalid. Every partition has adopted those that it needs.
+pub async fn has_invalid_header(segments: &Segments, member: MemberId) -> Result<bool, Error> {
+    Ok(all_headers(segments, member).await?.contains(&None))
+}
+
+/// Leaves to the sweep the segments whose headers are invalid. Every partition has adopted or left those that it needed.
 pub async fn orphan_invalid(segments: &Segments, member: MemberId) -> Result<(), Error> {
     let (pages, orphan) = (segments.pool.seat_pages(member), State::Claimed { partition: 0, epoch: 0 });
     let state = |index| if pages.contains(&index) { State::Seats } else { orphan };

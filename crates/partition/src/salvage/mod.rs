@@ -13,6 +13,7 @@ use tenure_host::hooks;
 use tenure_pool::{Health, Leases, MemberId, PartitionId, Pool, PoolError};
 
 use self::headers::Claims;
+pub(crate) use self::headers::{has_invalid_header, orphan_invalid};
 use crate::{Error, Site, check};
 
 const AT_ONCE: usize = 8;

@@ -7,10 +7,12 @@ use rustc_hash::FxHashMap;
 use tenure_pool::{MemberId, PartitionId};
 
 use crate::format::place::Segment;
+use crate::format::root::Lack;
 
 #[derive(Default)]
 struct Known {
-    members: FxHashMap<Segment, MemberId>,
+    /// The copy that was last found bad, and all that were: both may be, in different places.
+    members: FxHashMap<Segment, (MemberId, Lack)>,
     /// A partition can come back to this worker while a task still has its earlier owner.
     owners: usize,
 }
@@ -34,7 +36,8 @@ impl BadCopies {
     }
 
     pub fn note(&self, partition: PartitionId, segment: Segment, member: MemberId) {
-        self.0.borrow_mut().entry(partition).or_default().members.insert(segment, member);
+        let lack = self.lack(partition, segment).and(Lack::On(member));
+        self.0.borrow_mut().entry(partition).or_default().members.insert(segment, (member, lack));
     }
 
     pub fn forget(&self, partition: PartitionId, dead: &[Segment]) {
@@ -50,7 +53,12 @@ impl BadCopies {
 
     #[inline]
     pub fn find(&self, partition: PartitionId, segment: Segment) -> Option<MemberId> {
-        self.0.borrow().get(&partition)?.members.get(&segment).copied()
+        Some(self.0.borrow().get(&partition)?.members.get(&segment)?.0)
+    }
+
+    pub fn lack(&self, partition: PartitionId, segment: Segment) -> Lack {
+        let all = self.0.borrow();
+        all.get(&partition).and_then(|known| known.members.get(&segment)).map_or(Lack::None, |found| found.1)
     }
 }
 

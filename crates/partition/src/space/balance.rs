@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_host::{Instant, hooks, now, spawn, timeout};
-use tenure_pool::{MemberId, Members, PartitionId};
+use tenure_pool::{MemberId, Members, PartitionId, Sharing};
 
 use super::Space;
 use super::shares::{Dues, Room, Shares};
@@ -54,7 +54,7 @@ impl Space {
         // A worker owns neighbouring partitions, so they go to the same few members.
         let place = f32::from(partition) / pool.layout().partitions as f32;
         let is_near = |member| self.is_near(partition, member);
-        let fail_together = |one, other| pool.may_fail_together(one, other);
+        let fail_together = |one, other| pool.sharing(&[one, other]) != Sharing::Nothing;
         Some(shares.pair([seats[0], seats[1]], (draw, place), is_near, fail_together))
     }
 

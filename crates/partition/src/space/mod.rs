@@ -53,6 +53,8 @@ pub(crate) struct Space {
     balance: Balance,
     throttle: Throttle,
     full: Cell<bool>,
+    /// From when cleaning leaves no room for copies in different zones, until some is seen again.
+    are_zones_full: Cell<bool>,
     /// The generation of each [`Claimed`].
     unreached: RefCell<FxHashSet<u64>>,
 }
@@ -66,6 +68,7 @@ impl Space {
             balance: Balance::default(),
             throttle: Throttle::default(),
             full: Cell::new(false),
+            are_zones_full: Cell::new(false),
             unreached: RefCell::default(),
         });
         spawn(survey::patrol(Rc::downgrade(&space)));

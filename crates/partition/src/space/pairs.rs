@@ -3,11 +3,16 @@
 //! Two nodes that share a segment cannot be lost together, and survivors keep a pair in use for good. So a partition
 //! leaves the nodes that are *near* it only when they are down, or full beyond what cleaning can mend, and then for
 //! the nearest that have room.
+//!
+//! In a pool that spans hosts, no new write gets a pair on one host. It gets one in one zone only while no other zone
+//! is up with room, even after cleaning.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::rc::Rc;
+use std::time::Duration;
 
-use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError};
+use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError, Sharing};
 
 use super::{Claimant, Claimed, Space};
 use crate::Partition;
@@ -22,6 +27,9 @@ const ROOMIER: f32 = 0.08;
 const REACH: usize = 1;
 /// So is one that is this much larger than one of its seats, or the room there would go unused.
 const LARGER: f32 = 1.1;
+/// Writes that have waited this long for cleaning to free anything may share a zone. It is just below the time after
+/// which the pool is called full.
+const ZONES_FULL_AFTER: Duration = Duration::from_millis(700);
 
 impl Partition {
     /// Where its segments go while those are healthy and have room: to its first seats, so that a worker talks to few
@@ -41,12 +49,69 @@ impl Space {
         let mut members = pool.seats(partition);
         if let Some(pair) = self.balanced_pair(partition, &members)
             && pair.iter().all(|&member| self.is_fit(member))
+            && pool.sharing(&pair) == Sharing::Nothing
         {
             return Members::from_slice(&pair);
         }
+        let &[first, second, third] = &members[..] else { return members };
+        let drawbacks = |pair: &[MemberId; 2]| {
+            let health = pair.map(|member| pool.health(member));
+            (!self.may_pair(pair), health[0].max(health[1]), health[0].min(health[1]), pool.sharing(pair))
+        };
+        let pairs = [[first, second], [first, third], [second, third]];
+        members = Members::from_slice(&pairs.into_iter().min_by_key(drawbacks).expect("there are three"));
         members.sort_by_key(|&member| pool.health(member));
-        members.truncate(self.copies());
         members
+    }
+
+    /// Whether new writes may have their copies on these.
+    #[inline]
+    pub fn may_pair(&self, members: &[MemberId]) -> bool {
+        match self.segments.pool.sharing(members) {
+            Sharing::Nothing => true,
+            Sharing::Zone => self.may_share_a_zone(),
+            Sharing::Host => false,
+        }
+    }
+
+    fn may_share_a_zone(&self) -> bool {
+        let pool = &self.segments.pool;
+        let mut up = pool.members();
+        up.retain(|&member| pool.is_active(member) && !pool.is_out_of_service(member));
+        let spans_zones =
+            |members: &[MemberId]| pool.least_sharing(members.iter().copied()) == Some(Sharing::Nothing);
+        if !spans_zones(&up) {
+            return true;
+        }
+        up.retain(|&member| self.has_room(member));
+        self.are_zones_full.update(|are_full| are_full && !spans_zones(&up));
+        self.are_zones_full.get()
+    }
+
+    /// Writes have waited this long for a segment, and cleaning has freed none for them. True if that gives them more
+    /// pairs to try.
+    pub(super) fn note_fruitless_wait(&self, waited: Duration) -> bool {
+        waited >= ZONES_FULL_AFTER && !self.may_share_a_zone() && {
+            self.are_zones_full.set(true);
+            self.may_share_a_zone()
+        }
+    }
+
+    fn has_room(&self, member: MemberId) -> bool {
+        !self.is_tight(member) && !self.is_starved(member)
+    }
+
+    /// Whether repair should move copies that share a host or zone. It asks for more room than the move does, so
+    /// that what had to stay together is not moved again and again.
+    pub fn can_separate(&self, members: &[MemberId]) -> bool {
+        let (pool, sharing) = (&self.segments.pool, self.segments.pool.sharing(members));
+        let is_roomy = |&member: &MemberId| {
+            self.is_fit(member) && self.has_room(member) && self.free_share(member) >= CROWDED
+        };
+        sharing != Sharing::Nothing
+            && pool
+                .least_sharing(pool.members().into_iter().filter(is_roomy))
+                .is_some_and(|least| least < sharing)
     }
 
     /// Steps round the ring, beyond the members that are near the partition.
@@ -97,8 +162,9 @@ impl Space {
     fn allowed_members(&self, partition: PartitionId) -> Vec<MemberId> {
         let mut members = self.preferred_members(partition);
         let is_near = |member: &MemberId| self.is_near(partition, *member);
-        if members.iter().copied().filter(is_near).count() >= self.copies() && !self.had_lasting_shortage() {
-            members.retain(is_near);
+        let near = Vec::from_iter(members.iter().copied().filter(is_near));
+        if self.pair_among(&near).is_some() && !self.had_lasting_shortage() {
+            members = near;
         } else if !members.iter().all(is_near) {
             // Going back for each segment that a near one frees would cut the log twice.
             members.sort_by_key(|&member| {
@@ -108,15 +174,26 @@ impl Space {
         members
     }
 
-    /// The first of `members`, and the next that is not likely to fail with it.
+    /// The first of `members` that may be paired with another, and the best such partner.
     fn pair_among(&self, members: &[MemberId]) -> Option<Members> {
-        let (pool, (&first, rest)) = (&self.segments.pool, members.split_first()?);
-        let mut pair = Members::from_slice(&[first]);
-        if self.copies() == 2 {
-            let drawbacks = |&member: &MemberId| (pool.health(member), pool.may_fail_together(first, member));
-            pair.push(rest.iter().copied().min_by_key(drawbacks)?);
+        let may_share_a_zone = LazyCell::new(|| self.may_share_a_zone());
+        self.pair_if(members, |sharing| {
+            sharing == Sharing::Nothing || sharing == Sharing::Zone && *may_share_a_zone
+        })
+    }
+
+    fn pair_if(&self, members: &[MemberId], may_share: impl Fn(Sharing) -> bool) -> Option<Members> {
+        let pool = &self.segments.pool;
+        if self.copies() == 1 {
+            return members.first().map(|&only| Members::from_slice(&[only]));
         }
-        Some(pair)
+        members.iter().enumerate().find_map(|(position, &first)| {
+            let sharing = |member| pool.sharing(&[first, member]);
+            let partners =
+                members[position + 1..].iter().copied().filter(|&member| may_share(sharing(member)));
+            let partner = partners.min_by_key(|&member| (pool.health(member), sharing(member)))?;
+            Some(Members::from_slice(&[first, partner]))
+        })
     }
 
     pub(super) fn best_pair(&self, partition: PartitionId) -> Option<Members> {
@@ -142,9 +219,14 @@ impl Space {
         self.segments.pool.health(member) == Health::Sound && self.segments.pool.is_active(member)
     }
 
-    /// Whether segments on `members` would be better on a pair that has room.
+    /// Whether new writes must leave `members`, or would be better on a pair that has room.
     #[inline]
     pub fn has_fitter_pair(&self, partition: PartitionId, members: &[MemberId]) -> bool {
+        !self.may_pair(members) || self.has_healthier_pair(partition, members)
+    }
+
+    #[inline]
+    fn has_healthier_pair(&self, partition: PartitionId, members: &[MemberId]) -> bool {
         if members.iter().all(|&member| self.is_fit(member)) {
             return false;
         }
@@ -163,27 +245,41 @@ impl Space {
     pub fn check_choice(&self, partition: PartitionId, members: &[MemberId]) -> Result<(), PoolError> {
         let pool = &self.segments.pool;
         match members.iter().find(|&&member| pool.health(member) != Health::Sound) {
-            Some(&member) if self.has_fitter_pair(partition, members) => Err(pool.why_unsound(member)),
+            Some(&member) if self.has_healthier_pair(partition, members) => Err(pool.why_unsound(member)),
             _ => Ok(()),
         }
     }
 
-    /// C11: where the survivors of a victim on `members` go. That is its own pair, unless part of that is missing or unfit.
+    /// C11: where the survivors of a victim on `members` go. That is its own pair, unless part of that is missing or
+    /// unfit, or a repair separates it.
     pub fn pair_for_survivors(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
+        let pool = &self.segments.pool;
+        let must_move =
+            members.len() < self.copies() || members.iter().any(|&member| !pool.is_active(member));
+        let is_repair = pool.is_repair_wanted() && (must_move || self.can_separate(members));
         if members.len() == self.copies()
             && members.iter().all(|&member| self.is_usable(member))
-            && !self.has_fitter_pair(partition, members)
+            && !self.has_healthier_pair(partition, members)
+            && !is_repair
         {
             return Some(members.into());
         }
-        let is_repair = members.len() < self.copies()
-            || members.iter().any(|&member| !self.segments.pool.is_active(member));
-        let mut preferred =
-            if is_repair { self.preferred_members(partition) } else { self.allowed_members(partition) };
+        let mut preferred = if must_move || is_repair {
+            self.preferred_members(partition)
+        } else {
+            self.allowed_members(partition)
+        };
         // Room comes before keeping a member, or a repair would wait for a full one while others stood empty.
-        preferred
-            .sort_by_key(|&member| (!self.is_fit(member), self.is_tight(member), !members.contains(&member)));
-        self.pair_among(&preferred)
+        preferred.sort_by_key(|&member| {
+            (!self.is_fit(member), !self.has_room(member), !members.contains(&member))
+        });
+        // Two copies side by side are better than one, and the repair separates them if cleaning makes room. But a
+        // member that only lags may have room.
+        let roomy = Vec::from_iter(preferred.iter().copied().filter(|&member| self.has_room(member)));
+        let least = pool.least_sharing(roomy.iter().copied()).filter(|_| is_repair);
+        least
+            .and_then(|least| self.pair_if(&roomy, |sharing| sharing <= least))
+            .or_else(|| self.pair_among(&preferred))
     }
 
     /// Up to `count` free segments on one pair, from the memory nodes that puts need not wait for: the usual ones, and
@@ -193,7 +289,7 @@ impl Space {
         self.rebalance(claimant.partition, count);
         let (mut members, usual) =
             (self.allowed_members(claimant.partition), self.usual_members(claimant.partition));
-        let is_usual_fit = usual.iter().all(|&member| self.is_fit(member));
+        let is_usual_fit = usual.iter().all(|&member| self.is_fit(member)) && self.may_pair(&usual);
         let is_roomier = |member| self.free_share(member) > self.least_free_share(&usual) + ROOMIER;
         members.retain(|&member| usual.contains(&member) || is_roomier(member) || !is_usual_fit);
         self.claim_among(members, claimant, count).await

@@ -104,6 +104,10 @@ impl Space {
     /// A batch of puts has `gained` some of the segments that it `wanted`. Fails if it should give up.
     pub fn note_claim(&self, wanted: usize, gained: usize) -> Result<(), Error> {
         self.throttle.note_claim(wanted, gained);
+        if self.throttle.shortage().is_some_and(|shortage| self.note_fruitless_wait(shortage.began.elapsed()))
+        {
+            return Ok(());
+        }
         let is_any_starved =
             || self.segments.pool.members().into_iter().any(|member| self.is_starved(member));
         if gained == 0 && self.throttle.is_hopeless() && is_any_starved() {
@@ -169,6 +173,7 @@ impl Space {
         deadline: Instant,
         leave: fn(Quota) -> usize,
     ) -> Result<Vec<Claimed>, Error> {
+        let began = now();
         loop {
             let claimed = self.claim_anywhere(claimant, count).await;
             if claimed.len() == count {
@@ -183,6 +188,7 @@ impl Space {
             if now() >= deadline {
                 return Err(Error::NO_ROOM);
             }
+            self.note_fruitless_wait(began.max(self.throttle.gained_at.get().unwrap_or(began)).elapsed());
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -27,6 +27,7 @@ use tenure_host::hooks;
 use tenure_verbs::Secrets;
 
 use crate::disk::Disk;
+use crate::domains::Domains;
 use crate::records::{ADDRESS_LIMIT, ENTRY_BYTES, Entry, FORMAT_VERSION, Origin, Stage, Superblock};
 use crate::records::{domain_of, is_sealed};
 use crate::{AdminError, Lane, Layout, MemberId, PartitionId, Pool, Refusal};
@@ -299,11 +300,12 @@ fn new_pool(
     let layout = if phase == Phase::Proposed { propose(old, wanted)? } else { found };
     let pool = Pool::of_any_format(layout, &old.0.secrets);
     let mut is_as_asked = options.copies.is_none_or(|copies| copies == layout.copies);
+    let domains = Domains::new(old.layout(), &old.directory());
     for member in old.0.members.borrow().values() {
         let mut entry = member.entry.borrow().clone();
         let zone = zones.get(&member.id).copied();
-        let domain =
-            if zone.is_some() || entry.domain == 0 { domain_of(zone, &entry.address) } else { entry.domain };
+        let is_kept = zone.is_none() && entry.domain != 0 && domains.has_named_zone(member.id);
+        let domain = if is_kept { entry.domain } else { domain_of(zone, &entry.address) };
         if phase == Phase::Proposed {
             (entry.domain, entry.revision) = (domain, entry.revision + 1);
         }

@@ -19,14 +19,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let report = args.pool.with_pool(async |pool| Ok(tenure_partition::check(&pool).await?))?;
-    let text = if args.json { serde_json::to_string_pretty(&report)? } else { describe(&report) };
+    let (report, copies) = args
+        .pool
+        .with_pool(async |pool| Ok((tenure_partition::check(&pool).await?, pool.layout().copies)))?;
+    let text = if args.json { serde_json::to_string_pretty(&report)? } else { describe(&report, copies) };
     let written = writeln!(io::stdout(), "{}", text.trim_end());
     ensure!(report.problems.is_empty(), "the pool has {} problems", report.problems.len());
+    ensure!(report.is_sound(copies), "some copies are damaged, missing or out of reach");
     Ok(written?)
 }
 
-fn describe(report: &Report) -> String {
+fn describe(report: &Report, copies: u32) -> String {
     let row = |(member, space): (&u16, &SpaceReport)| {
         let SpaceReport { total, free, reserved, used, pending, orphaned, stranded, invalid, live_bytes } =
             *space;
@@ -39,8 +42,20 @@ fn describe(report: &Report) -> String {
         "MEMORY\tSEGMENTS\tFREE\tRESERVED\tUSED\tPENDING\tORPHANED\tSTRANDED\tINVALID\tCHECKPOINTED";
     let way_forward =
         |member| format!("`tenure accept-loss --member {member}` gives up what that memory node lacks.");
-    let verdict: Vec<_> =
-        report.problems.iter().cloned().chain(report.damaged_members.iter().map(way_forward)).collect();
+    let bad = |(member, count)| format!("Memory node {member} has {count} damaged or missing copies.");
+    let mut verdict = Vec::from_iter(report.bad_copies.iter().map(bad));
+    if report.same_zone_bytes > 0 {
+        let bytes = ByteSize(report.same_zone_bytes);
+        verdict.push(format!(
+            "{bytes} has both copies on one host or in one zone. `tenure repair` separates them."
+        ));
+    }
+    verdict.extend(report.problems.iter().cloned().chain(report.damaged_members.iter().map(way_forward)));
+    if report.is_sound(copies) {
+        verdict.push("The pool is sound.".into());
+    } else if report.problems.is_empty() {
+        verdict.push("Every key can be read, but not everything has two sound copies. Start any memory node that is down, and run `tenure repair`.".into());
+    }
     format!(
         "{} keys in checkpoints, and {} records logged since. Segments are {}, and {} of them has one copy.\n{}\n{}{}",
         report.checkpointed_keys,
@@ -49,6 +64,6 @@ fn describe(report: &Report) -> String {
         ByteSize(report.single_copy_bytes),
         table(heading, report.space.iter().map(row)),
         report.absences.iter().map(|absence| format!("! {absence}\n")).collect::<String>(),
-        if verdict.is_empty() { "The pool is sound.".into() } else { verdict.join("\n") },
+        verdict.join("\n"),
     )
 }

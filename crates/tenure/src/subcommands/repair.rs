@@ -17,6 +17,7 @@ use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const SEPARATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,11 +85,18 @@ async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience:
 }
 
 async fn watch(pool: &Pool) -> Result<()> {
-    repair_once(pool).await.unwrap_or_else(|error| tracing::warn!("{error}"));
     loop {
-        sleep(REPORT_INTERVAL).await;
-        if survey(pool).await.single_copy_bytes > 0 {
-            repair_once(pool).await.unwrap_or_else(|error| tracing::warn!("{error}"));
+        repair_once(pool).await.unwrap_or_else(|error| tracing::warn!("{error}"));
+        // What has no room to be separated is tried again only now and then: each repair reads the whole pool.
+        let (left, ended_at) = (survey(pool).await.same_zone_bytes, now());
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let Wholeness { single_copy_bytes, same_zone_bytes, .. } = survey(pool).await;
+            if single_copy_bytes > 0
+                || same_zone_bytes > 0 && (left == 0 || ended_at.elapsed() > SEPARATION_INTERVAL)
+            {
+                break;
+            }
         }
     }
 }
@@ -107,6 +115,13 @@ async fn repair_once(pool: &Pool) -> Result<()> {
     };
     let wholeness = repair(pool, &report).await?;
     say(format_args!("Everything has two copies, after {:.1} s.", began.elapsed().as_secs_f32()))?;
+    if wholeness.same_zone_bytes > 0 {
+        say(format_args!(
+            "But {} has both {}, because the others lack room. Add a memory node elsewhere, and repair again.",
+            ByteSize(wholeness.same_zone_bytes),
+            if wholeness.shares_a_host { "on one host" } else { "in one zone" }
+        ))?;
+    }
     if wholeness.short_of_seats > 0 {
         say(format_args!(
             "Two memory nodes remain, and neither can be spared. Add one with `tenure add-memory`."

@@ -37,8 +37,12 @@ pub struct Survey {
     copies: u32,
     /// Known to have no second copy.
     single_copy_bytes: u64,
+    /// Has both copies on one host or in one zone, where the pool has others.
+    same_zone_bytes: u64,
     /// Any one memory node can be stopped now, and every key will still be served.
     safe_to_stop_a_memory_node: bool,
+    /// Why the way that the pool lies on its hosts allows no stop, if so.
+    host_warning: Option<String>,
     /// The pairs of memory nodes that some partition uses both of. Any other two can be lost together.
     memory_pairs_in_use: usize,
     format_version: u32,
@@ -118,11 +122,17 @@ impl Surveyor {
         let (copies, &Wholeness { short_of_seats, unchecked, .. }) = (pool.layout().copies, &wholeness);
         let used_bytes = memory_nodes.iter().filter_map(|node| node.used_bytes).sum();
         let is_all_up = memory_nodes.iter().all(|node| node.error.is_none());
+        let host_warning = host_warning(pool, &wholeness);
         let mut survey = Survey {
             ok: false,
             copies,
             single_copy_bytes: if copies == 1 { used_bytes } else { wholeness.single_copy_bytes },
-            safe_to_stop_a_memory_node: copies > 1 && is_all_up && wholeness.is_whole(),
+            same_zone_bytes: wholeness.same_zone_bytes,
+            safe_to_stop_a_memory_node: copies > 1
+                && is_all_up
+                && wholeness.is_whole()
+                && host_warning.is_none(),
+            host_warning,
             memory_pairs_in_use: wholeness.pairs_in_use.len(),
             format_version: pool.layout().format_version(),
             partitions: Partitions {
@@ -169,6 +179,18 @@ impl Survey {
         self.ok = self.partitions.served == self.partitions.total
             && self.partitions.short_of_seats + self.partitions.unchecked == 0
             && self.memory_nodes.iter().all(|node| node.error.is_none());
+    }
+}
+
+fn host_warning(pool: &Pool, wholeness: &Wholeness) -> Option<String> {
+    match pool.lone_member().filter(|_| pool.layout().copies > 1) {
+        Some(member) => Some(format!(
+            "all memory nodes but {member} are on one host, so writes would stop with it; add one on another host"
+        )),
+        None if wholeness.shares_a_host => {
+            Some("some data has both copies on one host; run `tenure repair`".into())
+        }
+        None => None,
     }
 }
 

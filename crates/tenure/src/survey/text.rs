@@ -36,8 +36,18 @@ impl Display for Survey {
                 ByteSize(self.single_copy_bytes)
             )?,
         }
+        if self.same_zone_bytes > 0 {
+            writeln!(
+                formatter,
+                "! {} has both copies on one host or in one zone",
+                ByteSize(self.same_zone_bytes)
+            )?;
+        }
         let errors = self.memory_nodes.iter().filter_map(|node| node.error.as_ref());
-        errors.chain(&self.board_error).try_for_each(|error| writeln!(formatter, "! {error}"))?;
+        errors
+            .chain(&self.host_warning)
+            .chain(&self.board_error)
+            .try_for_each(|error| writeln!(formatter, "! {error}"))?;
         // The list that can be long comes last, where a short terminal cuts it.
         [
             table("MEMORY\tADDRESS\tSTATE\tSEATS\tCAPACITY\tFILL", self.memory_nodes.iter().map(memory_row)),

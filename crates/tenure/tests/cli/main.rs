@@ -1,6 +1,7 @@
 //! The `tenure` binary, as an operator uses it.
 
 mod addresses;
+mod copies;
 mod deployment;
 mod descriptors;
 mod dev;

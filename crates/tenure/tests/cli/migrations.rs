@@ -176,7 +176,8 @@ fn a_damaged_root_stays_damaged_until_its_loss_is_accepted() {
     assert!(pool.migrate(2, usize::MAX));
     fails(&format!("check {}", pool.flag()), "partition 0 is damaged");
     succeeds(&format!("accept-loss --member 0 {}", pool.flag()));
-    assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
+    // Only the second copies are missing now.
+    fails(&format!("check {}", pool.flag()), "Every key can be read");
 }
 
 #[test]

@@ -123,6 +123,9 @@ fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
         check_expected(old.address(Compute(0)).unwrap(), &directory);
         write_keys(old.address(Compute(0)).unwrap(), "added later");
         check_keys(old.address(Compute(0)).unwrap(), "added later");
+        if succeeds(&format!("status --pool {}", old.pool())).contains("Two copies") {
+            succeeds(&format!("repair --pool {}", old.pool()));
+        }
         assert!(succeeds(&format!("check --pool {}", old.pool())).contains("sound"));
 
         let (new, backup) = (fleet(directory.path().join("restored")), directory.path().join("backup"));

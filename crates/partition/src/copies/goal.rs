@@ -1,0 +1,105 @@
+//! What one run of `repair` asks of the owners beyond missing copies: to read both copies of everything, and to
+//! separate those that share a host or a zone.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tenure_host::{Instant, now};
+use tenure_pool::{MemberId, Pool, Sharing};
+
+use super::{Wholeness, survey};
+use crate::format::root::Reading;
+use crate::salvage::{has_invalid_header, orphan_invalid};
+use crate::segments::Segments;
+use crate::used_segments;
+
+/// Owners separate copies only while there is room, and do not say when there is none. So the wait ends if they have
+/// separated nothing for this long, where the other hosts or zones look [`FULL`].
+const PATIENCE_IF_FULL: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(20);
+const FULL: f64 = 0.9;
+
+pub(super) struct Goal<'a> {
+    pool: &'a Pool,
+    /// The reading that was asked for. A rival's later one serves too.
+    request: Cell<u64>,
+    /// Found before the reading began, so no partition needs those segments once all are whole.
+    with_invalid_headers: Cell<Vec<MemberId>>,
+    /// The least that has shared a host or zone since all else was done, and when that was first seen.
+    least_shared: Cell<Option<(u64, Instant)>>,
+}
+
+impl Goal<'_> {
+    pub async fn new(pool: &Pool) -> Goal<'_> {
+        let segments = Segments::new(pool.clone());
+        let damaged =
+            async |member| (has_invalid_header(&segments, member).await == Ok(true)).then_some(member);
+        let damaged = join_all(pool.members().into_iter().map(damaged)).await.into_iter().flatten();
+        let goal = Goal {
+            pool,
+            request: Cell::default(),
+            with_invalid_headers: Cell::new(damaged.collect()),
+            least_shared: Cell::default(),
+        };
+        goal.begin_reading(&survey(pool).await).await;
+        goal
+    }
+
+    /// A root has room for only part of the number, so it is one that no root seems to have done already.
+    async fn begin_reading(&self, wholeness: &Wholeness) {
+        let is_new = |&number: &u64| {
+            Reading::of(number) != Reading::default()
+                && !wholeness.readings.contains_key(&Reading::of(number))
+        };
+        let last = self.pool.last_reading_request().await.max(self.request.get());
+        self.request.set((last + 1..).take(Reading::KINDS).find(is_new).unwrap_or(last + 1));
+    }
+
+    /// To be called again and again, for as long as owners are to go on.
+    pub async fn ask(&self) {
+        self.pool.ask_for_repair(self.request.get()).await;
+    }
+
+    /// How whole the pool is, with the partitions that have yet to be read counted as unchecked.
+    pub async fn survey(&self) -> Wholeness {
+        let mut wholeness = survey(self.pool).await;
+        let (first, last) = (self.request.get(), self.pool.reading_request());
+        let is_done =
+            |reading| (first..=last.max(first)).take(Reading::KINDS / 2).any(|it| Reading::of(it) == reading);
+        let unread = wholeness.readings.iter().filter(|(reading, _)| !is_done(**reading));
+        wholeness.unchecked = wholeness.unchecked.max(unread.map(|(_, partitions)| partitions).sum());
+        wholeness
+    }
+
+    /// For a pool in which everything has two sound copies: whether there is no more to wait for.
+    pub async fn is_met(&self, wholeness: &Wholeness) -> bool {
+        let damaged = self.with_invalid_headers.take();
+        if !damaged.is_empty() {
+            let segments = Segments::new(self.pool.clone());
+            for member in damaged {
+                if let Err(error) = orphan_invalid(&segments, member).await {
+                    tracing::warn!("damaged segments were not freed: {error}");
+                }
+            }
+            // An owner may have claimed one before it was damaged, and used it since.
+            self.begin_reading(wholeness).await;
+            return false;
+        }
+        let shared = wholeness.same_zone_bytes;
+        let least = self.least_shared.get().filter(|&(least, _)| least <= shared).unwrap_or((shared, now()));
+        self.least_shared.set(Some(least));
+        let waited = least.1.elapsed();
+        shared == 0 || waited > PATIENCE || waited > PATIENCE_IF_FULL && !self.has_room_apart().await
+    }
+
+    async fn has_room_apart(&self) -> bool {
+        let pool = self.pool;
+        let roomy = async |member| {
+            let used = used_segments(pool, member).await.ok().filter(|_| pool.is_active(member))?;
+            (f64::from(used) < FULL * f64::from(pool.segment_count(member))).then_some(member)
+        };
+        let roomy = join_all(pool.members().into_iter().map(roomy)).await;
+        pool.least_sharing(roomy.into_iter().flatten()) == Some(Sharing::Nothing)
+    }
+}

@@ -1,0 +1,180 @@
+//! Which members may fail together.
+//!
+//! A member's **host** is the one in its present address. Its **zone** is the one that an operator named, or else its
+//! host. The directory's `domain` cannot serve for either: it orders the ring, and so stays when a member moves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr};
+
+use crate::records::{Entry, Stage, checksum, checksum_of, domain_of};
+use crate::{Layout, MemberId, Members, Pool};
+
+/// What two members have in common that some other member does not. From the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sharing {
+    Nothing,
+    /// One that was named.
+    Zone,
+    Host,
+}
+
+#[derive(Clone, Copy)]
+struct Site {
+    host: u64,
+    zone: u64,
+    is_active: bool,
+}
+
+pub(crate) struct Domains {
+    sites: BTreeMap<MemberId, Site>,
+    /// Among the members that take new segments.
+    spans_hosts: bool,
+    spans_zones: bool,
+}
+
+/// The same for each way of writing one host.
+fn host_of(address: &str) -> u64 {
+    let host = tenure_host::host_and_port(address).map_or(address, |(host, _)| host).to_ascii_lowercase();
+    let name = match host.parse::<IpAddr>() {
+        Ok(IpAddr::V6(ip)) if ip.is_loopback() => Ipv4Addr::LOCALHOST.to_string(),
+        Ok(ip) => ip.to_canonical().to_string(),
+        Err(_) if host == "localhost" => Ipv4Addr::LOCALHOST.to_string(),
+        Err(_) => host.trim_end_matches('.').into(),
+    };
+    checksum(name.as_bytes())
+}
+
+impl Domains {
+    pub fn new(layout: &Layout, directory: &BTreeMap<MemberId, Entry>) -> Domains {
+        // An entry does not say whether its domain stands for a name or for its first host. It is a host if some member
+        // is there still, and the ring's zones were named all together or not at all. A former host that is taken for a
+        // zone only keeps copies further apart than they need be.
+        let hosts = BTreeSet::from_iter(directory.values().map(|entry| domain_of(None, &entry.address)));
+        let is_in_ring = |member: MemberId| u32::from(member.0) < layout.ring;
+        let is_ring_named =
+            directory.iter().all(|(&id, entry)| !is_in_ring(id) || !hosts.contains(&entry.domain));
+        let site = |(&id, entry): (&MemberId, &Entry)| {
+            let is_named = !hosts.contains(&entry.domain) && (is_ring_named || !is_in_ring(id));
+            let host = host_of(&entry.address);
+            let zone = if is_named { entry.domain.into() } else { host };
+            (id, Site { host, zone, is_active: entry.stage == Stage::Active })
+        };
+        let sites = BTreeMap::from_iter(directory.iter().map(site));
+        let spans = |place: fn(&Site) -> u64| {
+            BTreeSet::from_iter(sites.values().filter(|site| site.is_active).map(place)).len() > 1
+        };
+        Domains { spans_hosts: spans(|site| site.host), spans_zones: spans(|site| site.zone), sites }
+    }
+
+    #[inline]
+    fn sharing(&self, one: MemberId, other: MemberId) -> Sharing {
+        if !self.spans_hosts && !self.spans_zones {
+            return Sharing::Nothing;
+        }
+        match (self.sites.get(&one), self.sites.get(&other)) {
+            (Some(one), Some(other)) if self.spans_hosts && one.host == other.host => Sharing::Host,
+            (Some(one), Some(other)) if self.spans_zones && one.zone == other.zone => Sharing::Zone,
+            _ => Sharing::Nothing,
+        }
+    }
+
+    /// Whether the member is in a zone that was named, and that tells it from some other member.
+    pub fn has_named_zone(&self, member: MemberId) -> bool {
+        self.spans_zones && self.sites[&member].zone != self.sites[&member].host
+    }
+
+    /// If two of `seats` have come to be on one host, gives the later to a member on a host that has none. The other
+    /// two stay, so that a majority is still where the ring has it. `draw` spreads the seats that move.
+    pub fn separate(&self, seats: &mut Members, draw: u32) {
+        let sharing = |member, seats: &[MemberId]| seats.iter().map(|&seat| self.sharing(seat, member)).max();
+        let is_crowded = |&at: &usize| sharing(seats[at], &seats[..at]) == Some(Sharing::Host);
+        let Some(position) = (0..seats.len()).rfind(is_crowded) else { return };
+        let mut others = seats.clone();
+        others.remove(position);
+        let candidates = self.sites.iter().filter(|(member, site)| site.is_active && !seats.contains(member));
+        // Each has a rank of its own, so one that comes or goes moves no seat between two others.
+        let rank = |member: MemberId| {
+            let mixed = checksum_of(&[&draw.to_le_bytes(), &member.0.to_le_bytes()]);
+            mixed.wrapping_mul(mixed.rotate_left(32) | 1)
+        };
+        let best = candidates.map(|(&member, _)| (sharing(member, &others), rank(member), member)).min();
+        if let Some((_, _, member)) = best.filter(|&(sharing, ..)| sharing < Some(Sharing::Host)) {
+            others.push(member);
+            *seats = others;
+        }
+    }
+}
+
+impl Pool {
+    /// Of a segment's copies, or any other two members.
+    #[inline]
+    pub fn sharing(&self, pair: &[MemberId]) -> Sharing {
+        let &[one, other] = pair else { return Sharing::Nothing };
+        self.placement().domains.sharing(one, other)
+    }
+
+    /// The least that any two of `members` share. `None` if there are not two.
+    pub fn least_sharing(&self, members: impl IntoIterator<Item = MemberId>) -> Option<Sharing> {
+        let mut members = members.into_iter();
+        let first = members.next()?;
+        // If all the rest are where the first is, they are all in one place.
+        members.map(|other| self.sharing(&[first, other])).min()
+    }
+
+    /// A member without which all the others would be on one host, where no write is acknowledged.
+    pub fn lone_member(&self) -> Option<MemberId> {
+        let active = Vec::from_iter(self.members().into_iter().filter(|&member| self.is_active(member)));
+        active.iter().copied().find(|&member| {
+            self.least_sharing(active.iter().copied().filter(|&other| other != member)) == Some(Sharing::Host)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each member has a zone's name or none, its first host, and its present one.
+    fn domains(members: &[(Option<&str>, &str, &str)]) -> Domains {
+        let entry = |&(zone, first, present): &(Option<&str>, &str, &str)| Entry {
+            address: format!("{present}:1"),
+            domain: domain_of(zone, &format!("{first}:1")),
+            ..Entry::example()
+        };
+        let layout = Layout { ring: members.len() as u32, ..Layout::example() };
+        Domains::new(&layout, &(0..).map(MemberId).zip(members.iter().map(entry)).collect())
+    }
+
+    fn with_first(domains: &Domains) -> Vec<Sharing> {
+        domains.sites.keys().skip(1).map(|&other| domains.sharing(MemberId(0), other)).collect()
+    }
+
+    #[test]
+    fn a_member_that_moves_leaves_its_former_host_behind() {
+        let moved = domains(&[(None, "a", "a"), (None, "a", "c"), (None, "b", "a"), (None, "d", "d")]);
+        assert_eq!(with_first(&moved), [Sharing::Nothing, Sharing::Host, Sharing::Nothing]);
+    }
+
+    #[test]
+    fn a_named_zone_stays_with_its_member_and_does_not_hide_a_host() {
+        let named = domains(&[(Some("x"), "a", "a"), (Some("x"), "b", "d"), (Some("y"), "c", "a")]);
+        assert_eq!(with_first(&named), [Sharing::Zone, Sharing::Host]);
+    }
+
+    #[test]
+    fn one_host_however_it_is_written_is_nothing_to_avoid() {
+        let alone = domains(&["127.0.0.1", "127.0.0.1", "LocalHost", "[::1]"].map(|host| (None, host, host)));
+        assert_eq!(with_first(&alone), [Sharing::Nothing; 3]);
+    }
+
+    #[test]
+    fn a_seat_leaves_a_host_that_has_two_only_for_one_that_has_none() {
+        let separated = |hosts: &[&str]| {
+            let mut seats = Members::from_iter((0..3).map(MemberId));
+            domains(&Vec::from_iter(hosts.iter().map(|&host| (None, "a", host)))).separate(&mut seats, 0);
+            Vec::from_iter(seats.iter().map(|seat| seat.0))
+        };
+        assert_eq!(separated(&["a", "a", "b", "b", "c"]), [0, 2, 4]);
+        assert_eq!(separated(&["a", "a", "b", "b"]), [0, 1, 2]);
+    }
+}

@@ -1,0 +1,339 @@
+//! Whether everything really has two copies: sound ones, on different hosts and in different zones.
+//!
+//! Each loopback address is a host.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+use tenure_fleet::{Client, Port, Reply};
+use tenure_host::os::block_on;
+use tenure_pool::{MemberId, Pool};
+use tenure_verbs::{Link, Secrets};
+
+use crate::support::{Tenure, call, eventually, fails, port, succeeds};
+
+const VALUE_BYTES: usize = 4000;
+const SAFE: &str = "safe_to_stop_a_memory_node";
+
+struct Memory {
+    process: Option<Tenure>,
+    address: SocketAddr,
+    directory: TempDir,
+    _port: Port,
+}
+
+/// Memory nodes, and one compute node.
+struct Site {
+    memory: Vec<Memory>,
+    mebibytes: u64,
+    compute: Option<Tenure>,
+    port: Port,
+}
+
+fn value_of(key: usize) -> String {
+    format!("<value {key:05}>{}", ".".repeat(VALUE_BYTES))
+}
+
+impl Site {
+    fn new(hosts: &[u8], mebibytes: u64, init_flags: &str) -> Site {
+        let mut site = Site { memory: Vec::new(), mebibytes, compute: None, port: port() };
+        for (member, &host) in hosts.iter().enumerate() {
+            let (port, directory) = (port(), TempDir::new().unwrap());
+            site.memory.push(Memory { process: None, address: port.address, directory, _port: port });
+            site.start_on(member, host);
+        }
+        succeeds(&site.line(&format!("init --partitions 16 --segment-size 64KiB {init_flags}")));
+        site.restart_compute();
+        site
+    }
+
+    fn line(&self, command: &str) -> String {
+        let addresses = Vec::from_iter(self.memory.iter().map(|node| node.address.to_string()));
+        format!("{command} --pool {}", addresses.join(","))
+    }
+
+    fn start(&mut self, member: usize) {
+        let (size, node) = (self.mebibytes, &mut self.memory[member]);
+        let (address, directory) = (node.address, node.directory.path().display());
+        node.process = None;
+        let line = format!("memory --listen {address} --dir {directory} --size {size}MiB --allow-volatile");
+        node.process = Some(Tenure::start(&line));
+        eventually("a memory node to listen", || TcpStream::connect(address).ok());
+    }
+
+    fn start_on(&mut self, member: usize, host: u8) {
+        self.memory[member].address.set_ip(Ipv4Addr::new(127, 0, 0, host).into());
+        self.start(member);
+    }
+
+    fn move_to(&mut self, member: usize, host: u8) {
+        self.start_on(member, host);
+        succeeds(&self.line(&format!("move-memory --address {}", self.memory[member].address)));
+    }
+
+    fn stop(&mut self, members: &[usize]) {
+        members.iter().for_each(|&member| self.memory[member].process = None);
+    }
+
+    /// With nothing in its cache.
+    fn restart_compute(&mut self) {
+        self.compute = None;
+        let line = self.line(&format!("compute --listen {} --threads 1 --cache 1MiB", self.port.address));
+        self.compute = Some(Tenure::start(&line));
+    }
+
+    fn json(&self, command: &str) -> Value {
+        let mut tool =
+            Tenure::start_with(&self.line(command), |tool| _ = tool.stderr(std::process::Stdio::null()));
+        tool.wait();
+        serde_json::from_str(&tool.output()).unwrap_or_default()
+    }
+
+    fn status(&self) -> Value {
+        self.json("status --json")
+    }
+
+    #[track_caller]
+    fn await_status(&self, field: &str) -> Value {
+        eventually(field, || Some(self.status()).filter(|status| status[field] == true))
+    }
+
+    fn write(&self, keys: Range<usize>) {
+        let mut client = eventually("the compute node", || Client::connect(self.port.address).ok());
+        for key in keys {
+            let (command, ok) = (["SET", &key.to_string(), &value_of(key)], Reply::Status("OK".into()));
+            if client.call(&command).ok().as_ref() != Some(&ok) {
+                assert_eq!(call(self.port.address, &command), ok, "{}", self.json("check --json"));
+            }
+        }
+    }
+
+    #[track_caller]
+    fn read(&self, keys: Range<usize>) {
+        for key in keys {
+            let reply = call(self.port.address, &["GET", &key.to_string()]);
+            assert!(reply == Reply::Bulk(value_of(key).into()), "{key} is {:.200}", format!("{reply:?}"));
+        }
+    }
+
+    /// They come back afterwards.
+    #[track_caller]
+    fn read_without(&mut self, members: &[usize], keys: Range<usize>) {
+        self.await_status(SAFE);
+        self.stop(members);
+        self.restart_compute();
+        self.read(keys);
+        members.iter().for_each(|&member| self.start(member));
+    }
+
+    /// Flips a bit at each of the offsets that `choose` finds, given the member's segments.
+    fn damage(&self, member: u16, choose: impl Fn(u32, &[u8]) -> Vec<usize> + 'static) {
+        let address = self.memory[usize::from(member)].address.to_string();
+        let flip = async move {
+            let pool = Pool::open(&[&address], &Secrets::default()).await.unwrap();
+            let link = Link::connect(&address, &Secrets::default(), Rc::default()).await.unwrap();
+            let mut flipped = 0;
+            for index in 0..pool.segment_count(MemberId(member)) {
+                let start = pool.segment_address(MemberId(member), index);
+                let bytes = link.read(start, pool.layout().segment_bytes).await.unwrap();
+                for offset in choose(index, &bytes) {
+                    link.write(start + offset as u64, 1, vec![bytes[offset] ^ 1].into()).await.unwrap();
+                    flipped += 1;
+                }
+            }
+            flipped
+        };
+        assert!(block_on(flip).unwrap() > 0);
+    }
+
+    /// The first value in each segment, where a look at the segment's end does not find it.
+    fn damage_values(&self, member: u16) {
+        self.damage(member, |_, bytes| Vec::from_iter(first_value(bytes).map(|offset| offset + 100)));
+    }
+}
+
+fn first_value(segment: &[u8]) -> Option<usize> {
+    segment.windows(7).position(|window| window == b"<value ")
+}
+
+#[test]
+fn check_reports_damage_in_one_copy_and_repair_replaces_it() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..1500);
+    site.await_status(SAFE);
+    succeeds(&site.line("repair"));
+    site.damage_values(0);
+    fails(&site.line("check"), "Memory node 0 has");
+    succeeds(&site.line("repair"));
+    assert!(succeeds(&site.line("check")).contains("The pool is sound"));
+    site.read_without(&[1], 0..1500);
+    site.read_without(&[2], 0..1500);
+}
+
+#[test]
+fn repair_frees_segments_whose_headers_are_damaged() {
+    let site = Site::new(&[1; 3], 32, "");
+    site.write(0..500);
+    site.await_status(SAFE);
+    site.damage(1, |index, bytes| {
+        Vec::from_iter((index % 100 == 0 || first_value(bytes).is_some()).then_some(3))
+    });
+    fails(&site.line("check"), "is invalid");
+    succeeds(&site.line("repair"));
+    succeeds(&site.line("check"));
+    site.read(0..500);
+}
+
+#[test]
+fn check_fails_while_a_memory_node_is_away_or_empty() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..100);
+    site.await_status(SAFE);
+    site.stop(&[1]);
+    fails(&site.line("check"), "Every key can be read");
+    site.memory[1].directory = TempDir::new().unwrap();
+    site.start(1);
+    fails(&site.line("check"), "its disk is empty");
+    succeeds(&site.line("repair"));
+    succeeds(&site.line("check"));
+}
+
+#[test]
+fn a_bad_copy_stays_counted_when_its_partition_changes_hands() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..1500);
+    site.damage_values(0);
+    site.restart_compute();
+    site.read(0..1500);
+    let counted = |site: &Site| site.status()["single_copy_bytes"].as_u64().unwrap();
+    // Reads meet only the copies that they try first.
+    let some = site.json("check --json")["single_copy_bytes"].as_u64().unwrap() / 4;
+    let before =
+        eventually("the damage to be counted", || Some(counted(&site)).filter(|&bytes| bytes > some));
+    site.restart_compute();
+    for _ in 0..4 {
+        assert!(site.await_status("ok")["single_copy_bytes"].as_u64() >= Some(before));
+    }
+    succeeds(&site.line("repair"));
+    assert_eq!(counted(&site), 0);
+    succeeds(&site.line("check"));
+}
+
+#[test]
+fn copies_and_seats_that_a_move_put_on_one_host_are_counted_and_separated() {
+    let mut site = Site::new(&[1, 2, 3, 4], 32, "");
+    site.write(0..500);
+    site.move_to(1, 1);
+    let is_counted = |status: &Value| status["ok"] == true && status["same_zone_bytes"].as_u64() > Some(0);
+    assert_eq!(eventually("the count", || Some(site.status()).filter(is_counted))[SAFE], false);
+    assert!(!succeeds(&site.line("repair")).contains("But"));
+    assert_eq!(site.status()["same_zone_bytes"], 0);
+    site.write(500..1000);
+    site.read_without(&[0, 1], 0..1000);
+}
+
+#[test]
+fn a_migration_goes_by_the_hosts_that_nodes_have_moved_to() {
+    let mut site = Site::new(&[9; 9], 16, "--copies 1");
+    site.write(0..300);
+    site.compute = None;
+    (0..9).for_each(|member| site.move_to(member, 1 + member as u8 / 3));
+    succeeds(&site.line("migrate --copies 2"));
+    site.restart_compute();
+    succeeds(&site.line("repair"));
+    site.read_without(&[6, 7, 8], 0..300);
+}
+
+#[test]
+fn no_write_is_acknowledged_while_only_one_host_is_up() {
+    let mut site = Site::new(&[1, 1, 2], 32, "");
+    site.write(0..100);
+    let status = site.await_status("ok");
+    assert!(status[SAFE] == false && status["host_warning"].to_string().contains("but 2"), "{status}");
+    site.stop(&[2]);
+    site.read(0..100);
+    let reply = Client::connect(site.port.address).unwrap().call(&["SET", "refused", "1"]);
+    assert!(
+        reply.as_ref().is_ok_and(|reply| matches!(reply, Reply::Error(_))) || reply.is_err(),
+        "{reply:?}"
+    );
+    site.start(2);
+    site.write(100..200);
+    assert_eq!(site.json("check --json")["same_zone_bytes"], 0);
+}
+
+#[test]
+fn copies_share_a_zone_while_no_other_is_in_service_and_repair_separates_them() {
+    let mut site = Site::new(&[1; 3], 32, "--zones a,a,b");
+    site.write(0..100);
+    site.await_status(SAFE);
+    site.memory[2].process.as_ref().unwrap().signal(Signal::STOP);
+    site.write(100..400);
+    site.start(2);
+    eventually("the count", || (site.await_status(SAFE)["same_zone_bytes"].as_u64() > Some(0)).then_some(()));
+    succeeds(&site.line("repair"));
+    site.write(400..500);
+    assert_eq!(site.json("check --json")["same_zone_bytes"], 0);
+}
+
+#[test]
+fn an_outage_under_overwrites_puts_no_two_copies_in_one_zone() {
+    const KEYS: usize = 4000;
+    let mut site = Site::new(&[1; 6], 12, "--zones a,a,b,b,c,c");
+    site.write(0..KEYS);
+    let (address, is_over, batches) = (site.port.address, AtomicBool::new(false), AtomicUsize::new(0));
+    let overwrite = || {
+        while !is_over.load(SeqCst) {
+            let tag = rand::random_range(0..64);
+            let pair = |_| [format!("{{{tag}}}{}", rand::random_range(0..8)), value_of(0)];
+            let words = Vec::from_iter(["MSET".into()].into_iter().chain((0..8).flat_map(pair)));
+            _ = Client::connect(address).and_then(|mut client| {
+                client.call(&words)?;
+                let key = rand::random_range(0..KEYS);
+                client.call(&["SET", &key.to_string(), &value_of(key)])
+            });
+            batches.fetch_add(1, SeqCst);
+        }
+    };
+    let await_batches = |count| {
+        let until = batches.load(SeqCst) + count;
+        eventually("overwrites", || (batches.load(SeqCst) >= until).then_some(()));
+    };
+    thread::scope(|scope| {
+        let outages = scope.spawn(|| {
+            await_batches(2000);
+            for member in 0..2 {
+                site.stop(&[member]);
+                await_batches(2000);
+                site.start(member);
+                site.await_status(SAFE);
+            }
+        });
+        (0..8).for_each(|_| _ = scope.spawn(overwrite));
+        let outcome = outages.join();
+        is_over.store(true, SeqCst);
+        outcome.unwrap();
+    });
+    for zone in [[2, 3], [4, 5], [0, 1]] {
+        site.read_without(&zone, 0..KEYS);
+    }
+}
+
+#[test]
+fn where_one_zone_lacks_room_repair_makes_two_copies_and_says_so() {
+    // Twice this is 72% of three nodes.
+    const KEYS: usize = 4350;
+    let mut site = Site::new(&[1; 4], 16, "--zones a,a,b,b");
+    site.write(0..KEYS);
+    site.await_status(SAFE);
+    site.stop(&[1]);
+    assert!(succeeds(&site.line("repair --lost 1 --wait 0s")).contains("in one zone"));
+    site.write(KEYS..KEYS + 200);
+    site.read_without(&[2], 0..KEYS + 200);
+}
