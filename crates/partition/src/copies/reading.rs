@@ -188,23 +188,26 @@ impl Partition {
             .iter()
             .flat_map(|(segment, needs)| segment.copies().iter().map(move |&copy| (*segment, needs, copy)));
         let read = async |&(segment, needs, copy): &(Segment, &Needs, SegmentCopy)| {
-            let bytes = segments.read_copy(copy, segment.at(0, size), Lane::Bulk).await?;
-            Ok::<_, Error>((!needs.are_in(&bytes, self.id, segment, copy)).then_some((segment, copy.member)))
+            let is_sound = async || {
+                let bytes = segments.read_copy(copy, segment.at(0, size), Lane::Bulk).await?;
+                Ok::<_, Error>(needs.are_in(&bytes, self.id, segment, copy))
+            };
+            if is_sound().await? || hooks::sabotaged("C13.check") {
+                return Ok(());
+            }
+            // An heir may have freed it. After that wait, a copy that was only short may have been completed (C8).
+            self.confirm_now().await?;
+            if !is_sound().await? && self.reaches(copy, segment.generation) {
+                hooks::probe("copies: a reading found a bad copy");
+                segments.bad_copies.note(self.id, segment, copy.member);
+            }
+            Ok::<_, Error>(())
         };
         for copies in Vec::from_iter(copies.filter(is_due)).chunks(BYTES_AT_ONCE.div_ceil(size)) {
-            let (began, found) = (now(), try_join_all(copies.iter().map(read)).await?);
+            let began = now();
+            try_join_all(copies.iter().map(read)).await?;
             if self.is_deposed() {
                 return Err(Error::Deposed);
-            }
-            let bad = Vec::from_iter(found.into_iter().flatten());
-            if !bad.is_empty() && !hooks::sabotaged("C13.check") {
-                // An heir may have freed them.
-                self.confirm_now().await?;
-                let in_use = self.segments_in_use();
-                for (segment, member) in bad.into_iter().filter(|(segment, _)| in_use.contains(segment)) {
-                    hooks::probe("copies: a reading found a bad copy");
-                    segments.bad_copies.note(self.id, segment, member);
-                }
             }
             if self.site.repair_pace.is_busy(now()) {
                 sleep(began.elapsed() * BUSY_REST).await;

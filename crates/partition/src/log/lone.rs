@@ -196,7 +196,7 @@ async fn complete_copies(
     sleep(LATE_FINDINGS).await;
     if let Some(partition) = partition.upgrade() {
         let bad_copies = &partition.segments().bad_copies;
-        mended.retain(|&segment| bad_copies.find(partition.id, segment) == Some(members.1));
+        mended.retain(|&segment| bad_copies.lack(partition.id, segment) == Lack::On(members.1));
         bad_copies.forget(partition.id, &mended);
     }
 }
