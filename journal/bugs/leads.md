@@ -42,3 +42,27 @@ What held:
 - Seed 209 (`compute_faults=part,part,kill,freeze gap=0.5 memory_at_once=0`) reported a wait of 6.7 s, which is put down to the probe: it will not follow `MOVED` to a node that has any cut.
   Seeds 202 and 206 had closed connections just after a leaver's restart, which fit cached connections to the old process.
 - Rules C1 to C12, read against `authority/`, `log/settle.rs`, `log/append.rs` and `pool/src/lease.rs`, showed no breach of safety.
+
+## Disks and the operator's tools
+
+To try:
+
+- Killing the node in B83, which may lead to B4. `add-memory`, `move-memory` and `migrate` with a hung disk.
+- A crash between the upgrade's new length and its superblock should make 0.2.2 call the directory damaged, and the guide then says to treat it as lost.
+- A first start under a cgroup's memory limit. The check only maps the memory, so files may be left.
+- Damage that covers both the last batch and the empty one after it looks like the journal's end, however long the node was idle.
+- An import while a slot leaves its source node and returns by `MIGRATESLOTS`, or while a replica resyncs between two checks.
+
+What held:
+
+| Load | Faults | Counts |
+|---|---|---|
+| `torn_verbs` | One node: unsynced sectors undone in journal and image separately, kills at syncs and in starts, `EIO` | 589 cuts (278 torn), 3.2 million writes, 261 full comparisons; 26 disks began as 0.2.2 |
+| `torn_cluster` | The same on one to three nodes under load, and through an upgrade and `migrate` | 181 cuts (108 torn), 145,000 requests, 13 backups |
+| `metadata_cuts` | ext4 and XFS shut down around first starts and upgrades | 269, of which 158 before the node served |
+| `damage_verbs` | One block of journal, superblock, map or index | 225: 198 exact, 27 refused or exited |
+| `backup_of_damage` | Damage in a pool of one copy | 41: 7 exact, 16 failed, 18 cut off after 3 or 4 s; none wrong |
+| `stalls` | Hung journal syncs, image syncs and image reads, and crash loops, with kills of compute nodes | 14 cases, with a longest wait of 1.6 s |
+| `full_disk_matrix` | Full ext4 and XFS | 5 cases of 65,536 writes |
+
+The torn sectors come from `power.c`, not from real devices. With `LIE=2` it ignores the image's syncs, and `torn_verbs` fails, as it should.
