@@ -269,6 +269,7 @@ fn receive(connection: &mut Connection, reply_count: usize) -> io::Result<Outcom
         }
     }
     Ok(match connection.receive()? {
+        Reply::Error(error) if error.starts_with("UNKNOWN ") => Outcome::Unknown(error),
         Reply::Error(error) if error != NO_SUCH_KEY => Outcome::Refused(cause.unwrap_or(error)),
         reply => Outcome::Answered(reply.into()),
     })

@@ -16,7 +16,7 @@ pub enum Outcome {
     Answered(Answer),
     /// An error, which promises that nothing changed.
     Refused(String),
-    /// The connection broke or timed out. The request may take effect once, at any later time, or never.
+    /// The reply was `UNKNOWN`, or none came. The request may take effect once, at any later time, or never.
     Unknown(String),
 }
 

@@ -87,6 +87,10 @@ impl tenure_store::Operation for Submitted {
         else {
             return keys.undo();
         };
+        if !worker.may_run(operation) {
+            worker.lanes.close(operation.partition);
+            return keys.undo();
+        }
         // A connection that was closed for holding too much must not have more encoded for it.
         let reply = if is_abandoned(operation) && operation.work.access() == Access::Read {
             Bytes::new()

@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_commands::Access;
 use tenure_host::{Instant, Signal};
 use tenure_pool::PartitionId;
 use tenure_resp::Protocol;
 
 use crate::channel;
 use crate::channel::Requester;
+use crate::channel::fence::Permit;
 use crate::client::{Connection, Ticket};
 use crate::latency::Timing;
 use crate::work::{Answer, Work};
@@ -45,6 +47,8 @@ pub struct Operation {
     /// The order in which this worker took its operations on.
     pub serial: u64,
     pub held_since: Option<Instant>,
+    /// Of a write from another node.
+    pub permit: Option<Permit>,
     /// Of a client's request.
     pub timing: Timing,
     /// From the latest execution. `None` if that was skipped.
@@ -76,10 +80,16 @@ impl Operation {
             may_share: false,
             serial,
             held_since: None,
+            permit: None,
             timing: Timing::default(),
             reply: None,
             has_succeeded: false,
             long_value: None,
         })
+    }
+
+    #[inline]
+    pub fn writes(&self) -> bool {
+        self.work.access() != Access::Read
     }
 }

@@ -95,13 +95,17 @@ impl Client {
         Ok(client)
     }
 
-    /// Sends one command. A refusal is a [`Reply::Error`]; after an `Err` the client is unusable.
+    /// Sends one command. A refusal is a [`Reply::Error`]. After an `Err` its outcome is unknown, and the client is
+    /// unusable.
     pub fn call(&mut self, arguments: &[impl AsRef<[u8]>]) -> Result<Reply> {
         let mut request = BytesMut::new();
         write_request(&mut request, arguments);
         self.stream.get_mut().write_all(&request)?;
         self.stream.get_mut().flush()?;
-        read_reply(&mut self.stream, &mut self.unparsed)
+        match read_reply(&mut self.stream, &mut self.unparsed)? {
+            Reply::Error(error) if error.starts_with("UNKNOWN ") => bail!(error),
+            reply => Ok(reply),
+        }
     }
 
     /// The `name:value` lines of a command such as `INFO` or `CLUSTER INFO`.

@@ -89,7 +89,7 @@ impl<'a, S: Source> Exchange<'a, S> {
         self.outstanding -= usize::from(request.kind != Kind::StrayRead);
     }
 
-    /// The connection ended, or was abandoned, before the reply came.
+    /// The connection ended, or was abandoned, before the reply came. Or the reply was `UNKNOWN`.
     pub fn unanswered(&mut self, attempt: Attempt, node: NodeIndex, now: Micros) {
         self.record_doubt(&attempt, node, now);
         if attempt.request.kind != Kind::StrayRead {
@@ -179,6 +179,10 @@ impl<'a, S: Source> Exchange<'a, S> {
                 } else {
                     self.retry_later(request, now);
                 }
+            }
+            Some("UNKNOWN") => {
+                self.map_in_doubt = true;
+                self.unanswered(attempt, node, now);
             }
             _ => {
                 self.record_doubt(&attempt, node, now);

@@ -2,6 +2,7 @@
 
 use tenure_resp::Protocol;
 
+use super::fence::Permit;
 use crate::work::{Answer, Work};
 
 pub struct Order {
@@ -13,6 +14,8 @@ pub struct Order {
     pub session: u64,
     pub protocol: Protocol,
     pub work: Work,
+    /// `None` if the work has not left its node.
+    pub permit: Option<Permit>,
 }
 
 pub enum Message {
@@ -22,6 +25,12 @@ pub enum Message {
         id: u32,
         answer: Answer,
     },
+    /// The first message of whoever dialled. See [`super::fence`] for this and the next.
+    Opening {
+        worker: u128,
+        number: u64,
+    },
+    Arrivals(u64),
     /// The sender's plan counts the receiver dead.
     Replaced {
         plan_version: u64,

@@ -1,5 +1,6 @@
 //! One end of an ordered, two-way stream of orders and answers between two workers.
 
+pub mod fence;
 pub mod message;
 pub mod questions;
 
@@ -11,6 +12,7 @@ use slab::Slab;
 use tenure_host::{Instant, Signal, end_of_turn, hooks};
 use tenure_pool::PartitionId;
 
+use self::fence::{Caller, Permit};
 use self::message::Message;
 use self::questions::{Asked, Questions};
 use crate::work::Answer;
@@ -33,6 +35,10 @@ pub struct Channel<O> {
     pub questions: RefCell<Questions>,
     /// For each partition, the last generation of the other end's lane that had work not applied.
     shut_out: RefCell<FxHashMap<PartitionId, u32>>,
+    /// Of the worker that dialled this node.
+    pub caller: RefCell<Option<Caller>>,
+    /// The dialled node's count of arrivals, as it last told it here.
+    pub arrivals: Cell<u64>,
     answers_received: Cell<u64>,
     /// Since when the other end has owed answers and given none, as of the last check.
     pub quiet_since: Cell<Option<Instant>>,
@@ -65,6 +71,10 @@ impl<O> Requester<O> {
         })
     }
 
+    pub fn tell_arrivals(&self, arrivals: u64) {
+        self.channel.upgrade().inspect(|channel| channel.tell_arrivals(arrivals));
+    }
+
     #[inline]
     pub fn answer(&self, partition: PartitionId, answer: Answer) {
         let Some(channel) = self.channel.upgrade().filter(|channel| channel.is_open()) else { return };
@@ -89,6 +99,8 @@ impl<O> Channel<O> {
             pending: RefCell::default(),
             questions: RefCell::default(),
             shut_out: RefCell::default(),
+            caller: RefCell::default(),
+            arrivals: Cell::new(0),
             answers_received: Cell::new(0),
             quiet_since: Cell::new(None),
             closed: Cell::new(false),
@@ -119,6 +131,28 @@ impl<O> Channel<O> {
         if outgoing.len() == 1 {
             self.activity.notify();
         }
+    }
+
+    pub fn tell_arrivals(&self, arrivals: u64) {
+        if !self.to_sibling && self.is_open() && self.arrivals.replace(arrivals) != arrivals {
+            self.push(Message::Arrivals(arrivals));
+        }
+    }
+
+    /// For an order that is sent here. `held` is the permit that its work came with.
+    #[inline]
+    pub fn permit_to_send(&self, held: &Option<Permit>) -> Option<Permit> {
+        if self.to_sibling {
+            held.clone()
+        } else {
+            Some(Permit { caller: None, arrivals: self.arrivals.get() })
+        }
+    }
+
+    /// Completes the permit of an order that came here.
+    #[inline]
+    pub fn endorse(&self, permit: Permit) -> Permit {
+        if self.to_sibling { permit } else { Permit { caller: self.caller.borrow().clone(), ..permit } }
     }
 
     /// Waits for messages, and then for the end of the turn, so that they travel together.

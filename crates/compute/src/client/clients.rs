@@ -54,11 +54,7 @@ impl Clients {
         self.connections.borrow().values().cloned().collect()
     }
 
-    /// Takes no more requests, and closes each connection once it has had its replies.
-    pub fn end_all(&self) {
-        self.all().iter().for_each(|connection| self.end(connection));
-    }
-
+    /// Takes no more requests, and closes the connection once it has had its replies.
     pub fn end(&self, connection: &Rc<Connection>) {
         connection.ending.set(true);
         self.want_write(connection);

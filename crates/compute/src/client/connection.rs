@@ -5,19 +5,18 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, Waker};
 
-use bytes::Bytes;
 use tenure_commands::Call;
 use tenure_host::{Ends, Instant, Stream, now};
 use tenure_resp::{Limits, ParseError, Request};
 
 use super::arena::Arena;
-use super::backlog::{Backlog, READ_AHEAD_BYTES, Search};
+use super::backlog::{Backlog, READ_AHEAD_BYTES};
 use super::input::Input;
 use super::output::{Output, Ticket};
-use super::refusals::{EVERY_SLOT, Refusals};
+use super::refusals::Refusals;
+use super::retirement::{Retirement, Stage};
 use super::session::{Role, Session};
 use crate::latency::Timing;
-use crate::work::Work;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Port {
@@ -44,8 +43,10 @@ pub struct Connection {
     pub input: RefCell<Input>,
     pub output: RefCell<Output>,
     pub refusals: RefCell<Refusals>,
-    /// The socket was dry when last looked at, and its next bytes will bring a visit.
-    is_in_gap: Cell<bool>,
+    pub last_write: Cell<Ticket>,
+    /// It had requests waiting when the node was replaced, so it may write no more. See `serving::waking`.
+    pub is_stale: Cell<bool>,
+    pub retirement: Retirement,
     pub backlog: Backlog,
     /// No request is taken until every earlier one has been answered.
     barrier: Cell<bool>,
@@ -81,7 +82,9 @@ impl Connection {
             input: RefCell::default(),
             output: RefCell::default(),
             refusals: RefCell::default(),
-            is_in_gap: Cell::new(false),
+            last_write: Cell::new(0),
+            is_stale: Cell::new(false),
+            retirement: Retirement::default(),
             backlog: Backlog::default(),
             barrier: Cell::new(false),
             parked: Cell::new(None),
@@ -150,54 +153,33 @@ impl Connection {
         self.raise_barrier();
     }
 
-    /// The reply for the request that has just been read, if it would overtake a refused one.
-    #[inline]
-    pub fn inherited_refusal(&self, slot: u16, ticket: Ticket, work: &Work) -> Option<Bytes> {
-        let mut refusals = self.refusals.borrow_mut();
-        if refusals.is_empty() {
-            return None;
-        }
-        let (slot, refusal) = [slot, EVERY_SLOT]
-            .into_iter()
-            .find_map(|slot| Some((slot, refusals.inherited_by_new(slot, ticket, work)?)))?;
-        if refusals.is_overdue(slot, now()) {
-            self.backlog.wants_pause.set(true);
-        }
-        Some(refusal)
+    /// Whether some request has come, in whole or in part, and has not been taken.
+    pub fn has_untaken_input(&self) -> bool {
+        let parked = self.parked.take();
+        let is_parked = parked.is_some();
+        self.parked.set(parked);
+        is_parked || self.input.borrow().bytes() > 0 || !self.takes_requests() && self.is_readable()
     }
 
-    /// Marks a gap if the socket is dry. A client whose own socket is full has not seen its replies.
-    #[inline]
-    pub fn look_for_gap(&self) {
-        if !self.refusals.borrow().is_empty() && !self.is_readable() {
-            self.is_in_gap.set(self.mark_gap());
-        }
+    /// A burst may end here.
+    pub fn is_between_requests(&self) -> bool {
+        !self.has_untaken_input() && !self.session.borrow().is_in_transaction()
     }
 
-    /// At the start of a visit: a gap that was open has lasted until now.
+    /// Whether the replies that are ready must wait. See `serving::retiring`.
     #[inline]
-    pub fn extend_gap(&self) {
-        if self.is_in_gap.take() {
-            self.is_in_gap.set(self.mark_gap() && !self.is_readable());
-        }
-    }
-
-    fn mark_gap(&self) -> bool {
-        let output = self.output.borrow();
-        let counts = !output.socket_is_full() && self.backlog.search.get() != Some(Search::Draining);
-        if counts {
-            self.input.borrow_mut().mark_gap(now(), output.first_ticket());
-        }
-        counts
+    pub fn withholds_replies(&self) -> bool {
+        let may_withhold = match self.retirement.stage.get() {
+            Stage::Kept | Stage::Lingering => return false,
+            Stage::Considered(_) => !self.has_requests_after(self.output.borrow().first_ticket()),
+            Stage::Wanted(_) => true,
+        };
+        may_withhold && !self.ending.get() && self.owes_replies() && self.is_between_requests()
     }
 
     #[inline]
     pub fn next_request(&self) -> Result<Option<Request>, ParseError> {
-        let mut input = self.input.borrow_mut();
-        if let Some(gap) = input.take_gap() {
-            self.refusals.borrow_mut().pass(gap, self.output.borrow().next_ticket());
-        }
-        input.next_request()
+        self.input.borrow_mut().next_request()
     }
 
     pub fn input_and_output_bytes(&self) -> (usize, usize) {
@@ -205,7 +187,8 @@ impl Connection {
     }
 
     pub fn bytes(&self) -> usize {
-        self.input.borrow().bytes() + self.output.borrow().bytes() + self.session.borrow().bytes()
+        let buffers = self.input.borrow().bytes() + self.output.borrow().bytes();
+        buffers + self.session.borrow().bytes() + self.refusals.borrow().bytes()
     }
 
     #[inline]
@@ -214,12 +197,13 @@ impl Connection {
         if output.is_empty() {
             self.barrier.set(false);
         }
-        !self.ending.get() && !self.barrier.get() && !self.backlog.is_searched() && output.has_room()
+        !self.ending.get() && !self.barrier.get() && output.has_room()
     }
 
-    pub fn should_read_ahead(&self) -> bool {
+    /// `is_waking`: the client may have hung up behind what it sent.
+    pub fn should_read_ahead(&self, is_waking: impl Fn() -> bool) -> bool {
         let input = self.input.borrow();
-        (self.output.borrow().socket_is_full() || self.backlog.is_searched() || input.is_dropping())
+        (self.output.borrow().socket_is_full() || input.is_dropping() || is_waking())
             && !input.has_ended()
             && input.bytes() < self.backlog.read_ahead_bytes()
     }
@@ -234,6 +218,7 @@ impl Connection {
     pub fn is_finished(&self) -> bool {
         // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
         self.ending.get()
+            && self.retirement.stage.get() != Stage::Lingering
             && !self.owes_replies()
             && !(self.input.borrow().is_dropping() && self.is_readable())
     }
@@ -257,20 +242,22 @@ impl Connection {
     }
 
     pub fn read(&self, arena: &mut Arena) -> io::Result<()> {
+        if self.is_alone() {
+            // What comes now is another pipeline.
+            self.refusals.borrow_mut().take_failed_watch();
+        }
         self.with_stream(|stream| match self.takes_requests() {
             true => self.input.borrow_mut().read_from(stream, arena),
             false => self.input.borrow_mut().read_ahead_from(stream),
         })?;
-        self.is_in_gap.set(false);
-        self.look_for_gap();
-        Ok(())
+        if self.retirement.ends_withholding() { self.write() } else { Ok(()) }
     }
 
     pub fn write(&self) -> io::Result<()> {
         self.with_stream(|stream| self.output.borrow_mut().write_to(stream))?;
         if !self.refusals.borrow().is_empty() {
-            self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), now());
-            self.look_for_gap();
+            let orders_redirects = || !self.session.borrow().scatters_redirects();
+            self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), orders_redirects);
         }
         Ok(())
     }
@@ -285,6 +272,7 @@ impl Connection {
         self.input.take();
         self.output.take();
         self.session.take();
+        self.refusals.take();
         self.waker.borrow().wake_by_ref();
         self.stream.take()
     }

@@ -4,12 +4,10 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::BytesMut;
-use tenure_host::{Instant, Stream};
+use tenure_host::Stream;
 use tenure_resp::{Limits, ParseError, Parser, Request};
 
 use super::arena::{Arena, CHUNK_BYTES};
-use super::gaps::{Gap, Gaps};
-use super::output::Ticket;
 
 /// The start of a request is carried over to the arena for the next read, unless it is larger than this.
 const CARRIED_BYTES: usize = 8 << 10;
@@ -26,7 +24,6 @@ pub struct Input {
     parser: Parser,
     ended: bool,
     received_bytes: u64,
-    gaps: Gaps,
     /// What the client still sends is read only so that it can finish sending.
     is_dropping: bool,
 }
@@ -50,23 +47,8 @@ impl Input {
         self.parser.parse(&mut self.buffer)
     }
 
-    /// Notes that the socket has nothing more just now.
-    pub fn mark_gap(&mut self, now: Instant, sent_until: Ticket) {
-        self.gaps.mark(self.received_bytes, now, sent_until);
-    }
-
-    /// The gap between the last request and the next, if there was one.
-    #[inline]
-    pub fn take_gap(&mut self) -> Option<Gap> {
-        if self.gaps.is_empty() { None } else { self.gaps.pass(self.parsed_bytes()) }
-    }
-
     pub fn received_bytes(&self) -> u64 {
         self.received_bytes
-    }
-
-    pub fn parsed_bytes(&self) -> u64 {
-        self.received_bytes - self.bytes() as u64
     }
 
     pub fn is_dropping(&self) -> bool {

@@ -38,6 +38,27 @@ impl Session {
         if self.role == Role::Admin { "admin" } else { "default" }
     }
 
+    /// These route each redirected command anew while later ones go ahead, so they have no order to lose. And they
+    /// fail whatever is unanswered when a connection closes.
+    pub fn scatters_redirects(&self) -> bool {
+        self.is_library(&["node-redis", "glide"])
+    }
+
+    /// Whether a close within a burst would do harm. These send a whole pipeline again, even what has been answered.
+    pub fn minds_a_close(&self) -> bool {
+        self.is_in_transaction() || self.is_library(&["redis-py", "valkey-py", "go-redis"])
+    }
+
+    fn is_library(&self, names: &[&str]) -> bool {
+        names
+            .iter()
+            .any(|name| self.library.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name)))
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_open() || self.watched_slot().is_some()
+    }
+
     pub fn watched_slot(&self) -> Option<u16> {
         self.transaction.watched_slot()
     }

@@ -97,9 +97,9 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         SlowLog => server::slow_log(worker, connection, request),
         Hot => return defer(worker, connection, call, server::hot),
         DbSize => return defer(worker, connection, call, keyspace::count),
-        FlushAll => return defer(worker, connection, call, flush),
-        Scan => return defer(worker, connection, call, keyspace::scan),
-        ClusterScan => return defer(worker, connection, call, cluster_scan::scan),
+        FlushAll => return defer(worker, connection, call, keyspace::flush),
+        Scan => return defer_listing(worker, connection, call, keyspace::scan),
+        ClusterScan => return defer_listing(worker, connection, call, cluster_scan::scan),
         ScanPartition => return pages::scan_partition(worker, connection, request),
         Snapshot => return pages::snapshot(worker, connection, request),
         Multi | Discard | Unwatch => transaction::begin_or_drop(worker, connection, command),
@@ -126,8 +126,16 @@ fn note_latency(worker: &Worker, connection: &Connection, call: &Call, reply: &[
     replies::note_latency(worker, connection, connection.latest.get(), reply.starts_with(b"-"), request);
 }
 
-async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
-    keyed::in_order(connection, call, keyspace::flush(worker, connection, call)).await
+/// As [`defer`], for a command that lists all keys.
+fn defer_listing(
+    worker: &Rc<Worker>,
+    connection: &Rc<Connection>,
+    call: Call,
+    list: impl AsyncFnOnce(&Rc<Worker>, &Connection, &Call) -> Replied + 'static,
+) {
+    defer(worker, connection, call, async move |worker, connection, call| {
+        keyed::in_order(connection, false, |_| true, list(worker, connection, call)).await
+    });
 }
 
 /// Runs a command that has to wait for something. It starts when the connection's earlier requests have been

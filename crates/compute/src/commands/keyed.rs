@@ -8,7 +8,7 @@ use tenure_host::{hooks, random_below};
 
 use super::cluster::host_and_port;
 use super::common::Replied;
-use crate::client::{Connection, EVERY_SLOT, Port, Ticket};
+use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
 use crate::operation::Origin;
 use crate::replies::refuse;
 use crate::work::{Question, Work};
@@ -26,6 +26,10 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
 /// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
 #[inline]
 pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
+    if !connection.refusals.borrow().is_empty() && is_better_left_unanswered(worker, connection, slot) {
+        connection.retirement.want();
+        return worker.clients.end(connection);
+    }
     let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(worker, slot, call));
     // A question orders its reads only against the session that it is asked in. So one is shared between
     // connections only if each has nothing else under way, and starts nothing until the answer.
@@ -41,6 +45,9 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         let reply = refuse(worker, connection, slot, ticket, &work, refusal);
         return replies::answer(worker, connection, ticket, reply);
     }
+    if access != Access::Read {
+        connection.last_write.set(ticket);
+    }
     if matches!(work, Work::Call(_) | Work::Transaction(_) | Work::Eval(_)) && !work.is_keyless() {
         worker.heat.count(slot, work.key(0), access == Access::Read);
     }
@@ -50,6 +57,16 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     operation.may_share = may_share;
     operation.timing = connection.latest.get();
     routing::submit(worker, operation);
+}
+
+/// For a lone request whose slot was redirected, and has come back. Every cluster client gets over a closed connection,
+/// but some take `TRYAGAIN` for an error.
+#[cold]
+fn is_better_left_unanswered(worker: &Worker, connection: &Connection, slot: u16) -> bool {
+    connection.refusals.borrow().has_only_redirected(slot)
+        && connection.is_alone()
+        && !connection.session.borrow().minds_a_close()
+        && routing::redirect(worker, slot, connection.address).is_none()
 }
 
 /// Why the request that has just been read cannot be taken on, if it cannot.
@@ -62,30 +79,48 @@ pub fn refusal(
     work: &Work,
 ) -> Option<Bytes> {
     let redirection = redirection(worker, connection, slot, work);
-    match connection.inherited_refusal(slot, ticket, work) {
-        None => redirection,
-        Some(earlier) if earlier.starts_with(b"-MOVED") => redirection.or(Some(earlier)),
+    if connection.refusals.borrow().is_empty() && !connection.is_stale.get() || work.is_keyless() {
+        return redirection;
+    }
+    let (refusals, is_write) = (connection.refusals.borrow(), work.access() != Access::Read);
+    match refusals.inherited_by(slot, ticket) {
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
-        earlier => earlier,
+        Some(earlier) if !refusals.is_past(slot) && !earlier.starts_with(b"-MOVED") => Some(earlier),
+        _ if redirection.is_some() => redirection,
+        Some(earlier) => {
+            if refusals.is_past(slot) {
+                connection.retirement.consider(slot);
+            }
+            Some(earlier)
+        }
+        None if is_write && connection.is_stale.get() => Some(routing::STALE),
+        None => refusals.bars_every_slot(is_write).then(|| {
+            connection.retirement.want();
+            BEHIND_A_REFUSAL
+        }),
     }
 }
 
-/// Runs a deferred command that changes every slot. It neither overtakes a refused request, nor is overtaken if
-/// it is refused itself.
+/// Runs a deferred command that reads or changes all the slots that it `covers`. It neither overtakes a refused
+/// request, nor is overtaken if it is refused itself.
 pub async fn in_order(
     connection: &Connection,
-    call: &Call,
+    is_write: bool,
+    covers: impl Fn(u16) -> bool,
     command: impl Future<Output = Replied>,
 ) -> Replied {
-    const BEHIND_A_REFUSAL: Bytes =
-        Bytes::from_static(b"-TRYAGAIN an earlier request was refused; nothing was changed\r\n");
-    let (ticket, work) = (connection.last_ticket(), Work::Call(call.clone()));
-    let inherited = connection.inherited_refusal(EVERY_SLOT, ticket, &work);
-    let must_wait = inherited.is_some() || connection.refusals.borrow().has_unseen();
-    let outcome = if must_wait { Err(BEHIND_A_REFUSAL) } else { command.await };
+    let ticket = connection.last_ticket();
+    let outcome = if is_write && connection.is_stale.get() {
+        Err(routing::STALE)
+    } else if connection.refusals.borrow().bars_sweep(is_write, covers) {
+        connection.retirement.want();
+        Err(BEHIND_A_REFUSAL)
+    } else {
+        command.await
+    };
     outcome.inspect_err(|error| {
         if is_refusal(error) {
-            connection.refusals.borrow_mut().note(EVERY_SLOT, ticket, error, &work);
+            connection.refusals.borrow_mut().note(EVERY_SLOT, ticket, error, is_write);
         }
     })
 }

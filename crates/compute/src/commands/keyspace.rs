@@ -1,14 +1,18 @@
 //! Commands over many partitions, which cluster clients send to every node in turn.
 
+use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tenure_commands::Call;
+use tenure_host::now;
 use tenure_pool::PartitionId;
 use tenure_resp::Request;
 
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
+use super::keyed::in_order;
 use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
 use crate::client::{Connection, Port};
@@ -18,6 +22,9 @@ use crate::worker::Worker;
 
 const KEYS_PER_DELETE: u32 = 128;
 const PARTITIONS_AT_ONCE: usize = 32;
+/// A client may close its sending half along with its request. One that hangs up later than this has given up.
+const HALF_CLOSE: Duration = Duration::from_millis(100);
+const GIVEN_UP: Bytes = Bytes::from_static(b"-ERR its client may have given up on it\r\n");
 
 /// `partition: 14 | hash: 32`, which a JavaScript number holds.
 fn parse_cursor(text: &[u8]) -> Option<Position> {
@@ -43,31 +50,43 @@ pub async fn count(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Re
         .map(|partition| ask(worker, first_slot(worker, partition), Work::Listing(Listing::Count)))
         .buffer_unordered(PARTITIONS_AT_ONCE);
     let add = async |total, count: tenure_resp::Value| Ok(total + count.as_integer().ok_or(MALFORMED_REPLY)?);
-    let total = counts.try_fold(0, add).await?;
-    Ok(encode(worker, connection, |reply| reply.integer(total)))
+    let total = counts.try_fold(0, add);
+    let reply = total.map_ok(|total| encode(worker, connection, |reply| reply.integer(total)));
+    in_order(connection, false, |slot| is_counted(&worker.pool.partition_of(slot)), reply).await
 }
 
 /// `FLUSHALL`: ordinary deletes, so it is durable but not atomic. Every node deletes every key, so it does not matter
 /// which others the client knows.
-pub async fn flush(worker: &Rc<Worker>, _: &Connection, call: &Call) -> Replied {
+pub async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
     let request = call.request();
     if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
         return Err(SYNTAX_ERROR);
     }
     // S3: `TRYAGAIN` would say that nothing was changed.
-    flush_all(worker).await.map_err(|error| {
-        let cause = String::from_utf8_lossy(&error);
-        let cause = cause.split_once(' ').map_or("", |(_, cause)| cause.trim_end());
-        worker.encode_error(format_args!("ERR the flush stopped part-way; for one partition, {cause}"))
-    })
+    let flush = flush_all(worker, connection).map_err(|error| {
+        let error = String::from_utf8_lossy(&error);
+        let (code, cause) = error.trim_end().split_once(' ').unwrap_or_default();
+        let code = if code == "-UNKNOWN" { "UNKNOWN" } else { "ERR" };
+        worker.encode_error(format_args!("{code} the flush stopped part-way; for one partition, {cause}"))
+    });
+    in_order(connection, true, |_| true, flush).await
 }
 
-async fn flush_all(worker: &Rc<Worker>) -> Replied {
+/// Returns only when every delete that it began has its answer, or one could land after the client's next write.
+async fn flush_all(worker: &Rc<Worker>, connection: &Connection) -> Replied {
+    let (began, failures) = (now(), RefCell::new(Vec::new()));
+    let may_go_on = || {
+        let is_given_up =
+            connection.is_stale.get() || connection.has_hung_up() && began.elapsed() > HALF_CLOSE;
+        if is_given_up || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) }
+    };
     let flush_one = async |partition| {
         let mut next_hash = Some(0);
         while let Some(hash) = next_hash {
+            may_go_on()?;
             let mut page = read_page(worker, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
             if !page.keys.is_empty() {
+                may_go_on()?;
                 page.keys.insert(0, Bytes::from_static(b"DEL"));
                 let delete = Call::new(Request::from_arguments(&page.keys)).expect("DEL takes any keys");
                 ask(worker, first_slot(worker, partition), Work::Call(delete)).await?;
@@ -79,9 +98,13 @@ async fn flush_all(worker: &Rc<Worker>) -> Replied {
     // Nodes that are asked at once begin with their own keys, and so find the others' gone.
     let (own, others): (Vec<_>, Vec<_>) =
         pages::partitions_from(worker, 0).partition(|&partition| is_mapped_here(worker, partition));
-    let partitions = stream::iter(own.into_iter().chain(others)).map(Ok);
-    partitions.try_for_each_concurrent(PARTITIONS_AT_ONCE, flush_one).await?;
-    Ok(OK)
+    let attempt = async |partition| {
+        if let Err(error) = flush_one(partition).await {
+            failures.borrow_mut().push(error);
+        }
+    };
+    stream::iter(own.into_iter().chain(others)).for_each_concurrent(PARTITIONS_AT_ONCE, attempt).await;
+    failures.take().into_iter().min_by_key(|error| !error.starts_with(b"-UNKNOWN")).map_or(Ok(OK), Err)
 }
 
 /// `SCAN`. A node lists all keys or none. The cursor stays good through writes and moves, and on any node.

@@ -12,6 +12,8 @@ pub(super) enum Failure {
     Malformed(#[from] Malformed),
     #[error("it does not answer")]
     Silent,
+    #[error("this node was replaced while it was paused")]
+    Replaced,
     #[error("it said: {0}")]
     Refused(String),
     #[error("it has a different cluster secret")]

@@ -66,7 +66,7 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
             worker.control.suspect(node);
             REDIAL_AFTER_WRONG_NODE
         }
-        Failure::Silent => REDIAL_AFTER_BREAK,
+        Failure::Silent | Failure::Replaced => REDIAL_AFTER_BREAK,
         _ => {
             tracing::warn!(peer = address, "cannot forward to a node: {failure}");
             REDIAL_AFTER_REFUSAL
@@ -93,13 +93,17 @@ pub async fn serve(worker: &Rc<Worker>, stream: &Stream) {
 type Never = std::convert::Infallible;
 
 async fn carry(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
-    select(pin!(send(channel, stream)), pin!(read(worker, channel, stream))).await.factor_first().0
+    select(pin!(send(worker, channel, stream)), pin!(read(worker, channel, stream))).await.factor_first().0
 }
 
-async fn send(channel: &Channel, stream: &Stream) -> Result<Never, Failure> {
+async fn send(worker: &Worker, channel: &Channel, stream: &Stream) -> Result<Never, Failure> {
     let (mut batch, mut output) = (Vec::new(), BytesMut::new());
     loop {
         channel.next_batch(&mut batch).await;
+        // Orders that were queued before a pause.
+        if channel.is_waiting() && worker.has_unjudged_pause() && worker.turns_out_replaced().await {
+            return Err(Failure::Replaced);
+        }
         for message in batch.drain(..) {
             let rest = wire::encode(&message, &mut output);
             if output.len() >= READ_BYTES || !rest.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_commands::Access;
+use rustc_hash::FxHashMap;
 use tenure_host::hooks;
 
 use super::cut_off;
@@ -16,10 +16,17 @@ use crate::worker::Worker;
 
 pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message) {
     match message {
-        Message::Order(Order { id, generation, slot, session, protocol, work }) => {
+        Message::Order(Order { id, generation, slot, session, protocol, work, permit }) => {
             let origin = Origin::Remote(Requester::new(channel, id, generation));
-            routing::submit(worker, worker.operation(origin, work, protocol, slot, session));
+            let mut operation = worker.operation(origin, work, protocol, slot, session);
+            operation.permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
+            routing::submit(worker, operation);
         }
+        Message::Opening { worker: caller, number } => {
+            channel.caller.replace(Some(worker.node.fences.open(caller, number)));
+            channel.tell_arrivals(worker.node.fences.arrivals());
+        }
+        Message::Arrivals(count) => channel.arrivals.set(count),
         Message::Replaced { plan_version } => cut_off::note_replacement(worker, plan_version),
         Message::Answer { id, answer } => match channel.take_answered(id) {
             Some(Pending::One(operation)) => settle(worker, operation, answer),
@@ -34,19 +41,22 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message) {
 
 /// Gives up on the other end. `reached` is whether it can have received anything.
 pub fn close(worker: &Worker, channel: &Channel, reached: bool) {
-    for (_, pending) in channel.close() {
-        let operations = match pending {
-            Pending::One(operation) => vec![operation],
-            Pending::Question(_, readers) => readers,
-        };
-        for mut operation in operations {
-            // Else each try at a node beyond a split would add seconds to the time for which work is held.
-            operation.held_since = operation.held_since.or(channel.quiet_since.get());
-            // S16: a write that may have arrived is neither sent again nor refused. Its connection is
-            // closed here, before any of that connection's reads is sent again.
-            let is_harmless = !reached || operation.work.access() == Access::Read;
-            let resend = is_harmless || hooks::sabotaged("S16.resend");
-            settle(worker, operation, if resend { Answer::Returned } else { Answer::Unknown });
-        }
+    let operations = Vec::from_iter(channel.close().into_iter().flat_map(|(_, pending)| match pending {
+        Pending::One(operation) => vec![operation],
+        Pending::Question(_, readers) => readers,
+    }));
+    let mut last_writes = FxHashMap::default();
+    for write in operations.iter().filter(|operation| reached && operation.writes()) {
+        let last = last_writes.entry((write.session, write.slot)).or_insert(write.serial);
+        *last = write.serial.max(*last);
+    }
+    for mut operation in operations {
+        // Else each try at a node beyond a split would add seconds to the time for which work is held.
+        operation.held_since = operation.held_since.or(channel.quiet_since.get());
+        // S16: a write that may have arrived is neither sent again nor refused. Nor is a read that came before it,
+        // which would then see it.
+        let last_write = last_writes.get(&(operation.session, operation.slot));
+        let resend = last_write.is_none_or(|&last| last < operation.serial) || hooks::sabotaged("S16.resend");
+        settle(worker, operation, if resend { Answer::Returned } else { Answer::Unknown });
     }
 }

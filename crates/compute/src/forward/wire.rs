@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! message   length u32 | kind u8 | rest                    (length counts what follows it)
-//! order     id u32 | generation u32 | slot u16 | session u64 | RESP3? u8 | work
+//! order     id u32 | generation u32 | slot u16 | session u64 | arrivals u64 | RESP3? u8 | work
 //! work      CALL, VERSIONS: a RESP request
 //!           QUESTION:       known? u8 | version u128 | a RESP request
 //!           TRANSACTION:    watches u32 | (version u128 | piece)* | step*
@@ -12,6 +12,8 @@
 //! piece     length u32 | bytes
 //! answer    id u32 | for REPLY and REFUSED, the encoded reply
 //! REPLACED  plan version u64
+//! OPENING   worker u128 | number u64
+//! ARRIVALS  count u64
 //! ```
 
 use std::sync::Arc;
@@ -21,11 +23,12 @@ use tenure_commands::{Call, ServerCommand};
 use tenure_resp::{Parser, Protocol, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 
+use crate::channel::fence::Permit;
 use crate::channel::message::{Message, Order};
 use crate::work::{Answer, Listing, Question, Step, Transaction, Work};
 
 /// Nodes with different versions refuse each other.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// Room for the largest reply to a transaction.
 const MAX_MESSAGE_BYTES: usize = 160 << 20;
 /// A message this long is sent from where it is, and received into a buffer of its own.
@@ -42,6 +45,8 @@ const COUNT: u8 = 5;
 const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
 const REPLACED: u8 = 64;
+const OPENING: u8 = 65;
+const ARRIVALS: u8 = 66;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
 const RETURNED: u8 = 130;
@@ -68,12 +73,22 @@ pub fn encode<'a>(message: &'a Message, output: &mut BytesMut) -> &'a [u8] {
             output.put_u32_le(order.generation);
             output.put_u16_le(order.slot);
             output.put_u64_le(order.session);
+            output.put_u64_le(order.permit.as_ref().map_or(0, |permit| permit.arrivals));
             output.put_u8(u8::from(order.protocol == Protocol::Resp3));
             encode_work(&order.work, output)
         }
         Message::Replaced { plan_version } => {
             output.put_u64_le(*plan_version);
             REPLACED
+        }
+        Message::Opening { worker, number } => {
+            output.put_u128_le(*worker);
+            output.put_u64_le(*number);
+            OPENING
+        }
+        Message::Arrivals(count) => {
+            output.put_u64_le(*count);
+            ARRIVALS
         }
         Message::Answer { id, answer } => {
             let (kind, reply) = match answer {
@@ -179,8 +194,16 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
         *input = BytesMut::from(&input[..]);
     }
     let kind = body.try_get_u8()?;
-    if kind == REPLACED {
-        return Ok(Some(Message::Replaced { plan_version: body.try_get_u64_le()? }));
+    match kind {
+        REPLACED => return Ok(Some(Message::Replaced { plan_version: body.try_get_u64_le()? })),
+        OPENING => {
+            return Ok(Some(Message::Opening {
+                worker: body.try_get_u128_le()?,
+                number: body.try_get_u64_le()?,
+            }));
+        }
+        ARRIVALS => return Ok(Some(Message::Arrivals(body.try_get_u64_le()?))),
+        _ => {}
     }
     let id = body.try_get_u32_le()?;
     let answer = match kind {
@@ -192,9 +215,10 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
             let generation = body.try_get_u32_le()?;
             let slot = Some(body.try_get_u16_le()?).filter(|&slot| slot < SLOT_COUNT).ok_or(Malformed)?;
             let session = body.try_get_u64_le()?;
+            let permit = Some(Permit { caller: None, arrivals: body.try_get_u64_le()? });
             let protocol = if body.try_get_u8()? == 0 { Protocol::Resp2 } else { Protocol::Resp3 };
             let work = decode_work(kind, body)?;
-            return Ok(Some(Message::Order(Order { id, generation, slot, session, protocol, work })));
+            return Ok(Some(Message::Order(Order { id, generation, slot, session, protocol, work, permit })));
         }
     };
     Ok(Some(Message::Answer { id, answer }))
@@ -284,8 +308,10 @@ mod tests {
             Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3 }),
             Work::Listing(Listing::Count),
         ];
-        let order =
-            |work| Order { id: 1, generation: 2, slot: 3, session: 4, protocol: Protocol::Resp3, work };
+        let order = |work| {
+            let permit = Some(Permit { caller: None, arrivals: 5 });
+            Order { id: 1, generation: 2, slot: 3, session: 4, protocol: Protocol::Resp3, work, permit }
+        };
         let answers = [
             Answer::Reply("+OK\r\n".into()),
             Answer::Refused("-NO\r\n".into()),
@@ -298,7 +324,8 @@ mod tests {
             .map(Message::Order)
             .iter()
             .chain(&answers)
-            .chain(&[Message::Replaced { plan_version: 6 }])
+            .chain(&[Message::Replaced { plan_version: 6 }, Message::Arrivals(7)])
+            .chain(&[Message::Opening { worker: 8, number: 9 }])
             .map(encoded)
             .collect()
     }

@@ -1,6 +1,7 @@
 //! The store, as the control plane steers it.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_control::Holder;
@@ -8,11 +9,13 @@ use tenure_pool::PartitionId;
 use tenure_store::{MoveError, Standing, Store};
 
 use crate::heat::Heat;
+use crate::shared::Shared;
 use crate::worker::Submitted;
 
 pub struct StoreHolder {
     pub store: Store<Submitted>,
     pub heat: Rc<Heat>,
+    pub node: Arc<Shared>,
 }
 
 impl Holder for StoreHolder {
@@ -55,7 +58,10 @@ impl Holder for StoreHolder {
     }
 
     async fn take_over(&self, partition: PartitionId, seen_epoch: u32) -> Result<(), MoveError> {
-        self.store.take_over(partition, seen_epoch).await
+        self.store
+            .take_over(partition, seen_epoch)
+            .await
+            .inspect(|()| self.node.fences.note_arrival(partition))
     }
 
     async fn receive(
@@ -64,7 +70,10 @@ impl Holder for StoreHolder {
         patience: Duration,
         is_wanted: impl Fn() -> bool,
     ) -> Result<u64, MoveError> {
-        self.store.receive(partition, patience, is_wanted).await
+        self.store
+            .receive(partition, patience, is_wanted)
+            .await
+            .inspect(|_| self.node.fences.note_arrival(partition))
     }
 
     async fn hand_over(&self, partition: PartitionId, patience: Duration) -> Result<(), MoveError> {

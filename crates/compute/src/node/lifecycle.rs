@@ -80,8 +80,10 @@ impl WorkerTask {
 
         let accepting =
             listeners.into_iter().map(|(listener, port)| serving::accept(&worker, listener, port));
+        let mut began = now();
         let until_unneeded = async {
             leave.receive(&mut Vec::new()).await;
+            began = now();
             hand_over_and_linger(&worker).await;
             wait_for_all_threads(&node.still_needed).await;
         };
@@ -92,7 +94,7 @@ impl WorkerTask {
             return Err(error.into());
         }
 
-        worker.clients.end_all();
+        serving::retire_all(&worker, began + (LONGEST_LEAVE - 2 * DRAIN_PATIENCE)).await;
         timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
         timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
         wait_for_all_threads(&node.still_draining).await;

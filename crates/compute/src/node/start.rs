@@ -19,9 +19,11 @@ use crate::shared::Shared;
 use crate::shared::slow_log::Sampler;
 use crate::worker::channels::Channels;
 use crate::worker::counters::Counters;
+use crate::worker::doubts::Doubts;
 use crate::worker::lanes::Lanes;
 use crate::worker::maps::Maps;
 use crate::worker::placement::Placement;
+use crate::worker::waking::Waking;
 use crate::worker::{Postboxes, ThreadMessage, Worker};
 use crate::{forward, routing, serving};
 
@@ -42,7 +44,7 @@ pub fn start_worker(
     let options = tenure_store::Options { cache_bytes, ..config.store.clone() };
     let store = Store::new(pool.clone(), leases.clone(), options);
     let heat = Rc::new(Heat::default());
-    let holder = StoreHolder { store: store.clone(), heat: heat.clone() };
+    let holder = StoreHolder { store: store.clone(), heat: heat.clone(), node: node.clone() };
     let identity = Identity { node: node.id(), address: config.advertise.clone(), thread, threads };
     let control = Control::start(pool.clone(), leases, holder, identity, node.planner.clone())?;
     let partitions = pool.layout().partitions as usize;
@@ -55,6 +57,8 @@ pub fn start_worker(
         placement: Placement::new(control.view(), partitions),
         lanes: Lanes::new(partitions),
         channels: Channels::new(threads),
+        doubts: Doubts::default(),
+        waking: Waking::default(),
         maps: Maps::default(),
         counters: Counters::default(),
         latencies: Latencies::default(),
@@ -71,6 +75,7 @@ pub fn start_worker(
     serving::start(&worker);
     spawn(routing::follow_changes(worker.clone()));
     spawn(routing::retry_stalled_lanes(worker.clone()));
+    spawn(routing::answer_doubts(worker.clone()));
     forward::start(&worker);
     spawn(read_inbox(worker.clone(), inbox));
     if thread == 0 && worker.node.config.advertise_is_indirect {

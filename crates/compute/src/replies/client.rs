@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_host::hooks;
 use tenure_resp::Reply;
 
 use crate::client::{Connection, Encoded, Ticket};
@@ -46,16 +45,6 @@ fn give(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Enc
 /// Answers the request that has just been read.
 pub fn answer_now(worker: &Worker, connection: &Rc<Connection>, reply: Bytes) {
     answer(worker, connection, connection.reserve(0, false), reply);
-}
-
-/// S3, S16: a client is never told that a write failed when it may have happened. It loses its connection.
-#[cold]
-pub fn abandon(worker: &Worker, connection: &Connection) {
-    hooks::probe("compute: closed a connection over an unknown outcome");
-    worker.counters.unknown_outcomes.add();
-    // The replies that are ready come before the unknown one, and are still true.
-    drop(connection.write());
-    worker.clients.close(connection);
 }
 
 #[inline]

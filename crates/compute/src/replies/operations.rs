@@ -13,6 +13,10 @@ use crate::worker::Worker;
 #[inline]
 pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     let (lanes, partition) = (&worker.lanes, operation.partition);
+    let answer = match answer {
+        Answer::Unknown if can_be_read_again(&operation) => Answer::Returned,
+        answer => answer,
+    };
     let not_applied = matches!(answer, Answer::Returned | Answer::Refused(_));
     let closes = not_applied && !hooks::sabotaged("S16.order");
     let is_drained = lanes.with(partition, |lane| {
@@ -31,6 +35,18 @@ pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
         lanes.stall(partition, None);
     }
     conclude(worker, operation, answer);
+}
+
+/// Not if it might see a later write of its own connection. Only the worker that has the client knows.
+fn can_be_read_again(operation: &Operation) -> bool {
+    !operation.writes()
+        && match &operation.origin {
+            Origin::Client(connection, ticket) => {
+                operation.work.key_count() == 0 || connection.last_write.get() <= *ticket
+            }
+            Origin::Task(_) => true,
+            Origin::Remote(_) => false,
+        }
 }
 
 /// Gives the final answer to whoever waits for it.
@@ -52,9 +68,14 @@ pub fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
             let reply = refuse(worker, connection, operation.slot, *ticket, &operation.work, reply);
             client::answer(worker, connection, *ticket, reply);
         }
-        (Origin::Client(connection, _), Answer::Unknown) => client::abandon(worker, connection),
+        (Origin::Client(..) | Origin::Task(_), Answer::Unknown) => worker.doubts.add(operation),
         (Origin::Client(..), Answer::Returned) => unreachable!("a client's returned work is sent again"),
-        (Origin::Remote(requester), answer) => requester.answer(operation.partition, answer),
+        (Origin::Remote(requester), answer) => {
+            if matches!(answer, Answer::Returned) {
+                requester.tell_arrivals(worker.node.fences.arrivals());
+            }
+            requester.answer(operation.partition, answer)
+        }
         (Origin::Task(awaited), answer) => {
             awaited.answer.set(Some(answer));
             awaited.answered.notify();

@@ -1,6 +1,7 @@
 //! What a client is told when its request was not applied.
 
 use bytes::Bytes;
+use tenure_commands::Access;
 
 use crate::client::{Connection, Ticket};
 use crate::work::Work;
@@ -17,7 +18,9 @@ pub fn refuse(
     refusal: Bytes,
 ) -> Bytes {
     refusal_while_watching(worker, connection, slot, work, &refusal).unwrap_or_else(|| {
-        connection.refusals.borrow_mut().note(slot, ticket, &refusal, work);
+        if !work.is_keyless() {
+            connection.refusals.borrow_mut().note(slot, ticket, &refusal, work.access() != Access::Read);
+        }
         refusal
     })
 }

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_resp::{Protocol, ReplyParser, Value};
+use tenure_commands::Call;
+use tenure_resp::{Protocol, ReplyParser, Request, Value};
 
 use super::submit::submit;
 use crate::operation::{Awaited, Origin};
@@ -24,6 +25,12 @@ pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, By
             ReplyParser::default().parse(&mut reply.into()).ok().flatten().ok_or(MALFORMED_REPLY)
         }
         Some(Answer::Reply(error) | Answer::Refused(error)) => Err(error),
-        _ => Err(worker.encode_error("ERR an owner failed during the command, which may be partly done")),
+        _ => unreachable!("returned work is sent again, and an unknown outcome is told as an error"),
     }
+}
+
+/// Succeeds once the owner of the slot's partition has answered, after all writes of `keys` that it had executed.
+pub async fn probe(worker: &Rc<Worker>, slot: u16, keys: &[&[u8]]) -> Result<(), Bytes> {
+    let exists = Call::new(Request::from_arguments(&[&[&b"EXISTS"[..]], keys].concat()));
+    ask(worker, slot, Work::Call(exists.expect("EXISTS takes any keys"))).await.map(drop)
 }

@@ -3,11 +3,13 @@
 mod ask;
 mod changes;
 mod destination;
+mod doubts;
 mod stalls;
 mod submit;
 
-pub use ask::{MALFORMED_REPLY, ask};
+pub use ask::{MALFORMED_REPLY, ask, probe};
 pub use changes::{connect_to_watched_nodes, follow_changes};
 pub use destination::{redirect, relay_for};
-pub use stalls::retry_stalled_lanes;
+pub use doubts::answer_doubts;
+pub use stalls::{STALE, retry_stalled_lanes};
 pub use submit::submit;

@@ -15,19 +15,21 @@ use crate::work::Answer;
 use crate::worker::Worker;
 use crate::worker::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
 
-/// Long enough for a takeover, and short enough to leave a retry within the promised 5 s.
-const HOLD_ALONE: Duration = Duration::from_secs(3);
+/// Long enough for a takeover, and short enough to leave a retry within the promised 5 s. Replies are in order, so a
+/// held request also holds up those pipelined behind it. But a refusal would cost its client the connection.
+const HOLD: Duration = Duration::from_secs(3);
 /// While the home is out of reach, the owner's lane and its store may each hold the request again.
 const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
-/// Replies are in order, so a held request also holds up those pipelined behind it. That is better than an
-/// error for the moment that a planned move takes...
-const HOLD_DURING_MOVE: Duration = Duration::from_secs(1);
-/// ...but not for the length of a takeover.
-const HOLD_DURING_TAKEOVER: Duration = Duration::ZERO;
+/// For this long after a hold has been in vain, the partition is taken to be down. Pipelined requests are then held
+/// only if it is expected soon, and no longer than this, so that a long outage stops no other keys.
+const OUTAGE: Duration = Duration::from_secs(1);
 /// How long a lane that has a new destination waits for the answers that the old one owes.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(1);
 const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
+pub const STALE: Bytes = Bytes::from_static(
+    b"-TRYAGAIN this node was taken for dead while the request waited; nothing was changed\r\n",
+);
 
 pub async fn retry_stalled_lanes(worker: Rc<Worker>) {
     let lanes = &worker.lanes;
@@ -63,7 +65,7 @@ fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     lanes.with(partition, |lane| {
         assert_eq!(lane.in_flight, 0, "S16: held work is sent only when all that went before is back");
         let (generation, try_receiver) = (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
-        *lane = Lane { generation, try_receiver, ..Lane::default() };
+        *lane = Lane { generation, try_receiver, timed_out_at: lane.timed_out_at, ..Lane::default() };
     });
     for operation in held {
         // One that is refused at once passes that on to those behind it.
@@ -97,28 +99,41 @@ fn reason_to_give_up(
     if must_go_back(worker, operation) {
         return Some(Answer::Returned);
     }
+    if is_stale(worker, operation) {
+        return Some(Answer::Refused(STALE));
+    }
+    let timed_out_at = worker.lanes.with(operation.partition, |lane| lane.timed_out_at);
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
         Origin::Client(connection, _)
             if connection.is_closed() || connection.has_hung_up() && !outlook.is_expected_here =>
         {
-            Duration::ZERO
+            return Some(Answer::Refused(explain_wait(worker, operation.partition)));
         }
         // A request for a watched slot cannot be tried again, so it gets the full wait.
         Origin::Client(connection, ticket)
-            if connection.has_requests_after(*ticket)
+            if timed_out_at.is_some_and(|at| now < at + OUTAGE)
+                && connection.has_requests_after(*ticket)
                 && connection.session.borrow().watched_slot() != Some(operation.slot) =>
         {
-            if outlook.is_expected_soon { HOLD_DURING_MOVE } else { HOLD_DURING_TAKEOVER }
+            if outlook.is_expected_soon { OUTAGE } else { Duration::ZERO }
         }
         _ if worker.pool.seat_failure(operation.partition).is_some() => HOLD_WITHOUT_HOME,
-        _ => HOLD_ALONE,
+        _ => HOLD,
     };
     if operation.held_since.is_some_and(|since| now - since >= patience) {
         hooks::probe("compute: a request was held for too long");
+        worker.lanes.with(operation.partition, |lane| lane.timed_out_at = Some(now));
         return Some(Answer::Refused(explain_wait(worker, operation.partition)));
     }
     inherited_refusal(operation)
+}
+
+/// See `serving::waking`. Another node's write has a permit instead.
+fn is_stale(worker: &Worker, operation: &Operation) -> bool {
+    operation.writes()
+        && operation.serial < worker.waking.stale_before.get()
+        && !matches!(operation.origin, Origin::Remote(_))
 }
 
 /// S15: a partition that has no owner because of a memory node says so. Its log may be on any of them.
@@ -136,5 +151,10 @@ fn explain_wait(worker: &Worker, partition: PartitionId) -> Bytes {
 
 fn inherited_refusal(operation: &Operation) -> Option<Answer> {
     let Origin::Client(connection, ticket) = &operation.origin else { return None };
-    connection.refusals.borrow().inherited_by(operation.slot, *ticket).map(Answer::Refused)
+    connection
+        .refusals
+        .borrow()
+        .inherited_by(operation.slot, *ticket)
+        .filter(|_| !operation.work.is_keyless())
+        .map(Answer::Refused)
 }

@@ -41,9 +41,13 @@ pub fn submit(worker: &Rc<Worker>, operation: Box<Operation>) {
 
 #[inline]
 pub fn way_for(worker: &Rc<Worker>, partition: PartitionId) -> Option<Way> {
+    if worker.has_unjudged_loss() {
+        return None;
+    }
     match worker.node.servers.thread_of(partition) {
         Some(thread) if thread == worker.thread => Some(Way::Here),
         Some(thread) => Some(Way::Through(worker.channels.sibling(thread).clone())),
+        None if worker.has_unjudged_pause() => None,
         None => {
             let try_receiver = worker.lanes.with(partition, |lane| lane.try_receiver);
             let node = remote_server(worker, partition, try_receiver)?;
@@ -60,6 +64,7 @@ pub fn must_go_back(worker: &Worker, operation: &Operation) -> bool {
     let server = worker.node.servers.thread_of(operation.partition);
     server.is_none_or(|thread| thread != worker.thread && requester.is_sibling)
         || requester.is_shut_out(operation.partition)
+        || !worker.may_run(operation)
 }
 
 /// Has the other end run `operation`, and settles it when the answer comes.
@@ -68,6 +73,7 @@ fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generatio
     let (mut pending, mut questions) = (channel.pending.borrow_mut(), channel.questions.borrow_mut());
     let id = pending.vacant_key();
     let Operation { slot, session, protocol, .. } = *operation;
+    let permit = channel.permit_to_send(&operation.permit);
     let (work, waiting) = match &operation.work {
         Work::Call(get) if operation.may_share => {
             if let Some(Pending::Question(asked, readers)) =
@@ -88,5 +94,5 @@ fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generatio
         }
     };
     pending.insert(waiting);
-    channel.push(Message::Order(Order { id: id as u32, generation, slot, session, protocol, work }));
+    channel.push(Message::Order(Order { id: id as u32, generation, slot, session, protocol, work, permit }));
 }

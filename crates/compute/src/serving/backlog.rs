@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{hooks, sleep, spawn};
+use tenure_host::{sleep, spawn};
 
-use crate::client::backlog::{STUCK_READ_AHEAD_BYTES, Search};
-use crate::client::{Connection, GRACE};
+use crate::client::Connection;
+use crate::client::backlog::STUCK_READ_AHEAD_BYTES;
 use crate::replies;
 use crate::worker::Worker;
 
@@ -19,30 +19,12 @@ const TOO_LONG: &str = "ERR a pipeline is limited to 128 MiB while its replies a
 #[inline]
 pub(super) fn check(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     let backlog = &connection.backlog;
-    if backlog.wants_pause.take() && connection.input.borrow().parsed_bytes() > backlog.searched_bytes.get() {
-        backlog.search.set(Some(Search::Draining));
-        spawn(search_for_pause(worker.clone(), connection.clone()));
-    }
     if connection.is_backed_up() && !backlog.is_checked_for_deadlock.replace(true) {
         spawn(prevent_deadlock(worker.clone(), connection.clone()));
     }
     if connection.is_finished() {
         worker.clients.want_write(connection);
     }
-}
-
-/// A refusal lasts until a pause. A client that keeps many requests in flight shows one only if the node takes none
-/// for a moment, and reads all that it has sent.
-async fn search_for_pause(worker: Rc<Worker>, connection: Rc<Connection>) {
-    hooks::probe("compute: searched a busy connection for a pause");
-    worker.clients.want_visit(&connection);
-    for next in [Some(Search::Listening), None] {
-        sleep(GRACE).await;
-        connection.backlog.search.set(next);
-        connection.look_for_gap();
-    }
-    connection.backlog.searched_bytes.set(connection.input.borrow().received_bytes());
-    worker.clients.want_visit(&connection);
 }
 
 /// A slow reader only has to wait. One that reads nothing may itself be waiting, for its pipeline to be taken.

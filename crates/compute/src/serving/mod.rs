@@ -9,6 +9,8 @@ mod anonymous;
 mod backlog;
 mod overflow;
 mod reading;
+mod retiring;
+mod waking;
 mod writing;
 
 use std::rc::Rc;
@@ -19,10 +21,12 @@ use crate::worker::Worker;
 
 pub use accepting::{accept, next_connection};
 pub use overflow::turn_away;
+pub use retiring::retire_all;
 
 pub fn start(worker: &Rc<Worker>) {
     spawn(reading::read_requests(worker.clone()));
     spawn(writing::write_replies(worker.clone()));
+    spawn(waking::judge_pauses(worker.clone()));
     if !worker.node.config.passwords.is_empty() {
         spawn(anonymous::close_overdue(worker.clone()));
     }

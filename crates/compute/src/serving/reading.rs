@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_host::{TimeSlice, hooks, next_turn};
 
-use super::backlog;
+use super::{backlog, retiring};
 use crate::client::Connection;
 use crate::commands;
 use crate::replies::charge;
@@ -35,6 +35,7 @@ pub async fn read_requests(worker: Rc<Worker>) {
             connection.output.borrow_mut().end_burst();
         }
         backlog::check(&worker, &connection);
+        retiring::attend(&worker, &connection);
         charge(&worker, &connection, connection.bytes());
         effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
         if effort >= REQUESTS_PER_TURN {
@@ -53,7 +54,6 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
         clients.close(connection);
         return 0;
     }
-    connection.extend_gap();
     let (mut taken, mut has_read) = (0, false);
     while taken < REQUESTS_PER_VISIT {
         if connection.takes_requests() {
@@ -78,7 +78,7 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
             }
         } else {
             connection.paused.set(true);
-            if !connection.should_read_ahead() {
+            if !connection.should_read_ahead(|| worker.is_waking()) {
                 return taken;
             }
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use tenure_host::{Instant, TimeSlice, end_of_turn, now, sleep_until};
 
-use super::backlog;
+use super::{backlog, retiring};
 use crate::client::Connection;
 use crate::replies::charge;
 use crate::worker::Worker;
@@ -64,6 +64,10 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
 fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     let clients = &worker.clients;
     connection.lingers_until.set(None);
+    retiring::attend(worker, connection);
+    if connection.withholds_replies() {
+        return connection.retirement.note_withheld();
+    }
     if connection.write().is_err() || connection.is_finished() {
         clients.close(connection);
         return;
@@ -76,7 +80,7 @@ fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         clients.want_write(connection);
     }
     drop(output);
-    if connection.paused.get() && (connection.takes_requests() || connection.should_read_ahead()) {
+    if connection.paused.get() && (connection.takes_requests() || connection.should_read_ahead(|| false)) {
         connection.paused.set(false);
         clients.want_visit(connection);
     }

@@ -15,6 +15,7 @@ use tenure_scripts::Library;
 use self::login_delays::LoginDelays;
 use self::servers::Servers;
 use self::slow_log::SlowLog;
+use crate::channel::fence::Fences;
 use crate::config::Config;
 
 pub(crate) struct Shared {
@@ -24,6 +25,9 @@ pub(crate) struct Shared {
     /// Of the pool that the first thread found. Addresses can change hands before the next one looks.
     pub pool_id: OnceLock<u128>,
     pub servers: Servers,
+    pub fences: Fences,
+    /// Partitions that its threads have lost without handing them over. See `worker::waking`.
+    pub losses: AtomicU64,
     pub planner: PlannerHandle,
     /// The planning thread's frames, verbs, bytes in and bytes out.
     pub planner_traffic: [AtomicU64; 4],
@@ -47,6 +51,8 @@ impl Shared {
             id: OnceLock::new(),
             pool_id: OnceLock::new(),
             servers: Servers::default(),
+            fences: Fences::default(),
+            losses: AtomicU64::new(0),
             planner,
             scripts: Library::default(),
             planner_traffic: Default::default(),

@@ -1,6 +1,6 @@
 //! A worker's channels to its sibling threads and to other nodes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -8,6 +8,7 @@ use tenure_control::NodeId;
 use tenure_host::{Signal, TimeSlice};
 
 use super::placement::Placement;
+use crate::channel::message::Message;
 use crate::operation::Channel;
 
 pub struct Channels {
@@ -17,6 +18,9 @@ pub struct Channels {
     peers: RefCell<BTreeMap<NodeId, Rc<Channel>>>,
     to_dial: RefCell<VecDeque<Dial>>,
     dial_wanted: Signal,
+    /// What other nodes know this worker by, and how many channels it has opened to them.
+    name: u128,
+    opened: Cell<u64>,
     /// The store session of reads that are asked for several connections.
     pub shared_session: u64,
     /// One for all peers, so that a turn does not grow with the fleet.
@@ -30,6 +34,8 @@ impl Channels {
             peers: RefCell::default(),
             to_dial: RefCell::default(),
             dial_wanted: Signal::default(),
+            name: tenure_host::random(),
+            opened: Cell::new(0),
             shared_session: tenure_host::random() as u64,
             receiving: TimeSlice::default(),
         }
@@ -51,6 +57,8 @@ impl Channels {
         }
         let address = placement.view().node(node)?.address.clone();
         let channel = Rc::new(Channel::to_peer());
+        self.opened.update(|opened| opened + 1);
+        channel.push(Message::Opening { worker: self.name, number: self.opened.get() });
         self.peers.borrow_mut().insert(node, channel.clone());
         self.to_dial.borrow_mut().push_back(Dial { node, address, channel: channel.clone() });
         self.dial_wanted.notify();

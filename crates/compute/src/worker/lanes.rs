@@ -45,6 +45,8 @@ pub struct Lane {
     pub closed: bool,
     pub stalled: bool,
     pub try_receiver: bool,
+    /// When it last refused work that it had held for too long.
+    pub timed_out_at: Option<Instant>,
 }
 
 pub struct Stall {
@@ -78,6 +80,13 @@ impl Lanes {
     #[inline]
     pub fn is_closed(&self, partition: PartitionId) -> bool {
         self.with(partition, |lane| lane.closed)
+    }
+
+    /// For an operation in flight that will come back not applied. None that is behind it may run meanwhile.
+    #[cold]
+    pub fn close(&self, partition: PartitionId) {
+        self.with(partition, |lane| lane.closed = true);
+        self.stall(partition, None);
     }
 
     pub fn held_count(&self) -> usize {

@@ -2,10 +2,12 @@
 
 pub mod channels;
 pub mod counters;
+pub mod doubts;
 pub mod lanes;
 pub mod maps;
 pub mod placement;
 mod scratch;
+pub mod waking;
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -21,10 +23,12 @@ use tenure_store::Store;
 
 use self::channels::Channels;
 use self::counters::Counters;
+use self::doubts::Doubts;
 use self::lanes::Lanes;
 use self::maps::Maps;
 use self::placement::Placement;
 use self::scratch::Scratch;
+use self::waking::Waking;
 use crate::channel::message::Message;
 use crate::client::{Clients, Connection};
 use crate::heat::Heat;
@@ -66,6 +70,8 @@ pub struct Worker {
     pub placement: Placement,
     pub lanes: Lanes,
     pub channels: Channels,
+    pub doubts: Doubts,
+    pub waking: Waking,
     pub maps: Maps,
     pub heat: Rc<Heat>,
     pub counters: Counters,
@@ -84,6 +90,12 @@ impl Worker {
     /// Whether to forward this client's requests, because a redirect would make it fetch a map.
     pub fn owes_announcement(&self, connection: &Connection) -> bool {
         self.leaving.get() && connection.session.borrow().awaits_announcement
+    }
+
+    /// False for a write that another node may have given up on.
+    #[inline]
+    pub fn may_run(&self, operation: &Operation) -> bool {
+        operation.permit.as_ref().is_none_or(|permit| self.node.fences.honours(permit, operation.partition))
     }
 
     /// Takes work on.

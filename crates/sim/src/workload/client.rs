@@ -61,8 +61,8 @@ struct Connection {
     stream: Stream,
     input: BytesMut,
     parser: ReplyParser,
-    /// The actions that have been refused here, and not answered since.
-    refused: BTreeSet<Vec<Vec<Vec<u8>>>>,
+    /// The keys that have been refused here. No node can know that the client has seen that.
+    refused_keys: BTreeSet<Vec<u8>>,
 }
 
 pub struct Client {
@@ -203,17 +203,16 @@ impl Client {
         let (world, connection, called) =
             (&workload.world, self.connection(address).id, workload.world.now());
         let requests: Vec<_> = actions.iter().map(Action::requests).collect();
-        let mut refused_before = std::mem::take(&mut self.connection(address).refused);
-        let mut refused_now = BTreeSet::new();
+        let mut refused_keys = std::mem::take(&mut self.connection(address).refused_keys);
         let (replies, error) = self.timed_exchange(address, requests.concat()).await;
         let (mut replies, mut answers, mut refused) = (replies.into_iter(), Vec::new(), false);
-        let mut refused_keys = BTreeSet::new();
         for (action, requests) in actions.iter().zip(requests) {
             let own: Vec<_> = replies.by_ref().take(requests.len()).collect();
             for (reply, _) in &own {
                 refused |= self.heed(action, reply);
             }
-            let (reply, returned) = own.into_iter().nth(requests.len() - 1).unzip();
+            let last = own.into_iter().nth(requests.len() - 1);
+            let (reply, returned) = last.filter(|(reply, _)| !is_unknown(reply)).unzip();
             let text = action.describe(reply.as_ref());
             let group = &workload.groups[action.group];
             let mut keys = (0..group.cells)
@@ -224,11 +223,6 @@ impl Client {
                     if error.starts_with(b"MOVED") || error.starts_with(b"TRYAGAIN") =>
                 {
                     refused_keys.extend(keys);
-                    refused_now.insert(requests.clone());
-                }
-                // Where the network splits a pipeline, no server can tell this from a client that sends it again.
-                Some(_) if refused_before.remove(&requests) => {
-                    keys.for_each(|key| _ = refused_keys.remove(&key))
                 }
                 Some(_) if keys.any(|key| refused_keys.contains(&key)) => {
                     world.fail(format_args!("a request overtook a refused one: {text}"));
@@ -250,7 +244,7 @@ impl Client {
             answers.extend(reply);
         }
         if let Some(open) = self.connections.get_mut(address) {
-            open.refused = &refused_before | &refused_now;
+            open.refused_keys = refused_keys;
         }
         if refused || error.is_some() {
             sleep(RETRY_PAUSE).await;
@@ -277,7 +271,11 @@ impl Client {
             return self.habits.trusts_only_maps || self.workload.world.dice.one_in(8);
         }
         let is_watch_refusal = self.is_watching && self.last_failure.starts_with(WATCH_REFUSAL);
-        if !REFUSALS.contains(&words[0]) && !is_watch_refusal && !self.workload.damaged.get() {
+        if !REFUSALS.contains(&words[0])
+            && !is_watch_refusal
+            && !is_unknown(reply)
+            && !self.workload.damaged.get()
+        {
             self.workload
                 .world
                 .fail(format_args!("an error with no cause: {}", action.describe(Some(reply))));
@@ -291,7 +289,7 @@ impl Client {
             stream: Stream::connect(address).expect("a client's address is well formed"),
             input: BytesMut::new(),
             parser: ReplyParser::default(),
-            refused: BTreeSet::new(),
+            refused_keys: BTreeSet::new(),
         })
     }
 
@@ -334,4 +332,9 @@ impl Client {
         }
         (replies, error)
     }
+}
+
+/// Such a reply says no more than a lost connection would.
+fn is_unknown(reply: &Value) -> bool {
+    matches!(reply, Value::Error(error) if error.starts_with(b"UNKNOWN "))
 }

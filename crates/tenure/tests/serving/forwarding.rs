@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -66,14 +66,22 @@ fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves(
         let _stop = SetOnDrop(&stop);
         scope.spawn(|| {
             let (mut wires, mut owners) = (BTreeMap::<SocketAddr, Wire>::new(), [seed; KEYS]);
+            let mut redirected = BTreeSet::new();
             while !stop.load(Relaxed) {
                 let expected = Value::Integer(rounds.load(Relaxed) as i64 + 1);
                 for (key, owner) in owners.iter_mut().enumerate() {
                     // The least patient of the common clients tries four times.
                     let reply = (0..4).find_map(|_| {
                         let wire = wires.entry(*owner).or_insert_with(|| Wire::connect(*owner));
-                        let reply = wire.call(&format!("INCR k{key}"));
+                        // A connection that has redirected the key closes when that comes back. Nothing has run.
+                        let Ok(mut replies) = wire.pipeline(&[format!("INCR k{key}")]) else {
+                            assert!(redirected.remove(&(*owner, key)), "closed for no reason");
+                            wires.remove(owner);
+                            return None;
+                        };
+                        let reply = replies.remove(0);
                         let Some(target) = moved_to(&reply) else { return Some(reply) };
+                        redirected.insert((*owner, key));
                         assert_ne!(std::mem::replace(owner, target), target, "redirected to itself");
                         None
                     });
@@ -118,12 +126,12 @@ fn a_write_forwarded_to_a_node_that_goes_silent_is_neither_refused_nor_sent_twic
     });
 
     thread::scope(|scope| {
-        scope.spawn(|| assert_eq!(writer.receive().ok(), None, "the outcome is unknown"));
-        eventually("the key is back", || error_code(&reader.call(&format!("GET {key}"))) != Some("TRYAGAIN"));
+        scope.spawn(|| assert_eq!(error_code(&writer.receive().unwrap()), Some("UNKNOWN")));
+        eventually("the key is back", || Wire::connect(port).call(&format!("GET {key}")) == bulk("1"));
     });
     cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
     cluster.wait_until_all_have_slots();
-    assert!([bulk("1"), bulk("2")].contains(&reader.call(&format!("GET {key}"))));
+    assert_eq!(writer.call(&format!("GET {key}")), bulk("1"));
     assert_eq!(reader.counter("unknown_outcomes"), 1);
 }
 
@@ -151,15 +159,16 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
 }
 
 #[test]
-fn a_key_whose_owner_has_died_holds_up_no_other_and_its_heir_is_named_only_once_it_serves() {
-    const LENGTH: Duration = Duration::from_secs(4);
+fn a_key_that_has_been_waited_for_in_vain_holds_up_no_other_and_its_heir_is_named_only_once_it_serves() {
+    const LENGTH: Duration = Duration::from_secs(6);
     let mut takeover = Takeover::prepare(LENGTH);
     let began = Instant::now();
     takeover.begin();
     let Takeover { ports: [heir, _], orphan, kept, .. } = &takeover;
-    let (mut wire, mut observer) = (Wire::connect(*heir), Wire::connect(*heir));
-    let mut refusals = 0;
+    let (mut observer, mut refusals) = (Wire::connect(*heir), 0);
     loop {
+        // One that has been refused the slot would not wait for it in any case.
+        let mut wire = Wire::connect(*heir);
         wire.stream.write_all(&encode(&[format!("GET {orphan}"), format!("GET {kept}")])).unwrap();
         // The heir has one thread, so these count its turns, however slow the machine.
         let is_held = (0..20).all(|_| {
@@ -176,7 +185,9 @@ fn a_key_whose_owner_has_died_holds_up_no_other_and_its_heir_is_named_only_once_
         refusals += usize::from(error_code(&replies[0]) == Some("TRYAGAIN"));
     }
     assert!(refusals > 0);
-    eventually("the heir serves the orphan", || wire.call(&format!("GET {orphan}")) == bulk("0"));
+    eventually("the heir serves the orphan", || {
+        Wire::connect(*heir).call(&format!("GET {orphan}")) == bulk("0")
+    });
 }
 
 #[test]

@@ -49,7 +49,10 @@ fn hammer(client: u8, seeds: &[SocketAddr], newest: &AtomicI64, stop: &AtomicBoo
                         floor = count;
                     }
                     _ => {
-                        assert!(matches!(error_code(&reply), Some("MOVED" | "TRYAGAIN")), "{reply:?}");
+                        assert!(
+                            matches!(error_code(&reply), Some("MOVED" | "TRYAGAIN" | "UNKNOWN")),
+                            "{reply:?}"
+                        );
                         is_served = false;
                     }
                 }

@@ -51,10 +51,9 @@ impl Takeover {
         fleet.freeze(seat).unwrap();
         fleet.kill(NodeId::Compute(0)).unwrap();
         let began = Instant::now();
-        let (mut wire, reads) =
-            (Wire::connect(self.ports[0]), [&self.orphan; 2].map(|key| format!("GET {key}")));
-        eventually("the death is known", || {
-            error_code(&wire.pipeline(&reads).unwrap()[0]) == Some("TRYAGAIN")
+        let reads = [&self.orphan; 2].map(|key| format!("GET {key}"));
+        eventually("the orphan has been waited for in vain", || {
+            error_code(&Wire::connect(self.ports[1]).pipeline(&reads).unwrap()[0]) == Some("TRYAGAIN")
         });
         // However long that took, the test gets to see the takeover.
         thread::spawn(move || {
@@ -94,21 +93,26 @@ fn nothing_overtakes_a_refused_write_however_long_the_pipeline() {
 }
 
 #[test]
-fn a_client_that_never_pauses_and_never_resends_gets_its_slot_back() {
-    let mut takeover = Takeover::prepare(Duration::from_secs(1));
+fn a_client_that_never_pauses_and_never_resends_is_not_refused_for_good() {
+    let mut takeover = Takeover::prepare(Duration::from_secs(4));
     takeover.begin();
-    let (mut wire, value) = (Wire::connect(takeover.ports[0]), "x".repeat(1000));
+    let (mut wire, value) = (Wire::connect(takeover.ports[1]), "x".repeat(1000));
     let mut writes = (0..).map(|key| format!("SET {}{} {value}{key}", takeover.orphan, key % 64));
     let mut send = |wire: &mut Wire, count| {
-        wire.stream.write_all(&encode(&writes.by_ref().take(count).collect::<Vec<_>>())).unwrap();
+        _ = wire.stream.write_all(&encode(&writes.by_ref().take(count).collect::<Vec<_>>()));
     };
     send(&mut wire, 8000);
-    eventually("a write is taken", || {
-        (0..50).any(|_| {
-            send(&mut wire, 100);
-            (0..100).filter(|_| wire.receive().unwrap() == ok()).count() > 0
-        })
-    });
+    assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
+    let began = Instant::now();
+    'open: loop {
+        assert!(began.elapsed() < PATIENCE, "the connection is still refused");
+        send(&mut wire, 100);
+        for _ in 0..100 {
+            let Ok(reply) = wire.receive() else { break 'open };
+            assert_eq!(error_code(&reply), Some("TRYAGAIN"));
+        }
+    }
+    assert_eq!(Wire::connect(takeover.ports[0]).call(&format!("SET {} 1", takeover.orphan)), ok());
 }
 
 /// Sends `SET`s and `GET`s of 1 KiB, and reads nothing until all are sent.

@@ -1,0 +1,62 @@
+//! S3: a write that may have been applied is answered with `UNKNOWN`, which no client library sends again.
+//!
+//! Its client may go on through another node. So the answer waits for a read of its key to succeed, after which the
+//! write cannot land (`channel::fence`). If that takes too long, the answer says so.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_host::{hooks, now, spawn, timeout};
+
+use super::ask::probe;
+use crate::operation::{Operation, Operations, Origin};
+use crate::replies::conclude;
+use crate::work::Answer;
+use crate::worker::Worker;
+
+/// From a request's arrival, so that it is answered within the promised 5 s.
+const PATIENCE: Duration = Duration::from_millis(4600);
+const LEAST_PATIENCE: Duration = Duration::from_millis(200);
+const KEYS_PER_PROBE: usize = 128;
+const ENDED: Bytes = Bytes::from_static(
+    b"-UNKNOWN the key's owner failed; the request may have been applied, and will not be later\r\n",
+);
+const OPEN: Bytes = Bytes::from_static(
+    b"-UNKNOWN the key's owner is out of reach; the request may have been applied, or may yet be\r\n",
+);
+
+pub async fn answer_doubts(worker: Rc<Worker>) {
+    loop {
+        let mut doubts = worker.doubts.take().await;
+        doubts.sort_by_key(|operation| operation.partition);
+        while let Some(partition) = doubts.last().map(|last| last.partition) {
+            let first = doubts.partition_point(|operation| operation.partition < partition);
+            let group = doubts.split_off(first.max(doubts.len().saturating_sub(KEYS_PER_PROBE)));
+            spawn(answer(worker.clone(), group));
+        }
+    }
+}
+
+/// `doubts` are of one partition. One key stands for all of an operation's, since they are saved together.
+async fn answer(worker: Rc<Worker>, doubts: Operations) {
+    hooks::probe("compute: an outcome was unknown");
+    let oldest = doubts.iter().map(|operation| age(operation)).max().unwrap_or_default();
+    let keys = Vec::from_iter(doubts.iter().map(|operation| operation.work.key(0)));
+    let patience = PATIENCE.saturating_sub(oldest).max(LEAST_PATIENCE);
+    let has_ended = timeout(patience, probe(&worker, doubts[0].slot, &keys)).await == Some(Ok(()));
+    for operation in doubts {
+        worker.counters.unknown_outcomes.add();
+        if let Origin::Client(connection, _) = &operation.origin {
+            connection.refusals.borrow_mut().has_open_write |= !has_ended;
+        }
+        conclude(&worker, operation, Answer::Reply(if has_ended { ENDED } else { OPEN }));
+    }
+}
+
+fn age(operation: &Operation) -> Duration {
+    match operation.origin {
+        Origin::Client(..) => operation.timing.began().elapsed(),
+        _ => operation.held_since.unwrap_or_else(now).elapsed(),
+    }
+}

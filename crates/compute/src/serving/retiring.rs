@@ -1,0 +1,94 @@
+//! Closing a connection so that its client sends nothing again that has run.
+//!
+//! Everything that ran is answered first. But some libraries send a whole pipeline again if any of it is unanswered, so
+//! the close must also fall between two bursts. A busy client leaves no longer a gap there than within one. So its
+//! replies are withheld, and it cannot begin another: once it has fallen quiet, it gets them, and the close.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Instant, hooks, now, sleep, spawn};
+
+use crate::client::{Connection, Stage};
+use crate::routing::probe;
+use crate::worker::Worker;
+
+/// Quiet is counted in looks, so that this worker's own pause is not taken for the client's. Replies are withheld for
+/// under the 200 ms after which a tuned client would send its requests again.
+const LOOK: Duration = Duration::from_millis(25);
+const QUIET_LOOKS: u32 = 4;
+/// For a transaction, a watch, or a pipeline that would be sent again whole.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
+/// A leaver serves as usual meanwhile.
+const LEAVERS_PATIENCE: Duration = Duration::from_secs(5);
+/// A request that meets a closed socket resets it, and its client may then drop the replies that it has not read...
+const LINGER: Duration = Duration::from_millis(100);
+/// ...but it reads this much in one go.
+const FEW_BYTES: usize = 16 << 10;
+
+/// Takes no more requests on any connection after `deadline`.
+pub async fn retire_all(worker: &Rc<Worker>, deadline: Instant) {
+    while worker.clients.count() > 0 && now() < deadline {
+        for connection in worker.clients.all() {
+            connection.retirement.want_within(LEAVERS_PATIENCE);
+            attend(worker, &connection);
+        }
+        sleep(LOOK).await;
+    }
+    worker.clients.all().iter().for_each(|connection| worker.clients.end(connection));
+}
+
+#[inline]
+pub(super) fn attend(worker: &Rc<Worker>, connection: &Rc<Connection>) {
+    if connection.retirement.has_begun() && !connection.retirement.is_attended.replace(true) {
+        spawn(retire(worker.clone(), connection.clone()));
+    }
+}
+
+async fn retire(worker: Rc<Worker>, connection: Rc<Connection>) {
+    let retirement = &connection.retirement;
+    if let Stage::Considered(slot) = retirement.stage.get()
+        && !probe(&worker, slot, &[b""]).await.is_err_and(|error| error.starts_with(b"-TRYAGAIN"))
+    {
+        retirement.want();
+    }
+    if let Stage::Wanted(patience) = retirement.stage.get() {
+        let is_quiet = await_end_of_burst(&worker, &connection, patience).await;
+        end(&worker, &connection, is_quiet).await;
+    }
+    retirement.stage.set(Stage::Kept);
+    retirement.is_attended.set(false);
+    worker.clients.want_write(&connection);
+}
+
+/// False if none came in time.
+async fn await_end_of_burst(worker: &Worker, connection: &Rc<Connection>, patience: Duration) -> bool {
+    let (began, mut quiet_looks) = (now(), 0);
+    while quiet_looks < QUIET_LOOKS && !connection.ending.get() {
+        let received = || connection.input.borrow().received_bytes();
+        let before = received();
+        sleep(LOOK).await;
+        worker.clients.want_write(connection);
+        let is_quiet = received() == before && connection.is_between_requests() && !connection.is_readable();
+        quiet_looks = if is_quiet { quiet_looks + 1 } else { 0 };
+        let patience = if connection.session.borrow().minds_a_close() { LONGEST_PATIENCE } else { patience };
+        if !is_quiet && began.elapsed() >= patience {
+            return false;
+        }
+    }
+    quiet_looks == QUIET_LOOKS
+}
+
+async fn end(worker: &Worker, connection: &Rc<Connection>, is_quiet: bool) {
+    hooks::probe("compute: retired a connection");
+    connection.input.borrow_mut().drop_all();
+    worker.clients.end(connection);
+    worker.clients.want_visit(connection);
+    if !is_quiet || connection.output.borrow().bytes() > FEW_BYTES {
+        connection.retirement.stage.set(Stage::Lingering);
+        while connection.owes_replies() {
+            sleep(LOOK).await;
+        }
+        sleep(LINGER).await;
+    }
+}

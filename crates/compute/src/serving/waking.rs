@@ -1,0 +1,106 @@
+//! A node that finds itself replaced runs no write that was waiting for it.
+//!
+//! Its clients may have given up, had the same writes acknowledged elsewhere, and gone on to newer ones. Their hang-ups
+//! can be stuck behind what they sent, or in a proxy, and any amount may still be on its way. So each connection that
+//! had something waiting may write no more, and is retired.
+//!
+//! A machine whose clocks stood still knows of no pause. So the loss of a partition counts whenever it is found.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use tenure_host::{Instant, hooks, next_tick, now, sleep, timeout};
+
+use super::retiring;
+use crate::worker::Worker;
+
+/// Shorter than any pause that counts, so that it is overdue on waking.
+const LOOK: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Time to read what the sockets hold, and for the other threads to find their losses.
+const SETTLING: Duration = Duration::from_millis(10);
+/// Once one loss is known, the others are waited for only so that one judgement covers them.
+const FURTHER_LOSSES: Duration = Duration::from_millis(50);
+/// A worker that has no partition to show otherwise is taken to have been replaced after a pause of this length.
+const LONG_PAUSE: Duration = Duration::from_millis(500);
+/// A pause is dated from the tick that it made late, and an idle worker's are this far apart.
+const MARGIN: Duration = Duration::from_millis(250);
+
+pub(super) async fn judge_pauses(worker: Rc<Worker>) {
+    loop {
+        let (changed, stalled) =
+            (worker.store.changed().notified(), worker.lanes.attention_wanted.notified());
+        select(select(pin!(changed), pin!(stalled)), next_tick(LOOK)).await;
+        while worker.is_waking() {
+            judge(&worker).await;
+        }
+    }
+}
+
+async fn judge(worker: &Rc<Worker>) {
+    let (waking, began) = (&worker.waking, now());
+    let pause = worker.control.last_pause(began).filter(|pause| pause.began != waking.judged_pause.get());
+    let is_confirmed = confirm_partitions(worker).await;
+    accept_waiting_callers(worker).await;
+    tell_losses(worker);
+    let losses = worker.node.losses.load(Relaxed);
+    let has_lost = waking.judged_losses.replace(losses) != losses;
+    let was_long_away = pause.is_some_and(|pause| pause.ended - pause.began >= LONG_PAUSE);
+    if has_lost || was_long_away && !is_confirmed && worker.placement.view().nodes().len() > 1 {
+        disown_what_waits(worker, pause.map_or(began, |pause| pause.began));
+    }
+    pause.inspect(|pause| waking.judged_pause.set(pause.began));
+    waking.judged.notify();
+    worker.lanes.retry_now();
+}
+
+/// Has the store find its losses. Returns whether it is known to have some partition still.
+async fn confirm_partitions(worker: &Worker) -> bool {
+    let is_confirmed = std::cell::Cell::new(false);
+    let confirm = async |partition| {
+        if worker.store.confirm(partition).await {
+            is_confirmed.set(true);
+        }
+    };
+    let loss = async {
+        worker.store.changed().until(|| worker.has_unjudged_loss()).await;
+        tell_losses(worker);
+        sleep(FURTHER_LOSSES).await;
+    };
+    timeout(PATIENCE, select(pin!(loss), join_all(worker.store.held().into_iter().map(confirm)))).await;
+    tell_losses(worker);
+    is_confirmed.get()
+}
+
+fn tell_losses(worker: &Worker) {
+    let losses = worker.store.losses();
+    worker.node.losses.fetch_add(losses - worker.waking.told_losses.replace(losses), Relaxed);
+}
+
+/// The kernel went on accepting connections, and their requests, while the node stood still.
+async fn accept_waiting_callers(worker: &Worker) {
+    let began = now();
+    loop {
+        let before = worker.counters.connections.get();
+        sleep(SETTLING).await;
+        if worker.counters.connections.get() == before || began.elapsed() >= PATIENCE {
+            return;
+        }
+    }
+}
+
+fn disown_what_waits(worker: &Rc<Worker>, since: Instant) {
+    hooks::probe("compute: a node that was replaced disowned the requests that waited");
+    worker.waking.stale_before.set(worker.lanes.next_serial());
+    for connection in worker.clients.all() {
+        let was_active = connection.latest.get().began() + MARGIN >= since;
+        if was_active || !connection.is_alone() || connection.is_readable() {
+            connection.is_stale.set(true);
+            connection.retirement.want();
+            retiring::attend(worker, &connection);
+        }
+    }
+}

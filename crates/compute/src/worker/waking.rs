@@ -1,0 +1,46 @@
+//! Whether this worker may have been taken for dead. `serving::waking` finds out, and acts on it.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tenure_host::{Instant, Signal, now};
+
+use super::Worker;
+
+#[derive(Default)]
+pub struct Waking {
+    /// When the last pause began that has been judged.
+    pub judged_pause: Cell<Instant>,
+    /// Of the store's losses, how many the node has been told of. Of the node's, how many have been judged.
+    pub told_losses: Cell<u64>,
+    pub judged_losses: Cell<u64>,
+    /// Operations with lower serials were waiting when the node was last replaced.
+    pub stale_before: Cell<u64>,
+    pub judged: Signal,
+}
+
+impl Worker {
+    /// While so, nothing is sent to another node. This one's own store looks at its authority anyway.
+    #[inline]
+    pub fn has_unjudged_pause(&self) -> bool {
+        self.control.last_pause(now()).is_some_and(|pause| pause.began != self.waking.judged_pause.get())
+    }
+
+    /// While so, all work is held.
+    #[inline]
+    pub fn has_unjudged_loss(&self) -> bool {
+        self.store.losses() != self.waking.told_losses.get()
+            || self.node.losses.load(Relaxed) != self.waking.judged_losses.get()
+    }
+
+    pub fn is_waking(&self) -> bool {
+        self.has_unjudged_loss() || self.has_unjudged_pause()
+    }
+
+    /// Waits for the next judgement.
+    pub async fn turns_out_replaced(&self) -> bool {
+        let before = self.waking.stale_before.get();
+        self.waking.judged.notified().await;
+        self.waking.stale_before.get() != before
+    }
+}

@@ -1,0 +1,220 @@
+//! A request that somebody gave up on never runs late, and no node makes a client send again what has run.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use crate::support::*;
+
+/// A link to a node that stalls each connection on which a certain word is sent, and delivers it all later.
+#[derive(Default)]
+struct Link {
+    target: OnceLock<SocketAddr>,
+    stalls_at: Mutex<Option<&'static [u8]>>,
+    /// Connections that have stalled, and that the node has not yet read to their ends.
+    stalled: AtomicUsize,
+    deliveries: AtomicUsize,
+}
+
+impl Link {
+    fn open() -> (Arc<Link>, SocketAddr) {
+        let (link, listener) = (Arc::<Link>::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let opened = (link.clone(), listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let link = link.clone();
+                thread::spawn(move || link.carry(&near));
+            }
+        });
+        opened
+    }
+
+    fn carry(&self, mut near: &TcpStream) -> io::Result<()> {
+        let mut far = &TcpStream::connect(self.target.wait())?;
+        [near, far].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
+        let (mut buffer, mut has_stalled) = (vec![0; 1 << 16], false);
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                _ = io::copy(&mut { far }, &mut { near });
+                io::copy(&mut { far }, &mut io::sink())
+            });
+            while let Ok(length @ 1..) = near.read(&mut buffer) {
+                let word = *self.stalls_at.lock().unwrap();
+                if word.is_some_and(|word| buffer[..length].windows(word.len()).any(|it| it == word)) {
+                    let before = self.deliveries.load(SeqCst);
+                    self.stalled.fetch_add(1, SeqCst);
+                    eventually("it is delivered", || self.deliveries.load(SeqCst) != before);
+                    has_stalled = true;
+                }
+                _ = far.write_all(&buffer[..length]);
+            }
+            _ = far.shutdown(Shutdown::Write);
+        });
+        self.stalled.fetch_sub(has_stalled.into(), SeqCst);
+        Ok(())
+    }
+
+    /// Calls `command` until its word has stalled a connection. The key may be elsewhere for a moment.
+    fn stall(&self, word: &'static [u8], mut command: impl FnMut() -> Value) -> Value {
+        let mut reply = Value::Null;
+        *self.stalls_at.lock().unwrap() = Some(word);
+        eventually("a connection stalls", || {
+            reply = command();
+            self.stalled.load(SeqCst) > 0
+        });
+        *self.stalls_at.lock().unwrap() = None;
+        reply
+    }
+
+    fn deliver(&self) {
+        self.deliveries.fetch_add(1, SeqCst);
+        eventually("the node has read it all", || self.stalled.load(SeqCst) == 0);
+    }
+}
+
+fn for_each_key(wire: &mut Wire, command: &str) -> Vec<Value> {
+    wire.pipeline(&Vec::from_iter((0..256).map(|key| command.replace('#', &key.to_string())))).unwrap()
+}
+
+/// An any-key port, and a link from there to a node that has some of the keys of [`for_each_key`].
+fn gateway() -> (Cluster, SocketAddr, Arc<Link>) {
+    let mut cluster = Cluster::start(1, 2);
+    let (port, (link, address)) = (cluster.add_with_port("--any-key-listen").1, Link::open());
+    let node = cluster.fleet.add_compute_with(&["--advertise", &address.to_string()]).unwrap();
+    link.target.set(cluster.fleet.address(node).unwrap()).unwrap();
+    let mut wire = cluster.connect(1);
+    eventually("it has a good share of the keys", || {
+        (0..256).filter(|key| wire.named_for(&format!("k{key}")) == Some(address)).count() > 32
+    });
+    (cluster, port, link)
+}
+
+#[test]
+fn a_forwarded_write_of_unknown_outcome_does_not_land_after_a_later_one() {
+    let (_cluster, port, link) = gateway();
+    let mut wire = Wire::connect(port);
+    // The first write to reach a new owner is sent twice.
+    assert_eq!(for_each_key(&mut wire, "SET k# first"), vec![ok(); 256]);
+    let reply = link.stall(b"delayed", || {
+        for_each_key(&mut wire, "SET k# delayed").into_iter().find(|reply| *reply != ok()).unwrap_or(ok())
+    });
+    assert_eq!(error_code(&reply), Some("UNKNOWN"));
+    assert_eq!(for_each_key(&mut wire, "SET k# new"), vec![ok(); 256]);
+    link.deliver();
+    assert_eq!(for_each_key(&mut wire, "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn a_flush_that_has_failed_deletes_nothing_that_is_written_afterwards() {
+    let (_cluster, port, link) = gateway();
+    let mut wire = Wire::connect(port);
+    let reply = link.stall(b"\r\nDEL\r\n", || {
+        for_each_key(&mut wire, "SET k# old");
+        wire.call("FLUSHALL")
+    });
+    assert!(matches!(error_code(&reply), Some("UNKNOWN" | "ERR")), "{reply:?}");
+    eventually("every key is written", || {
+        for_each_key(&mut Wire::connect(port), "SET k# new") == vec![ok(); 256]
+    });
+    link.deliver();
+    assert_eq!(for_each_key(&mut Wire::connect(port), "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn a_node_that_wakes_replaced_runs_no_waiting_write_though_it_sees_no_hang_up() {
+    let mut cluster = Cluster::start(1, 2);
+    let (frozen, any_key) = cluster.add_with_port("--any-key-listen");
+    let ports = [any_key, cluster.fleet.address(frozen).unwrap()];
+    let mut wires = Vec::from(ports.map(Wire::connect));
+    wires.iter_mut().for_each(|wire| assert_eq!(wire.call("PING"), status("PONG")));
+    cluster.fleet.freeze(frozen).unwrap();
+    wires.extend([any_key, any_key, ports[1]].map(Wire::connect));
+    let writes = Vec::from_iter((0..256).map(|key| format!("SET k{key} old")));
+    for (number, wire) in wires.iter_mut().enumerate() {
+        let flush = if number == 2 { &encode(&["FLUSHALL"])[..] } else { &[] };
+        wire.stream.write_all(&[flush, &encode(&writes)].concat()).unwrap();
+    }
+    eventually("the other node has taken every key", || {
+        (0..256)
+            .all(|key| cluster.connect(0).pipeline(&[format!("SET k{key} new")]).is_ok_and(|it| it == [ok()]))
+    });
+
+    cluster.fleet.thaw(frozen).unwrap();
+    for wire in &mut wires {
+        for reply in writes.iter().map_while(|_| wire.receive().ok()) {
+            assert!(matches!(error_code(&reply), Some("TRYAGAIN" | "MOVED" | "ERR")), "{reply:?}");
+        }
+    }
+    cluster.wait_until_all_have_slots();
+    assert_eq!(for_each_key(&mut Wire::connect(any_key), "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn when_another_node_dies_a_connection_stays_and_gets_every_answer_that_is_known() {
+    let mut cluster = Cluster::start(1, 1);
+    let (mut wire, mut observer) = {
+        let port = cluster.add_with_port("--any-key-listen").1;
+        (Wire::connect(port), Wire::connect(port))
+    };
+    assert_eq!(for_each_key(&mut wire, "SET k# 0"), vec![ok(); 256]);
+    let before = observer.counter("forwarded_requests");
+    cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
+    let commands = (0..64).flat_map(|key| [format!("GET k{key}"), format!("INCR k{key}")]);
+    wire.stream.write_all(&encode(&Vec::from_iter(commands))).unwrap();
+    let is_forwarded = observer.counter("forwarded_requests") > before;
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+
+    let replies = Vec::from_iter((0..64).map(|_| [(); 2].map(|()| wire.receive().unwrap())));
+    let (counts, mut unknown) = (for_each_key(&mut wire, "GET k#"), 0);
+    for (replies, count) in replies.iter().zip(counts) {
+        if error_code(&replies[1]) == Some("UNKNOWN") {
+            // Had the write been applied, a read that was sent again would have seen it.
+            assert_eq!((error_code(&replies[0]), count), (Some("UNKNOWN"), bulk("0")));
+            unknown += 1;
+        } else {
+            assert_eq!((replies, count), (&[bulk("0"), Value::Integer(1)], bulk("1")));
+        }
+    }
+    assert!(unknown < 64 && (unknown > 0 || !is_forwarded), "{unknown}");
+}
+
+#[test]
+fn a_leaver_closes_only_between_a_clients_pipelines() {
+    /// A sender that stalls for much longer cannot be told from one that has finished.
+    const STALL: Duration = Duration::from_millis(80);
+    let mut cluster = Cluster::start(1, 1);
+    let (leaver, port) = cluster.add_with_port("--any-key-listen");
+    let wires = [(); 4].map(|()| Wire::connect(port));
+    cluster.fleet.terminate(leaver).unwrap();
+    let pipelines = thread::scope(|scope| {
+        let clients = wires.into_iter().enumerate().map(|(client, mut wire)| {
+            scope.spawn(move || {
+                let half = encode(&vec![format!("INCR {{t}}{client}"); 150]);
+                for done in 0.. {
+                    let began = Instant::now();
+                    _ = wire.stream.write_all(&half);
+                    thread::sleep(Duration::from_millis(10));
+                    _ = wire.stream.write_all(&half);
+                    let has_stalled = began.elapsed() >= STALL;
+                    let answered = (0..300).map_while(|_| wire.receive().ok()).count();
+                    if answered < 300 {
+                        assert!(answered == 0 || has_stalled, "only {answered} of 300 were answered");
+                        return 300 * done + answered;
+                    }
+                }
+                unreachable!()
+            })
+        });
+        Vec::from_iter(Vec::from_iter(clients).into_iter().map(|client| client.join().unwrap()))
+    });
+    assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
+    for (client, answered) in pipelines.into_iter().enumerate() {
+        assert_eq!(cluster.connect(0).call(&format!("GET {{t}}{client}")), bulk(answered.to_string()));
+    }
+}

@@ -1,0 +1,86 @@
+//! Whatever a sender's timing, nothing overtakes a request that was refused, and no slot is refused for good.
+
+use std::io::Write;
+use std::thread;
+use std::time::Duration;
+
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use crate::order::Takeover;
+use crate::support::*;
+
+fn send(wire: &mut Wire, commands: &[impl AsRef<str>]) {
+    wire.stream.write_all(&encode(commands)).unwrap();
+}
+
+/// The node has answered, and the client has not looked.
+fn await_reply(wire: &Wire) {
+    eventually("a reply has come", || rustix::io::ioctl_fionread(&wire.stream).unwrap() > 0);
+}
+
+#[test]
+fn a_steady_sender_keeps_its_order_through_a_takeover() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut wire = Wire::connect(cluster.add_with_port("--any-key-listen").1);
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let commands = Vec::from_iter((0..16).map(|key| format!("INCR k{key}")));
+    for _ in 0..300 {
+        send(&mut wire, &commands);
+        thread::sleep(Duration::from_millis(1));
+    }
+    let mut counts = [0; 16];
+    for key in (0..16).cycle().take(300 * 16) {
+        let reply = wire.receive().unwrap();
+        if error_code(&reply) != Some("UNKNOWN") {
+            counts[key] += 1;
+            assert_eq!(reply, Value::Integer(counts[key]));
+        }
+    }
+}
+
+#[test]
+fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
+    let mut takeover = Takeover::prepare(Duration::from_secs(8));
+    takeover.begin();
+    let Takeover { ports, kept, orphan, .. } = &takeover;
+    let first = format!("SET {orphan} 1");
+    let later = [&first, &format!("GET {orphan}"), "DBSIZE", "SCAN 0", "CLUSTERSCAN 0", "FLUSHALL"];
+    let mut wires = Vec::from_iter(ports.iter().flat_map(|&port| later.map(|it| (Wire::connect(port), it))));
+    wires.iter_mut().for_each(|(wire, _)| send(wire, &[&first, "PING"]));
+    wires.iter().for_each(|(wire, _)| await_reply(wire));
+    eventually("the heir serves", || Wire::connect(ports[0]).call(&format!("SET {orphan} 0")) == ok());
+
+    for (mut wire, later) in wires {
+        send(&mut wire, &[&format!("GET {kept}"), later]);
+        let [refusal, _, other, reply] = [(); 4].map(|()| wire.receive().unwrap());
+        assert!(matches!(error_code(&refusal), Some("TRYAGAIN" | "MOVED")) && other == bulk("0"));
+        assert_eq!(error_code(&reply), Some("TRYAGAIN"), "{later} overtook");
+        assert!(wire.is_closed(), "{later} is refused for good");
+    }
+}
+
+#[test]
+fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
+    let mut cluster = Cluster::start(2, 1);
+    let mut keys = (0..).map(|key| format!("k{key}"));
+    let (mut wires, mut key) = (Vec::new(), String::new());
+    eventually("a key is redirected", || {
+        key = keys.next().unwrap();
+        wires = Vec::from([0; 3].map(|node| cluster.connect(node)));
+        assert_eq!(wires[0].call("CLIENT SETINFO LIB-NAME redis-py"), ok());
+        assert_eq!(wires[1].call("CLIENT SETINFO LIB-NAME node-redis"), ok());
+        wires.iter_mut().all(|wire| moved_to(&wire.call(&format!("SET {key} 1"))).is_some())
+    });
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+
+    let second = format!("SET {key} 2");
+    assert_eq!(error_code(&wires[0].call(&second)), Some("TRYAGAIN"));
+    assert!(wires[0].is_closed());
+    send(&mut wires[2], &[&second]);
+    assert!(wires[2].is_closed());
+    assert_eq!(cluster.connect(0).call(&format!("GET {key}")), Value::Null);
+    // That library keeps no order across a redirect, and would report a closed connection as an error.
+    assert_eq!(wires[1].call(&second), ok());
+}
