@@ -247,6 +247,13 @@ impl Cluster {
 
     /// Ends every fault but the ailments of memory nodes, and restarts what is down.
     pub fn calm(&self) {
+        self.end_faults();
+        if self.staying_nodes().is_empty() {
+            self.start_compute_node(None);
+        }
+    }
+
+    pub fn end_faults(&self) {
         self.world.note(format_args!("CALM"));
         self.world.set_calm(true);
         self.unlisted.take();
@@ -256,8 +263,5 @@ impl Cluster {
             self.keep_ailing(&node);
         }
         self.supervise();
-        if self.staying_nodes().is_empty() {
-            self.start_compute_node(None);
-        }
     }
 }

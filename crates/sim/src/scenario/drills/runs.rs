@@ -84,7 +84,9 @@ pub async fn unchecked_newcomer(cluster: &Rc<Cluster>) -> Outcome {
     let old_copy = nodes[2].drive.platters.borrow().clone();
     cluster.afflict(&nodes[0], Ailment::Frozen);
     owner.write().await?;
-    cluster.cure(&nodes[0]);
+    // A compute node would compete with the puppets for the partition.
+    nodes[0].ailment.take();
+    cluster.end_faults();
     cluster.replace_disk(&nodes[2], old_copy);
     cluster.trusts_every_seat().await?;
     if survey(&cluster.open_pool().await?).await.is_whole() {
