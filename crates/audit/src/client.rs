@@ -233,7 +233,7 @@ impl<'a> Client<'a> {
         }
         let sent = self.shared.now();
         let mut broken = connection.flush().err();
-        let mut failed = None;
+        let (mut failed, mut is_retired) = (None, false);
         for ((group, request), reply_count) in requests.into_iter().zip(reply_counts) {
             let outcome = match &broken {
                 Some(error) => Outcome::Unknown(error.to_string()),
@@ -250,10 +250,12 @@ impl<'a> Client<'a> {
                 Outcome::Answered(answer) => self.traffic.observe(group, &request, answer),
                 _ => failed = failed.or(Some(group)),
             }
+            // A node that redirects to itself is about to close the connection.
+            is_retired |= matches!(&outcome, Outcome::Refused(error) if error.starts_with("MOVED ") && error.ends_with(&format!(" {node}")));
             let (client, ended) = (self.number, self.shared.now());
             self.operations.push(Operation { client, node, group, sent, ended, request, outcome });
         }
-        if broken.is_none() {
+        if broken.is_none() && !is_retired {
             self.connections.insert(node, connection);
         }
         failed

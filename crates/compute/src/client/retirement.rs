@@ -7,8 +7,8 @@ use tenure_host::{Instant, now};
 
 /// A client that goes on sending gets the replies that have been withheld for this long.
 const WITHHOLDING: Duration = Duration::from_millis(50);
-/// For a connection that has a slot to refuse meanwhile.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A slot is refused meanwhile, and ioredis gives up at the sixteenth redirect.
+const PATIENCE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Stage {

@@ -26,10 +26,6 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
 /// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
 #[inline]
 pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
-    if !connection.refusals.borrow().is_empty() && is_better_left_unanswered(worker, connection, slot) {
-        connection.retirement.want();
-        return worker.clients.end(connection);
-    }
     let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(worker, slot, call));
     // A question orders its reads only against the session that it is asked in. So one is shared between
     // connections only if each has nothing else under way, and starts nothing until the answer.
@@ -59,16 +55,6 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     routing::submit(worker, operation);
 }
 
-/// For a lone request whose slot was redirected, and has come back. Every cluster client gets over a closed connection,
-/// but some take `TRYAGAIN` for an error.
-#[cold]
-fn is_better_left_unanswered(worker: &Worker, connection: &Connection, slot: u16) -> bool {
-    connection.refusals.borrow().has_only_redirected(slot)
-        && connection.is_alone()
-        && !connection.session.borrow().minds_a_close()
-        && routing::redirect(worker, slot, connection.address).is_none()
-}
-
 /// Why the request that has just been read cannot be taken on, if it cannot.
 #[inline]
 pub fn refusal(
@@ -87,6 +73,11 @@ pub fn refusal(
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
         Some(earlier) if !refusals.is_past(slot) && !earlier.starts_with(b"-MOVED") => Some(earlier),
         _ if redirection.is_some() => redirection,
+        // The slot has come back. Some cluster clients take `TRYAGAIN` for an error, but all connect anew.
+        Some(_) if refusals.has_only_redirected(slot) => {
+            connection.retirement.want();
+            Some(moved(worker, slot, &worker.node.config.advertise))
+        }
         Some(earlier) => {
             if refusals.is_past(slot) {
                 connection.retirement.consider(slot);

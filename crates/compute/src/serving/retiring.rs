@@ -76,7 +76,7 @@ async fn await_end_of_burst(worker: &Worker, connection: &Rc<Connection>, patien
             return false;
         }
     }
-    quiet_looks == QUIET_LOOKS
+    true
 }
 
 async fn end(worker: &Worker, connection: &Rc<Connection>, is_quiet: bool) {

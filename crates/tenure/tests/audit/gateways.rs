@@ -106,6 +106,7 @@ fn a_deep_pipeline_applies_in_order_and_at_most_once() {
         for (request, reply) in replies.iter().enumerate() {
             let place = applied[request % PIPELINE_KEYS].binary_search(&request);
             let is_right = match reply {
+                Reply::Error(error) if error.starts_with("UNKNOWN ") => true,
                 Reply::Error(error) => is_retry_hint(error) && place.is_err(),
                 reply => place.is_ok_and(|place| *reply == Reply::Integer(5 * (place as i64 + 1))),
             };
@@ -134,7 +135,7 @@ fn scan_still_keys(gateway: SocketAddr) -> BTreeSet<String> {
         let page = eventually("a page is given", || {
             match connect(gateway).call(&["SCAN", &cursor, "MATCH", "still:*", "COUNT", "100"]).ok()? {
                 Reply::Array(page) => Some(page),
-                Reply::Error(error) if is_retry_hint(&error) || error.contains("an owner failed") => None,
+                Reply::Error(error) if is_retry_hint(&error) => None,
                 reply => panic!("{reply:?}"),
             }
         });

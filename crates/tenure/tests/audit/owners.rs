@@ -62,20 +62,13 @@ fn other_owners_keys_meet_no_error_when_a_node_dies_or_freezes() {
             let partition = slot(&tag(record.seed, operation.group)) / (16_384 / PARTITIONS);
             operation.node == address || lost.contains(&partition)
         };
-        let is_in_doubt = |operation: &Operation| {
-            let is_unknown = matches!(operation.outcome, Outcome::Unknown(_));
-            operation.node == address || is_unknown && is_victims(operation) && !operation.request.is_read()
+        let is_harmed = |operation: &&Operation| match &operation.outcome {
+            Outcome::Answered(_) => false,
+            Outcome::Refused(error) => !error.starts_with("MOVED") && !is_victims(operation),
+            Outcome::Unknown(_) => !is_victims(operation),
         };
-        for pipeline in record.operations.chunk_by(|a, b| (a.client, a.sent) == (b.client, b.sent)) {
-            let is_harmed = |operation: &&Operation| match &operation.outcome {
-                Outcome::Answered(_) => false,
-                Outcome::Refused(error) => !error.starts_with("MOVED") && !is_victims(operation),
-                // One write in doubt closes the whole connection.
-                Outcome::Unknown(_) => !is_victims(operation) && !pipeline.iter().any(is_in_doubt),
-            };
-            if let Some(operation) = pipeline.iter().find(is_harmed) {
-                trial.fail(&record, &format!("another owner's key was not served: {operation:?}"));
-            }
+        if let Some(operation) = record.operations.iter().find(is_harmed) {
+            trial.fail(&record, &format!("another owner's key was not served: {operation:?}"));
         }
     }
 }

@@ -73,16 +73,15 @@ fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves(
                     // The least patient of the common clients tries four times.
                     let reply = (0..4).find_map(|_| {
                         let wire = wires.entry(*owner).or_insert_with(|| Wire::connect(*owner));
-                        // A connection that has redirected the key closes when that comes back. Nothing has run.
-                        let Ok(mut replies) = wire.pipeline(&[format!("INCR k{key}")]) else {
-                            assert!(redirected.remove(&(*owner, key)), "closed for no reason");
-                            wires.remove(owner);
-                            return None;
-                        };
-                        let reply = replies.remove(0);
+                        let reply = wire.call(&format!("INCR k{key}"));
                         let Some(target) = moved_to(&reply) else { return Some(reply) };
-                        redirected.insert((*owner, key));
-                        assert_ne!(std::mem::replace(owner, target), target, "redirected to itself");
+                        let is_first = redirected.insert((*owner, key));
+                        // A key that has come back is served only on a new connection.
+                        if std::mem::replace(owner, target) == target {
+                            assert!(!is_first && wire.is_closed(), "redirected to itself");
+                            wires.remove(owner);
+                            redirected.retain(|&(node, _)| node != target);
+                        }
                         None
                     });
                     assert_eq!(reply.as_ref(), Some(&expected));

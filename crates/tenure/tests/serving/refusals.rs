@@ -55,7 +55,7 @@ fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
         send(&mut wire, &[&format!("GET {kept}"), later]);
         let [refusal, _, other, reply] = [(); 4].map(|()| wire.receive().unwrap());
         assert!(matches!(error_code(&refusal), Some("TRYAGAIN" | "MOVED")) && other == bulk("0"));
-        assert_eq!(error_code(&reply), Some("TRYAGAIN"), "{later} overtook");
+        assert!(matches!(error_code(&reply), Some("TRYAGAIN" | "MOVED")), "{later} overtook");
         assert!(wire.is_closed(), "{later} is refused for good");
     }
 }
@@ -67,8 +67,7 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     let (mut wires, mut key) = (Vec::new(), String::new());
     eventually("a key is redirected", || {
         key = keys.next().unwrap();
-        wires = Vec::from([0; 3].map(|node| cluster.connect(node)));
-        assert_eq!(wires[0].call("CLIENT SETINFO LIB-NAME redis-py"), ok());
+        wires = vec![cluster.connect(0), cluster.connect(0)];
         assert_eq!(wires[1].call("CLIENT SETINFO LIB-NAME node-redis"), ok());
         wires.iter_mut().all(|wire| moved_to(&wire.call(&format!("SET {key} 1"))).is_some())
     });
@@ -76,10 +75,8 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
 
     let second = format!("SET {key} 2");
-    assert_eq!(error_code(&wires[0].call(&second)), Some("TRYAGAIN"));
+    assert_eq!(moved_to(&wires[0].call(&second)), Some(cluster.address(0)));
     assert!(wires[0].is_closed());
-    send(&mut wires[2], &[&second]);
-    assert!(wires[2].is_closed());
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), Value::Null);
     // That library keeps no order across a redirect, and would report a closed connection as an error.
     assert_eq!(wires[1].call(&second), ok());
