@@ -1,6 +1,6 @@
 //! A worker's start and its graceful end.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
@@ -80,10 +80,10 @@ impl WorkerTask {
 
         let accepting =
             listeners.into_iter().map(|(listener, port)| serving::accept(&worker, listener, port));
-        let mut began = now();
+        let began = Cell::new(now());
         let until_unneeded = async {
             leave.receive(&mut Vec::new()).await;
-            began = now();
+            began.set(now());
             hand_over_and_linger(&worker).await;
             wait_for_all_threads(&node.still_needed).await;
         };
@@ -94,7 +94,7 @@ impl WorkerTask {
             return Err(error.into());
         }
 
-        serving::retire_all(&worker, began + (LONGEST_LEAVE - 2 * DRAIN_PATIENCE)).await;
+        serving::retire_all(&worker, began.get() + (LONGEST_LEAVE - 2 * DRAIN_PATIENCE)).await;
         timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
         timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
         wait_for_all_threads(&node.still_draining).await;
