@@ -83,7 +83,10 @@ pub async fn no_room_to_settle(cluster: &Rc<Cluster>) -> Outcome {
         nodes[0].ailment.take();
     }
     cluster.trusts_every_seat().await?;
-    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_secs(1)).await;
+    // The count stands until the heir has read that node's copies, which is one of its periodic duties.
+    heir.order(async |stage| stage.partition().map(|partition| partition.tend())).await?;
+    sleep(Duration::from_secs(1)).await;
     heir.order(async |stage| stage.partition()?.check_copies().await).await?;
     sleep(Duration::from_millis(200)).await;
     if !survey(&cluster.open_pool().await?).await.is_whole() {
