@@ -32,6 +32,7 @@ mod log;
 mod migrate;
 mod partition;
 mod prepare;
+mod room;
 mod salvage;
 mod segments;
 mod space;

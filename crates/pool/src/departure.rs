@@ -1,30 +1,81 @@
 //! C13: a member that is lost, replaced or drained. Only an operator's command does this, and each can be run again.
 
 use std::fmt::Display;
-use std::rc::Rc;
 
 use futures_util::future::join_all;
-use tenure_host::hooks;
+use tenure_host::{hooks, timeout};
 
 use crate::disk::Disk;
 use crate::init::prepare;
 use crate::loss::excusing;
 use crate::member::Member;
-use crate::membership::{announce, copy_directory, publish_all, revised};
+use crate::membership::{PATIENCE, announce, copy_directory, decide_and_publish, publish_all, revised};
+use crate::order::{Change, decide};
 use crate::records::{Departure, Entry, Stage};
-use crate::{AdminError, MemberId, Pool};
+use crate::{AdminError, MemberId, Pool, Refusal};
 
-/// Declares the member's disk lost. Returns true if an empty one has taken its place, which is looked for at `address`,
-/// or else where the member was. `format_member` gives that seats which hold no root.
-pub async fn declare_lost<Failure: Display>(
+/// Declares the member's disk lost, unless `check` objects. Returns true if an empty one has taken its place, which is
+/// looked for at `address`, or else where the member was. `format_member` gives that seats which hold no root.
+pub async fn declare_lost<Failure: From<AdminError>, Cause: Display>(
     pool: &Pool,
     id: MemberId,
     address: Option<&str>,
-    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
-) -> Result<bool, AdminError> {
-    let member = pool.member(id)?;
-    let entry = member.entry.borrow().clone();
-    let found = Disk::require(address.unwrap_or(&member.address()), &pool.0.secrets).await;
+    check: impl AsyncFn() -> Result<(), Failure>,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
+) -> Result<bool, Failure> {
+    let member = pool.member(id).map_err(AdminError::from)?;
+    let meant = member.entry.borrow().incarnation;
+    let propose = async || {
+        let entry = member.entry.borrow().clone();
+        let successor = find_successor(pool, &member, address).await?;
+        let has_replaced = |disk: &Disk| disk.identity() == entry.disk && entry.incarnation > 0;
+        match successor {
+            _ if member.is_lost() => Ok(None),
+            Some(disk) if has_replaced(&disk) && !disk.is_blank() => {
+                format_as(pool, id, disk, &format_member).await?;
+                Ok(None)
+            }
+            _ if entry.incarnation != meant => Err(AdminError::Invalid(format!(
+                "memory node {id} has just been given a new disk by another command; nothing was changed"
+            ))
+            .into()),
+            Some(disk) => {
+                check().await?;
+                let disk = format_as(pool, id, disk, &format_member).await?;
+                hooks::probe("repair: a replacement was formatted");
+                let (incarnation, identity) = (entry.incarnation + 1, disk.identity());
+                Ok(Some((id, Entry { incarnation, disk: identity, ..revised(entry, &disk) })))
+            }
+            None => check().await.map(|()| departure(pool, id, Stage::Lost)),
+        }
+    };
+    let decided: Result<_, Failure> = decide(pool, Some(id), propose).await;
+    let entry = decided?.map_or_else(|| member.entry.borrow().clone(), |(_, entry)| entry);
+    if entry.stage == Stage::Lost {
+        publish_all(pool, id, entry).await;
+        return Ok(false);
+    }
+    let disk = Disk::require(address.unwrap_or(&member.address()), &pool.0.secrets).await?;
+    if disk.identity() != entry.disk {
+        return Err(disk.unreachable("it has changed its disk").into());
+    }
+    announce(pool, &disk, id, entry).await?;
+    hooks::probe("repair: a replacement was announced");
+    Ok(disk.mark_ready().await.map(|_| true)?)
+}
+
+/// The disk that is to take the member's place, or that has done so in an earlier run.
+async fn find_successor(
+    pool: &Pool,
+    member: &Member,
+    address: Option<&str>,
+) -> Result<Option<Disk>, AdminError> {
+    let (id, entry) = (member.id, member.entry.borrow().clone());
+    if entry.stage != Stage::Active {
+        let advice =
+            format!("memory node {id} cannot be replaced, since it is not staying; use `tenure add-memory`");
+        return if address.is_some() { Err(AdminError::Invalid(advice)) } else { Ok(None) };
+    }
     // An earlier run may have begun to format it.
     let is_unused = |disk: &Disk| {
         disk.is_blank()
@@ -32,89 +83,88 @@ pub async fn declare_lost<Failure: Display>(
                 !superblock.ready && (superblock.layout, superblock.member) == (*pool.layout(), id)
             })
     };
-    let has_replaced = |disk: &Disk| disk.identity() == entry.disk && entry.incarnation > 0;
-    match found {
-        Ok(disk) if has_replaced(&disk) && (address.is_some() || is_unused(&disk)) && !member.is_lost() => {
-            finish_replacing(pool, id, &disk, entry).await.map(|()| true)
-        }
-        Ok(disk) if is_unused(&disk) && entry.departure.is_none() => {
-            replace(pool, &member, disk, format_member).await.map(|()| true)
-        }
-        _ if address.is_some() && entry.departure.is_some() => {
-            Err(AdminError::Invalid(format!("memory node {id} has left for good; use `tenure add-memory`")))
-        }
-        Ok(disk) if address.is_some() => Err(disk.holds_data()),
-        Err(error) if address.is_some() => Err(error),
-        _ => depart(pool, &member, Stage::Lost).await.map(|()| false),
-    }
-}
-
-async fn replace<Failure: Display>(
-    pool: &Pool,
-    member: &Member,
-    mut disk: Disk,
-    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
-) -> Result<(), AdminError> {
-    let (id, layout, entry) = (member.id, *pool.layout(), member.entry.borrow().clone());
-    if disk.size() < entry.size {
-        return Err(AdminError::Invalid(format!(
+    match Disk::require(address.unwrap_or(&member.address()), &pool.0.secrets).await {
+        Ok(disk) if is_unused(&disk) && disk.size() < entry.size => Err(AdminError::Invalid(format!(
             "memory node {id} needs a size of at least {} bytes",
             entry.size
-        )));
+        ))),
+        Ok(disk) if is_unused(&disk) => Ok(Some(disk)),
+        _ if address.is_none() => Ok(None),
+        Ok(disk) if disk.identity() == entry.disk && entry.incarnation > 0 => Ok(Some(disk)),
+        found => Err(found?.holds_data()),
     }
-    disk.claim_exactly(layout, id, &[]).await?;
-    disk.stamp_blank_words(&layout).await?;
-    prepare(&excusing(pool, id, &disk)?, id, &format_member).await?;
-    hooks::probe("repair: a replacement was formatted");
+}
+
+/// Fills in whatever is blank, and overwrites nothing.
+async fn format_as<Cause: Display>(
+    pool: &Pool,
+    id: MemberId,
+    mut disk: Disk,
+    format_member: &impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
+) -> Result<Disk, AdminError> {
+    disk.claim_exactly(*pool.layout(), id, &[]).await?;
+    disk.stamp_blank_words(pool.layout()).await?;
+    prepare(&excusing(pool, id, &disk)?, id, format_member).await?;
     copy_directory(pool, &disk).await?;
-    let entry = Entry { incarnation: entry.incarnation + 1, disk: disk.identity(), ..revised(entry, &disk) };
-    finish_replacing(pool, id, &disk, entry).await
+    Ok(disk)
 }
 
-async fn finish_replacing(pool: &Pool, id: MemberId, disk: &Disk, entry: Entry) -> Result<(), AdminError> {
-    if announce(pool, disk, id, entry).await? < 2 {
-        return Err(too_few());
+/// Writes afresh the damaged superblock, directory or seat index of a member's own disk. With two copies it then counts
+/// as any disk that has restarted, so nothing is given up.
+pub async fn mend_records<Cause: Display>(
+    pool: &Pool,
+    id: MemberId,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
+) -> Result<(), AdminError> {
+    assert!(!pool.needs_witnesses(), "with one copy, nothing would show what else the disk lacks");
+    let member = pool.member(id)?;
+    let disk = Disk::require(&member.address(), &pool.0.secrets).await?;
+    if disk.identity() != member.entry.borrow().disk {
+        return Err(member.refused(Refusal::WrongDisk).into());
     }
-    hooks::probe("repair: a replacement was announced");
-    disk.mark_ready().await.map(drop)
+    if disk.superblock() == Err(Refusal::Damaged) {
+        disk.replace_superblock(*pool.layout(), id).await?;
+    }
+    format_as(pool, id, disk, &format_member).await?.mark_ready().await.map(drop)
 }
 
-/// The member takes nothing new from now on, and its seats move to others.
-pub async fn begin_leaving(pool: &Pool, id: MemberId) -> Result<(), AdminError> {
-    let staying = pool.members().into_iter().filter(|&member| member != id && pool.is_active(member)).count();
-    if staying < pool.layout().seats() {
-        return Err(AdminError::Invalid(format!(
-            "two copies need three memory nodes, and {staying} would remain; run `tenure add-memory` first"
-        )));
-    }
-    depart(pool, &pool.member(id)?, Stage::Leaving).await
+/// Unless `check` objects, the member takes nothing new from now on, and its seats move to others.
+pub async fn begin_leaving<Failure: From<AdminError>>(
+    pool: &Pool,
+    id: MemberId,
+    check: impl AsyncFn() -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    pool.member(id).map_err(AdminError::from)?;
+    let propose = async || {
+        if !pool.is_active(id) {
+            // One that never finished joining holds nothing.
+            return Ok(departure(pool, id, Stage::Lost).filter(|_| !pool.leaving().contains(&id)));
+        }
+        let staying = pool.members().len() - pool.leaving().len() - 1;
+        if staying < pool.layout().seats() {
+            return Err(AdminError::Invalid(format!(
+                "two copies need three memory nodes, and {staying} would remain; run `tenure add-memory` first"
+            ))
+            .into());
+        }
+        check().await.map(|()| departure(pool, id, Stage::Leaving))
+    };
+    decide_and_publish(pool, None, propose).await
 }
 
 /// For a member that no root uses any more.
 pub async fn finish_leaving(pool: &Pool, id: MemberId) -> Result<(), AdminError> {
-    depart(pool, &pool.member(id)?, Stage::Lost).await
+    decide_and_publish(pool, Some(id), async || Ok(departure(pool, id, Stage::Lost))).await
 }
 
-async fn depart(pool: &Pool, member: &Rc<Member>, stage: Stage) -> Result<(), AdminError> {
-    let entry = member.entry.borrow().clone();
-    let entries: Vec<Entry> =
-        pool.0.members.borrow().values().map(|member| member.entry.borrow().clone()).collect();
-    let order = entries.iter().filter_map(|entry| Some(entry.departure?.order)).max().unwrap_or(0) + 1;
-    let members = entries.iter().take_while(|entry| entry.stage != Stage::Joining).count() as u16;
+/// `None` if the member is at that stage already, or past it.
+fn departure(pool: &Pool, id: MemberId, stage: Stage) -> Option<Change> {
+    let entries = pool.directory();
+    let entry = entries.get(&id).filter(|entry| entry.stage < stage)?.clone();
+    let order = entries.values().filter_map(|entry| Some(entry.departure?.order)).max().unwrap_or(0) + 1;
+    let members = entries.values().take_while(|entry| entry.stage != Stage::Joining).count() as u16;
     let departure = entry.departure.or(Some(Departure { order, members }));
-    let entry = Entry { revision: entry.revision + 1, stage: stage.max(entry.stage), departure, ..entry };
-    let others = pool.members().into_iter().filter(|&other| other != member.id);
-    let reached = join_all(others.map(|other| pool.read(other, crate::Lane::Request, 0, 1))).await;
-    if reached.iter().flatten().count() < 2 {
-        return Err(too_few());
-    }
-    hooks::probe("repair: a departure was about to be recorded");
-    if publish_all(pool, member.id, entry).await < 2 { Err(too_few()) } else { Ok(()) }
-}
-
-/// With one old disk at a time, a declaration that two members have is never forgotten.
-fn too_few() -> AdminError {
-    AdminError::Invalid("two other memory nodes must be up to record that".into())
+    Some((id, Entry { revision: entry.revision + 1, stage, departure, ..entry }))
 }
 
 /// Brings every copy of the directory that is in reach up to date, as for a member that was away or has become a keeper.
@@ -129,6 +179,6 @@ pub async fn spread_directory(pool: &Pool) {
         let is_named = pool.member(member).ok()?.entry.borrow().disk == disk.identity();
         if is_named { disk.mark_ready().await.ok() } else { None }
     };
-    join_all(pool.members().into_iter().map(copy_to)).await;
+    timeout(PATIENCE, join_all(pool.members().into_iter().map(copy_to))).await;
     pool.post_directory_change().await;
 }

@@ -36,6 +36,8 @@ impl Pool {
         self.0.placement.take();
         if entry.incarnation != known.incarnation || entry.stage == Stage::Lost {
             member.doubt();
+            // The disk that has gone may still be running, and nobody posts notices there.
+            member.side.for_each(Link::close);
         }
         member.entry.replace(entry);
     }

@@ -33,6 +33,10 @@ impl PoolError {
         matches!(self, PoolError::Refused { refusal: Refusal::Empty, .. })
     }
 
+    pub fn is_damaged_disk(&self) -> bool {
+        matches!(self, PoolError::Refused { refusal: Refusal::Damaged, .. })
+    }
+
     /// C13: true if the member has been declared lost, and so will never answer.
     pub fn is_final(&self) -> bool {
         matches!(self, PoolError::Refused { refusal: Refusal::Lost, .. })
@@ -70,6 +74,11 @@ impl Refusal {
             Refusal::Lost | Refusal::Unmigrated(_) | Refusal::Migrating | Refusal::OtherVersion(_) => {
                 String::new()
             }
+            Refusal::WrongDisk => {
+                ". Bring its own disk back, or start it on an empty directory and run `tenure repair`; if \
+                 its data has no other copy, `tenure accept-loss` then gives that up"
+                    .into()
+            }
             _ => format!(
                 ". Bring its latest disk back, or run `tenure repair`; if its data has no other copy, run \
                  `tenure accept-loss --member {member}`"
@@ -97,6 +106,12 @@ pub enum AdminError {
         "an unfinished init used other settings ({0}); repeat those, or empty the memory nodes' directories"
     )]
     OtherSettings(String),
+    #[error(
+        "too few memory nodes are up to agree on a change of members. Bring back those that are not ({}); if two are \
+         gone for good, start them on empty directories and run `tenure accept-loss`",
+        absent.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ")
+    )]
+    TooFewVoters { absent: Vec<MemberId> },
     #[error("cannot prepare memory node {member}: {cause}")]
     Preparing { member: MemberId, cause: String },
     #[error(transparent)]

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::PartitionId;
-use crate::records::{ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, SUPERBLOCK_BYTES};
+use crate::records::{BALLOT_BYTES, ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, SUPERBLOCK_BYTES};
 
 pub const SLOTS: u32 = 16384;
 pub const STAMP_BYTES: u32 = 16;
@@ -84,6 +84,12 @@ impl Layout {
 
     pub(crate) fn notes(&self) -> Words {
         self.directory().followed_by(self.member_limit, NOTE_BYTES)
+    }
+
+    /// With two copies there are no notes, and their last bytes hold the ballot.
+    pub(crate) fn ballot_address(&self) -> u64 {
+        assert!(self.member_limit * NOTE_BYTES >= BALLOT_BYTES, "the notes have no room for a ballot");
+        self.notes().at(self.member_limit) - u64::from(BALLOT_BYTES)
     }
 
     pub(crate) fn lease_words(&self) -> Words {

@@ -22,6 +22,7 @@ mod migration;
 mod notice;
 mod open;
 mod options;
+mod order;
 mod placement;
 mod pool;
 mod records;
@@ -29,7 +30,7 @@ mod seat_table;
 mod swap;
 mod witness;
 
-pub use departure::{begin_leaving, declare_lost, finish_leaving, spread_directory};
+pub use departure::{begin_leaving, declare_lost, finish_leaving, mend_records, spread_directory};
 pub use domains::Sharing;
 pub use error::{AdminError, PoolError, Refusal};
 pub use health::{Health, SECOND_CHOICE_AFTER};

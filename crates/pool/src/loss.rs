@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use futures_util::future::join_all;
 use tenure_host::sleep;
 use tenure_verbs::LinkLost;
 
@@ -10,7 +11,7 @@ use crate::init::prepare;
 use crate::line::REFUSAL_LIFE;
 use crate::member::Member;
 use crate::membership::{announce, copy_directory, revised};
-use crate::records::{Entry, NOTE_BYTES, Point, Stage};
+use crate::records::{NOTE_BYTES, Point, Stage};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
 /// Takes a refused member's old or empty disk as the truth, and begins a new history.
@@ -31,9 +32,6 @@ pub async fn accept_loss<Failure: Display>(
     let layout = *pool.layout();
     pool.look_up(&[id]).await;
     let member = pool.member(id)?;
-    if member.is_lost() {
-        return Err(member.refused(Refusal::Lost).into());
-    }
     let is_refused = insist_on_loss(pool, &member, address, &lacks_data).await?;
     // With two copies an old disk needs no new history: only what points at its losses must go.
     if !is_refused && !pool.needs_witnesses() {
@@ -64,7 +62,12 @@ pub async fn accept_loss<Failure: Display>(
     let incarnation = entry.incarnation.max(member.greatest_noted_incarnation().unwrap_or(0)) + 1;
     // With one copy the announcement comes last, since this command will not run again after it.
     disk.mark_ready().await?;
-    announce(pool, &disk, id, Entry { incarnation, disk: disk.identity(), ..revised(entry, &disk) }).await?;
+    // This command may reach the disk by an address that only it can use.
+    let mut entry = if address.is_some() { revised(entry, &disk) } else { entry };
+    (entry.incarnation, entry.disk) = (incarnation, disk.identity());
+    // One that was declared lost serves what it has, until a repair has drained it.
+    entry.stage = entry.stage.min(Stage::Leaving);
+    announce(pool, &disk, id, entry).await?;
     // With two it comes first, because the mended roots name the new disk's seats.
     if !pool.needs_witnesses() {
         prepare(&excusing(pool, id, &disk)?, id, &restamp).await?;
@@ -93,10 +96,13 @@ async fn insist_on_loss<Failure: Display>(
         // A lone member has no notes, so running workers may refuse it for a reason that cannot be seen here.
         if pool.link(id, Lane::Request).await.is_ok() && pool.members().len() > 1 {
             if address != wanted {
-                return Err(nothing_lost(format!("is not refused at {address}")));
+                return Err(AdminError::Invalid(format!(
+                    "memory node {id} is not refused at {address}, so there is no loss to accept. If the disk at \
+                     {wanted} holds more, stop that node first"
+                )));
             }
             if pool.needs_witnesses() && !prepare(pool, id, lacks_data).await? {
-                return Err(nothing_lost("is not refused, and lacks nothing that is in use".into()));
+                return Err(nothing_lost("is not refused, and lacks nothing that is in use"));
             }
         }
     }
@@ -141,7 +147,32 @@ pub(crate) fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, P
     let member = private.member(id)?;
     member.address.replace(disk.address.as_str().into());
     member.excused.set(true);
+    let stage = member.entry.borrow().stage.min(Stage::Leaving);
+    member.entry.borrow_mut().stage = stage;
     Ok(private)
+}
+
+impl Pool {
+    /// The members' disks that were given up, but still answer where they were or at one of `addresses`.
+    pub async fn former_disks(&self, addresses: &[String]) -> Vec<(MemberId, String)> {
+        let entries = self.directory();
+        let of_lost = entries.values().filter(|entry| entry.stage == Stage::Lost).map(|entry| &entry.address);
+        let identify = async |address: &String| {
+            let disk = Disk::find(address, &self.0.secrets).await.ok()?;
+            let superblock = disk.superblock().ok().filter(|it| it.ready && it.layout == *self.layout())?;
+            let entry = entries.get(&superblock.member)?;
+            (entry.stage == Stage::Lost || entry.disk != disk.identity())
+                .then_some((superblock.member, disk.address))
+        };
+        join_all(addresses.iter().chain(of_lost).map(identify)).await.into_iter().flatten().collect()
+    }
+
+    /// A private handle on the pool as it would be if the member were declared lost.
+    pub fn without(&self, id: MemberId) -> Result<Pool, PoolError> {
+        let private = private_copy(self)?;
+        private.member(id)?.entry.borrow_mut().stage = Stage::Lost;
+        Ok(private)
+    }
 }
 
 /// It writes no notes, and does not follow the directory.

@@ -2,19 +2,24 @@
 
 use std::fmt::Display;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
+use tenure_host::timeout;
 use tenure_verbs::{Link, LinkLost};
 
 use crate::disk::Disk;
 use crate::init::prepare;
 use crate::member::Member;
 use crate::options::check_member_size;
+use crate::order::{Change, decide};
 use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError};
 
+/// A disk may hang for good.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
-/// The first keeper must be up, because its directory decides between rivals for an id. With two copies, so must another.
 pub async fn add_member<Failure: Display>(
     pool: &Pool,
     address: &str,
@@ -27,22 +32,24 @@ pub async fn add_member<Failure: Display>(
         return Err(disk.holds_data());
     }
     check_member_size(&layout, disk.size())?;
-    let id = reserve_id(pool, &disk, zone).await?;
+    decide_and_publish(pool, None, async || propose_joining(pool, &disk, zone)).await?;
+    let id = entered_as(pool, &disk).expect("it has just been entered");
     let member = pool.member(id)?;
-    if member.entry.borrow().stage != Stage::Joining
-        && disk.superblock().ok().is_none_or(|superblock| superblock.ready)
-    {
-        return Err(AdminError::Invalid(format!("{address} is already memory node {id} of this pool")));
-    }
     member.address.replace(address.into());
-    let entry = member.entry.borrow().clone();
-    enter_on_keepers(pool, id, &entry).await?;
     disk.claim_exactly(layout, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     copy_directory(pool, &disk).await?;
     prepare(pool, id, &format_member).await?;
-    let entry = member.entry.borrow().clone();
-    announce(pool, &disk, id, Entry { stage: Stage::Active, ..revised(entry, &disk) }).await?;
+    let activate = async || match member.entry.borrow().clone() {
+        entry @ Entry { stage: Stage::Joining, .. } => {
+            Ok(Some((id, Entry { stage: Stage::Active, ..revised(entry, &disk) })))
+        }
+        Entry { stage: Stage::Active, .. } => Ok(None),
+        _ => Err(disk.holds_data()),
+    };
+    let decided = decide(pool, None, activate).await?;
+    let entry = decided.map_or_else(|| member.entry.borrow().clone(), |(_, entry)| entry);
+    announce(pool, &disk, id, entry).await?;
     disk.mark_ready().await?;
     Ok(id)
 }
@@ -56,90 +63,96 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
     let member = pool.member(superblock.ok_or_else(foreign)?.member)?;
     member.address.replace(address.into());
     pool.link(member.id, Lane::Request).await?;
-    pool.look_up(&[member.id]).await;
+    pool.refresh_directory().await;
     let entry = member.entry.borrow().clone();
     announce(pool, &disk, member.id, revised(entry, &disk)).await?;
     Ok(member.id)
+}
+
+impl Pool {
+    /// Whether the member's present disk answers at `address`.
+    pub async fn is_served_at(&self, id: MemberId, address: &str) -> bool {
+        let found = Disk::find(address, &self.0.secrets).await;
+        found.is_ok_and(|disk| self.directory().get(&id).is_some_and(|entry| entry.disk == disk.identity()))
+    }
 }
 
 pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
     Entry { revision: entry.revision + 1, address: disk.address.clone(), ..entry }
 }
 
-/// The id that the first keeper's directory has for this disk, after entering it if need be.
-async fn reserve_id(pool: &Pool, disk: &Disk, zone: Option<&str>) -> Result<MemberId, AdminError> {
-    let (arbiter, directory) = (pool.keepers()[0].id, pool.layout().directory());
-    let link = pool.link(arbiter, Lane::Bulk).await?;
-    let lost = |lost| pool.unreachable(arbiter, lost);
-    loop {
-        pool.read_directory(&link).await.map_err(lost)?;
-        let entered = pool
-            .0
-            .members
-            .borrow()
-            .values()
-            .find(|member| member.entry.borrow().disk == disk.identity())
-            .cloned();
-        if let Some(member) = entered {
-            return Ok(member.id);
-        }
-        let index = u32::from(pool.vacant_id().0);
-        if index >= directory.count {
-            return Err(AdminError::Invalid(format!("this pool can have at most {index} memory nodes")));
-        }
-        let old = link.read(directory.at(index), ENTRY_BYTES).await.map_err(lost)?;
-        if Entry::decode(&old).is_none() {
-            link.cas(directory.at(index), ENTRY_BYTES, &old, disk.first_entry(Stage::Joining, zone).encode())
-                .await
-                .map_err(lost)?;
-        }
+fn entered_as(pool: &Pool, disk: &Disk) -> Option<MemberId> {
+    pool.directory().into_iter().rfind(|(_, entry)| entry.disk == disk.identity()).map(|(id, _)| id)
+}
+
+/// Gives the disk an id, unless an interrupted run has.
+fn propose_joining(pool: &Pool, disk: &Disk, zone: Option<&str>) -> Result<Option<Change>, AdminError> {
+    let superblock = disk.superblock().ok();
+    if let Some(id) = entered_as(pool, disk) {
+        return match pool.directory()[&id].stage {
+            Stage::Joining => Ok(None),
+            Stage::Active if superblock.is_some_and(|superblock| !superblock.ready) => Ok(None),
+            Stage::Lost => Err(disk.holds_data()),
+            _ => {
+                Err(AdminError::Invalid(format!("{} is already memory node {id} of this pool", disk.address)))
+            }
+        };
+    }
+    let (id, limit) = (pool.vacant_id(), pool.layout().member_limit);
+    if !disk.is_blank() {
+        Err(disk.holds_data())
+    } else if u32::from(id.0) >= limit {
+        Err(AdminError::Invalid(format!("this pool can have at most {limit} memory nodes")))
+    } else {
+        Ok(Some((id, disk.first_entry(Stage::Joining, zone))))
     }
 }
 
-/// A member that only one keeper knows of would be out of reach without that keeper, and so would its partners' data.
-async fn enter_on_keepers(pool: &Pool, id: MemberId, entry: &Entry) -> Result<(), PoolError> {
-    let mut keepers = pool.keepers();
-    keepers.retain(|keeper| keeper.id != id);
-    let told = join_all(keepers.iter().map(|keeper| tell(pool, keeper, id, entry))).await;
-    let has_enough = told.iter().flatten().count() >= pool.layout().copies as usize;
-    if has_enough { Ok(()) } else { told.into_iter().collect() }
+pub(crate) async fn decide_and_publish<Failure: From<AdminError>>(
+    pool: &Pool,
+    given_up: Option<MemberId>,
+    propose: impl AsyncFn() -> Result<Option<Change>, Failure>,
+) -> Result<(), Failure> {
+    if let Some((id, entry)) = decide(pool, given_up, propose).await? {
+        publish_all(pool, id, entry).await;
+    }
+    Ok(())
 }
 
 async fn tell(pool: &Pool, member: &Rc<Member>, id: MemberId, entry: &Entry) -> Result<(), PoolError> {
     let link = pool.side_link(member).await?;
-    publish(pool, &link, id, entry).await.map_err(|lost| member.unreachable(lost))
+    let told = timeout(PATIENCE, publish(pool, &link, id, entry)).await;
+    told.unwrap_or(Err(LinkLost::Silent)).map_err(|lost| member.unreachable(lost))
 }
 
 pub(crate) async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), AdminError> {
-    let entries: Vec<_> =
-        pool.0.members.borrow().values().map(|member| (member.id, member.entry.borrow().clone())).collect();
-    let copies = join_all(entries.iter().map(|(id, entry)| publish(pool, &disk.link, *id, entry))).await;
-    copies.into_iter().collect::<Result<(), LinkLost>>().map_err(|lost| disk.unreachable(lost))
+    publish_directory(pool, &disk.link).await.map_err(|lost| disk.unreachable(lost))
 }
 
-/// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach. Returns how many
-/// of those have it.
-pub(crate) async fn announce(
-    pool: &Pool,
-    disk: &Disk,
-    id: MemberId,
-    entry: Entry,
-) -> Result<usize, AdminError> {
+pub(crate) async fn publish_directory(pool: &Pool, link: &Link) -> Result<(), LinkLost> {
+    join_all(pool.directory().iter().map(|(id, entry)| publish(pool, link, *id, entry)))
+        .await
+        .into_iter()
+        .collect()
+}
+
+/// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
+pub(crate) async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
     publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
-    Ok(publish_all(pool, id, entry).await)
+    publish_all(pool, id, entry).await;
+    Ok(())
 }
 
-/// Puts a new entry on every other member in reach, and tells running workers. Returns how many have it.
-pub(crate) async fn publish_all(pool: &Pool, id: MemberId, entry: Entry) -> usize {
+/// Puts a new entry on every other member in reach, and tells running workers.
+pub(crate) async fn publish_all(pool: &Pool, id: MemberId, entry: Entry) {
     pool.learn(id, entry.clone());
     let is_other = |member: &&Rc<Member>| member.id != id && !member.is_lost();
     let others: Vec<_> = pool.0.members.borrow().values().filter(is_other).cloned().collect();
     let tell = |member| tell(pool, member, id, &entry);
-    let warn = |error: &_| tracing::warn!("one copy of the directory was not updated: {error}");
-    let told =
-        join_all(others.iter().map(tell)).await.into_iter().flat_map(|told| told.inspect_err(warn)).count();
+    for error in join_all(others.iter().map(tell)).await.into_iter().filter_map(Result::err) {
+        tracing::warn!("one copy of the directory was not updated: {error}");
+    }
     pool.post_directory_change().await;
-    told
 }
 
 /// Makes one copy of an entry at least as late as `entry`.

@@ -112,7 +112,7 @@ fn substitute(
         eligible.map(|(&id, _)| id).partition(|id| id.0 < departure.members);
     if candidates.is_empty() {
         // The seat was vacant until a member was added.
-        return later.first().copied().filter(|first| directory[first].stage != Stage::Joining);
+        return later.into_iter().find(|later| directory[later].stage != Stage::Joining);
     }
     let least = candidates.iter().map(|&member| sharing(directory, others, member)).min()?;
     candidates.retain(|&member| sharing(directory, others, member) == least);

@@ -119,6 +119,20 @@ impl Pool {
         self.member(member).is_ok_and(|member| member.entry.borrow().stage == Stage::Active)
     }
 
+    /// Those that are being drained.
+    pub fn leaving(&self) -> Vec<MemberId> {
+        self.members().into_iter().filter(|&member| !self.is_active(member)).collect()
+    }
+
+    /// Two workers get the same number if they have heard of the same drains, losses and replacements. Zero for none.
+    pub fn departures(&self) -> u64 {
+        let steps = |member: &Rc<Member>| {
+            let entry = member.entry.borrow();
+            3 * u64::from(entry.incarnation) + (entry.stage as u64).saturating_sub(Stage::Active as u64)
+        };
+        self.0.members.borrow().values().map(steps).sum()
+    }
+
     /// C13: whether an operator has declared the member lost, and has not given it a new disk.
     pub fn is_lost(&self, member: MemberId) -> bool {
         self.member(member).is_ok_and(|member| member.is_lost())
@@ -139,7 +153,12 @@ impl Pool {
     }
 
     pub(crate) fn keepers(&self) -> Vec<Rc<Member>> {
-        self.0.members.borrow().values().filter(|member| !member.is_lost()).take(KEEPERS).cloned().collect()
+        self.first_members(KEEPERS)
+    }
+
+    /// Of those that have finished joining, and are not lost.
+    pub(crate) fn first_members(&self, count: usize) -> Vec<Rc<Member>> {
+        self.members().into_iter().take(count).flat_map(|id| self.member(id)).collect()
     }
 
     /// Where this worker looks for the member.

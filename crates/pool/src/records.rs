@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use zerocopy::little_endian::{U16, U32, U64, U128};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::{Layout, MemberId, Refusal, STAMP_BYTES};
 
@@ -14,6 +14,7 @@ pub(crate) const FORMAT_VERSION: u32 = 3;
 pub(crate) const SUPERBLOCK_BYTES: u32 = 256;
 pub(crate) const ENTRY_BYTES: u32 = 256;
 pub(crate) const NOTE_BYTES: u32 = 64;
+pub(crate) const BALLOT_BYTES: u32 = 320;
 pub(crate) const ADDRESS_LIMIT: usize = 180;
 const MAGIC: [u8; 8] = *b"TENUREPL";
 const STAMP: usize = STAMP_BYTES as usize;
@@ -180,8 +181,9 @@ impl Superblock {
 pub(crate) struct Entry {
     /// Counts the disks that have been replaced and the losses that have been accepted.
     pub incarnation: u32,
-    pub revision: u32,
+    /// It outranks the revision, so that no change of address undoes a departure.
     pub stage: Stage,
+    pub revision: u32,
     pub disk: u128,
     pub size: u64,
     pub address: String,
@@ -269,6 +271,41 @@ impl Entry {
                 members: stored.departure_members.get(),
             }),
         })
+    }
+}
+
+/// One voter's part in deciding changes to the pool's members.
+#[derive(Default)]
+pub(crate) struct Ballot {
+    /// The number of the latest turn.
+    pub promised: u64,
+    /// The latest change that it took, and in which turn.
+    pub accepted: Option<(u64, (MemberId, Entry))>,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct StoredBallot {
+    promised: U64,
+    accepted: U64,
+    member: U16,
+    entry: [u8; ENTRY_BYTES as usize],
+}
+
+impl Ballot {
+    pub fn encode(&self) -> Bytes {
+        let mut stored = StoredBallot { promised: self.promised.into(), ..FromZeros::new_zeroed() };
+        if let Some((turn, (member, entry))) = &self.accepted {
+            (stored.accepted, stored.member) = ((*turn).into(), member.0.into());
+            stored.entry.copy_from_slice(&entry.encode());
+        }
+        seal(&stored, BALLOT_BYTES)
+    }
+
+    pub fn decode(record: &[u8]) -> Option<Ballot> {
+        let stored: StoredBallot = unseal(record)?;
+        let accepted = |entry| (stored.accepted.get(), (MemberId(stored.member.get()), entry));
+        Some(Ballot { promised: stored.promised.get(), accepted: Entry::decode(&stored.entry).map(accepted) })
     }
 }
 

@@ -20,7 +20,7 @@ use crate::format::root::{LogPosition, Rank, Root, Run, SeatName};
 use crate::format::seat::Bid;
 use crate::segments::Segments;
 
-/// One of the seats that the root names.
+/// One of the seats that the root names, or that a move still needs.
 pub(super) struct Place {
     pub name: SeatName,
     /// `None` unless this worker's promise is known to stand there.
@@ -35,6 +35,8 @@ pub(crate) struct Authority {
     pub(super) segments: Rc<Segments>,
     pub(super) leases: Leases,
     pub(super) places: RefCell<Vec<Place>>,
+    /// The seat that is being primed.
+    pub(super) incoming: Cell<Option<SeatName>>,
     /// The leases that trusted seats name, in the seats' order. Kept apart because every read looks at them.
     confirmers: RefCell<SmallVec<[Rc<Lease>; 3]>>,
     majority: usize,
@@ -67,6 +69,7 @@ impl Authority {
             segments,
             leases,
             places: RefCell::default(),
+            incoming: Cell::default(),
             confirmers: RefCell::default(),
             root: root.into(),
             counted: Cell::default(),
@@ -74,7 +77,8 @@ impl Authority {
             is_deposed: Cell::default(),
             changed: Signal::default(),
         });
-        root.seats.iter().for_each(|name| authority.add_place(name));
+        let names = root.seats.iter().chain(held.iter().map(|held| held.sighting.name));
+        names.for_each(|name| authority.add_place(name));
         held.into_iter().for_each(|held| authority.record(held.sighting.name, Some(held)));
         authority
     }
@@ -129,18 +133,24 @@ impl Authority {
         place.acknowledged = rank.filter(|_| self.own_root().is_some()).or(place.acknowledged);
         place.held = held;
         let needed = if hooks::sabotaged("C1.one") { 1 } else { self.majority };
-        if rank.is_some() && places.iter().filter(|place| place.acknowledged == rank).count() >= needed {
+        if rank.is_some() && self.named(&places).filter(|place| place.acknowledged == rank).count() >= needed
+        {
             self.counted.update(|counted| counted.max(rank));
         }
         drop(places);
         self.note_places_changed();
     }
 
+    fn named<'a>(&self, places: &'a [Place]) -> impl Iterator<Item = &'a Place> + use<'a> {
+        let seats = self.root.get().seats;
+        places.iter().filter(move |place| seats.contains(place.name))
+    }
+
     pub(super) fn note_places_changed(&self) {
         let confirms = |held: &&Held| held.sighting.is_trusted() || hooks::sabotaged("C12.untrusted");
         let places = self.places.borrow();
         assert!(!self.is_deposed() || places.is_empty(), "C5: a worker that has given up confirms nothing");
-        let held = places.iter().filter_map(|place| place.held.as_ref());
+        let held = self.named(&places).filter_map(|place| place.held.as_ref());
         self.confirmers.replace(held.filter(confirms).map(|held| held.lease.clone()).collect());
         self.changed.notify();
         self.leases.news().notify();
@@ -222,7 +232,7 @@ impl Authority {
         self.confirmers.borrow().clone()
     }
 
-    fn is_in_reach(lease: &Lease) -> bool {
+    pub(super) fn is_in_reach(lease: &Lease) -> bool {
         !lease.has_ended() && lease.health() != Health::Down
     }
 
@@ -240,7 +250,7 @@ impl Authority {
     #[inline]
     pub fn may_send(&self) -> bool {
         let places = self.places.borrow();
-        let leases = places.iter().filter_map(|place| Some(&place.held.as_ref()?.lease));
+        let leases = self.named(&places).filter_map(|place| Some(&place.held.as_ref()?.lease));
         let is_held = leases.filter(|lease| Authority::is_in_reach(lease)).count() >= self.majority;
         is_held && !self.is_deposed() || hooks::sabotaged("S4.lease")
     }
@@ -269,7 +279,7 @@ impl Authority {
 
     /// The same. Returns the seats that were held.
     pub(super) fn give_up(&self) -> Vec<Held> {
-        let held = self.places.borrow().iter().filter_map(|place| place.held.clone()).collect();
+        let held = self.named(&self.places.borrow()).filter_map(|place| place.held.clone()).collect();
         if !hooks::sabotaged("C5.giver") {
             self.depose();
         }

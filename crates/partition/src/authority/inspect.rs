@@ -2,6 +2,7 @@
 
 use tenure_pool::{Lane, LeaseId, MemberId, PartitionId, Pool, PoolError};
 
+use crate::format::root::SeatName;
 use crate::format::seat::{Seat, WORD_BYTES};
 
 /// Whose promise stands on one seat.
@@ -10,7 +11,7 @@ pub struct SeatState {
     pub epoch: u32,
     /// Its word is the holder's cell. `None` if the partition is new, or has been released.
     pub holder: Option<LeaseId>,
-    /// Its root was written in the memory node's present boot (C2).
+    /// Its root was written in the memory node's present boot (C2), and names this seat.
     pub is_trusted: bool,
 }
 
@@ -23,10 +24,12 @@ pub async fn read_seats(
 ) -> Result<Vec<Option<SeatState>>, PoolError> {
     let link = pool.link(member, lane).await?;
     let read = |&id: &PartitionId| (id, link.read(pool.seat_address(member, id), WORD_BYTES));
+    let name = SeatName::present(pool, member);
     let state = |seat: Seat| SeatState {
         epoch: seat.promise.bid.epoch,
         holder: seat.promise.lease,
-        is_trusted: seat.is_trusted_in(link.greeting().boot),
+        is_trusted: seat.is_trusted_in(link.greeting().boot)
+            && seat.root.is_some_and(|root| root.seats.contains(name)),
     };
     let mut seats = Vec::with_capacity(partitions.len());
     for (id, read) in partitions.iter().map(read).collect::<Vec<_>>() {

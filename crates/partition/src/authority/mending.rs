@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select, try_join_all};
 use tenure_host::{hooks, now, sleep};
-use tenure_pool::{Lane, MemberId, Members, PartitionId, Pool};
+use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 
-use super::quorum::{Held, Sighting, choose, greatest_epoch, greatest_root};
+use super::quorum::{Held, Sighting, choose, greatest_epoch, greatest_root, named_by, possible_seats};
 use crate::format::root::{Rank, Root, SeatName};
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, encode_offer};
 use crate::segments::RETRY_PAUSE;
@@ -65,11 +65,11 @@ impl Site {
 
     async fn seize(&self, id: PartitionId, lost: MemberId, least_epoch: u32) -> Result<SeizedSeats, Error> {
         let pool = &self.segments.pool;
-        let (mut unread, mut seen) = (pool.seats(id), Vec::<Sighting>::new());
+        let (mut unread, mut seen) = (possible_seats(pool, id), Vec::<Sighting>::new());
         while let Some(member) = unread.pop() {
             if !pool.is_lost(member) && seen.iter().all(|sighting| sighting.name.member != member) {
                 seen.push(Sighting::read(pool, id, member, &pool.link(member, Lane::Request).await?).await?);
-                unread.extend(greatest_root(&seen).map_or_else(Members::new, |root| root.seats.members()));
+                unread.extend(named_by(pool, &seen));
             }
         }
         let may_be_old = pool.seats(id).contains(&lost) || choose(pool, &seen).is_none();

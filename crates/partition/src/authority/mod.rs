@@ -4,12 +4,14 @@
 //! - `quorum` reads seats, and chooses the root that they stand for.
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
+//! - `moving` takes a seat to another memory node.
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
 mod handover;
 mod held;
 mod inspect;
 mod mending;
+mod moving;
 mod quorum;
 mod recovery;
 mod takeover;

@@ -78,7 +78,17 @@ impl Sighting {
     }
 
     pub fn is_trusted(&self) -> bool {
+        self.is_fresh() && self.is_seated()
+    }
+
+    /// C2: it has forgotten nothing since its root was written.
+    pub fn is_fresh(&self) -> bool {
         self.seat.is_trusted_in(self.boot)
+    }
+
+    /// C13: its own root names it. One that is being moved to, or from, has no vote by itself.
+    pub fn is_seated(&self) -> bool {
+        self.seat.root.is_some_and(|root| root.seats.contains(self.name))
     }
 
     /// C1: a CAS on these very bytes, which is queued at once. `None` if the seat has changed.
@@ -114,13 +124,48 @@ pub(crate) fn greatest_root(seats: &[impl AsRef<Sighting>]) -> Option<Root> {
 pub(crate) fn choose(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Option<Root> {
     // A worker that slept through a migration to two copies must not take one seat for a majority.
     let root = greatest_root(seats).filter(|root| root.seats.iter().count() == pool.layout().seats())?;
-    let find = |name| seats.iter().map(AsRef::as_ref).find(|sighting| sighting.name == name);
-    let votes = |sighting: &&Sighting| sighting.is_trusted() || hooks::sabotaged("C3.any");
-    let trusted = root.seats.iter().filter_map(find).filter(votes).count();
+    let standings: Vec<_> = root.seats.iter().map(|name| standing(pool, &root, seats, name)).collect();
+    let count = |standing| standings.iter().filter(|&&other| other == standing).count();
     // C13: one lost seat counts towards "all", and never as one of a majority.
-    let mut absent = root.seats.iter().filter(|&name| find(name).is_none());
-    let is_all = absent.next().is_none_or(|name| name.is_lost(pool)) && absent.next().is_none();
-    (trusted >= pool.majority() || is_all).then_some(root)
+    let is_all = count(Standing::Unseen) == 0 && count(Standing::Lost) < pool.majority();
+    (count(Standing::Trusted) >= pool.majority() || is_all).then_some(root)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Trusted,
+    Untrusted,
+    Lost,
+    Unseen,
+}
+
+/// What one of the seats that `root` names counts for. C13: one that has had no vote counts only with its forerunner.
+fn standing(pool: &Pool, root: &Root, seats: &[impl AsRef<Sighting>], name: SeatName) -> Standing {
+    let find = |name| seats.iter().map(AsRef::as_ref).find(|sighting| sighting.name == name);
+    let seen = |is_fresh| match is_fresh || hooks::sabotaged("C3.any") {
+        true => Standing::Trusted,
+        false => Standing::Untrusted,
+    };
+    let Some(seat) = find(name) else {
+        return if name.is_lost(pool) { Standing::Lost } else { Standing::Unseen };
+    };
+    if seat.is_seated() || hooks::sabotaged("C13.primed") {
+        return seen(seat.is_fresh());
+    }
+    let forerunners = seat.forerunners(pool, root);
+    match forerunners.iter().copied().filter_map(find).find(|forerunner| forerunner.shares_two_seats(root)) {
+        Some(forerunner) => seen(forerunner.is_fresh() && seat.is_fresh() && seat.shares_two_seats(root)),
+        None if forerunners.iter().all(|&name| name.is_lost(pool) || find(name).is_some()) => Standing::Lost,
+        None => Standing::Unseen,
+    }
+}
+
+/// The members with a seat that the greatest root on these names, or with the forerunner of one.
+pub(super) fn named_by(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Members {
+    let Some(root) = greatest_root(seats) else { return Members::new() };
+    let named = seats.iter().map(AsRef::as_ref).filter(|seat| root.seats.contains(seat.name));
+    let forerunners = named.flat_map(|seat| seat.forerunners(pool, &root)).filter(|name| !name.is_lost(pool));
+    root.seats.iter().chain(forerunners).map(|name| name.member).collect()
 }
 
 /// Visits `members` at once, and any others that a root on them names, until those visited are enough to choose.
@@ -151,8 +196,7 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
         if let Some(root) = choose(pool, &visited) {
             return Ok((root, visited));
         }
-        let named = greatest_root(&visited).into_iter().flat_map(|root| root.seats.members());
-        for member in named {
+        for member in named_by(pool, &visited) {
             if !members.contains(&member) {
                 members.push(member);
                 visits.push(visit(member));
@@ -187,7 +231,18 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
 pub(crate) async fn read_root(pool: &Pool, id: PartitionId) -> Result<(Root, Vec<Sighting>), Error> {
     let read =
         async |member| Ok(Sighting::read(pool, id, member, &pool.link(member, Lane::Request).await?).await?);
-    gather(pool, id, pool.seats(id), read).await
+    match gather(pool, id, pool.seats(id), read).await {
+        // C13: the seats may all have yet to move to where the directory wants them.
+        Err(_) if !pool.leaving().is_empty() => gather(pool, id, possible_seats(pool, id), read).await,
+        outcome => outcome,
+    }
+}
+
+/// Where the partition's seats belong, and where they may still be.
+pub(super) fn possible_seats(pool: &Pool, id: PartitionId) -> Members {
+    let mut members = pool.seats(id);
+    members.extend(pool.leaving().into_iter().filter(|member| !pool.seats(id).contains(member)));
+    members
 }
 
 /// C3: the choice among the seats that are still held once all their promises have been answered. That second look

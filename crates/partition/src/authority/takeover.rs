@@ -24,12 +24,15 @@ impl Site {
         // An owner is not disturbed by an heir that could not succeed it.
         let (root, sightings) = read_root(pool, id).await?;
         let found_epoch = greatest_epoch(&sightings);
-        if found_epoch > seen_epoch {
+        // The caller watches the seats that the directory wants, which show nothing until one has moved there.
+        let is_watched =
+            |seen: &Sighting| seen.seat.root.is_some() && pool.seats(id).contains(&seen.name.member);
+        if found_epoch > seen_epoch && sightings.iter().any(is_watched) {
             return Err(Error::Deposed);
         }
         yield_to_mender(pool, id, &sightings).await?;
         // The caller may have seen a seat that has yet to answer here.
-        let bid = Bid::new(seen_epoch.checked_add(1).unwrap_or(found_epoch + 1));
+        let bid = Bid::new(seen_epoch.checked_add(1).unwrap_or(0).max(found_epoch + 1));
         let promise = async |member| {
             let sighting = sightings.iter().find(|sighting| sighting.name.member == member);
             self.take_seat(id, member, bid, sighting.cloned()).await

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::{select, try_join_all};
 use tenure_host::{hooks, sleep, spawn, timeout};
-use tenure_pool::{Lease, PoolError, Sharing};
+use tenure_pool::{Lease, PoolError};
 
 use super::Authority;
 use super::held::Place;
@@ -24,6 +24,9 @@ const RETRY: Duration = Duration::from_millis(100);
 
 impl Authority {
     pub(super) fn add_place(self: &Rc<Self>, name: SeatName) {
+        if self.places.borrow().iter().any(|place| place.name == name) {
+            return;
+        }
         self.places.borrow_mut().push(Place { name, held: None, acknowledged: None });
         let authority = self.clone();
         spawn(async move {
@@ -51,7 +54,7 @@ impl Authority {
         }
     }
 
-    fn held(&self, name: SeatName) -> Option<Held> {
+    pub(super) fn held(&self, name: SeatName) -> Option<Held> {
         self.places.borrow().iter().find(|place| place.name == name)?.held.clone()
     }
 
@@ -74,9 +77,13 @@ impl Authority {
                     read
                 }
             };
-            let new = if old.is_trusted() {
+            let (is_named, is_incoming) =
+                (self.root().seats.contains(name), self.incoming.get() == Some(name));
+            let follows =
+                if is_named { old.is_trusted() } else { !is_incoming && old.shares_two_seats(&self.root()) };
+            let new = if follows {
                 Seat { promise, root: self.own_root().or(old.seat.root), ..old.seat }
-            } else if old.seat.promise != promise {
+            } else if old.seat.promise != promise || !is_named && (!is_incoming || self.is_primed(&old)) {
                 Seat { promise, ..old.seat }
             } else if let Some(root) = self.root_to_trust(&old).await? {
                 hooks::probe("authority: a seat was made trusted");
@@ -113,23 +120,8 @@ impl Authority {
     async fn root_to_trust(&self, untrusted: &Sighting) -> Result<Option<Root>, PoolError> {
         let (pool, name) = (self.pool(), untrusted.name);
         let Some(root) = self.own_root() else { return Ok(None) };
-        let mut others: Vec<_> = root.seats.iter().filter(|&other| other != name).collect();
-        // C13: the seat that a replacement follows may still be running, and be one of two for a deposed owner.
-        if untrusted.seat.root.is_none_or(|old| !old.seats.contains(name)) && !hooks::sabotaged("C13.early") {
-            let names_it = |root: Root| root.rank.epoch == self.bid.epoch && root.seats.contains(name);
-            let is_told =
-                |held: Held| held.sighting.is_trusted() && held.sighting.seat.root.is_some_and(names_it);
-            if !others.iter().all(|&other| self.held(other).is_some_and(is_told)) {
-                return Ok(None);
-            }
-        } else if let Some(lost) = others.iter().position(|other| other.is_lost(pool)) {
-            others.remove(lost);
-        }
+        let Some(mut others) = self.vouchers(untrusted, &root) else { return Ok(None) };
         others.retain(|_| !hooks::sabotaged("C4.unasked"));
-        let Some(others) = others.into_iter().map(|other| self.held(other)).collect::<Option<Vec<_>>>()
-        else {
-            return Ok(None);
-        };
         let is_still_held = async |held: &Held| {
             let read =
                 Sighting::read(pool, self.id, held.sighting.name.member, &held.lease.link().await?).await?;
@@ -146,45 +138,46 @@ impl Authority {
         {
             self.close_run();
         }
-        Ok(self.own_root())
+        // The others have vouched for these seats only.
+        Ok(self.own_root().filter(|latest| latest.seats == root.seats))
     }
 
-    /// C13: moves one seat towards where the directory wants it, if the other two are trusted and up to date.
-    pub fn follow_directory(self: &Rc<Self>) {
-        let (pool, Some(root)) = (self.pool(), self.own_root()) else { return };
-        let wanted = pool.seats(self.id).into_iter().map(|member| SeatName::present(pool, member));
-        let is_outdated = |name: &SeatName| name.is_lost(pool) || !pool.is_active(name.member);
-        // A worker that knew only some of the directory's changes may have chosen it. A repair spreads them all first.
-        let shares_a_host = |member| {
-            root.seats
-                .iter()
-                .any(|other| other.member != member && pool.sharing(&[member, other.member]) == Sharing::Host)
-        };
-        let is_stray = |name: &SeatName| {
-            (pool.is_repair_wanted() || shares_a_host(name.member))
-                && !pool.seats(self.id).contains(&name.member)
-        };
-        let Some(old) = root.seats.iter().find(is_outdated).or_else(|| root.seats.iter().find(is_stray))
-        else {
-            return;
-        };
-        let is_new = |new: &SeatName| {
-            !new.is_lost(pool)
-                && root.seats.iter().all(|kept| kept.member != new.member || kept == old && *new != old)
-        };
-        let is_ready = |place: &Place| place.name == old || place.acknowledged == Some(root.rank);
-        let Some(new) = wanted.into_iter().find(is_new).filter(|_| self.places.borrow().iter().all(is_ready))
-        else {
-            return;
-        };
-        if pool.majority() > 1 && !self.is_deposed() {
-            hooks::probe("repair: a seat was replaced");
-            self.amend(|root| {
-                root.seats = root.seats.iter().filter(|&name| name != old).chain([new]).collect()
-            });
-            self.places.borrow_mut().retain(|place| place.name != old);
-            self.add_place(new);
-            self.note_places_changed();
+    /// The seats that must still be held for `untrusted` to be given `root`, if they are ready.
+    fn vouchers(&self, untrusted: &Sighting, root: &Root) -> Option<Vec<Held>> {
+        let (pool, name) = (self.pool(), untrusted.name);
+        let mut others: Vec<_> = root.seats.iter().filter(|&other| other != name).collect();
+        let lost = others.iter().position(|other| other.is_lost(pool)).map(|lost| others.remove(lost));
+        let held = others.iter().filter_map(|&other| self.held(other));
+        let forerunners =
+            |seat: &Sighting| seat.forerunners(pool, root).into_iter().filter(|it| !it.is_lost(pool));
+        if !root.seats.contains(name) {
+            // It is only primed, and gets no vote by that.
+            let trusted: Vec<_> = held
+                .filter(|held| held.sighting.is_trusted() && Authority::is_in_reach(&held.lease))
+                .collect();
+            return (trusted.len() >= pool.majority()).then_some(trusted);
         }
+        if untrusted.is_seated() || hooks::sabotaged("C13.early") {
+            let earlier = Vec::from_iter(held.flat_map(|held| forerunners(&held.sighting)));
+            let names = others.into_iter().chain(earlier).filter(|_| !hooks::sabotaged("C4.unasked"));
+            return names.map(|other| self.held(other)).collect();
+        }
+        // C13: any two of the earlier seats, lost or not, may be a majority for a rival that has not seen this root.
+        let is_told = |held: &Held| {
+            held.sighting
+                .seat
+                .root
+                .is_some_and(|own| own.rank.epoch == self.bid.epoch && own.seats == root.seats)
+        };
+        let mut told: Vec<_> = held.filter(|held| is_told(held) && held.sighting.is_trusted()).collect();
+        if told.len() == 1 {
+            // With one disk lost, no other is old.
+            let is_sound = |held: &Held| lost.is_some() || held.sighting.is_fresh() && untrusted.is_fresh();
+            let mut earlier = forerunners(untrusted).filter_map(|name| self.held(name));
+            told.extend(earlier.find(|held| is_told(held) && is_sound(held)));
+        }
+        // One that was primed in this boot has forgotten no heir, so a seat that dies once it is told holds up nothing.
+        (told.len() == root.seats.iter().count() - 1)
+            .then(|| if untrusted.is_fresh() { Vec::new() } else { told })
     }
 }

@@ -63,7 +63,7 @@ impl CopyCheck {
         }
     }
 
-    /// Whether it was finished in the present `boot` of each of its members.
+    /// Whether it was finished in the present `boot` of each of its members, by an owner that had heard of every departure.
     pub(super) fn is_current(self, boot: impl Fn(MemberId) -> Option<u128>, pool: &Pool) -> bool {
         self.boots == hash_of_checked(self.members(), boot, pool) && self.boots != 0
     }
@@ -78,7 +78,7 @@ fn hash_of_checked(
     let boot_of = |member| {
         if is_gone(pool, member) { Some((member, None)) } else { Some((member, Some(boot(member)?))) }
     };
-    members.map(boot_of).collect::<Option<Vec<_>>>().map_or(0, |boots| hash_of_boots(boots.into_iter()))
+    members.map(boot_of).collect::<Option<Vec<_>>>().map_or(0, |boots| hash_of_boots(boots.into_iter(), pool))
 }
 
 impl Partition {

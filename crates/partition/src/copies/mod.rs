@@ -5,6 +5,7 @@
 //! that lack one, or have both in one place, are the cleaner's victims.
 
 mod check;
+mod departure;
 mod goal;
 mod pace;
 mod reading;
@@ -13,11 +14,13 @@ mod survey;
 
 use std::collections::BTreeSet;
 
+use tenure_host::hooks;
 use tenure_pool::{MemberId, Pool};
 
 pub(crate) use self::check::Checks;
+pub use self::departure::{declare_lost, drain, replace_empty_disks};
 pub(crate) use self::pace::Pace;
-pub use self::repair::{Progress, RepairError, declare_lost, drain, repair, replace_empty_disks};
+pub use self::repair::{Progress, RepairError, repair};
 pub use self::survey::{Wholeness, survey};
 use crate::Partition;
 use crate::format::place::Segment;
@@ -28,11 +31,13 @@ fn is_gone(pool: &Pool, member: MemberId) -> bool {
     pool.is_lost(member) || pool.failure(member).is_some_and(|failure| failure.is_permanent())
 }
 
-/// Stands for the boots in which members were checked, and for those that are gone. Never zero.
-fn hash_of_boots(boots: impl Iterator<Item = (MemberId, Option<u128>)>) -> u64 {
+/// Stands for the boots in which members were checked, for those that are gone, and for the departures that had been
+/// heard of. Never zero.
+fn hash_of_boots(boots: impl Iterator<Item = (MemberId, Option<u128>)>, pool: &Pool) -> u64 {
     let encode =
         |(member, boot): (MemberId, Option<u128>)| (boot.unwrap_or(0) ^ u128::from(member.0)).to_le_bytes();
-    xxhash_rust::xxh3::xxh3_64(&boots.flat_map(encode).collect::<Vec<u8>>()).max(1)
+    let departures = if hooks::sabotaged("C13.unheard") { 0 } else { pool.departures() };
+    xxhash_rust::xxh3::xxh3_64_with_seed(&boots.flat_map(encode).collect::<Vec<u8>>(), departures).max(1)
 }
 
 impl Partition {

@@ -1,4 +1,4 @@
-//! An operator's side of repair: declaring losses, and asking the owners to restore copies until nothing lacks one.
+//! An operator's side of repair: asking the owners to restore copies until nothing lacks one.
 //!
 //! Every step can be interrupted and run again. The owners stop copying within two seconds of the last request.
 
@@ -8,17 +8,17 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use tenure_host::{now, sleep};
-use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, PoolError};
+use tenure_pool::{AdminError, MemberId, PartitionId, Pool, PoolError};
 
+use super::Wholeness;
 use super::goal::Goal;
-use super::{Wholeness, survey};
-use crate::{format_member, used_segments};
+use crate::used_segments;
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+/// A keeper that was away may come back, and be the only one that some owner hears.
+const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// The owners have stopped if nothing changes for this long.
 const STALLED: Duration = Duration::from_secs(30);
-/// A drain is refused if it would leave the other members fuller than this.
-const FULLEST_AFTER_DRAIN: f64 = 0.99;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RepairError {
@@ -27,10 +27,25 @@ pub enum RepairError {
     )]
     OneCopy,
     #[error(
-        "partition {partition} uses memory node {member}, and has another loss that has not been repaired. Run `tenure \
-         repair` while memory node {member} is up, or give up what both held with `tenure accept-loss`"
+        "partition {partition} needs memory node {member}, since it has another loss that has not been repaired; nothing \
+         was changed. {}",
+        advice_on_two_losses(*member, *down)
     )]
-    OtherLoss { member: MemberId, partition: PartitionId },
+    OtherLoss { member: MemberId, partition: PartitionId, down: Option<MemberId> },
+    #[error(
+        "memory node {0} is still being drained; nothing was changed. Let `tenure repair` finish that first"
+    )]
+    EarlierDrain(MemberId),
+    #[error(
+        "the pool holds {} MiB, and the other memory nodes have room for two copies of {} MiB; nothing was changed. Run \
+         `tenure add-memory` or delete keys first",
+        live.div_ceil(1 << 20), most >> 20
+    )]
+    NoRoom { live: u64, most: u64 },
+    #[error(
+        "everything has two copies, but memory node {0} cannot leave until `tenure add-memory` has added a third"
+    )]
+    NoSuccessor(MemberId),
     #[error("{0}; bring it back, or declare it lost with `tenure repair --lost`")]
     Absent(PoolError),
     #[error(
@@ -43,58 +58,21 @@ pub enum RepairError {
     Admin(#[from] AdminError),
 }
 
+fn advice_on_two_losses(member: MemberId, down: Option<MemberId>) -> String {
+    match down {
+        Some(down) => format!(
+            "Memory node {down} is down: bring one of the two back, and declare the other lost. Only if both disks are \
+             gone for good, see `tenure accept-loss`"
+        ),
+        None => format!(
+            "Run `tenure repair` while memory node {member} is up. Only if its disk is gone for good, give up what both \
+             held with `tenure accept-loss`"
+        ),
+    }
+}
+
 /// What is left to do.
 pub type Progress<'a> = &'a dyn Fn(&Wholeness);
-
-/// C13: declares the member lost, for good. If an empty disk is served at `address`, or else where the member was, that
-/// takes its place, and this returns true. Otherwise its seats go to other members.
-pub async fn declare_lost(pool: &Pool, member: MemberId, address: Option<&str>) -> Result<bool, RepairError> {
-    refuse_other_losses(pool, member).await?;
-    Ok(tenure_pool::declare_lost(pool, member, address, format_member).await?)
-}
-
-/// Does that for each member whose disk is empty, and returns them.
-pub async fn replace_empty_disks(pool: &Pool) -> Result<Vec<MemberId>, RepairError> {
-    let mut replaced = Vec::new();
-    for member in pool.members() {
-        if pool.link(member, Lane::Request).await.is_err_and(|failure| failure.is_empty_disk()) {
-            // With an address it is replaced or left as it is, and never dropped from the pool.
-            declare_lost(pool, member, pool.address(member).as_deref()).await?;
-            replaced.push(member);
-        }
-    }
-    Ok(replaced)
-}
-
-/// Has the owners move everything off a member that is up, after which [`repair`] removes it.
-pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
-    refuse_other_losses(pool, member).await?;
-    let (mut used, mut room) = (0, 0);
-    for other in pool.members() {
-        let live =
-            used_segments(pool, other).await.map_err(|error| AdminError::Invalid(error.to_string()))?;
-        used += u64::from(live);
-        room +=
-            if other != member && pool.is_active(other) { u64::from(pool.segment_count(other)) } else { 0 };
-    }
-    if used as f64 > room as f64 * FULLEST_AFTER_DRAIN {
-        tracing::warn!(
-            "the other memory nodes have room for this one's data only if enough of theirs is garbage"
-        );
-    }
-    Ok(tenure_pool::begin_leaving(pool, member).await?)
-}
-
-async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
-    if pool.layout().copies == 1 {
-        return Err(RepairError::OneCopy);
-    }
-    pool.refresh_directory().await;
-    match survey(pool).await.other_losses.get(&member) {
-        Some(&partition) if !pool.is_lost(member) => Err(RepairError::OtherLoss { member, partition }),
-        _ => Ok(()),
-    }
-}
 
 /// Returns when everything has two copies, and every seat that has somewhere to be is there and trusted. Members that
 /// are leaving have been removed by then.
@@ -120,24 +98,22 @@ async fn await_wholeness(
     goal: &Goal<'_>,
     progress: Progress<'_>,
 ) -> Result<Wholeness, RepairError> {
-    let (mut last, mut changed_at) = (Wholeness::default(), now());
+    let (mut last, mut changed_at, mut spread_at) = (Wholeness::default(), now(), now());
     loop {
         let wholeness = goal.survey().await;
         progress(&wholeness);
-        let leaving: Vec<_> = pool.members().into_iter().filter(|&member| !pool.is_active(member)).collect();
+        let leaving = pool.leaving();
         let is_drained = leaving.iter().all(|member| !wholeness.members_in_use.contains(member));
         let has_seats_to_fill = pool.members().len() - leaving.len() >= pool.layout().seats();
         let is_seated = wholeness.misplaced == 0 && (wholeness.short_of_seats == 0 || !has_seats_to_fill);
-        if wholeness.single_copy_bytes == 0
-            && wholeness.unchecked == 0
-            && is_seated
-            && is_drained
-            && goal.is_met(&wholeness).await
-        {
-            for member in leaving {
-                tenure_pool::finish_leaving(pool, member).await?;
+        if wholeness.single_copy_bytes == 0 && wholeness.unchecked == 0 && is_seated {
+            match leaving.first() {
+                None if goal.is_met(&wholeness).await => return Ok(wholeness),
+                // Every partition is unchecked again, until its owner has heard that and so can write there no more.
+                Some(&member) if is_drained => tenure_pool::finish_leaving(pool, member).await?,
+                Some(&member) if !has_seats_to_fill => return Err(RepairError::NoSuccessor(member)),
+                _ => {}
             }
-            return Ok(wholeness);
         }
         let used =
             futures_util::future::join_all(leaving.iter().map(|&member| used_segments(pool, member))).await;
@@ -145,6 +121,10 @@ async fn await_wholeness(
             misplaced: wholeness.misplaced + used.into_iter().flatten().sum::<u32>(),
             ..wholeness.clone()
         };
+        if spread_at.elapsed() > SPREAD_INTERVAL {
+            tenure_pool::spread_directory(pool).await;
+            spread_at = now();
+        }
         if std::mem::replace(&mut last, state) != last {
             changed_at = now();
         } else if changed_at.elapsed() > STALLED {

@@ -36,9 +36,12 @@ pub struct Wholeness {
     /// The pairs of those that some partition uses both of, the lower first.
     #[serde(skip)]
     pub pairs_in_use: BTreeSet<[MemberId; 2]>,
-    /// For each member, a partition there that has a loss elsewhere which has not been repaired.
+    /// For each member, a partition there that may lack a seat or a copy elsewhere too.
     #[serde(skip)]
     pub other_losses: BTreeMap<MemberId, PartitionId>,
+    /// Those whose present disk has yet to be given all that a lost one held.
+    #[serde(skip)]
+    pub being_refilled: BTreeSet<MemberId>,
 }
 
 impl Wholeness {
@@ -50,6 +53,7 @@ impl Wholeness {
     fn add(&mut self, pool: &Pool, id: PartitionId, seats: &[Sighting], boots: &BTreeMap<MemberId, u128>) {
         let Some(root) = greatest_root(seats) else {
             self.short_of_seats += 1;
+            self.other_losses.extend(pool.seats(id).into_iter().map(|member| (member, id)));
             return;
         };
         let is_trusted = |name| seats.iter().any(|seat| seat.name == name && seat.is_trusted());
@@ -67,10 +71,23 @@ impl Wholeness {
         *self.readings.entry(root.check.reading).or_default() += 1;
         self.unchecked += u32::from(!root.check.is_current(|member| boots.get(&member).copied(), pool));
         let used = BTreeSet::from_iter(root.seats.members().into_iter().chain(root.check.members()));
+        let lacks = |member| {
+            root.check.lack == Lack::On(member)
+                || root.seats.iter().any(|name| name.member == member && !is_trusted(name))
+        };
+        self.being_refilled
+            .extend(used.iter().filter(|&&member| pool.incarnation(member) > 0 && lacks(member)));
+        let is_in_doubt = |member: &MemberId| match root.seats.iter().find(|name| name.member == *member) {
+            Some(name) => !seats.iter().any(|seat| seat.name == name && seat.is_seated()),
+            // A root does not say which of a member's disks its copies are on.
+            None => !boots.contains_key(member) || pool.incarnation(*member) > 0,
+        };
         for &member in &used {
             self.members_in_use.insert(member);
             self.pairs_in_use.extend(used.range(..member).map(|&lower| [lower, member]));
-            if has_loss_apart_from(pool, &root, member) {
+            if has_loss_apart_from(pool, &root, member)
+                || used.iter().any(|other| *other != member && is_in_doubt(other))
+            {
                 self.other_losses.entry(member).or_insert(id);
             }
         }

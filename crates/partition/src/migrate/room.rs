@@ -5,15 +5,14 @@ use futures_util::future::try_join_all;
 use tenure_pool::{AdminError, Lane, MemberId, Migration, PartitionId};
 
 use super::{for_each_partition, seating};
-use crate::Error;
 use crate::error::if_readable;
-use crate::format::footer::Listing;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::reserve::ReserveList;
 use crate::index::{Checkpoint, Inherited};
 use crate::prepare::format_seats;
 use crate::segments::Segments;
 use crate::space::{all_headers, quota};
+use crate::{Error, room};
 
 /// Of the room for two copies. Beyond it the cleaner, which makes them, has too little to work with.
 const FULLEST: f64 = 0.8;
@@ -28,11 +27,6 @@ pub(super) async fn insist_on_room(migration: &Migration, segments: &Segments) -
     if layout.copies == 1 {
         return Ok(());
     }
-    let usable = |member| {
-        let kept_back = layout.seat_pages() + quota(pool, member).total as u32;
-        u64::from(pool.segment_count(member).saturating_sub(kept_back)) * u64::from(layout.segment_bytes)
-    };
-    let sizes: Vec<u64> = pool.members().into_iter().map(usable).collect();
     let segments_in_all: u64 =
         pool.members().into_iter().map(|member| u64::from(pool.segment_count(member))).sum();
     if segments_in_all < layout.least_segments() {
@@ -43,9 +37,8 @@ pub(super) async fn insist_on_room(migration: &Migration, segments: &Segments) -
             layout.least_segments()
         )));
     }
-    let (total, largest) = (sizes.iter().sum::<u64>(), sizes.iter().max().unwrap_or(&0));
     let part_filled = PART_FILLED_SEGMENTS * u64::from(layout.partitions) * u64::from(layout.segment_bytes);
-    let most = (total / 2).min(total - largest).saturating_sub(part_filled) as f64 * FULLEST;
+    let most = room::room_for_two_copies(pool, pool.members()).saturating_sub(part_filled) as f64 * FULLEST;
     let count = async |is_exact| {
         let each =
             for_each_partition(migration, async |id| live_bytes(migration, segments, id, is_exact).await)
@@ -75,24 +68,8 @@ async fn live_bytes(
 ) -> Result<usize, Error> {
     let Some(root) = seating::present_root(migration, id).await? else { return Ok(0) };
     let logged = Inherited::new(seating::read_log(segments, id, &root, None).await?.0.committed());
-    let newest_value = |records: &[(u32, Listing)]| {
-        let first = records.iter().position(|(_, listing)| listing.starts_value() || listing.is_tombstone());
-        records[..first.map_or(0, |first| first + 1)]
-            .iter()
-            .map(|(_, listing)| listing.pointer(0).length())
-            .sum::<usize>()
-    };
-    let in_log: usize =
-        logged.all().chunk_by(|left, right| left.1.hash() == right.1.hash()).map(newest_value).sum();
-    let Some(checkpoint) = if_readable(Checkpoint::load(segments, id, &root).await)? else {
-        return Ok(in_log);
-    };
-    let held: usize = checkpoint.manifest.table.iter().map(|holding| holding.live_bytes as usize).sum();
-    let pages = 0..if is_exact { checkpoint.manifest.pages.len() } else { 0 };
-    let entries = if_readable(checkpoint.entries(segments, pages).await)?.unwrap_or_default();
-    let replaced = entries.iter().filter(|entry| !logged.find(entry.hash).is_empty());
-    let replaced: usize = replaced.map(|entry| entry.pointer.length()).sum();
-    Ok(in_log + checkpoint.page_bytes() + held.saturating_sub(replaced))
+    let checkpoint = if_readable(Checkpoint::load(segments, id, &root).await)?;
+    room::live_bytes(segments, checkpoint.as_ref(), &logged, is_exact).await
 }
 
 struct Choice {

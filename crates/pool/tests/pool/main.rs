@@ -1,5 +1,6 @@
 //! The pool over real memory nodes.
 
+mod changes;
 mod init;
 mod leases;
 mod membership;

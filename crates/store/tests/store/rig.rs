@@ -82,7 +82,7 @@ pub fn with_sizes(sizes: &[u64], partitions: PartitionId, test: impl AsyncFnOnce
         partitions: Some(partitions.into()),
         segment_bytes: Some(SEGMENT_BYTES),
         cells: Some(16),
-        member_limit: sizes.len().max(4) as _,
+        member_limit: sizes.len().max(5) as _,
         copies: if sizes.len() < 3 { 1 } else { 2 },
         // Few enough that keys often share a hash.
         hash_bits: Some(10),

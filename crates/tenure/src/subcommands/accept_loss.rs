@@ -2,9 +2,9 @@
 
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tenure_partition::{accept_loss, format_member, lacks_data, migrate, migrate_laggard};
-use tenure_pool::{MemberId, Migration, MigrationOptions};
+use tenure_pool::{MemberId, Migration, MigrationOptions, Pool};
 
 use crate::flags::{self, PoolArgs};
 
@@ -20,10 +20,31 @@ pub struct Args {
     address: Option<String>,
 }
 
+/// A disk that was given up too soon may hold what the pool lacks, so it is taken back before anything is forgotten.
+async fn insist_on_former_disks(
+    pool: &Pool,
+    member: MemberId,
+    address: Option<&str>,
+    listed: &[String],
+) -> Result<()> {
+    let (former, usual) = (pool.former_disks(listed).await, pool.address(member));
+    let is_taken_back =
+        former.iter().any(|(id, at)| *id == member && address.or(usual.as_deref()) == Some(at));
+    match former.first() {
+        Some((id, at)) if pool.layout().copies > 1 && !is_taken_back => bail!(
+            "a disk that memory node {id} had still answers at {at}, and may hold what is missing; nothing was changed. \
+             Take it back with `tenure accept-loss --member {id} --address {at}`, or stop it if it is out of date"
+        ),
+        _ => Ok(()),
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     let member = MemberId(args.member);
     migrate_without(member, &args)?;
+    let listed = Vec::from_iter(args.pool.pool.iter().chain(&args.address).cloned());
     args.pool.with_pool(async move |pool| {
+        insist_on_former_disks(&pool, member, args.address.as_deref(), &listed).await?;
         migrate_laggard(&pool, member, true).await?;
         tenure_pool::accept_loss(
             &pool,

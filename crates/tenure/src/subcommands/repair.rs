@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use tenure_host::{Instant, now, sleep};
 use tenure_partition::{
     Wholeness, declare_lost, drain, migrate_laggard, repair, replace_empty_disks, survey,
 };
-use tenure_pool::{MemberId, Pool};
+use tenure_pool::{Lane, MemberId, Pool};
 
 use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
@@ -24,7 +24,7 @@ pub struct Args {
     #[command(flatten)]
     pool: PoolArgs,
     /// First declare this memory node lost, for good: its number or address. An empty disk there takes its place.
-    /// One that is in service is drained
+    /// One that is in service is drained, or with --address left alone
     #[arg(long, value_name = "MEMBER", conflicts_with = "drain")]
     lost: Option<String>,
     /// Where an empty replacement for the lost node is served [default: where that was]
@@ -72,11 +72,31 @@ async fn start_draining(pool: &Pool, member: MemberId) -> Result<()> {
     say(format_args!("Memory node {member} is being drained."))
 }
 
-/// A declaration is final, so a node that is only starting gets time to show its disk.
+/// A declaration is final, so a node that is only starting gets time to show its disk, unless it has a replacement.
 async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience: Patience) -> Result<()> {
-    if address.is_none() && !pool.is_lost(member) && patience.finds_in_service(pool, member).await {
-        // It may be the replacement that an interrupted run admitted.
-        return if survey(pool).await.is_whole() { start_draining(pool, member).await } else { Ok(()) };
+    let is_in_service = match address {
+        _ if !pool.members().contains(&member) => false,
+        Some(_) => pool.link(member, Lane::Request).await.is_ok(),
+        None => patience.finds_in_service(pool, member).await,
+    };
+    if is_in_service {
+        let was_replaced = pool.incarnation(member) > 0 && pool.is_active(member);
+        match address {
+            None if !was_replaced => return start_draining(pool, member).await,
+            // An earlier run admitted this disk, and was interrupted.
+            None if survey(pool).await.being_refilled.contains(&member) => {
+                return say(format_args!("Memory node {member} already has a new disk, and stays."));
+            }
+            None => bail!(
+                "memory node {member} is in service, on the disk that replaced a lost one; nothing was changed. To \
+                 remove it, run `tenure repair --drain {member}`; to finish a repair, run `tenure repair`"
+            ),
+            Some(address) if was_replaced && pool.is_served_at(member, address).await => {}
+            Some(address) => bail!(
+                "memory node {member} is in service, so its disk is not given up; nothing was changed. To replace it, \
+                 run `tenure add-memory --address {address}` and then `tenure repair --drain {member}`"
+            ),
+        }
     }
     match declare_lost(pool, member, address).await? {
         true => say(format_args!("Memory node {member} has a new disk.")),

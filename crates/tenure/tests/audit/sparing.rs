@@ -12,7 +12,10 @@ fn none_can_be_spared_while_the_compute_nodes_are_cut_off_from_one_that_the_tool
     until("no node can be spared", || trial.status()["safe_to_stop_a_memory_node"] == false);
     for _ in 0..4 {
         let status = trial.status();
-        assert!(status["memory_nodes"][2]["state"] == "up" && status["safe_to_stop_a_memory_node"] == false, "{status}");
+        assert!(
+            status["memory_nodes"][2]["state"] == "up" && status["safe_to_stop_a_memory_node"] == false,
+            "{status}"
+        );
     }
     trial.fleet.heal(Memory(2)).unwrap();
     trial.await_safety();

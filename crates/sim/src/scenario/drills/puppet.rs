@@ -93,6 +93,10 @@ impl Puppet {
         self.order(async |stage| stage.hold(stage.actor.site.take_over(0, u32::MAX).await))
     }
 
+    pub async fn tend(&self) -> Result<(), Error> {
+        self.order(async |stage| stage.partition().map(|partition| partition.tend())).await
+    }
+
     /// So that its promise there needs no claim first.
     pub async fn hold_lease(&self, member: u16) -> Result<(), Error> {
         self.order(async move |stage| Ok(stage.actor.leases.hold(MemberId(member)).await.map(drop)?)).await

@@ -14,7 +14,7 @@ use crate::scenario::cluster::Cluster;
 use crate::world::{Effect, Step};
 
 /// Longer than a worker takes to hear an operator's notice.
-const NOTICE: Duration = Duration::from_millis(600);
+pub const NOTICE: Duration = Duration::from_millis(600);
 
 /// C2, C4, C6 and C12: an old disk has forgotten an heir, and shows the deposed owner its own promise, lease and marker.
 pub async fn forgotten_heir(cluster: &Rc<Cluster>) -> Outcome {
@@ -102,12 +102,15 @@ pub async fn two_majorities(cluster: &Rc<Cluster>) -> Outcome {
     heir.process.stop_clock(world, 100 * LATE);
     declare_lost(&cluster.open_pool().await?, MemberId(0), None).await?;
     sleep(NOTICE).await;
+    // This primes the new seat, and the next moves to it.
+    owner.tend().await?;
+    sleep(NOTICE / 6).await;
     world.set_calm(true);
     heir.cut_from(&[1]);
     cluster.memory_nodes()[2].drive.stalled_until.set(world.now() + world.dice.millis(100..=300));
     let taken = heir.take_over();
     sleep(Duration::from_millis(30)).await;
-    owner.order(async |stage| stage.partition().map(|partition| partition.tend())).await?;
+    owner.tend().await?;
     _ = (owner.write().await, taken.await, heir.read().await);
     read_afresh(cluster, &[&owner, &heir]).await
 }

@@ -1,0 +1,111 @@
+//! C13: moving a seat to another memory node, so that any one node may fail at any step.
+//!
+//! 1. The owner *primes* the new seat: it puts its promise there, and a root that still names the old one.
+//! 2. It writes a root that names the new seat, to the other two and to the old one, which is the new one's
+//!    *forerunner*. Until the move is over, an heir counts those two as one seat, and needs both to do so.
+//! 3. Once two of the three earlier seats have that root, no majority of them can miss it. Only then does the new seat
+//!    get it, and with it a vote of its own. The old one is dropped.
+
+use std::rc::Rc;
+
+use tenure_host::hooks;
+use tenure_pool::{Health, Pool, Sharing};
+
+use super::Authority;
+use super::held::Place;
+use super::quorum::Sighting;
+use crate::format::root::{Root, SeatName};
+
+impl Sighting {
+    /// The seats that this one, which `root` names, may be following. None once it has had a vote of its own.
+    pub(super) fn forerunners(&self, pool: &Pool, root: &Root) -> Vec<SeatName> {
+        let candidates = match self.seat.root {
+            _ if self.is_seated() => Vec::new(),
+            Some(primed) if self.shares_two_seats(root) => primed.seats.iter().collect(),
+            // Nothing here says which it was.
+            _ => pool.leaving().into_iter().map(|member| SeatName::present(pool, member)).collect(),
+        };
+        candidates.into_iter().filter(|&name| !root.seats.contains(name)).collect()
+    }
+
+    /// Whether its root is at most one move away from `root`.
+    pub(super) fn shares_two_seats(&self, root: &Root) -> bool {
+        self.seat
+            .root
+            .is_some_and(|own| own.seats.iter().filter(|&name| root.seats.contains(name)).count() >= 2)
+    }
+}
+
+impl Authority {
+    /// Takes the next step towards the seats that the directory wants.
+    pub fn follow_directory(self: &Rc<Self>) {
+        let Some(root) = self.own_root().filter(|_| self.pool().majority() > 1 && !self.is_deposed()) else {
+            return;
+        };
+        let next = self.next_move(&root);
+        self.incoming.set(next.map(|(_, new)| new));
+        let is_primed = |new| {
+            self.held(new).is_some_and(|held| self.is_primed(&held.sighting) && !held.lease.has_ended())
+        };
+        if let Some((old, new)) = next.filter(|&(_, new)| is_primed(new)) {
+            hooks::probe("repair: a seat was replaced");
+            self.incoming.set(None);
+            self.amend(|root| {
+                root.seats = root.seats.iter().filter(|&name| name != old).chain([new]).collect()
+            });
+            self.note_places_changed();
+        }
+        self.keep_needed_places();
+    }
+
+    pub(super) fn is_primed(&self, sighting: &Sighting) -> bool {
+        let is_present = |root: Root| root.rank.epoch == self.bid.epoch && root.seats == self.root().seats;
+        sighting.is_fresh() && sighting.seat.root.is_some_and(is_present)
+    }
+
+    /// An old seat and the one to follow it, such that the other two are trusted and know the present three.
+    fn next_move(&self, root: &Root) -> Option<(SeatName, SeatName)> {
+        let (pool, wanted) = (self.pool(), self.pool().seats(self.id));
+        let is_outdated = |name: &SeatName| name.is_lost(pool) || !pool.is_active(name.member);
+        // A worker that knew only some of the directory's changes may have chosen it. A repair spreads them all first.
+        let shares_a_host = |member| {
+            root.seats
+                .iter()
+                .any(|other| other.member != member && pool.sharing(&[member, other.member]) == Sharing::Host)
+        };
+        let is_stray = |name: &SeatName| {
+            !wanted.contains(&name.member) && (pool.is_repair_wanted() || shares_a_host(name.member))
+        };
+        let can_stay = |name| {
+            self.held(name).is_some_and(|held| {
+                held.sighting.is_trusted()
+                    && self.is_primed(&held.sighting)
+                    && Authority::is_in_reach(&held.lease)
+            })
+        };
+        let can_go = |&old: &SeatName| root.seats.iter().all(|kept| kept == old || can_stay(kept));
+        let mut going = root.seats.iter().filter(is_outdated).chain(root.seats.iter().filter(is_stray));
+        let old = going.find(can_go)?;
+        let is_new = |new: &SeatName| {
+            !new.is_lost(pool)
+                && root.seats.iter().all(|kept| kept.member != new.member || kept == old && *new != old)
+        };
+        let new = wanted.iter().map(|&member| SeatName::present(pool, member)).filter(is_new);
+        Some((old, new.min_by_key(|new| pool.health(new.member) != Health::Sound)?))
+    }
+
+    /// Those that the root names, their forerunners, and the seat that is being primed.
+    fn keep_needed_places(self: &Rc<Self>) {
+        let root = self.root();
+        let held = root.seats.iter().filter_map(|name| self.held(name));
+        let forerunners = held.flat_map(|held| held.sighting.forerunners(self.pool(), &root));
+        let forerunners = forerunners.filter(|_| !hooks::sabotaged("C13.dropped"));
+        let needed = Vec::from_iter(root.seats.iter().chain(forerunners).chain(self.incoming.get()));
+        let is_needed = |place: &Place| needed.contains(&place.name);
+        if !self.places.borrow().iter().all(is_needed) {
+            self.places.borrow_mut().retain(is_needed);
+            self.note_places_changed();
+        }
+        needed.into_iter().for_each(|name| self.add_place(name));
+    }
+}

@@ -1,0 +1,124 @@
+//! C13: what is checked before a member is given up or drained. The pool runs each check in its turn, so it sees every
+//! earlier change, and a refusal changes nothing.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool};
+
+use super::{RepairError, survey};
+use crate::authority::{Recovery, read_root};
+use crate::index::Inherited;
+use crate::segments::Segments;
+use crate::{Error, check, format_member, room};
+
+/// Of the room for two copies that a drain leaves. Beyond it the cleaner, which moves them, has too little to work with.
+const FULLEST_AFTER_DRAIN: f64 = 0.85;
+const PARTITIONS_AT_ONCE: usize = 16;
+
+/// Declares the member lost, for good. If an empty disk is served at `address`, or else where the member was, that
+/// takes its place, and this returns true. Otherwise its seats go to other members.
+pub async fn declare_lost(pool: &Pool, member: MemberId, address: Option<&str>) -> Result<bool, RepairError> {
+    insist_on_two_copies(pool)?;
+    let check = async || refuse_other_losses(pool, member).await;
+    tenure_pool::declare_lost(pool, member, address, check, format_member).await
+}
+
+/// Does that for each member whose disk is empty, and returns them. A disk that is only damaged is mended.
+pub async fn replace_empty_disks(pool: &Pool) -> Result<Vec<MemberId>, RepairError> {
+    let failure = async |member| pool.link(member, Lane::Request).await.err();
+    for member in pool.members() {
+        if failure(member).await.is_some_and(|failure| failure.is_damaged_disk()) {
+            insist_on_two_copies(pool)?;
+            tenure_pool::mend_records(pool, member, format_member).await?;
+        }
+    }
+    let mut replaced = Vec::new();
+    for member in pool.members() {
+        if failure(member).await.is_some_and(|failure| failure.is_empty_disk()) {
+            // With an address it is replaced or left as it is, so only one that was leaving is dropped from the pool.
+            let address = pool.address(member).filter(|_| pool.is_active(member));
+            replaced.extend(declare_lost(pool, member, address.as_deref()).await?.then_some(member));
+        }
+    }
+    Ok(replaced)
+}
+
+/// Has the owners move everything off a member that is up, after which [`repair`](super::repair) removes it.
+pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
+    insist_on_two_copies(pool)?;
+    let check = async || {
+        refuse_other_losses(pool, member).await?;
+        for other in pool.members() {
+            pool.link(other, Lane::Request).await.map_err(RepairError::Absent)?;
+        }
+        // Heirs watch the seats that the directory wants, so those stay within one move of the real ones.
+        if let Some(&earlier) = pool.leaving().first()
+            && survey(pool).await.misplaced > 0
+        {
+            return Err(RepairError::EarlierDrain(earlier));
+        }
+        insist_on_room(pool, member).await
+    };
+    tenure_pool::begin_leaving(pool, member, check).await
+}
+
+fn insist_on_two_copies(pool: &Pool) -> Result<(), RepairError> {
+    if pool.layout().copies == 1 { Err(RepairError::OneCopy) } else { Ok(()) }
+}
+
+/// Fails unless every key can do without the member. Where the seats leave a doubt, everything is read without it.
+async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
+    let Some(&partition) = survey(pool).await.other_losses.get(&member) else { return Ok(()) };
+    tracing::info!(
+        "partition {partition} may have another loss, so all data is read without memory node {member}"
+    );
+    let cause = match check(&pool.without(member).map_err(AdminError::from)?).await {
+        Ok(report) => report.problems.into_iter().next(),
+        Err(error) => Some(error.to_string()),
+    };
+    let is_down = |&other: &MemberId| pool.failure(other).is_some_and(|failure| !failure.is_permanent());
+    let down = pool.members().into_iter().filter(|&other| other != member).find(is_down);
+    cause.map_or(Ok(()), |cause| {
+        tracing::info!("without memory node {member}: {cause}");
+        Err(RepairError::OtherLoss { member, partition, down })
+    })
+}
+
+async fn insist_on_room(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
+    let staying = pool.members().into_iter().filter(|&other| other != member && pool.is_active(other));
+    let most = (room::room_for_two_copies(pool, staying) as f64 * FULLEST_AFTER_DRAIN) as u64;
+    let segments = Segments::new(pool.clone());
+    let count = async |is_exact| {
+        let partitions = stream::iter(0..pool.layout().partitions as PartitionId);
+        let each =
+            partitions.map(|id| live_bytes(&segments, id, is_exact)).buffer_unordered(PARTITIONS_AT_ONCE);
+        let sum = each.try_fold(0, async |sum, bytes| Ok(sum + bytes as u64)).await;
+        sum.map_err(|error| AdminError::Invalid(format!("cannot tell how much the pool holds: {error}")))
+    };
+    if count(false).await? > most
+        && let live = count(true).await?
+        && live > most
+    {
+        return Err(RepairError::NoRoom { live, most });
+    }
+    Ok(())
+}
+
+async fn live_bytes(segments: &Segments, id: PartitionId, is_exact: bool) -> Result<usize, Error> {
+    let mut root = read_root(&segments.pool, id).await?.0;
+    loop {
+        let count = async {
+            let recovery = Recovery::read_ahead(segments, id, root).await?;
+            let logged = Inherited::new(recovery.log().committed());
+            room::live_bytes(segments, Some(&recovery.checkpoint), &logged, is_exact).await
+        };
+        let failure = match count.await {
+            Ok(bytes) => return Ok(bytes),
+            Err(failure) => failure,
+        };
+        // The owner may have freed what was being read.
+        let earlier = std::mem::replace(&mut root, read_root(&segments.pool, id).await?.0);
+        if root.has_checkpoint_of(&earlier) {
+            return Err(failure);
+        }
+    }
+}

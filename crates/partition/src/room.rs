@@ -1,0 +1,47 @@
+//! How much a pool holds, and how much it could hold twice.
+
+use tenure_pool::{MemberId, Pool};
+
+use crate::Error;
+use crate::error::if_readable;
+use crate::format::footer::Listing;
+use crate::index::{Checkpoint, Inherited};
+use crate::segments::Segments;
+use crate::space::quota;
+
+/// In bytes of one copy. The last member with room has no partner.
+pub(crate) fn room_for_two_copies(pool: &Pool, members: impl IntoIterator<Item = MemberId>) -> u64 {
+    let usable = |member| {
+        let kept_back = pool.layout().seat_pages() + quota(pool, member).total as u32;
+        u64::from(pool.segment_count(member).saturating_sub(kept_back))
+            * u64::from(pool.layout().segment_bytes)
+    };
+    let sizes: Vec<u64> = members.into_iter().map(usable).collect();
+    let (total, largest) = (sizes.iter().sum::<u64>(), sizes.iter().max().unwrap_or(&0));
+    (total / 2).min(total - largest)
+}
+
+/// Of one partition. Unless `is_exact` it reads no index page, and so counts what the log has replaced too.
+pub(crate) async fn live_bytes(
+    segments: &Segments,
+    checkpoint: Option<&Checkpoint>,
+    logged: &Inherited,
+    is_exact: bool,
+) -> Result<usize, Error> {
+    let newest_value = |records: &[(u32, Listing)]| {
+        let first = records.iter().position(|(_, listing)| listing.starts_value() || listing.is_tombstone());
+        records[..first.map_or(0, |first| first + 1)]
+            .iter()
+            .map(|(_, listing)| listing.pointer(0).length())
+            .sum::<usize>()
+    };
+    let in_log: usize =
+        logged.all().chunk_by(|left, right| left.1.hash() == right.1.hash()).map(newest_value).sum();
+    let Some(checkpoint) = checkpoint else { return Ok(in_log) };
+    let held: usize = checkpoint.manifest.table.iter().map(|holding| holding.live_bytes as usize).sum();
+    let pages = 0..if is_exact { checkpoint.manifest.pages.len() } else { 0 };
+    let entries = if_readable(checkpoint.entries(segments, pages).await)?.unwrap_or_default();
+    let replaced = entries.iter().filter(|entry| !logged.find(entry.hash).is_empty());
+    let replaced: usize = replaced.map(|entry| entry.pointer.length()).sum();
+    Ok(in_log + checkpoint.page_bytes() + held.saturating_sub(replaced))
+}

@@ -1,0 +1,107 @@
+//! Changes of members are ordered, and a refused one leaves nothing behind.
+
+use tenure_memory::testing::TestNode;
+use tenure_pool::{
+    AdminError, MemberId, Options, Pool, PoolError, accept_loss, add_member, declare_lost, init,
+};
+use tenure_verbs::Secrets;
+
+use crate::support::{addresses, copy_disk, eventually, format, open, options, replace_disk, run, start};
+
+async fn with_two_copies(count: usize) -> Vec<TestNode> {
+    let nodes = start(count);
+    init(&addresses(&nodes), &Secrets::none(), &Options { copies: 2, ..options() }, format).await.unwrap();
+    nodes
+}
+
+async fn give_up(pool: &Pool, member: u16, successor: Option<&TestNode>) -> Result<bool, AdminError> {
+    declare_lost(pool, MemberId(member), successor.map(TestNode::address), async || Ok(()), format).await
+}
+
+#[test]
+fn an_old_keeper_gives_out_no_number_twice() {
+    run(async {
+        let (mut nodes, added) = (with_two_copies(3).await, start(2));
+        let old = copy_disk(&mut nodes[0]);
+        assert_eq!(add_member(&open(&nodes).await, added[0].address(), None, format).await, Ok(MemberId(3)));
+        replace_disk(&mut nodes[0], &old);
+        let through_the_old = open(&nodes[..1]).await;
+        assert_eq!(add_member(&through_the_old, added[1].address(), None, format).await, Ok(MemberId(4)));
+    });
+}
+
+#[test]
+fn neither_a_refused_addition_nor_an_unfinished_one_keeps_seats_from_a_later_member() {
+    run(async {
+        let (mut nodes, spares) = (with_two_copies(3).await, start(3));
+        let pool = open(&nodes).await;
+        assert_eq!(give_up(&pool, 1, Some(&spares[0])).await, Ok(true));
+        let refused = add_member(&pool, nodes[1].address(), None, format).await;
+        assert!(matches!(refused, Err(AdminError::HoldsData(_))), "{refused:?}");
+        add_member(&pool, spares[1].address(), None, async |_, _| Err("interrupted")).await.unwrap_err();
+        assert_eq!(add_member(&pool, spares[2].address(), None, format).await, Ok(MemberId(4)));
+        nodes[0].stop();
+        assert_eq!(give_up(&pool, 0, None).await, Ok(false));
+        assert!(pool.seats(0).contains(&MemberId(4)));
+        assert_eq!(pool.board_members(), [1, 2, 4].map(MemberId));
+    });
+}
+
+#[test]
+fn a_replacement_that_too_few_can_record_changes_nothing() {
+    run(async {
+        let (mut nodes, spare) = (with_two_copies(5).await, start(1));
+        let running = open(&nodes).await;
+        nodes[1..3].iter_mut().for_each(TestNode::stop);
+        let refused = give_up(&open(&nodes).await, 0, Some(&spare[0])).await;
+        assert_eq!(refused, Err(AdminError::TooFewVoters { absent: vec![MemberId(1), MemberId(2)] }));
+        assert_eq!(open(&nodes).await.incarnation(MemberId(0)), 0);
+        nodes[1..3].iter_mut().for_each(TestNode::restart);
+        assert_eq!(give_up(&open(&nodes).await, 0, Some(&spare[0])).await, Ok(true));
+        eventually(async || (running.incarnation(MemberId(0)) == 1).then_some(())).await;
+    });
+}
+
+#[test]
+fn of_two_replacements_for_one_member_one_is_refused() {
+    run(async {
+        let (nodes, spares) = (with_two_copies(3).await, start(2));
+        let (pool, rival) = (open(&nodes).await, open(&nodes).await);
+        let outcomes = futures_util::future::join(
+            give_up(&pool, 1, Some(&spares[0])),
+            give_up(&rival, 1, Some(&spares[1])),
+        )
+        .await;
+        assert!(outcomes.0.is_ok() != outcomes.1.is_ok(), "{outcomes:?}");
+        let winner = &spares[usize::from(outcomes.1.is_ok())];
+        assert!(open(&nodes).await.is_served_at(MemberId(1), winner.address()).await);
+    });
+}
+
+async fn accept(pool: &Pool, member: u16) -> Result<(), AdminError> {
+    let lacks_data = async |_: &Pool, _| Ok::<_, PoolError>(true);
+    accept_loss(pool, MemberId(member), None, lacks_data, format, format).await
+}
+
+#[test]
+fn a_disk_that_was_declared_lost_can_be_taken_back_to_be_drained() {
+    run(async {
+        let nodes = with_two_copies(4).await;
+        let pool = open(&nodes).await;
+        assert_eq!(give_up(&pool, 1, None).await, Ok(false));
+        assert_eq!(pool.former_disks(&[]).await, [(MemberId(1), nodes[1].address().into())]);
+        accept(&pool, 1).await.unwrap();
+        assert_eq!(open(&nodes).await.leaving(), [MemberId(1)]);
+    });
+}
+
+#[test]
+fn accepting_a_loss_publishes_no_address_of_the_operators_own() {
+    run(async {
+        let nodes = crate::support::initialised(2).await;
+        let own = nodes[1].address().replace("127.0.0.1", "localhost");
+        accept(&Pool::open(&[&own], &Secrets::none()).await.unwrap(), 1).await.unwrap();
+        assert_ne!(own, nodes[1].address());
+        assert_eq!(open(&nodes[..1]).await.address(MemberId(1)).as_deref(), Some(nodes[1].address()));
+    });
+}
