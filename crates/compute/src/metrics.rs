@@ -139,7 +139,7 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the threads would have needed had they been saturated"),
         ("Stats", Counter, "redirects", counters.redirects.get(), "MOVED replies"),
         ("Stats", Counter, "refusals", counters.refusals.get(), "TRYAGAIN replies"),
-        ("Stats", Counter, "unknown_outcomes", counters.unknown_outcomes.get(), "Writes whose outcome was unknown, so that their connection was closed"),
+        ("Stats", Counter, "unknown_outcomes", counters.unknown_outcomes.get(), "UNKNOWN replies"),
         ("Stats", Counter, "forwarded_requests", counters.forwarded.get(), "Requests passed to another thread or node"),
         ("Stats", Counter, "shared_reads", counters.shared_reads.get(), "Forwarded reads that joined another's question"),
         ("Stats", Gauge, "held_requests", worker.lanes.held_count() as u64, "Requests waiting for their partition to be served"),

@@ -44,7 +44,9 @@ pub struct Connection {
     pub output: RefCell<Output>,
     pub refusals: RefCell<Refusals>,
     pub last_write: Cell<Ticket>,
-    /// It had requests waiting when the node was replaced, so it may write no more. See `serving::waking`.
+    /// When a request was last refused for having been held too long.
+    pub timed_out_at: Cell<Option<Instant>>,
+    /// Its client may have given up on what it sent, so it may write no more. See `serving::waking`.
     pub is_stale: Cell<bool>,
     pub retirement: Retirement,
     pub backlog: Backlog,
@@ -83,6 +85,7 @@ impl Connection {
             output: RefCell::default(),
             refusals: RefCell::default(),
             last_write: Cell::new(0),
+            timed_out_at: Cell::new(None),
             is_stale: Cell::new(false),
             retirement: Retirement::default(),
             backlog: Backlog::default(),

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -16,14 +15,12 @@ use super::keyed::in_order;
 use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
 use crate::client::{Connection, Port};
-use crate::routing::{MALFORMED_REPLY, ask};
+use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
 use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
 const KEYS_PER_DELETE: u32 = 128;
 const PARTITIONS_AT_ONCE: usize = 32;
-/// A client may close its sending half along with its request. One that hangs up later than this has given up.
-const HALF_CLOSE: Duration = Duration::from_millis(100);
 const GIVEN_UP: Bytes = Bytes::from_static(b"-ERR its client may have given up on it\r\n");
 
 /// `partition: 14 | hash: 32`, which a JavaScript number holds.

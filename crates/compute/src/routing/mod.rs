@@ -11,5 +11,5 @@ pub use ask::{MALFORMED_REPLY, ask, probe};
 pub use changes::{connect_to_watched_nodes, follow_changes};
 pub use destination::{redirect, relay_for};
 pub use doubts::answer_doubts;
-pub use stalls::{STALE, retry_stalled_lanes};
+pub use stalls::{HALF_CLOSE, STALE, retry_stalled_lanes};
 pub use submit::submit;

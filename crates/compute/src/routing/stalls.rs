@@ -20,11 +20,13 @@ use crate::worker::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
 const HOLD: Duration = Duration::from_secs(3);
 /// While the home is out of reach, the owner's lane and its store may each hold the request again.
 const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
-/// For this long after a hold has been in vain, the partition is taken to be down. Pipelined requests are then held
-/// only if it is expected soon, and no longer than this, so that a long outage stops no other keys.
+/// For this long after a hold in its lane or on its connection has been in vain, a pipelined request is held only if its
+/// partition is expected soon, and no longer than this. So a long outage stops no other keys.
 const OUTAGE: Duration = Duration::from_secs(1);
 /// How long a lane that has a new destination waits for the answers that the old one owes.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
+/// A client may close its sending half along with its requests. One that has also waited this long has given up.
+pub const HALF_CLOSE: Duration = Duration::from_millis(100);
 const TICK: Duration = Duration::from_millis(1);
 const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
 pub const STALE: Bytes = Bytes::from_static(
@@ -103,16 +105,19 @@ fn reason_to_give_up(
         return Some(Answer::Refused(STALE));
     }
     let timed_out_at = worker.lanes.with(operation.partition, |lane| lane.timed_out_at);
+    let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
         Origin::Client(connection, _)
-            if connection.is_closed() || connection.has_hung_up() && !outlook.is_expected_here =>
+            if connection.is_closed()
+                || connection.has_hung_up() && (!outlook.is_expected_here || held >= HALF_CLOSE) =>
         {
+            connection.is_stale.update(|is_stale| is_stale || held >= HALF_CLOSE);
             return Some(Answer::Refused(explain_wait(worker, operation.partition)));
         }
         // A request for a watched slot cannot be tried again, so it gets the full wait.
         Origin::Client(connection, ticket)
-            if timed_out_at.is_some_and(|at| now < at + OUTAGE)
+            if timed_out_at.max(connection.timed_out_at.get()).is_some_and(|at| now < at + OUTAGE)
                 && connection.has_requests_after(*ticket)
                 && connection.session.borrow().watched_slot() != Some(operation.slot) =>
         {
@@ -121,9 +126,12 @@ fn reason_to_give_up(
         _ if worker.pool.seat_failure(operation.partition).is_some() => HOLD_WITHOUT_HOME,
         _ => HOLD,
     };
-    if operation.held_since.is_some_and(|since| now - since >= patience) {
+    if held >= patience {
         hooks::probe("compute: a request was held for too long");
         worker.lanes.with(operation.partition, |lane| lane.timed_out_at = Some(now));
+        if let Origin::Client(connection, _) = &operation.origin {
+            connection.timed_out_at.set(Some(now));
+        }
         return Some(Answer::Refused(explain_wait(worker, operation.partition)));
     }
     inherited_refusal(operation)

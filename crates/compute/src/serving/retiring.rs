@@ -26,8 +26,9 @@ const LINGER: Duration = Duration::from_millis(100);
 /// ...but it reads this much in one go.
 const FEW_BYTES: usize = 16 << 10;
 
-/// Takes no more requests on any connection after `deadline`.
+/// Takes no more requests on any connection after `deadline`. It does not wait for clients that read no replies.
 pub async fn retire_all(worker: &Rc<Worker>, deadline: Instant) {
+    let deadline = deadline.min(now() + LONGEST_PATIENCE + 2 * LINGER);
     while worker.clients.count() > 0 && now() < deadline {
         for connection in worker.clients.all() {
             connection.retirement.want_within(LEAVERS_PATIENCE);
