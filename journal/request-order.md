@@ -47,6 +47,8 @@ build threads that share partitions under locks. Under `strace -c`, 20,000 unpip
 
 ## A refusal must outlast its pipeline
 
+[A later decision](refusals-are-final.md) replaced what this section built.
+
 A refusal covered only the requests that the node had already read: one read of 64 KiB at most. In a longer pipeline,
 `SET k 1` was refused during a takeover, and `SET k 2` came in a later read. Being last, it had nothing behind it, so it was held
 until the heir served, and ran. The retry then put 1 after 2. The window was the whole takeover.
@@ -110,5 +112,5 @@ We read every command's route: this thread, a sibling, a peer, a relay and the a
 | After an unknown outcome closed a connection, its held writes still ran if this node was the heir | They are dropped. |
 | A leaving node closed a connection that was watching but quiet | It waits, within its 6 s. |
 
-Left as they are: `SCAN` and `DBSIZE` run behind a refused write, and do not see it. A watched `EXEC` of unknown outcome
+Left as they were until B21 and B24: `SCAN` and `DBSIZE` run behind a refused write, and do not see it. A watched `EXEC` of unknown outcome
 closes its connection (S3), and ioredis then resends it unwatched.

@@ -1,0 +1,10 @@
+# B23: a write overtook a refused one (K2)
+
+- **Found by** a check of clients' records, with a sender of one `SET` a millisecond.
+- **Showed as** a key that ended as 39 where 200 was written last.
+- **Cause.** A refusal was lifted after a pause or a repeated command, and neither shows that the client has seen it.
+- **Fix.** Requests are held through a takeover, and [a refusal is final for its connection](../refusals-are-final.md).
+- **Cost.** See the decision: other keys wait, and some connections are closed.
+- **Elsewhere.** `MOVED` was lifted in the same way. The simulator excused a repeated command that overtook a refused one; it now fails if a connection ever serves a key that it has refused.
+- **Tests.** `serving::refusals`: all three.
+- **A wrong guess** was to answer a slot that has come back with `TRYAGAIN`.
