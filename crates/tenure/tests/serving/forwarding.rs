@@ -161,13 +161,14 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
 fn a_key_that_has_been_waited_for_in_vain_holds_up_no_other_and_its_heir_is_named_only_once_it_serves() {
     const LENGTH: Duration = Duration::from_secs(6);
     let mut takeover = Takeover::prepare(LENGTH);
-    let began = Instant::now();
     takeover.begin();
-    let Takeover { ports: [heir, _], orphan, kept, .. } = &takeover;
+    // The takeover lasts at least half its length from here.
+    let began = Instant::now();
+    let Takeover { ports: [heir, any_key], orphan, kept, .. } = &takeover;
     let (mut observer, mut refusals) = (Wire::connect(*heir), 0);
     loop {
         // One that has been refused the slot would not wait for it in any case.
-        let mut wire = Wire::connect(*heir);
+        let mut wire = Wire::connect(*any_key);
         wire.stream.write_all(&encode(&[format!("GET {orphan}"), format!("GET {kept}")])).unwrap();
         // The heir has one thread, so these count its turns, however slow the machine.
         let is_held = (0..20).all(|_| {
@@ -175,7 +176,7 @@ fn a_key_that_has_been_waited_for_in_vain_holds_up_no_other_and_its_heir_is_name
             observer.counter("held_requests") > 0
         });
         let (replies, named) = ([(); 2].map(|()| wire.receive().unwrap()), observer.named_for(orphan));
-        if began.elapsed() >= LENGTH {
+        if began.elapsed() >= LENGTH / 3 {
             break;
         }
         assert!(!is_held, "a request for the orphan held up the one behind it");
