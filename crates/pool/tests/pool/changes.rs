@@ -2,11 +2,14 @@
 
 use tenure_memory::testing::TestNode;
 use tenure_pool::{
-    AdminError, MemberId, Options, Pool, PoolError, accept_loss, add_member, declare_lost, init,
+    AdminError, Lane, MemberId, Options, Pool, PoolError, Refusal, STAMP_BYTES, accept_loss, add_member,
+    declare_lost, fresh_stamp, init, mend_records,
 };
 use tenure_verbs::Secrets;
 
-use crate::support::{addresses, copy_disk, eventually, format, open, options, replace_disk, run, start};
+use crate::support::{
+    addresses, copy_disk, eventually, format, open, options, replace_disk, run, start, verdict, word, write,
+};
 
 async fn with_two_copies(count: usize) -> Vec<TestNode> {
     let nodes = start(count);
@@ -103,5 +106,20 @@ fn accepting_a_loss_publishes_no_address_of_the_operators_own() {
         accept(&Pool::open(&[&own], &Secrets::none()).await.unwrap(), 1).await.unwrap();
         assert_ne!(own, nodes[1].address());
         assert_eq!(open(&nodes[..1]).await.address(MemberId(1)).as_deref(), Some(nodes[1].address()));
+    });
+}
+
+#[test]
+fn a_damaged_superblock_is_written_afresh() {
+    run(async {
+        let (nodes, member) = (with_two_copies(3).await, MemberId(1));
+        let pool = open(&nodes).await;
+        let (kept, link) = (write(&pool, member).await, pool.link(member, Lane::Request).await.unwrap());
+        let stamp = link.read(0, STAMP_BYTES).await.unwrap();
+        assert_eq!(link.cas(0, STAMP_BYTES, &stamp, fresh_stamp().to_vec().into()).await, Ok(true));
+        let pool = open(&nodes).await;
+        assert_eq!(verdict(&pool, member).await, Some(Refusal::Damaged));
+        mend_records(&pool, member, format).await.unwrap();
+        assert_eq!(word(&open(&nodes).await, member).await, Ok(kept));
     });
 }

@@ -5,6 +5,7 @@
 //! record and its nodes' logs, and says where.
 
 mod ballast;
+mod changes;
 mod clocks;
 mod disks;
 mod faults;
@@ -23,5 +24,6 @@ mod relays;
 mod repairs;
 mod restarts;
 mod sizes;
+mod sparing;
 mod stale_reads;
 mod trial;

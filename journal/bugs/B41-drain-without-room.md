@@ -1,0 +1,15 @@
+# B41: a drain that could not fit stopped puts
+
+**Found by** a tester of the operator's tools, on four nodes that were 76% full.
+
+**How it showed.** A warning, and then `OOM` with no way back.
+
+**Cause.** The command counted used segments, which include garbage, and so could only warn.
+
+**Fix.** It counts live bytes, as `migrate` does, and refuses if two copies would fill over 85% of the nodes that stay.
+
+**Cost.** It reads every manifest and log first, and the index pages if the answer is close.
+
+**Not covered.** A drain still cannot be cancelled. If puts fill the pool meanwhile, it takes `add-memory` or deletes.
+
+**Test.** `changes::a_drain_that_cannot_fit_is_refused`, which also drains once keys have been deleted.
