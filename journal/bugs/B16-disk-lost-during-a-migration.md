@@ -12,6 +12,9 @@ on such a member is skipped, and a log that leads there is closed beyond the dam
 The same dead end lay before the first step: a pool of an earlier format with an empty disk could be neither migrated nor mended by this release. It is now
 migrated with one copy, and `migrate --copies 2` can follow.
 
+Format 1 dealt its roots round the members, so with one copy the lost member may be the new seat of a partition that lies elsewhere. That root is left in its old member's
+table, and `accept-loss` looks there for a root that it cannot find.
+
 | Option | Why not |
 |---|---|
 | `migrate` goes on by itself | An empty directory may be a volume that failed to mount. |

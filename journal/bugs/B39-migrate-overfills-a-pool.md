@@ -16,4 +16,4 @@
 
 **Cost.** It refuses some pools that would have worked, such as the last at 35%. With default settings a partition has 128 segments or more, so the charge is about 3% at most.
 
-**Tests**, seen to fail before: `a_pool_whose_partitions_would_not_fit_twice_keeps_one_copy`.
+**Tests**, seen to fail before: `a_pool_whose_partitions_would_not_fit_twice_keeps_one_copy` and `segments_that_are_partly_filled_count_against_the_room_for_two_copies`.

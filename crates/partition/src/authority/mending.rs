@@ -72,6 +72,9 @@ impl Site {
                 unread.extend(named_by(pool, &seen));
             }
         }
+        if pool.needs_witnesses() && greatest_root(&seen).is_none() {
+            seen.extend(find_stray_root(pool, id).await?);
+        }
         let may_be_old = pool.seats(id).contains(&lost) || choose(pool, &seen).is_none();
         let epoch = match may_be_old {
             true => greatest_epoch(&seen).max(least_epoch) + EPOCH_LEAP,
@@ -107,6 +110,21 @@ impl SeizedSeats {
         };
         Ok((bid, root, try_join_all(held.into_iter().map(trust)).await?))
     }
+}
+
+/// A migration that had lost a partition's lone seat left the root on the member that it came from.
+async fn find_stray_root(pool: &Pool, id: PartitionId) -> Result<Option<Sighting>, Error> {
+    for member in pool.members() {
+        let link = match pool.link(member, Lane::Request).await {
+            Err(error) if error.is_permanent() => continue,
+            link => link?,
+        };
+        let sighting = Sighting::read(pool, id, member, &link).await?;
+        if sighting.seat.root.is_some() {
+            return Ok(Some(sighting));
+        }
+    }
+    Ok(None)
 }
 
 fn offer_address(pool: &Pool, member: MemberId, id: PartitionId) -> u64 {

@@ -38,8 +38,13 @@ pub(super) async fn seat(migration: &Migration, segments: &Segments, id: Partiti
             return Ok(());
         }
     };
-    let seats = root.seats.members().into_iter().filter(|member| present.contains(member));
-    try_join_all(seats.map(fill)).await.map(drop)
+    let mut seats = root.seats.members();
+    seats.retain(|member| present.contains(member));
+    if seats.is_empty() {
+        // Every member has a place for it, where `accept-loss` will look.
+        seats.push(migration.home(id).0);
+    }
+    try_join_all(seats.into_iter().map(fill)).await.map(drop)
 }
 
 /// Forgets a lone root, which has been superseded on other members. No worker of two copies ever writes one.

@@ -1,6 +1,7 @@
 //! Disks that are lost during a migration, and disks and compute nodes that missed one.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -11,6 +12,7 @@ use crate::migrations::migrate_until;
 use crate::support::{
     BINARY, KEYS, Tenure, call, check_keys, eventually, fails, port, read_keys, succeeds, write_keys,
 };
+use crate::upgrades::{fixtures, unpack};
 
 struct Site {
     fleet: Fleet,
@@ -159,10 +161,7 @@ fn a_disk_that_is_lost_during_a_migration_costs_only_its_own_keys() {
     for (trial, wakings) in (10..).step_by(12).enumerate() {
         let (mut site, lost) = (Site::start(4), trial % 4);
         let node = site.fleet.address(Compute(0)).unwrap();
-        let is_lost = |key: u32| match call(node, &["CLUSTER", "KEYSLOT", &key.to_string()]) {
-            Reply::Integer(slot) => slot as usize / 4096 == lost,
-            other => panic!("{other:?}"),
-        };
+        let is_lost = |key: u32| quarter_of(node, &key.to_string()) == lost;
         let expected = KEYS.map(|key| (!is_lost(key)).then(|| Reply::Bulk("old".into())));
         let expected = Vec::from_iter(expected);
         site.fleet.kill(Compute(0)).unwrap();
@@ -198,4 +197,55 @@ fn a_rollback_that_outlives_every_witness_is_not_served() {
     site.restore_snapshot(Memory(0));
     site.fleet.restart(Compute(0)).unwrap();
     assert!(!read_keys(node).contains(&Reply::Bulk("old".into())), "an old disk was served");
+}
+
+/// Format 1 dealt the roots round the members, so a partition's seat need not be where its root and data are.
+#[test]
+fn a_root_of_format_1_survives_the_loss_of_the_disk_that_was_to_have_its_seat() {
+    let directory = unpack(&fixtures("releases").min().unwrap());
+    fs::remove_dir_all(directory.path().join(Memory(0).to_string())).unwrap();
+    let config = Config {
+        memory_nodes: 2,
+        compute_nodes: 0,
+        memory_bytes: 2 << 20,
+        ..Config::new(BINARY, directory.path())
+    };
+    let mut site = Site { fleet: Fleet::start(config).unwrap(), directory };
+    site.run(&format!("accept-loss --member 0 --address {}", site.fleet.address(Memory(0)).unwrap()));
+    let node = site.fleet.add_compute().and_then(|node| site.fleet.address(node)).unwrap();
+    let expected = fs::read_to_string(site.directory.path().join("expected")).unwrap();
+    let strings = expected.lines().filter_map(|line| line.strip_prefix("GET ")?.split_once('\t'));
+    let kept = Vec::from_iter(strings.filter(|(key, _)| quarter_of(node, key) % 2 == 1));
+    assert!(kept.len() > 100);
+    for (key, value) in kept {
+        assert_eq!(call(node, &["GET", key]), Reply::Bulk(value.into()), "{key}");
+    }
+    assert!(site.run("check").contains("sound"));
+}
+
+/// Of the slots.
+fn quarter_of(node: SocketAddr, key: &str) -> usize {
+    match call(node, &["CLUSTER", "KEYSLOT", key]) {
+        Reply::Integer(slot) => slot as usize / 4096,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn segments_that_are_partly_filled_count_against_the_room_for_two_copies() {
+    let directory = TempDir::new().unwrap();
+    let config = Config {
+        copies: Some(1),
+        compute_nodes: 1,
+        memory_bytes: 8 << 20,
+        init_flags: ["--partitions", "32", "--segment-size", "32KiB"].map(Into::into).into(),
+        ..Config::new(BINARY, directory.path())
+    };
+    let mut fleet = Fleet::start(config).unwrap();
+    let (node, value) = (fleet.address(Compute(0)).unwrap(), "x".repeat(20_000));
+    for key in 0..300 {
+        assert_eq!(call(node, &["SET", &key.to_string(), &value]), Reply::Status("OK".into()));
+    }
+    fleet.kill(Compute(0)).unwrap();
+    fails(&format!("migrate --copies 2 --pool {}", fleet.pool()), "has room for two copies of");
 }
