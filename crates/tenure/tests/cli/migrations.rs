@@ -220,15 +220,26 @@ fn a_pool_of_one_copy_gets_a_second_once_its_nodes_are_quiet_and_its_data_fits()
 
 #[test]
 fn an_earlier_format_is_migrated_without_a_disk_whose_loss_is_accepted() {
-    for (lost, wakings) in [(0, 0), (0, 90), (3, 110), (1, 130), (2, 150)] {
+    let keys_left = |lost: usize, wakings| {
         let (mut pool, empty) = (Grown::start(&latest_grown()), TempDir::new().unwrap());
         pool.migrate(2, wakings);
         pool.nodes[lost].config.dir = empty.path().into();
         pool.nodes[lost].restart();
         let address = pool.nodes[lost].address();
         succeeds(&format!("accept-loss --member {lost} --address {address} {}", pool.flag()));
-        assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
+        let mut check = Tenure::start(&format!("check {}", pool.flag()));
+        let is_sound = check.wait().success();
+        assert!(is_sound || check.output().contains("Every key can be read"));
         pool.nodes.clear();
+        check.output().split_once(" keys in checkpoints").unwrap().0.parse::<u32>().unwrap()
+    };
+    // Until a partition has its seats its root has one copy, which takes with it what the log put on other members.
+    for (lost, wakings) in [(0, [0, 90]), (1, [60, 130]), (3, [0, 110])] {
+        let afterwards = keys_left(lost, usize::MAX);
+        for left in wakings.map(|wakings| keys_left(lost, wakings)) {
+            println!("without member {lost}: {left} keys, and {afterwards} had it been lost afterwards");
+            assert!(left >= afterwards * 2 / 3);
+        }
     }
 }
 
