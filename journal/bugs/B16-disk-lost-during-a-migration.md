@@ -24,3 +24,6 @@ table, and `accept-loss` looks there for a root that it cannot find.
 
 **Tests**, both seen to fail before: `a_disk_that_is_lost_during_a_migration_costs_only_its_own_keys` loses a different member at every twelfth step and checks each key, and
 `an_earlier_format_is_migrated_without_a_disk_whose_loss_is_accepted` does it to a full pool of 0.2.2 whose logs cross members.
+
+**What "its own keys" means.** Until `repair`, a partition's root, manifest and pages have one copy too, and take with them the values that they point to elsewhere. In that full pool, losing a founder left
+1,134 to 1,177 keys, against about 1,285 had it been lost just after the migration. Losing the added member that had taken every latest checkpoint left none, during the migration or after it.
