@@ -14,6 +14,6 @@
 | 48 MiB each | 14% | Migrated and repaired; no put or delete was refused |
 | 96 MiB each | 26% | The same |
 
-**Cost.** It refuses some pools that would have worked, such as the last at 35%. With default settings a partition has 128 segments or more, so the charge is about 3% at most.
+**Cost.** It refuses some pools that would have worked, such as the last at 35%. With default settings each copy of a partition has about 64 segments or more, so the charge is about 6% at most.
 
 **Tests**, seen to fail before: `a_pool_whose_partitions_would_not_fit_twice_keeps_one_copy` and `segments_that_are_partly_filled_count_against_the_room_for_two_copies`.
