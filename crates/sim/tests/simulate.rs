@@ -27,6 +27,7 @@ const SABOTAGES: &[&str] = &[
     "S9.boot",
     "S9.bound",
     "S10",
+    "S10.index",
     "S11",
     "S11.own_clock",
     "S11.paused",

@@ -9,8 +9,8 @@ use super::{CHECK_BYTES, VERSION, is_signed, sign};
 const MOST_RESERVED: usize = 2000;
 /// Only the greatest counts, and the others stand by for when it is withdrawn.
 const MOST_DEMANDS: usize = 32;
-/// Enough for the most keys that a partition takes, in segments of 128 KiB.
-pub const GREATEST_DEMAND: usize = 900;
+/// It leaves a few of [`MOST_RESERVED`] for survivors and deletes.
+pub const GREATEST_DEMAND: usize = 1950;
 const WORD_BYTES: usize = 4;
 const _: () = assert!(
     size_of::<Stored>() + WORD_BYTES * (MOST_RESERVED + MOST_DEMANDS) + CHECK_BYTES <= RESERVE_BYTES as usize

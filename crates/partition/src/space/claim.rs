@@ -161,15 +161,18 @@ impl Space {
             // C11: in node order, so that two claimants cannot each hold one node's last bundle.
             let mut order: Vec<_> = pair.iter().copied().zip(0..).collect();
             order.sort_unstable();
-            for (member, position) in order {
-                let lacking: Vec<_> = claimed.iter().filter(|claimed| claimed.lacks(position)).collect();
-                if !lacking.is_empty() {
-                    self.claim_reserved(member, position, &lacking, |quota| {
-                        leave(member, lacking.len(), quota)
-                    })
+            let lacking = |position| Vec::from_iter(claimed.iter().filter(|claimed| claimed.lacks(position)));
+            let draws = order.into_iter().map(|(member, position)| (member, position, lacking(position)));
+            let draws = Vec::from_iter(draws.filter(|(_, _, lacking)| !lacking.is_empty()));
+            // What was taken of the first would be out of others' reach until it had been freed again.
+            for (member, _, lacking) in draws.iter().skip(1) {
+                let leave = |quota| leave(*member, lacking.len(), quota);
+                self.lists_enough(*member, lacking.len(), leave).await.then_some(())?;
+            }
+            for (member, position, lacking) in draws {
+                self.claim_reserved(member, position, &lacking, |quota| leave(member, lacking.len(), quota))
                     .await?;
-                    hooks::probe("space: the reserve was drawn on");
-                }
+                hooks::probe("space: the reserve was drawn on");
             }
             Some(claimed)
         };

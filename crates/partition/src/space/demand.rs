@@ -125,7 +125,15 @@ impl Partition {
         let (space, asked) = (&self.site.space, self.demand.borrow().members.clone());
         let (mut keepers, enough) = (0, if wanted == 0 { 0 } else { self.segments().pool.layout().seats() });
         let others = space.preferred_members(self.id).into_iter().filter(|member| !asked.contains(member));
-        for member in asked.iter().copied().chain(others.take(enough)) {
+        // A demand takes all that a member frees until it is met. So any beyond the first few must have the room already.
+        let has_room = |member| {
+            space.free_share(member) * self.segments().pool.segment_count(member) as f32
+                >= 2.0 * wanted as f32
+        };
+        let unfilled = enough.saturating_sub(asked.iter().filter(|&&member| space.is_usable(member)).count());
+        let others = others.enumerate().filter(|&(position, member)| position < unfilled || has_room(member));
+        let others = Vec::from_iter(others.map(|(_, member)| member).take(enough));
+        for member in asked.iter().copied().chain(others) {
             if self.is_deposed() || !self.segments().pool.is_active(member) {
                 self.demand.borrow_mut().members.remove(&member);
             } else if keepers < enough && space.is_usable(member) {

@@ -2,10 +2,12 @@
 //! make room (S10). Puts never take them.
 
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tenure_host::hooks;
+use futures_util::lock::OwnedMutexGuard;
+use tenure_host::{hooks, timeout};
 use tenure_pool::{Lane, MemberId, PartitionId, Pool, RESERVE_BYTES, Swapped};
 
 use super::{Claimed, Space};
@@ -14,6 +16,8 @@ use crate::format::place::SegmentCopy;
 use crate::format::reserve::{Quota, ReserveList};
 
 const ATTEMPTS: usize = 4;
+/// For a turn at a list. Whoever has it may be waiting for a member that is away.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) fn quota(pool: &Pool, member: MemberId) -> Quota {
     Quota::new(pool.segment_count(member), pool.layout())
@@ -35,6 +39,22 @@ impl Space {
         self.quota(member).bundle
     }
 
+    /// Of many changes that race for a list only one wins, so a worker makes its own one at a time.
+    async fn turn_at_list(&self, member: MemberId) -> Option<OwnedMutexGuard<()>> {
+        timeout(PATIENCE, self.knowledge(member).listing.clone().lock_owned()).await
+    }
+
+    /// Whether [`Self::claim_reserved`] is worth a try.
+    pub(super) async fn lists_enough(
+        &self,
+        member: MemberId,
+        count: usize,
+        leave: impl Fn(Quota) -> usize,
+    ) -> bool {
+        let kept = self.read_list(member).await.and_then(|read| read.list.indices.len().checked_sub(count));
+        kept.is_some_and(|kept| kept >= leave(self.quota(member)))
+    }
+
     /// Takes a copy for each of `lacking` off the list with one CAS, if as many remain as it must `leave`. It is all or
     /// nothing, so that two cycles cannot each hold half of what they need.
     pub(super) async fn claim_reserved<'a>(
@@ -44,7 +64,7 @@ impl Space {
         lacking: &[&'a Claimed],
         leave: impl Fn(Quota) -> usize,
     ) -> Option<()> {
-        let count = lacking.len();
+        let (count, _turn) = (lacking.len(), self.turn_at_list(member).await);
         for _ in 0..ATTEMPTS {
             let Read { bytes, mut list } = self.read_list(member).await?;
             let (listed, mut chosen) = (list.indices.len(), Vec::new());
@@ -143,6 +163,7 @@ impl Space {
 
     /// Lists reserved segments that the list lacks, and makes those that it has no room for free.
     pub(super) async fn enlist(&self, member: MemberId, mut indices: Vec<u32>) -> Option<()> {
+        let _turn = if indices.is_empty() { None } else { self.turn_at_list(member).await };
         while !indices.is_empty() {
             let Read { bytes, mut list } = self.read_list(member).await?;
             indices.retain(|index| !list.indices.contains(index));

@@ -54,6 +54,8 @@ pub(super) struct Knowledge {
     pub awaiting: Mutex<()>,
     /// Held by the one claim that is reading headers. What it finds serves the others too.
     pub searching: Mutex<()>,
+    /// Held while the list of its reserve is being changed.
+    pub listing: std::sync::Arc<Mutex<()>>,
 }
 
 impl Knowledge {

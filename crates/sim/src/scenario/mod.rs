@@ -169,6 +169,9 @@ impl Cluster {
         if self.setup.theme == Theme::FullPool {
             spawn(self.clone().fill_the_pool(shift.clone()));
         }
+        if !self.setup.prelude.is_zero() {
+            sleep(self.setup.prelude).await;
+        }
         match self.setup.theme {
             Theme::Flapping => self.serves_while_links_flap().await?,
             Theme::Lossy => self.serves_while_packets_are_lost().await?,

@@ -258,7 +258,8 @@ impl Recipe {
                     500,
                     &[],
                 );
-                (setup.theme, setup.large_segments) = (Theme::FullPool, 16);
+                (setup.theme, setup.large_segments, setup.prelude) =
+                    (Theme::FullPool, 16, Duration::from_secs(6));
                 (setup.busy_groups, setup.reads_percents) = (setup.busy_groups.min(6), &[20]);
             }
             Recipe::FlippedBits => {
@@ -280,6 +281,8 @@ impl Recipe {
             "S1" | "S1.mismatch" => Recipe::PowerLoss,
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
+            "S10.index" => Recipe::Drill(Drill::LargeIndex),
+            "S10.return" => Recipe::Drill(Drill::ManySmallDeletes),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,

@@ -83,6 +83,8 @@ pub struct Setup {
     /// The share of requests that go to one group.
     pub hot_percent: usize,
     pub wall_skew_ms: u64,
+    /// Clients work for this long before the first fault.
+    pub prelude: Duration,
     pub trouble: Duration,
     pub mean_gap: Duration,
     /// Groups are numbered: busy ones, then still ones, then the ballast that fills the pool.
@@ -147,6 +149,7 @@ impl Setup {
             clients: dice.between(3..=7),
             hot_percent: dice.pick(&[0, 0, 0, 70]),
             wall_skew_ms: dice.pick(&[0, 50, 2000]),
+            prelude: Duration::ZERO,
             trouble: Duration::from_millis(dice.between(3000..=9000)),
             mean_gap: dice.millis(100..=1500),
             busy_groups: dice.magnitude(4..=300) as usize,

@@ -6,6 +6,7 @@ mod clocks;
 mod losses;
 mod owners;
 mod puppet;
+mod reserves;
 mod room;
 mod rot;
 mod runs;
@@ -64,6 +65,10 @@ pub enum Drill {
     NoRoomToSettle,
     /// A drill: an owner has no room to write twice a batch that was cut off
     NoRoomAfterACut,
+    /// A drill: one partition of tiny keys fills the pool, and an heir deletes them all
+    LargeIndex,
+    /// A drill: a full pool loses a memory node, and every partition deletes a little
+    ManySmallDeletes,
     /// A drill: a member loses a write before any check has covered it
     UncheckedNewcomer,
     /// A drill: a busy owner is deposed, and not yet fenced
@@ -106,7 +111,8 @@ impl Drill {
             ForgottenPromise | AnswerAfterTheCut | RefusedByOne | UncheckedNewcomer | BatchInFlight => {
                 Some(2)
             }
-            NoRoomToSettle | NoRoomAfterACut => Some(2),
+            NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
+            LargeIndex => None,
             _ => Some(1),
         }
     }
@@ -125,9 +131,16 @@ impl Drill {
             | Drill::LateWrite => 2,
             _ => 2 * setup.pool.copies as usize - 1,
         };
-        let segments = if self == Drill::CutFrees { stranding::SEGMENTS } else { SEGMENTS };
+        let (segments, partitions) = match self {
+            Drill::CutFrees => (stranding::SEGMENTS, 1),
+            Drill::SweptCheckpoint => (SEGMENTS, 2),
+            Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
+            Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
+            _ => (SEGMENTS, 1),
+        };
         setup.member_bytes = FIXED_BYTES + u64::from(segments * SEGMENT_BYTES);
-        setup.pool.partitions = Some(if self == Drill::SweptCheckpoint { 2 } else { 1 });
+        setup.pool.partitions = Some(partitions);
+        setup.pool.hash_bits.take_if(|_| self == Drill::LargeIndex);
         setup.pool.segment_bytes = Some(SEGMENT_BYTES);
         if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock) {
             setup.wall_skew_ms = 0;
@@ -155,6 +168,8 @@ impl Drill {
             Drill::BatchInFlight => told(runs::batch_in_flight(cluster).await),
             Drill::NoRoomToSettle => told(room::no_room_to_settle(cluster).await),
             Drill::NoRoomAfterACut => told(room::no_room_after_a_cut(cluster).await),
+            Drill::LargeIndex => reserves::large_index(cluster).await,
+            Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await
