@@ -111,17 +111,26 @@ impl Recovery {
         choice: (Bid, Root, Vec<Held>),
         is_takeover: bool,
     ) -> Result<Rc<Partition>, Error> {
-        let (segments, bid, root) = (&site.segments, choice.0, choice.1);
+        let epoch = choice.0.epoch;
+        match Recovery::take_charge(loaded, site, id, choice).await {
+            // A rival that came later may have freed what this root refers to.
+            Err(Error::Damaged { .. })
+                if greatest_epoch(&read_root(&site.segments.pool, id).await?.1) > epoch =>
+            {
+                Err(Error::Deposed)
+            }
+            outcome => outcome.inspect(|partition| site.space.watch_over(partition, is_takeover)),
+        }
+    }
+
+    async fn take_charge(
+        loaded: Option<Recovery>,
+        site: &Rc<Site>,
+        id: PartitionId,
+        choice: (Bid, Root, Vec<Held>),
+    ) -> Result<Rc<Partition>, Error> {
         let (checkpoint, Settled { replay, cursor, lone }) =
-            match Recovery::settle(loaded, segments, id, bid, root).await {
-                // A rival that came later may have freed what this root refers to.
-                Err(Error::Damaged { .. })
-                    if greatest_epoch(&read_root(&segments.pool, id).await?.1) > bid.epoch =>
-                {
-                    return Err(Error::Deposed);
-                }
-                outcome => outcome?,
-            };
+            Recovery::settle(loaded, &site.segments, id, choice.0, choice.1).await?;
         let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));
         let first_root = async {
             let rank = match lone {
@@ -138,7 +147,6 @@ impl Recovery {
             Err(Error::InDoubt) => Err(Error::Deposed),
             outcome => outcome,
         }?;
-        site.space.watch_over(&partition, is_takeover);
         Ok(partition)
     }
 

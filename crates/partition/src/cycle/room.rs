@@ -92,14 +92,14 @@ impl Partition {
         unsound.map_or(Error::Full, |&member| pool.why_unsound(member).into())
     }
 
-    /// Ends a run whose last segment holds only tombstones, if the reserve is running low, so that this cycle frees it.
+    /// Ends a run whose last segment holds only tombstones, if the reserve is short, so that this cycle frees it.
     /// So any number of partitions can take turns with the segments that are kept for deletes.
     pub(super) async fn give_back_log_segment(&self) {
         let Some(segment) = self.borrowed_log_segment().filter(|_| !hooks::sabotaged("S10.return")) else {
             return;
         };
         for member in segment.members() {
-            if self.site.space.is_reserve_low(member).await
+            if self.site.space.reserve_shortfall(member).await > 0
                 && self.borrowed_log_segment() == Some(segment)
                 && !self.log.borrow().is_appending
             {

@@ -107,19 +107,13 @@ impl Space {
         }
     }
 
-    pub(super) async fn reserve_shortfall(&self, member: MemberId) -> usize {
+    pub async fn reserve_shortfall(&self, member: MemberId) -> usize {
         self.shortfall_if_known(member).await.unwrap_or(0)
     }
 
     async fn shortfall_if_known(&self, member: MemberId) -> Option<usize> {
         let listed = self.read_list(member).await?.list.indices.len();
         Some(self.quota(member).total.saturating_sub(listed))
-    }
-
-    /// Whether half of what deletes may take is gone.
-    pub async fn is_reserve_low(&self, member: MemberId) -> bool {
-        let (shortfall, quota) = (self.reserve_shortfall(member).await, self.quota(member));
-        2 * shortfall >= quota.total - quota.bundle
     }
 
     /// Zero withdraws it. What the reserve then has too much of becomes free.
