@@ -19,7 +19,7 @@ cannot repay must leave a bundle *after* its repayment. A pool that is already w
 **Cost.** Up to three members each keep a little over twice the largest index, which is about 5 bytes a key. Pools of even partitions keep nothing
 more. The reserve list gains demands where it had padding.
 
-**Limit.** A demand stops at 900 segments. That covers the 12 million keys of a partition at the default segment size, but with segments of
-64 KiB or less a partition can outgrow it.
+**Limit.** A list holds 2,000 segments. With segments of 128 KiB that is twice the index of the 12 million keys that a partition takes. With 32 KiB it is twice
+that of about 4.5 million, and once that of about 9 million. A larger partition is not protected, and in a full pool needs new nodes.
 
 **Test.** The simulator's drill `large-index`, and the sabotage `S10.index`, which removes the demand.

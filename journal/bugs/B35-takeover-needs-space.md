@@ -20,4 +20,4 @@ they now claim all or none.
 
 **Test.** The drill `no-room-to-settle`, with the sabotage `C8.complete`, and the recipe `brimful`.
 
-**Wrong guess.** Forgetting a bad copy as soon as it had been completed. A read that had met it earlier reported it afterwards, in 3 seeds of 100.
+**Wrong guesses.** Reading the batch outside the guard that blames a later heir for freed space, which one seed of 1,180 reported as damage. And forgetting a bad copy as soon as it had been completed. A read that had met it earlier reported it afterwards, in 3 seeds of 100.

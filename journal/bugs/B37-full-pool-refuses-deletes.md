@@ -11,8 +11,9 @@ remainder of the reserve.
 **Fix.**
 
 - A node reserves a segment for each partition that has a seat on it, as far as that is under a 24th of it.
-- When half of that is gone, a cycle ends a run whose last segment has only tombstones, and so frees it. Partitions take turns, however many there are.
+- While the reserve is short, a cycle ends a run whose last segment has only tombstones, and so frees it. Partitions take turns, however many there are.
 - While space has run out, a put enters such a segment only once it has claimed a free one.
+- A worker changes a list one claim at a time. Thirty-two at once mostly lost to each other.
 - Survivors that repay nothing leave the room for deletes alone.
 
 **At the brief's size** there are 16,384 partitions. On 16 nodes of 67 GB, each reserved 1,000 segments for 2,048 partitions, so deletes could stop with no
@@ -22,4 +23,6 @@ space. This is arithmetic, and was not run.
 
 **Cost.** With default settings, up to 1.4% more of each node is reserved.
 
-**Test.** The drill `many-small-deletes`.
+**Test.** The drill `many-small-deletes`, and the sabotage `S10.return`.
+
+**Wrong guess.** Giving segments back only once half of the reserve was gone. Idle partitions kept the other half, and 2 seeds of 91 stopped for good.

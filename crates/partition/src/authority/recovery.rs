@@ -197,7 +197,7 @@ impl Partition {
             None => appending.await,
         };
         match outcome {
-            Err(Error::TimedOut(_)) if is_large || self.site.is_tight() => Ok(false),
+            Err(Error::TimedOut(_)) if is_large || self.site.space.is_any_starved() => Ok(false),
             outcome => outcome.map(|()| true),
         }
     }

@@ -92,6 +92,10 @@ impl Space {
         members.iter().any(|&member| self.is_tight(member))
     }
 
+    pub fn is_any_starved(&self) -> bool {
+        self.segments.pool.members().into_iter().any(|member| self.is_starved(member))
+    }
+
     /// A cycle has freed this many segments more than it took, or is about to.
     pub fn note_gain(&self, segments: usize) {
         let throttle = &self.throttle;
@@ -108,9 +112,7 @@ impl Space {
         {
             return Ok(());
         }
-        let is_any_starved =
-            || self.segments.pool.members().into_iter().any(|member| self.is_starved(member));
-        if gained == 0 && self.throttle.is_hopeless() && is_any_starved() {
+        if gained == 0 && self.throttle.is_hopeless() && self.is_any_starved() {
             hooks::probe("space: the pool was full");
             self.full.set(true);
             return Err(Error::Full);
