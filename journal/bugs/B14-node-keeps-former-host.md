@@ -3,7 +3,7 @@
 - **Found by** moving or replacing a node onto another's host, or moving a one-copy pool to three hosts and migrating it, and then losing one host.
 - **Showed as** 2,000 of 8,000 later keys lost, with `status` ok and safe.
 - **Cause.** One number in the directory both ordered the ring, which must never change, and said where the node is.
-- **Fix.** That number now only orders the ring and names a zone. A node's host is the one in its present address. If two of a partition's seats come to share a host, one moves at once to a host that has none.
+- **Fix.** That number now only orders the ring and names a zone. A node's host is the one in its present address. If two of a partition's seats come to share a host, one moves within seconds to a host that has none.
   Copies that a move has brought together are counted, make `safe_to_stop_a_memory_node` false, and are separated by `repair`. `migrate` orders the ring by present hosts.
 - **Costs.** None in a pool whose nodes have stayed where they were.
 - **Left.** If all three seats of a partition come to be on one host, only one moves. Its data survives that host, but its keys wait for it, or for `accept-loss`.

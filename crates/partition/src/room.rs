@@ -1,6 +1,6 @@
 //! How much a pool holds, and how much it could hold twice.
 
-use tenure_pool::{MemberId, Pool};
+use tenure_pool::{MemberId, Pool, Sharing};
 
 use crate::Error;
 use crate::error::if_readable;
@@ -9,15 +9,22 @@ use crate::index::{Checkpoint, Inherited};
 use crate::segments::Segments;
 use crate::space::quota;
 
-/// In bytes of one copy. The last member with room has no partner.
+/// In bytes of one copy. The last member with room has no partner, and nor has the last of several hosts.
 pub(crate) fn room_for_two_copies(pool: &Pool, members: impl IntoIterator<Item = MemberId>) -> u64 {
     let usable = |member| {
         let kept_back = pool.layout().seat_pages() + quota(pool, member).total as u32;
         u64::from(pool.segment_count(member).saturating_sub(kept_back))
             * u64::from(pool.layout().segment_bytes)
     };
-    let sizes: Vec<u64> = members.into_iter().map(usable).collect();
-    let (total, largest) = (sizes.iter().sum::<u64>(), sizes.iter().max().unwrap_or(&0));
+    let sizes = Vec::from_iter(members.into_iter().map(|member| (member, usable(member))));
+    let spans_hosts = pool.least_sharing(sizes.iter().map(|&(member, _)| member)) < Some(Sharing::Host);
+    let beside = |&(member, _): &(MemberId, u64)| {
+        let is_beside =
+            |other| other == member || spans_hosts && pool.sharing(&[member, other]) == Sharing::Host;
+        sizes.iter().filter(|&&(other, _)| is_beside(other)).map(|(_, size)| size).sum::<u64>()
+    };
+    let (total, largest) =
+        (sizes.iter().map(|(_, size)| size).sum::<u64>(), sizes.iter().map(beside).max().unwrap_or(0));
     (total / 2).min(total - largest)
 }
 

@@ -37,6 +37,8 @@ pub(crate) struct Authority {
     pub(super) places: RefCell<Vec<Place>>,
     /// The seat that is being primed.
     pub(super) incoming: Cell<Option<SeatName>>,
+    /// Since when the root has named a seat that the directory does not want.
+    pub(super) stray_since: Cell<Option<Instant>>,
     /// The leases that trusted seats name, in the seats' order. Kept apart because every read looks at them.
     confirmers: RefCell<SmallVec<[Rc<Lease>; 3]>>,
     majority: usize,
@@ -70,6 +72,7 @@ impl Authority {
             leases,
             places: RefCell::default(),
             incoming: Cell::default(),
+            stray_since: Cell::default(),
             confirmers: RefCell::default(),
             root: root.into(),
             counted: Cell::default(),

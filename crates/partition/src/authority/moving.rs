@@ -7,14 +7,18 @@
 //!    get it, and with it a vote of its own. The old one is dropped.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use tenure_host::hooks;
-use tenure_pool::{Health, Pool, Sharing};
+use tenure_host::{hooks, now};
+use tenure_pool::{Health, Pool};
 
 use super::Authority;
 use super::held::Place;
 use super::quorum::Sighting;
 use crate::format::root::{Root, SeatName};
+
+/// Workers look at the directory twice a second.
+const TIME_TO_HEAR: Duration = Duration::from_secs(2);
 
 impl Sighting {
     /// The seats that this one, which `root` names, may be following. None once it has had a vote of its own.
@@ -67,15 +71,13 @@ impl Authority {
     fn next_move(&self, root: &Root) -> Option<(SeatName, SeatName)> {
         let (pool, wanted) = (self.pool(), self.pool().seats(self.id));
         let is_outdated = |name: &SeatName| name.is_lost(pool) || !pool.is_active(name.member);
-        // A worker that knew only some of the directory's changes may have chosen it. A repair spreads them all first.
-        let shares_a_host = |member| {
-            root.seats
-                .iter()
-                .any(|other| other.member != member && pool.sharing(&[member, other.member]) == Sharing::Host)
-        };
-        let is_stray = |name: &SeatName| {
-            !wanted.contains(&name.member) && (pool.is_repair_wanted() || shares_a_host(name.member))
-        };
+        // Heirs watch the seats that the directory wants. But this worker may be the one that knows only some of its
+        // changes, unless it has had time to hear them, or a repair has spread them.
+        let has_stray = root.seats.iter().any(|name| !wanted.contains(&name.member));
+        self.stray_since.update(|since| has_stray.then(|| since.unwrap_or_else(now)));
+        let is_informed = pool.is_repair_wanted()
+            || self.stray_since.get().is_some_and(|since| since.elapsed() >= TIME_TO_HEAR);
+        let is_stray = |name: &SeatName| is_informed && !wanted.contains(&name.member);
         let can_stay = |name| {
             self.held(name).is_some_and(|held| {
                 held.sighting.is_trusted()

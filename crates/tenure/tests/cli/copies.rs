@@ -236,6 +236,20 @@ fn copies_and_seats_that_a_move_put_on_one_host_are_counted_and_separated() {
     assert_eq!(site.status()["same_zone_bytes"], 0);
     site.write(500..1000);
     site.read_without(&[0, 1], 0..1000);
+
+    // The seats follow it back with no repair.
+    site.await_status(SAFE);
+    site.move_to(1, 2);
+    site.read_without(&[0], 0..1000);
+}
+
+#[test]
+fn a_drain_is_refused_if_the_data_would_not_fit_outside_the_largest_host() {
+    let site = Site::new(&[1, 1, 1, 2, 3], 16, "");
+    site.write(0..4200);
+    site.await_status(SAFE);
+    fails(&site.line("repair --drain 4"), "nothing was changed");
+    succeeds(&site.line("repair --drain 0"));
 }
 
 #[test]
