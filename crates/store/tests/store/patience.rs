@@ -5,21 +5,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join;
 use tenure_host::timeout;
-use tenure_pool::{Lane, MemberId};
+use tenure_pool::{Health, MemberId};
 use tenure_store::{Access, Outcome};
 
-use crate::rig::{eventually, with_members};
+use crate::rig::{eventually, with_pool};
 
 #[test]
 fn writes_of_many_keys_or_bytes_are_refused_in_time_and_never_land() {
-    with_members(1, 400, 2, async |mut rig| {
+    // The first two partitions are on the first member.
+    with_pool(400, 4, async |mut rig| {
         let owner = rig.owner(0, 0).await;
         join(owner.set(0, Some(b"old".into())), owner.set(1, Some(b"old".into()))).await.0.unwrap();
         rig.nodes[0].stop();
-        // A write that is sent before the broken connection is noticed has an unknown outcome.
-        let is_noticed = async || owner.pool.live_link(MemberId(0), Lane::Request).is_none();
-        eventually("the loss of the connection", is_noticed).await;
-        let wide = owner.run(&Vec::from_iter((0..400).step_by(2)), Access::Overwrite, |keys| {
+        // From then on nothing is sent, and each try fails sooner than a request's patience ends.
+        eventually("its being found down", async || owner.pool.health(MemberId(0)) == Health::Down).await;
+        let wide = owner.run(&Vec::from_iter((0..800).step_by(4)), Access::Overwrite, |keys| {
             (0..200).for_each(|number| keys.put(number, 0, None, Bytes::from_static(b"late")));
             Vec::new()
         });
