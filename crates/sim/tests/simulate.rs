@@ -67,8 +67,12 @@ const SABOTAGES: &[&str] = &[
     "C12.one",
     "C12.untrusted",
     "C13.check",
+    "C13.dropped",
     "C13.early",
     "C13.newcomer",
+    "C13.order",
+    "C13.primed",
+    "C13.unheard",
 ];
 
 fn cores() -> usize {

@@ -300,6 +300,10 @@ impl Recipe {
                 Recipe::Drill(Drill::ForgottenHeir)
             }
             "C13.early" => Recipe::Drill(Drill::TwoMajorities),
+            "C13.dropped" => Recipe::Drill(Drill::LossInAMove),
+            "C13.primed" => Recipe::Drill(Drill::SplitInAMove),
+            "C13.order" => Recipe::Drill(Drill::RivalDeclarations),
+            "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
             "C3.any" => Recipe::Drill(Drill::ForgottenRoot),
             "C3.look" => Recipe::Drill(Drill::ForgottenPromise),

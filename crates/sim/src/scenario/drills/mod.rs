@@ -4,6 +4,7 @@
 mod actor;
 mod clocks;
 mod losses;
+mod members;
 mod owners;
 mod puppet;
 mod reserves;
@@ -49,6 +50,14 @@ pub enum Drill {
     ForgottenPromise,
     /// A drill: a seat that is declared lost is taken by an heir, while the owner replaces it
     TwoMajorities,
+    /// A drill: any memory node dies at any step of a seat's move, and often the owner too
+    LossInAMove,
+    /// A drill: during a seat's move one heir reaches two of the old seats, and another two of the new
+    SplitInAMove,
+    /// A drill: two memory nodes are declared lost at once, by commands that stall or die at any step
+    RivalDeclarations,
+    /// A drill: a frozen owner has not heard of a drain
+    UnheardDrain,
     /// A drill: one copy restarts, and then the other dies with the owner
     RestartThenLoss,
     /// A drill: one copy of a closed run is old
@@ -113,6 +122,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             LargeIndex => None,
+            LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
             _ => Some(1),
         }
     }
@@ -122,6 +132,7 @@ impl Drill {
         setup.members = match self {
             Drill::TwoLosses => 3,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
+            Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
             Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
             Drill::FewClocks => 2,
             Drill::ShortLog
@@ -160,6 +171,10 @@ impl Drill {
             Drill::ForgottenPromise => told(seats::forgotten_promise(cluster).await),
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::TwoMajorities => told(seats::two_majorities(cluster).await),
+            Drill::LossInAMove => told(members::loss_in_a_move(cluster).await),
+            Drill::SplitInAMove => told(members::split_in_a_move(cluster).await),
+            Drill::RivalDeclarations => told(members::rival_declarations(cluster).await),
+            Drill::UnheardDrain => told(members::unheard_drain(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
             Drill::ShortCopy => told(runs::short_copy(cluster).await),
             Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),
