@@ -24,12 +24,16 @@ async fn give_up(pool: &Pool, member: u16, successor: Option<&TestNode>) -> Resu
 #[test]
 fn an_old_keeper_gives_out_no_number_twice() {
     run(async {
-        let (mut nodes, added) = (with_two_copies(3).await, start(2));
+        let (mut nodes, added) = (with_two_copies(5).await, start(2));
         let old = copy_disk(&mut nodes[0]);
-        assert_eq!(add_member(&open(&nodes).await, added[0].address(), None, format).await, Ok(MemberId(3)));
+        nodes[1].stop();
+        assert_eq!(add_member(&open(&nodes).await, added[0].address(), None, format).await, Ok(MemberId(5)));
+        // Now no keeper that is up knows of it.
+        nodes[1].restart();
+        nodes[2].stop();
         replace_disk(&mut nodes[0], &old);
         let through_the_old = open(&nodes[..1]).await;
-        assert_eq!(add_member(&through_the_old, added[1].address(), None, format).await, Ok(MemberId(4)));
+        assert_eq!(add_member(&through_the_old, added[1].address(), None, format).await, Ok(MemberId(6)));
     });
 }
 
