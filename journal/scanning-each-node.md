@@ -39,9 +39,17 @@ A call says nothing of its client's map. So for each key, the nodes that list it
 | The oldest process lists | A restart makes an old address young, so an old map can hold only young processes. |
 | **One lister, named in the plan and checked against the seats** | Chosen, with no timer that a client can outlast. |
 
-Only the last was built. Its costs: all pages of a scan pass through one node, `SCAN 0` on the others reads the plan and up to 64 seats, and repeats can last.
+Only the last was built. Its costs: all pages of a scan pass through one node, `SCAN 0` on the others reads the plan and the seats of up to 16 partitions, the first `FLUSHALL` does all the work (2.0 s against 0.6 s for 400,000 keys on six nodes), and repeats can last: three restarts of a whole fleet of four left all four listing.
 They must: after three nodes at fixed addresses have restarted in turn, clients may hold the maps AB, AC and BC, and no one node is in all three. A successor is
 an address that lists already where there is one, so such a fleet ends with two.
+
+Testing the fix on real libraries found three faults in it:
+
+| Fault | Now |
+|---|---|
+| The usual way to delete by pattern unlinks a node's keys on that node, and overlooks `MOVED`: 1,937 of 3,000 keys stayed | A connection that was given keys is served any key for 30 s |
+| node-redis skips a node that has gone before its turn, and so listed nothing | Its map names the lister first. It reports a node that goes in its turn. |
+| Each `SCAN 0` made its own reads, and a thousand at once delayed the beats and cost a takeover | Calls that wait together share one check |
 
 What is left takes four things together: no planner, a lister that loses all its partitions and then inherits one back, a map from between, and every node of
 that map alive again. The plan remembers 1,024 addresses.

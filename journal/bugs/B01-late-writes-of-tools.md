@@ -4,7 +4,7 @@
 - **Showed as** hundreds of the application's writes going back to the backup's values, 6 to 12 s after exit 0.
 - **Cause.** After a time-out the tool closed its socket and sent the writes again on another. The kernel went on retransmitting the first ones, even after the process had ended.
 - **Fix.** Each write names the version that its key had a round trip earlier, and the owner refuses it if that has changed. Any later write, its own repetition included, makes it void,
-  and so does a change of owner. These are the versions of `WATCH`. `--follow` no longer needs to copy doubtful keys again.
+  and so does a change of owner. `--follow` no longer needs to copy doubtful keys again.
 - **Costs.** One more round trip, and one more small request, for each key. The tools need nodes of this release.
 - **Tests.** `data::late_writes`, in which a relay keeps the first writes until the application has changed one key and deleted another. Both fail on 0.3.0.
 
@@ -14,3 +14,9 @@
 | Have the node close the old connection | That node may be out of reach for good, and the write may have been forwarded. |
 | A deadline on each write | It would make a clock decide what is stored. |
 | One fence for each partition | Half the requests, but new state in the store, and one job's fence would void the others' writes. |
+
+## What the first fix got wrong
+
+It shared the versions of `WATCH`. A restore then pushed out three quarters of applications' watches, and with 256 jobs pushed out its own and never ended. And a key that was absent
+kept its version through `DEL` and `FLUSHALL`, so a stopped restore's writes could follow them. Tools now have a table of their own, whose versions also end with an update that
+wrote nothing, and with a listing of the partition. A job that loses most of its versions asks for fewer.

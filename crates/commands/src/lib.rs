@@ -32,5 +32,5 @@ pub use glob::{Pattern, PatternTooLong};
 pub use keyspace::{Entry, HASH, Keyspace, STRING, kind_name};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};
-pub use stateless::answer_stateless;
+pub use stateless::{answer_stateless, answer_time};
 pub use table::{commands, find_command};

@@ -27,12 +27,13 @@ pub fn answer_stateless(
             Some(_) => reply.error("ERR DB index is out of range"),
             None => reply.error(Failure::NotAnInteger),
         },
-        (ServerCommand::Time, _) => {
-            let now_ms = now_ms();
-            reply.array(2);
-            reply.bulk((now_ms / 1000).to_string());
-            reply.bulk((now_ms % 1000 * 1000).to_string());
-        }
+        (ServerCommand::Time, _) => answer_time(now_ms(), reply),
         _ => reply.ok(),
     }
+}
+
+pub fn answer_time(now_ms: u64, reply: &mut Reply<'_>) {
+    reply.array(2);
+    reply.bulk((now_ms / 1000).to_string());
+    reply.bulk((now_ms % 1000 * 1000).to_string());
 }

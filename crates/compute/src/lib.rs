@@ -31,6 +31,7 @@ mod node;
 mod operation;
 mod replies;
 mod routing;
+mod script_changes;
 mod serving;
 mod shared;
 mod work;

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, Stopped};
+use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, Stopped, answer_time};
 use tenure_resp::Reply;
 use tenure_scripts::{Eval, Run};
 use tenure_store::Keys;
+
+use crate::script_changes::ScriptChanges;
 
 /// A key's version, as it is put in replies between workers.
 pub const VERSION_BYTES: usize = 16;
@@ -80,14 +82,17 @@ pub enum Listing {
 pub enum Step {
     Call(Call),
     Eval(Box<Eval>),
-    /// A command without keys, which was answered when it was queued.
+    Time,
+    /// A command that the client's own node has answered.
     Answered(Bytes),
 }
 
 pub struct Transaction {
     pub watched: Vec<(Bytes, u128)>,
     pub steps: Vec<Step>,
-    /// The watched keys, then each step's. Empty if it has only scripts without keys.
+    /// Stays on the client's node.
+    pub script_changes: Option<ScriptChanges>,
+    /// The watched keys, then each step's. Empty if it has no step with a key.
     keys: Vec<Bytes>,
     needs_values: Vec<bool>,
     access: Access,
@@ -102,13 +107,20 @@ impl Transaction {
             let (call, own) = match step {
                 Step::Call(call) => (call, call.access()),
                 Step::Eval(eval) => (&eval.call, eval.access()),
-                Step::Answered(_) => continue,
+                Step::Time | Step::Answered(_) => continue,
             };
             keys.extend((0..call.key_count()).map(|key| call.key_bytes(key)));
             needs_values.extend((0..call.key_count()).map(|key| call.needs_value(key)));
             access = Some(if access.is_none_or(|access| access == own) { own } else { Access::Update });
         }
-        Transaction { watched, steps, keys, needs_values, access: access.unwrap_or(Access::Read) }
+        Transaction {
+            watched,
+            steps,
+            script_changes: None,
+            keys,
+            needs_values,
+            access: access.unwrap_or(Access::Read),
+        }
     }
 
     fn execute(
@@ -130,6 +142,7 @@ impl Transaction {
             let is_over_limit = *step_start > TRANSACTION_REPLY_BYTES;
             match step {
                 Step::Answered(encoded) => reply.raw(encoded),
+                Step::Time => answer_time(keys.now_ms(), reply),
                 Step::Call(call) => {
                     if !is_over_limit || call.access() != Access::Read {
                         sequence.run(call, keys, *first_key, reply)?;
@@ -201,7 +214,7 @@ impl Work {
         }
     }
 
-    /// Whether it is made of scripts that have no keys, and so can run in any slot.
+    /// Whether it names no key, and so can run in any slot.
     #[inline]
     pub fn is_keyless(&self) -> bool {
         match self {
@@ -352,7 +365,7 @@ impl Keyspace for StoreKeys<'_, '_> {
     }
 
     fn version(&self, key: usize) -> u128 {
-        self.keys.version(key)
+        self.keys.load_version(key)
     }
 
     fn max_value_bytes(&self) -> usize {

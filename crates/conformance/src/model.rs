@@ -44,10 +44,10 @@ impl Model {
                 describe_commands(call.request(), &mut reply);
             }
             Ok(call) if call.server_command() == Some(ServerCommand::Script) => {
-                self.scripts.answer(call.request(), &mut reply);
+                self.scripts.answer(call.request(), &Default::default(), &mut reply);
             }
             Ok(call) if call.server_command() == Some(ServerCommand::Eval) => {
-                let (eval, mut run) = (self.scripts.prepare(call), Run::default());
+                let (eval, mut run) = (self.scripts.prepare(call, &Default::default()), Run::default());
                 let mut keys = CheckedKeys::new(self, &eval.call, eval.access());
                 while run.run(&eval, &mut keys, 0, || 0, &mut reply).is_err() {
                     assert_eq!(run.overrun(), None);

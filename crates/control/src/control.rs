@@ -32,6 +32,7 @@ pub struct Control {
     shared: Rc<Shared>,
     /// When a connection to each node last broke.
     breaks: Rc<RefCell<BTreeMap<NodeId, Instant>>>,
+    lister_checks: Rc<listers::Checks>,
 }
 
 impl Control {
@@ -49,7 +50,7 @@ impl Control {
         let heartbeat = Heartbeat::new(pool.clone(), leases.clone(), Report::new(identity));
         let shared = Rc::new(Shared::new(pool, heartbeat));
         spawn(ControlLoop::new(shared.clone(), leases, holder, planner).run());
-        Ok(Control { shared, breaks: Rc::default() })
+        Ok(Control { shared, breaks: Rc::default(), lister_checks: Rc::default() })
     }
 
     /// Empty until the first plan has been read.
@@ -84,8 +85,7 @@ impl Control {
 
     /// Whether this node must list all keys to a client that sends `SCAN` to every node in turn. If not, it lists none.
     pub async fn lists_keys(&self) -> bool {
-        let address = self.shared.heartbeat.report.borrow().identity.address.clone();
-        !listers::another_lists(&self.shared.pool, &self.shared.log, &address).await
+        !self.lister_checks.another_lists(&self.shared).await
     }
 
     /// The few nodes whose heir this worker is. It should keep a connection to each, and say when one breaks.

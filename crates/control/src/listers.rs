@@ -8,23 +8,26 @@
 //! - a node lists nothing only if the seats show that the lister still has a slot, since maps follow the seats sooner
 //!   than the plan does. In any doubt it lists everything, which costs only repeats.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, future};
 use serde::{Deserialize, Serialize};
-use tenure_host::timeout;
+use tenure_host::{Signal, spawn, timeout};
 use tenure_partition::read_seats;
 use tenure_pool::{Lane, PartitionId, Pool, checksum};
 
 use crate::plan::Plan;
 use crate::plan::log::PlanLog;
+use crate::shared::Shared;
 use crate::worker::{CellId, Identity, NodeId};
 
 /// A forgotten address matters only to a map from that many listers ago, all of whose addresses answer again.
 const MOST_ADDRESSES: usize = 1024;
 /// Of the lister's partitions. Any one will do, and some may be moving.
-const MOST_PROOFS: usize = 64;
+const MOST_PROOFS: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The order of the fields is the stored format.
@@ -53,8 +56,36 @@ impl Listers {
     }
 }
 
-/// Whether every map that names `address` also names another node that lists all keys.
-pub async fn another_lists(pool: &Pool, log: &PlanLog, address: &str) -> bool {
+/// One check at a time, for all who asked before it began. A flood of them would delay this worker's beats.
+#[derive(Default)]
+pub struct Checks {
+    begun: Cell<u64>,
+    ended: Cell<u64>,
+    another_lists: Cell<bool>,
+    has_ended: Signal,
+}
+
+impl Checks {
+    /// Whether every map that names this node also names another that lists all keys.
+    pub async fn another_lists(self: &Rc<Self>, shared: &Rc<Shared>) -> bool {
+        let number = self.begun.get() + 1;
+        self.has_ended.until(|| self.ended.get() + 1 >= number).await;
+        if self.begun.get() < number {
+            self.begun.set(number);
+            let (checks, shared) = (self.clone(), shared.clone());
+            spawn(async move {
+                let address = shared.heartbeat.report.borrow().identity.address.clone();
+                checks.another_lists.set(another_lists(&shared.pool, &shared.log, &address).await);
+                checks.ended.set(number);
+                checks.has_ended.notify();
+            });
+        }
+        self.has_ended.until(|| self.ended.get() >= number).await;
+        self.another_lists.get()
+    }
+}
+
+async fn another_lists(pool: &Pool, log: &PlanLog, address: &str) -> bool {
     let is_lister = || log.view().plan.listers.has_address(address);
     let check = async {
         let keepers = pool.board_members();

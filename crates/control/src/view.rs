@@ -118,6 +118,16 @@ impl View {
         self.plan.workers.values().map(|worker| &**worker)
     }
 
+    /// The node that lists all keys to clients that scan each node.
+    pub fn lister(&self) -> Option<NodeId> {
+        self.plan.listers.present
+    }
+
+    /// As it was when all memory nodes last answered.
+    pub fn is_pool_on_one_machine(&self) -> bool {
+        self.plan.is_pool_on_one_machine
+    }
+
     pub fn planner(&self) -> Option<&Worker> {
         self.plan.planner.and_then(|occupant| self.worker(occupant.cell))
     }

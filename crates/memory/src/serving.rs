@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use tenure_host::{Instant, Listener, PendingCallers, Stream, hooks, monitoring};
 use tenure_verbs::wire::HEARTBEAT_INTERVAL;
-use tenure_verbs::{ConnectError, Secrets, handshake};
+use tenure_verbs::{ConnectError, LoginDelays, Secrets, handshake};
 
 use self::metrics::{Subject, Traffic};
 use self::pacer::Pacer;
@@ -97,6 +97,7 @@ pub async fn serve_monitored(
 impl Node {
     async fn accept_forever(self: &Rc<Node>, listener: &Listener) -> Infallible {
         let pending_callers = PendingCallers::new(MOST_UNPROVEN);
+        let (login_delays, salt) = (Rc::new(LoginDelays::default()), tenure_host::random());
         loop {
             pending_callers.make_room().await;
             match listener.accept().await {
@@ -105,8 +106,11 @@ impl Node {
                 }
                 Ok((stream, peer)) => {
                     let (node, secrets) = (self.clone(), self.options.secrets.clone());
+                    let login_delays = login_delays.clone();
                     let admission = pending_callers.attend(HANDSHAKE_PATIENCE, async move {
-                        handshake::admit(&stream, &secrets).await.map(|admitted| (stream, admitted))
+                        handshake::admit(&stream, &secrets, login_delays.of(peer, salt))
+                            .await
+                            .map(|admitted| (stream, admitted))
                     });
                     tenure_host::spawn(async move {
                         match admission.await.unwrap_or(Err(ConnectError::TimedOut)) {

@@ -56,7 +56,11 @@ fn impostor() -> (TestNode, Listener) {
 async fn greet(listener: &Listener) -> Stream {
     let (stream, _) = listener.accept().await.unwrap();
     let greeting = Greeting { disk: 1, size: SIZE, boot: 0, starts: vec![Point::default()], synced_count: 0 };
-    let welcome = handshake::admit(&stream, &Secrets::none()).await.unwrap().welcome(&greeting);
+    let delays = tenure_verbs::LoginDelays::default();
+    let welcome = handshake::admit(&stream, &Secrets::none(), delays.of([0; 4].into(), 0))
+        .await
+        .unwrap()
+        .welcome(&greeting);
     stream.write_all(&welcome).await.unwrap();
     stream
 }

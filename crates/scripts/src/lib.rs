@@ -19,6 +19,6 @@ mod strings;
 mod to_reply;
 
 pub use eval::Eval;
-pub use library::Library;
+pub use library::{Library, Precompiled};
 pub use run::Run;
 pub use source::Source;

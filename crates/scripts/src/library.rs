@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashlink::LruCache;
+use rustc_hash::FxHashMap;
 use tenure_commands::{Call, Rejection};
 use tenure_resp::{Reply, Request, parse_integer};
 
@@ -21,9 +22,21 @@ const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 pub struct Library(Mutex<Sources>);
 
 /// Kept apart, so that a client that makes up a script for each `EVAL` does not displace the loaded ones.
+#[derive(Clone)]
 struct Sources {
     loaded: LruCache<Name, Arc<Source>>,
     evaluated: LruCache<Name, Arc<Source>>,
+}
+
+/// The scripts whose text an open transaction has queued. They are compiled one by one, since all at once could take long.
+#[derive(Default)]
+pub struct Precompiled(FxHashMap<Name, Result<Arc<Source>, String>>);
+
+impl Precompiled {
+    fn get_or_compile(&self, text: &[u8]) -> Result<Arc<Source>, String> {
+        let known = if self.0.is_empty() { None } else { self.0.get(&name_of(text)).cloned() };
+        known.unwrap_or_else(|| compile(text))
+    }
 }
 
 impl Default for Library {
@@ -34,12 +47,33 @@ impl Default for Library {
 }
 
 impl Library {
-    pub fn prepare(&self, call: Call) -> Eval {
-        let source = self.source_of(&call);
+    /// A copy, whose changes the node does not see.
+    pub fn draft(&self) -> Library {
+        Library(Mutex::new(self.sources().clone()))
+    }
+
+    /// Compiles the text that an `EVAL` or a `SCRIPT LOAD` brings, and adds nothing to the library.
+    pub fn precompile(&self, call: &Call, precompiled: &mut Precompiled) {
+        let (request, name) = (call.request(), call.command().name);
+        let text = match name {
+            "eval" | "eval_ro" => request.argument(1),
+            "script"
+                if request.argument_count() == 3 && request.argument(1).eq_ignore_ascii_case(b"load") =>
+            {
+                request.argument(2)
+            }
+            _ => return,
+        };
+        let name = name_of(text);
+        precompiled.0.entry(name).or_insert_with(|| self.find(&name).map_or_else(|| compile(text), Ok));
+    }
+
+    pub fn prepare(&self, call: Call, precompiled: &Precompiled) -> Eval {
+        let source = self.source_of(&call, precompiled);
         Eval { call, source }
     }
 
-    fn source_of(&self, call: &Call) -> Result<Arc<Source>, String> {
+    fn source_of(&self, call: &Call, precompiled: &Precompiled) -> Result<Arc<Source>, String> {
         let (request, is_named) = (call.request(), call.command().name.starts_with("evalsha"));
         let script = request.argument(1);
         if is_named && script.len() != size_of::<Name>() {
@@ -53,7 +87,7 @@ impl Library {
             }
             _ if is_named => self.find(script).ok_or_else(|| NO_SCRIPT.into()),
             _ => self.find(&name_of(script)).map(Ok).unwrap_or_else(|| {
-                let source = compile(script)?;
+                let source = precompiled.get_or_compile(script)?;
                 self.sources().evaluated.insert(source.name, source.clone());
                 Ok(source)
             }),
@@ -61,11 +95,11 @@ impl Library {
     }
 
     /// Answers `SCRIPT`.
-    pub fn answer(&self, request: &Request, reply: &mut Reply<'_>) {
+    pub fn answer(&self, request: &Request, precompiled: &Precompiled, reply: &mut Reply<'_>) {
         let arguments: Vec<_> = request.arguments_from(2).collect();
         let is_mode = |word: &[u8]| word.eq_ignore_ascii_case(b"sync") || word.eq_ignore_ascii_case(b"async");
         match (&request.argument(1).to_ascii_lowercase()[..], &arguments[..]) {
-            (b"load", [text]) => match compile(text) {
+            (b"load", [text]) => match precompiled.get_or_compile(text) {
                 Ok(source) => {
                     reply.bulk(source.name);
                     self.sources().loaded.insert(source.name, source);
@@ -133,10 +167,17 @@ mod tests {
         let is_known = |number| library.find(&name_of(text(number).as_bytes())).is_some();
         for number in 0..=MOST_LOADED {
             let request = Request::from_arguments(&["SCRIPT", "LOAD", &text(number)]);
-            library.answer(&request, &mut Reply::new(&mut BytesMut::new(), Protocol::Resp2));
+            library.answer(
+                &request,
+                &Precompiled::default(),
+                &mut Reply::new(&mut BytesMut::new(), Protocol::Resp2),
+            );
         }
         for number in 5000..=5000 + MOST_EVALUATED {
-            library.prepare(Call::new(Request::from_arguments(&["EVAL", &text(number), "0"])).unwrap());
+            library.prepare(
+                Call::new(Request::from_arguments(&["EVAL", &text(number), "0"])).unwrap(),
+                &Precompiled::default(),
+            );
         }
         assert_eq!([0, 1, 5000, 5001].map(is_known), [false, true, false, true]);
     }

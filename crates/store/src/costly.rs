@@ -144,6 +144,7 @@ impl<O: Operation> Run<O> {
             changes: &mut changes,
             firsts: &firsts,
             versions: &self.ownership.shared.versions,
+            listings: self.ownership.listings.get(),
             holder: if let [Some(only)] = &values[..] { Some(&only.bytes) } else { None },
             gathered: &values,
             clock,

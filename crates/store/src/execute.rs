@@ -121,6 +121,7 @@ impl<O: Operation> Ownership<O> {
             changes,
             firsts,
             versions,
+            listings: self.listings.get(),
             holder,
             gathered: &[],
             clock,
@@ -204,6 +205,12 @@ impl<O: Operation> Ownership<O> {
         dependency: Dependency,
         finished: &mut Finished<O>,
     ) {
+        if job.access == Access::Update {
+            let loading = &mut self.shared.versions.borrow_mut().loading;
+            if !loading.is_empty() {
+                job.hashes.iter().for_each(|&hash| loading.forget(self.identity(hash)));
+            }
+        }
         match dependency {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
             Dependency::Flying => queues.flying.attach(job),

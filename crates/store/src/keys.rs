@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use tenure_partition::Value;
 
 use crate::meter::Meter;
-use crate::versions::Versions;
+use crate::versions::{Table, Versions};
 use crate::{Clock, Time};
 
 pub type Entry<'a> = tenure_cache::Cached<'a>;
@@ -39,6 +39,7 @@ pub struct Keys<'a> {
     /// The number of each key's first occurrence. Empty if there is only one key.
     pub(crate) firsts: &'a [u32],
     pub(crate) versions: &'a RefCell<Versions>,
+    pub(crate) listings: u64,
     /// What holds the only key's stored value, if that is long and not in the cache's own memory.
     pub(crate) holder: Option<&'a Bytes>,
     pub(crate) clock: &'a Clock,
@@ -149,11 +150,20 @@ impl Keys<'_> {
     /// Two operations get the same version only if the key was not written between them. They may get
     /// different ones although it was not, for instance after the partition has moved.
     pub fn version(&self, key: usize) -> u128 {
+        self.version_in(&mut self.versions.borrow_mut().watched, key)
+    }
+
+    /// A version that also changes with an update that wrote nothing, and when a listing of the partition begins. So a
+    /// load that is held up does not outlive a `DEL` or a flush that found nothing to delete.
+    pub fn load_version(&self, key: usize) -> u128 {
+        self.version_in(&mut self.versions.borrow_mut().loading, key) ^ u128::from(self.listings) << 64
+    }
+
+    fn version_in(&self, versions: &mut Table, key: usize) -> u128 {
         let first = self.first(key);
         let identity = self.stored[first]
             .identity
             .filter(|_| matches!(self.changes[first], Change::None | Change::Expired));
-        let mut versions = self.versions.borrow_mut();
         if key == 0 {
             versions.age();
         }

@@ -48,8 +48,13 @@ impl<O: Operation> Store<O> {
         from_hash: u32,
         count: usize,
     ) -> Result<(Vec<(Bytes, u8)>, Option<u32>), ScanError> {
-        let (listed, next_hash) =
-            self.as_owner(id, async |partition| partition.list(from_hash, count).await).await?;
+        let list = async |partition: &Rc<Partition>| {
+            if let Some(ownership) = self.ownership(id).filter(|_| from_hash == 0) {
+                ownership.listings.update(|listings| listings + 1);
+            }
+            partition.list(from_hash, count).await
+        };
+        let (listed, next_hash) = self.as_owner(id, list).await?;
         let has_deadlines = listed.iter().any(|listed| listed.deadline_ms.is_some());
         let now_ms = if has_deadlines { self.clock().confirmed_time(PATIENCE).await?.earliest_ms } else { 0 };
         let (overdue, mut present): (Vec<_>, Vec<_>) = listed

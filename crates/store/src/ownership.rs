@@ -32,6 +32,8 @@ pub(crate) struct Ownership<O> {
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
     pub queues: RefCell<Queues<O>>,
     pub requests: Cell<u64>,
+    /// How many listings of its keys have begun.
+    pub listings: Cell<u64>,
     /// See [`crate::Store::pool_work`].
     pub pool_work: Cell<u64>,
     pub committing: Cell<bool>,
@@ -135,6 +137,7 @@ impl<O: Operation> Ownership<O> {
             partition: OnceCell::new(),
             queues: queues.into(),
             requests: Cell::new(0),
+            listings: Cell::new(0),
             pool_work: Cell::new(0),
             committing: Cell::new(false),
             cycling: Cell::new(false),

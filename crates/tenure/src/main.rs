@@ -36,10 +36,15 @@ struct Cli {
 fn main() -> ExitCode {
     let matches = flags::also_from_environment(Cli::command()).get_matches();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    let outcome =
-        logging::start(cli.logging).and_then(|()| process::prepare()).and_then(|()| cli.subcommand.run());
+    let (is_node, only_shows) = (cli.subcommand.is_node(), cli.subcommand.only_shows());
+    let outcome = process::prepare()
+        .and_then(|()| logging::start(cli.logging, is_node))
+        .and_then(|()| cli.subcommand.run());
+    logging::finish();
     outcome.unwrap_or_else(|error| {
-        if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        if only_shows
+            && error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
+        {
             return ExitCode::SUCCESS;
         }
         eprintln!("error: {error:#}");

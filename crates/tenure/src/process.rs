@@ -32,6 +32,11 @@ pub fn on_stop_signal(mut stop: impl FnMut() + Send + 'static) -> Result<()> {
     Ok(())
 }
 
+pub fn exit(status: i32) -> ! {
+    crate::logging::finish();
+    std::process::exit(status)
+}
+
 pub fn ignore_signal(signal: c_int) {
     // SAFETY: ignoring a signal installs no handler.
     unsafe { libc::signal(signal, libc::SIG_IGN) };

@@ -96,6 +96,7 @@ impl Follower<'_> {
         let mut copiers = vec![copier.clone(); threads.into()];
         // The source's counts of writes, and since when it has shown them with a cut-over asked for.
         let (mut writes, mut still_since) = (Vec::new(), Instant::now());
+        let mut has_copied_still_source = false;
         loop {
             let started = Instant::now();
             let (keys, heard_until) = self.changes.take()?;
@@ -113,16 +114,18 @@ impl Follower<'_> {
 
             let counts = copier.ask_each(Source::write_count)?;
             if counts != writes || !self.cut_over.is_asked() {
-                (writes, still_since) = (counts, Instant::now());
+                (writes, still_since, has_copied_still_source) = (counts, Instant::now(), false);
             } else if may_end {
                 let latest = copier.ask_each(Source::unreported_writes)?;
-                if std::mem::replace(&mut unreported, latest) == unreported {
+                // Readers use `BITFIELD` too, and go on after the writers have stopped.
+                if std::mem::replace(&mut unreported, latest) == unreported || has_copied_still_source {
                     return self.changes.confirm();
                 }
                 eprintln!(
                     "The source ran BITFIELD or PFDEBUG, whose changes it may not report. Copying all keys again."
                 );
                 copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;
+                has_copied_still_source = true;
             }
             sleep(SHORTEST_ROUND.saturating_sub(started.elapsed()));
         }

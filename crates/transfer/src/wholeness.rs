@@ -90,23 +90,25 @@ impl DataSet {
 
 /// An error if reading the server would make it evict keys at once.
 pub(crate) fn confirm_room(connection: &mut Connection) -> Result<()> {
-    let info = connection.report(&["INFO"])?;
-    let bytes = |name| number(&info, name).unwrap_or(0);
+    confirm_room_in(&connection.report(&["INFO"])?, connection.address())
+}
+
+fn confirm_room_in(info: &Report, address: &str) -> Result<()> {
+    let bytes = |name| number(info, name).unwrap_or(0);
     let evicts = info.field("role") == Some("master")
         && bytes("maxmemory") > 0
         && info.field("maxmemory_policy") != Some("noeviction");
     let used = bytes("used_memory").saturating_sub(bytes("mem_not_counted_for_evict"));
     ensure!(
         !evicts || used + LEAST_ROOM_BYTES <= bytes("maxmemory"),
-        "{} is so full that reading it would make it evict keys; {RAISE_MAXMEMORY}",
-        connection.address()
+        "{address} is so full that reading it would make it evict keys; {RAISE_MAXMEMORY}"
     );
     Ok(())
 }
 
 /// Waits until the server has all that its primary has now, if it is a replica. A stalled link is `up` for a minute.
 pub(crate) fn await_catch_up(connection: &mut Connection, endpoint: &Endpoint) -> Result<()> {
-    let replication = |connection: &mut Connection| connection.report(&["INFO", "replication"]);
+    let replication = |connection: &mut Connection| connection.report(&["INFO"]);
     let is_primary = |info: &Report| info.field("role") == Some("master");
     let (mut upstream, address) = (replication(connection)?, &endpoint.address);
     if is_primary(&upstream) {
@@ -123,6 +125,7 @@ pub(crate) fn await_catch_up(connection: &mut Connection, endpoint: &Endpoint) -
             format!("{address} is a replica, and only its primary can show that it is in sync; import from that, {primary}")
         })?;
     }
+    confirm_room_in(&upstream, &primary)?;
     let history =
         |info: &Report| (info.field("master_replid").map(str::to_owned), number(info, "master_repl_offset"));
     let (began, (id, offset)) = (Instant::now(), history(&upstream));

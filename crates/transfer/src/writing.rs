@@ -12,8 +12,8 @@ use tenure_resp::{Value, key_slot};
 
 use crate::cluster::{Cluster, PATIENCE};
 
-/// A worker remembers some thousands of versions, for all jobs together.
-const KEYS_AT_ONCE: usize = 512;
+/// A worker remembers only so many versions, for all jobs together. A job asks for fewer once it has lost most of its own.
+const MOST_KEYS_AT_ONCE: usize = 512;
 
 /// Runs `command(index)`, with the version added, for each key. Returns the replies in order.
 pub(crate) fn write<'a>(
@@ -23,10 +23,10 @@ pub(crate) fn write<'a>(
 ) -> Result<Vec<Value>> {
     let slots_of = |indices: &[usize]| Vec::from_iter(indices.iter().map(|&index| key_slot(keys[index])));
     let (mut replies, mut unwritten) = (vec![Value::Null; keys.len()], Vec::from_iter((0..keys.len()).rev()));
-    let mut progressed_at = Instant::now();
+    let (mut progressed_at, mut at_once) = (Instant::now(), MOST_KEYS_AT_ONCE);
     while !unwritten.is_empty() {
         let left = unwritten.len();
-        let asked = Vec::from_iter(unwritten.drain(left.saturating_sub(KEYS_AT_ONCE)..).rev());
+        let asked = Vec::from_iter(unwritten.drain(left.saturating_sub(at_once)..).rev());
         let answers = cluster.pipeline(&slots_of(&asked), |place, connection| {
             connection.queue(&[b"TENURE.VERSION", &keys[asked[place]][..]])
         })?;
@@ -48,6 +48,9 @@ pub(crate) fn write<'a>(
                 Value::Error(text) if text.starts_with(b"CHANGED") => unwritten.push(index),
                 answer => replies[index] = answer,
             }
+        }
+        if 2 * (left - unwritten.len()) < left.min(at_once) {
+            at_once = at_once.div_ceil(2);
         }
         if unwritten.len() < left {
             progressed_at = Instant::now();

@@ -15,7 +15,7 @@ use tenure_host::{Stream, TLS_REQUIRED};
 use zerocopy::little_endian::{U32, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::{Greeting, Proof, Secrets};
+use crate::{Greeting, LoginDelay, Proof, Secrets};
 
 const VERSION: u32 = 1;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
@@ -121,12 +121,16 @@ pub struct Admitted {
 }
 
 /// The memory node's side, up to the greeting.
-pub async fn admit(stream: &Stream, secrets: &Secrets) -> Result<Admitted, ConnectError> {
+pub async fn admit(
+    stream: &Stream,
+    secrets: &Secrets,
+    delay: LoginDelay<'_>,
+) -> Result<Admitted, ConnectError> {
     let (theirs, hello) = (receive::<Hello>(stream).await?, Hello::fresh());
     stream.write_all(hello.as_bytes()).await?;
     let challenges = [theirs.compatible_challenge()?, hello.challenge.get()];
     let credentials = receive::<Credentials>(stream).await?;
-    if !secrets.accepts(CLIENT, challenges, &credentials.proof) {
+    if !delay.check(|| secrets.accepts(CLIENT, challenges, &credentials.proof)).await {
         stream.write_all(Verdict::new_zeroed().as_bytes()).await?;
         return Err(ConnectError::Secret);
     }

@@ -7,6 +7,7 @@ mod clock;
 mod greeting;
 pub mod handshake;
 mod link;
+mod login_delays;
 mod secrets;
 pub mod wire;
 
@@ -14,5 +15,6 @@ pub use clock::ClockRegister;
 pub use greeting::{Greeting, Point};
 pub use handshake::ConnectError;
 pub use link::{Link, LinkLost, Read, Traffic};
+pub use login_delays::{LoginDelay, LoginDelays};
 pub use secrets::{Proof, Secrets, SecretsError, read_password};
 pub use wire::MAX_VERB_BYTES;

@@ -39,6 +39,8 @@ pub struct Connection {
     pub session: RefCell<Session>,
     /// Has sent a key to the cluster port, so its client's slot map names this node.
     pub follows_map: Cell<bool>,
+    /// When `SCAN` last gave it keys.
+    pub listed_at: Cell<Option<Instant>>,
     stream: RefCell<Option<Stream>>,
     pub input: RefCell<Input>,
     pub output: RefCell<Output>,
@@ -80,6 +82,7 @@ impl Connection {
             anonymous_since: Cell::new(None),
             session: RefCell::default(),
             follows_map: Cell::new(false),
+            listed_at: Cell::new(None),
             stream: RefCell::new(Some(stream)),
             input: RefCell::default(),
             output: RefCell::default(),

@@ -1,9 +1,9 @@
 //! What a client has told its connection: who it is, its protocol, and its open transaction.
 
 use bytes::Bytes;
+use tenure_commands::Call;
 use tenure_resp::Protocol;
-
-use crate::work::Step;
+use tenure_scripts::Precompiled;
 
 /// Limits on the queued commands and the watched keys together.
 const MAX_BYTES: usize = 16 << 20;
@@ -59,6 +59,10 @@ impl Session {
         self.transaction.is_open() || self.watched_slot().is_some()
     }
 
+    pub fn is_node_redis(&self) -> bool {
+        self.library.starts_with("node-redis")
+    }
+
     pub fn watched_slot(&self) -> Option<u16> {
         self.transaction.watched_slot()
     }
@@ -76,7 +80,8 @@ pub struct Pending {
     /// A further `WATCH` failed, so not all that the client means to watch is watched.
     pub is_watch_broken: bool,
     /// Present after `MULTI`.
-    pub steps: Option<Vec<Step>>,
+    pub queued: Option<Vec<Call>>,
+    pub precompiled: Precompiled,
     pub is_aborted: bool,
     pub crosses_slots: bool,
     pub bytes: usize,
@@ -86,7 +91,7 @@ pub struct Pending {
 impl Pending {
     #[inline]
     pub fn is_open(&self) -> bool {
-        self.steps.is_some()
+        self.queued.is_some()
     }
 
     pub fn bytes(&self) -> usize {
@@ -101,8 +106,13 @@ impl Pending {
         self.is_aborted |= self.is_open();
     }
 
+    /// For one command, or one `WATCH`.
     pub fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
-        let (bytes, keys) = (self.bytes + bytes + ITEM_BYTES * keys.max(1), self.keys + keys);
+        self.grow(bytes + ITEM_BYTES * keys.max(1), keys)
+    }
+
+    pub fn grow(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
+        let (bytes, keys) = (self.bytes + bytes, self.keys + keys);
         if bytes > MAX_BYTES || keys > MAX_KEYS {
             return Err(TOO_LARGE);
         }

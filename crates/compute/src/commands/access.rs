@@ -6,11 +6,10 @@ use bytes::Bytes;
 use tenure_commands::ServerCommand;
 use tenure_host::now;
 use tenure_resp::Request;
-use tenure_verbs::Secrets;
+use tenure_verbs::{LoginDelay, Secrets};
 
 use super::common::is;
 use crate::client::{Connection, Role};
-use crate::shared::login_delays::LoginDelay;
 use crate::worker::Worker;
 
 /// Makes the connection what a new one is.

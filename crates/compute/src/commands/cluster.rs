@@ -25,6 +25,8 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
     let map = |form| encoded_map(worker, form, protocol, connection.address);
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
+        // It scans the nodes in this order, and silently skips one that has gone before its turn.
+        (b"slots", []) if connection.session.borrow().is_node_redis() => map(Form::SlotsFromLister),
         (b"slots", []) => map(Form::Slots),
         (b"nodes", []) => map(Form::Nodes),
         (b"shards", []) => map(Form::Shards),
@@ -44,11 +46,14 @@ fn encoded_map(worker: &Worker, form: Form, protocol: Protocol, client: IpAddr) 
     let relays = view.hot_slots().filter_map(relay).collect();
     let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
     worker.maps.get_or_encode(key, |key| {
-        let ranges = ranges(worker, &view, &key.relays);
+        let mut ranges = ranges(worker, &view, &key.relays);
+        if form == Form::SlotsFromLister {
+            ranges.sort_by_key(|range| Some(range.node.id) != view.lister());
+        }
         let mut map = BytesMut::new();
         let reply = &mut Reply::new(&mut map, protocol);
         match form {
-            Form::Slots => write_slots(&ranges, reply),
+            Form::Slots | Form::SlotsFromLister => write_slots(&ranges, reply),
             Form::Nodes => reply.verbatim(&nodes_text(worker, &view, &ranges)),
             Form::Shards => write_shards(&view, &ranges, reply),
             Form::Moves => write_moves(&worker.node.config.advertise, &ranges, reply),

@@ -69,9 +69,13 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         return replies::answer_now(worker, connection, refusal);
     }
     let reply = match command {
-        Asking | Echo | Ping | ReadMode | Script | Select | Time => {
-            encode(worker, connection, |reply| server::answer_stateless(worker, command, request, reply))
+        Asking | Echo | Ping | ReadMode | Select => {
+            encode(worker, connection, |reply| server::answer_stateless(command, request, reply))
         }
+        Script => encode(worker, connection, |reply| {
+            worker.node.scripts.answer(request, &Default::default(), reply)
+        }),
+        Time => return defer(worker, connection, call, server::time),
         Auth | Hello => {
             let greet = if command == Auth { session::auth } else { session::hello };
             if let Some(wait) = access::wait_before(worker, connection, request) {
@@ -121,9 +125,12 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
 fn note_latency(worker: &Worker, connection: &Connection, call: &Call, reply: &[u8]) {
     // It may have worked for long since the clock was last read.
     now();
-    let may_hold_password = matches!(call.server_command(), Some(ServerCommand::Auth | ServerCommand::Hello));
+    // One that failed may have been meant for another server, as `CONFIG SET requirepass` is.
+    let is_error = reply.starts_with(b"-");
+    let may_hold_password =
+        is_error || matches!(call.server_command(), Some(ServerCommand::Auth | ServerCommand::Hello));
     let request = || (!may_hold_password).then(|| call.request());
-    replies::note_latency(worker, connection, connection.latest.get(), reply.starts_with(b"-"), request);
+    replies::note_latency(worker, connection, connection.latest.get(), is_error, request);
 }
 
 /// As [`defer`], for a command that lists all keys.

@@ -1,6 +1,7 @@
 //! The way in for everything that belongs to a slot.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::{Access, Call};
@@ -132,8 +133,10 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
     match routing::redirect(worker, slot, connection.address) {
         Some(address) => {
             worker.control.doubt(worker.pool.partition_of(slot));
-            let stays =
-                work.is_keyless() || is_watching(connection, work) || worker.owes_announcement(connection);
+            let stays = work.is_keyless()
+                || is_watching(connection, work)
+                || is_scanning(connection)
+                || worker.owes_announcement(connection);
             (!stays).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
@@ -173,4 +176,10 @@ fn is_worth_sharing(worker: &Worker, slot: u16, call: &Call) -> bool {
 /// make the client fetch the whole map.
 fn is_watching(connection: &Connection, work: &Work) -> bool {
     work.is_watched_transaction() || connection.session.borrow().watched_slot().is_some()
+}
+
+/// A program that scans each node takes a node's keys for its own, and follows no redirect when it uses them there.
+fn is_scanning(connection: &Connection) -> bool {
+    const LONGEST_USE_OF_A_PAGE: Duration = Duration::from_secs(30);
+    connection.listed_at.get().is_some_and(|at| at.elapsed() < LONGEST_USE_OF_A_PAGE)
 }

@@ -114,5 +114,8 @@ pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         return Ok(pages::reply(worker, connection, None, &[]));
     }
     let (keys, next) = query.walk(worker, pages::partitions_from(worker, from.partition), from).await?;
+    if !keys.is_empty() {
+        connection.listed_at.set(Some(tenure_host::now()));
+    }
     Ok(pages::reply(worker, connection, next.map(cursor_text), &keys))
 }

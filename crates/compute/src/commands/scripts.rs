@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use tenure_commands::Call;
 use tenure_resp::SLOT_COUNT;
+use tenure_scripts::Precompiled;
 
 use super::keyed;
 use crate::client::Connection;
@@ -16,7 +17,7 @@ pub fn eval(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         Ok(slot) => slot.unwrap_or_else(|| any_slot(worker)),
         Err(rejection) => return replies::answer_now(worker, connection, worker.encode_error(rejection)),
     };
-    let eval = worker.node.scripts.prepare(call);
+    let eval = worker.node.scripts.prepare(call, &Precompiled::default());
     keyed::admit(worker, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
 }
 

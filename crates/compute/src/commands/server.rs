@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
@@ -18,13 +19,18 @@ use crate::worker::Worker;
 /// The Redis version whose protocol this is, for clients that choose features by it.
 pub const COMPATIBLE_VERSION: &str = "7.2.4";
 const HOTTEST_SHOWN: usize = 10;
+const TIME_PATIENCE: Duration = Duration::from_secs(2);
 
-/// The commands whose replies depend on nothing that a transaction could change.
-pub fn answer_stateless(worker: &Worker, command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
-    if command == ServerCommand::Script {
-        return worker.node.scripts.answer(request, reply);
-    }
-    tenure_commands::answer_stateless(command, request, || worker.store.clock().time().latest_ms, reply);
+/// The commands whose replies depend on the request alone.
+pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
+    tenure_commands::answer_stateless(command, request, || unreachable!("TIME must be confirmed"), reply);
+}
+
+/// `TIME`. Clients make deadlines of it, so it counts a pause of this machine (S11).
+pub async fn time(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Replied {
+    let time = worker.store.clock().confirmed_time(TIME_PATIENCE).await;
+    let time = time.map_err(|error| worker.encode_error(format_args!("TRYAGAIN {error}")))?;
+    Ok(encode(worker, connection, |reply| tenure_commands::answer_time(time.latest_ms, reply)))
 }
 
 const MOST_PATTERNS: usize = 128;

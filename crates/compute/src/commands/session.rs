@@ -127,9 +127,7 @@ pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> By
 /// Other libraries ask too. They need no announcement, and redis-py would fetch the map for each connection that got one.
 fn takes_announcements(connection: &Connection) -> bool {
     let session = connection.session.borrow();
-    connection.port == Port::Cluster
-        && session.protocol == Protocol::Resp3
-        && session.library.starts_with("node-redis")
+    connection.port == Port::Cluster && session.protocol == Protocol::Resp3 && session.is_node_redis()
 }
 
 /// Labels go into lines of space-separated fields.

@@ -1,23 +1,26 @@
 //! `MULTI` and `EXEC`, inside one slot. A transaction becomes one operation, so it is atomic.
+//! Nothing of it runs before `EXEC`.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Call, Rejection, ServerCommand};
-use tenure_resp::{Reply, Request};
+use tenure_resp::{Protocol, Reply, Request};
+use tenure_scripts::Library;
 
 use super::common::{OK, encode, reject};
-use super::{keyed, scripts, server};
+use super::{keyed, scripts, server, watch};
 use crate::client::{Connection, Pending};
 use crate::replies;
+use crate::script_changes::ScriptChanges;
 use crate::work::{Step, Transaction, Work};
 use crate::worker::Worker;
 
 pub fn begin_or_drop(worker: &Worker, connection: &Connection, command: ServerCommand) -> Bytes {
     let pending = &mut connection.session.borrow_mut().transaction;
     match (command, pending.is_open()) {
-        (ServerCommand::Multi, _) => pending.steps = Some(Vec::new()),
+        (ServerCommand::Multi, _) => pending.queued = Some(Vec::new()),
         (ServerCommand::Discard, false) => return worker.encode_error("ERR DISCARD without MULTI"),
         _ => {
             connection.refusals.borrow_mut().take_failed_watch();
@@ -29,26 +32,12 @@ pub fn begin_or_drop(worker: &Worker, connection: &Connection, command: ServerCo
 
 pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     let request = call.request();
-    let (step, slot) = match call.server_command() {
-        command @ (None | Some(ServerCommand::Eval)) => {
-            let slot = match scripts::slot_of(&call) {
-                Ok(slot) => slot,
-                Err(rejection) => return reject(worker, connection, rejection),
-            };
-            // The copy lets go of the arena, for a client that is slow to say `EXEC`.
-            let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
-            let copy = Call::new(copy).expect("it was a valid call");
-            match command {
-                None => (Step::Call(copy), slot),
-                Some(_) => (Step::Eval(Box::new(worker.node.scripts.prepare(copy))), slot),
-            }
-        }
-        Some(command) if command.is_stateless() || command == ServerCommand::Script => {
-            let mut reply = BytesMut::new();
-            let protocol = connection.session.borrow().protocol;
-            server::answer_stateless(worker, command, request, &mut Reply::new(&mut reply, protocol));
-            (Step::Answered(reply.freeze()), None)
-        }
+    let slot = match call.server_command() {
+        None | Some(ServerCommand::Eval) => match scripts::slot_of(&call) {
+            Ok(slot) => slot,
+            Err(rejection) => return reject(worker, connection, rejection),
+        },
+        Some(command) if command.is_stateless() || command == ServerCommand::Script => None,
         Some(_) => {
             let name = call.command().name;
             return reject(
@@ -58,16 +47,14 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
             );
         }
     };
-    let bytes = match &step {
-        Step::Call(_) => request.frame().len(),
-        Step::Eval(eval) => eval.bytes(),
-        Step::Answered(reply) => request.frame().len().max(reply.len()),
-    };
     let queued = {
         let pending = &mut connection.session.borrow_mut().transaction;
-        pending.make_room(bytes, call.key_count()).map(|()| {
+        pending.make_room(request.frame().len(), call.key_count()).map(|()| {
             slot.into_iter().for_each(|slot| pending.touch(slot));
-            pending.steps.get_or_insert_default().push(step);
+            worker.node.scripts.precompile(&call, &mut pending.precompiled);
+            // The copy lets go of the arena, for a client that is slow to say `EXEC`.
+            let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
+            pending.queued.get_or_insert_default().push(Call::new(copy).expect("it was a valid call"));
         })
     };
     match queued {
@@ -81,13 +68,17 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     if !connection.session.borrow().transaction.is_open() {
         return reject(worker, connection, "ERR EXEC without MULTI");
     }
-    let pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
+    let mut pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
     let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;
     if pending.is_aborted {
         return reject(worker, connection, "EXECABORT Transaction discarded because of previous errors.");
     }
     if pending.crosses_slots {
         return reject(worker, connection, Rejection::CrossSlot);
+    }
+    if watch_has_failed && watch::drops_watches(connection) {
+        // A null would have it try again for ever, if it overlooked the error in a pipeline.
+        return replies::answer_now(worker, connection, watch::UNSAFE_LIBRARY);
     }
     if watch_has_failed {
         return replies::answer_now(
@@ -96,11 +87,32 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
             encode(worker, connection, |reply| reply.null_array()),
         );
     }
-    let steps = pending.steps.unwrap_or_default();
-    let has_script = || steps.iter().any(|step| matches!(step, Step::Eval(_)));
-    if let Some(slot) = pending.slot.or_else(|| has_script().then(|| scripts::any_slot(worker))) {
-        let work = Work::Transaction(Arc::new(Transaction::new(pending.watched, steps)));
-        return keyed::admit(worker, connection, slot, pending.bytes, work);
+    let (calls, library) = (pending.queued.take().unwrap_or_default(), &worker.node.scripts);
+    let has_script_command = calls.iter().any(|call| call.server_command() == Some(ServerCommand::Script));
+    let draft = has_script_command.then(|| (library.draft(), calls.clone()));
+    let (scripts, protocol) =
+        (draft.as_ref().map_or(library, |draft| &draft.0), connection.session.borrow().protocol);
+    let steps = calls.into_iter().map(|call| step_of(call, scripts, &mut pending, protocol));
+    let steps = match steps.collect::<Result<Vec<_>, _>>() {
+        Ok(steps) => steps,
+        Err(error) => return reject(worker, connection, error),
+    };
+    let script_changes = draft.map(|(_, calls)| ScriptChanges { calls, precompiled: pending.precompiled });
+    let needs_store = || steps.iter().any(|step| !matches!(step, Step::Answered(_)));
+    if let Some(slot) = pending.slot.or_else(|| needs_store().then(|| scripts::any_slot(worker))) {
+        if script_changes.is_some() {
+            // A later request may name a script that this loads.
+            connection.raise_barrier();
+        }
+        let mut transaction = Transaction::new(pending.watched, steps);
+        transaction.script_changes = script_changes;
+        return keyed::admit(
+            worker,
+            connection,
+            slot,
+            pending.bytes,
+            Work::Transaction(Arc::new(transaction)),
+        );
     }
     let reply = encode(worker, connection, |reply| {
         reply.array(steps.len());
@@ -110,5 +122,28 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
             }
         }
     });
+    script_changes.inspect(|changes| changes.apply_if_committed(&reply, library));
     replies::answer_now(worker, connection, reply);
+}
+
+/// Charges the transaction for what the step holds beyond its request.
+fn step_of(
+    call: Call,
+    scripts: &Library,
+    pending: &mut Pending,
+    protocol: Protocol,
+) -> Result<Step, &'static str> {
+    let (request_bytes, mut answer) = (call.request().frame().len(), BytesMut::new());
+    let reply = &mut Reply::new(&mut answer, protocol);
+    match call.server_command() {
+        None => return Ok(Step::Call(call)),
+        Some(ServerCommand::Time) => return Ok(Step::Time),
+        Some(ServerCommand::Eval) => {
+            let eval = Box::new(scripts.prepare(call, &pending.precompiled));
+            return pending.grow(eval.bytes() - request_bytes, 0).map(|()| Step::Eval(eval));
+        }
+        Some(ServerCommand::Script) => scripts.answer(call.request(), &pending.precompiled, reply),
+        Some(command) => server::answer_stateless(command, call.request(), reply),
+    }
+    pending.grow(answer.len().saturating_sub(request_bytes), 0).map(|()| Step::Answered(answer.freeze()))
 }

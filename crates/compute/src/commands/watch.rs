@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::Call;
+use tenure_resp::Protocol;
 
 use super::common::{OK, Replied};
 use super::keyed;
@@ -20,16 +21,19 @@ use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{VERSION_BYTES, Work};
 use crate::worker::Worker;
 
-const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
+pub const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
     b"-ERR this client library drops a WATCH unnoticed when a node leaves or fails, and would lose updates; \
       use SET with IFEQ, or a script (EVAL)\r\n",
 );
 
-/// By the start of the name that it gave in `CLIENT SETINFO`. redis-rs does so only as a cluster client.
-fn drops_watches(connection: &Connection) -> bool {
-    let library = connection.session.borrow().library.to_ascii_lowercase();
+/// By the start of the name that it gave in `CLIENT SETINFO`. redis-rs reconnects unnoticed as a cluster client, and
+/// in RESP3.
+pub fn drops_watches(connection: &Connection) -> bool {
+    let session = connection.session.borrow();
+    let library = session.library.to_ascii_lowercase();
     ["ioredis", "iovalkey", "glide"].iter().any(|name| library.starts_with(name))
-        || (library.starts_with("redis-rs") && connection.port == Port::Cluster)
+        || (library.starts_with("redis-rs")
+            && (connection.port == Port::Cluster || session.protocol == Protocol::Resp3))
 }
 
 pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
@@ -42,10 +46,12 @@ pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) ->
     let Err(error) = outcome else { return Ok(OK) };
     {
         let pending = &mut connection.session.borrow_mut().transaction;
-        match pending.watched_slot() {
-            Some(_) => pending.is_watch_broken = true,
-            // A client that has seen the error knows that it watches nothing.
-            None => connection.refusals.borrow_mut().note_failed_watch(ticket),
+        // A client that has seen an error knows that it watches nothing. But a program that has always been allowed to
+        // watch may never look at the reply.
+        if pending.watched_slot().is_some() || error == UNSAFE_LIBRARY {
+            pending.is_watch_broken = true;
+        } else {
+            connection.refusals.borrow_mut().note_failed_watch(ticket);
         }
     }
     Err(if keyed::is_refusal(&error) {

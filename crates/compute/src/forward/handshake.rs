@@ -12,6 +12,7 @@
 //!
 //! The dialler proves itself first, so an outsider learns nothing to test guesses of the secret against.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -19,7 +20,7 @@ use tenure_control::NodeId;
 use tenure_host::{Stream, random, timeout};
 use tenure_pool::Pool;
 use tenure_resp::{Request, parse_integer, write_request};
-use tenure_verbs::{Proof, Secrets};
+use tenure_verbs::{LoginDelay, Proof, Secrets};
 
 use super::failure::Failure;
 use super::wire;
@@ -75,7 +76,10 @@ pub fn is_hello(request: &Request) -> bool {
 /// Whether the caller that sent `hello` is a node of this cluster, and wants this one. If not, it has been told.
 pub async fn authenticate(worker: &Worker, stream: &Stream, hello: &Request) -> bool {
     let me = Callee::new(&worker.pool, worker.node.id());
-    let handshake = challenge(stream, worker.node.config.peer_secrets(), me, hello);
+    let caller = stream.ends().map_or(Ipv4Addr::UNSPECIFIED.into(), |ends| ends.remote.ip());
+    // Another salt than for passwords, so that a client's mistakes do not delay a node on its machine.
+    let delay = worker.node.login_delays.of(caller, !worker.node.id().0);
+    let handshake = challenge(stream, worker.node.config.peer_secrets(), delay, me, hello);
     let failure = match timeout(PATIENCE, handshake).await {
         Some(Err(failure)) => failure,
         outcome => return outcome.is_some(),
@@ -90,7 +94,13 @@ pub async fn authenticate(worker: &Worker, stream: &Stream, hello: &Request) -> 
     false
 }
 
-async fn challenge(stream: &Stream, secrets: &Secrets, me: Callee, hello: &Request) -> Result<(), Failure> {
+async fn challenge(
+    stream: &Stream,
+    secrets: &Secrets,
+    delay: LoginDelay<'_>,
+    me: Callee,
+    hello: &Request,
+) -> Result<(), Failure> {
     if parse_integer(hello.argument(1)) != Some(wire::VERSION.into()) {
         return Err(Failure::WrongVersion);
     }
@@ -105,7 +115,7 @@ async fn challenge(stream: &Stream, secrets: &Secrets, me: Callee, hello: &Reque
     while proof.len() < size_of::<Proof>() {
         stream.read(&mut proof).await?;
     }
-    if !secrets.accepts(&dialler, challenges, &proof) {
+    if !delay.check(|| secrets.accepts(&dialler, challenges, &proof)).await {
         return Err(Failure::WrongSecret);
     }
     Ok(stream.write_all(&[&b"+"[..], &secrets.prove(&listener, challenges)].concat()).await?)

@@ -6,7 +6,7 @@
 //! work      CALL, VERSIONS: a RESP request
 //!           QUESTION:       known? u8 | version u128 | a RESP request
 //!           TRANSACTION:    watches u32 | (version u128 | piece)* | step*
-//!           step:           0 | piece with a reply, or 1 | piece with a RESP request, or EVAL | as below
+//!           step:           0 | piece with a reply, or 1 | piece with a RESP request, or 2 for TIME, or EVAL | as below
 //!           EVAL:           piece with a RESP request | found? u8 | piece with the script or the error
 //!           SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
 //! piece     length u32 | bytes
@@ -151,12 +151,14 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
                 output.put_u8(match step {
                     Step::Answered(_) => 0,
                     Step::Call(_) => 1,
+                    Step::Time => 2,
                     Step::Eval(_) => EVAL,
                 });
                 match step {
                     Step::Call(call) => put_piece(output, call.request().frame()),
                     Step::Eval(eval) => put_eval(output, eval),
                     Step::Answered(reply) => put_piece(output, reply),
+                    Step::Time => {}
                 }
             }
             TRANSACTION
@@ -243,6 +245,7 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
             while let Ok(kind) = body.try_get_u8() {
                 steps.push(match kind {
                     0 => Step::Answered(take_piece(&mut body)?.freeze()),
+                    2 => Step::Time,
                     EVAL => Step::Eval(take_eval(&mut body)?),
                     _ => Step::Call(decode_call(take_piece(&mut body)?, None)?),
                 });
@@ -296,6 +299,7 @@ mod tests {
         let steps = vec![
             Step::Call(call(&["SET", "k", "v"])),
             Step::Eval(eval(Err("NOSCRIPT".into()))),
+            Step::Time,
             Step::Answered(Bytes::from("+PONG\r\n")),
         ];
         let works = [

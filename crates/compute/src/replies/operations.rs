@@ -6,7 +6,7 @@ use super::client;
 use super::refusals::refuse;
 use super::timing::note_latency;
 use crate::operation::{Operation, Origin};
-use crate::work::Answer;
+use crate::work::{Answer, Work};
 use crate::worker::Worker;
 
 /// Takes back an operation that was in flight.
@@ -57,6 +57,11 @@ pub fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     {
         let is_error = !operation.has_succeeded && reply.starts_with(b"-");
         note_latency(worker, connection, operation.timing, is_error, || operation.work.request());
+        if let Work::Transaction(transaction) = &operation.work
+            && let Some(changes) = &transaction.script_changes
+        {
+            changes.apply_if_committed(reply, &worker.node.scripts);
+        }
     }
     match (&operation.origin, answer) {
         (Origin::Client(connection, ticket), Answer::Reply(reply)) => match operation.long_value {

@@ -1,6 +1,5 @@
 //! What a node's threads have in common.
 
-pub mod login_delays;
 mod servers;
 pub mod slow_log;
 
@@ -11,8 +10,8 @@ use tenure_control::{NodeId, PlannerHandle};
 use tenure_host::Postbox;
 use tenure_pool::Pool;
 use tenure_scripts::Library;
+use tenure_verbs::LoginDelays;
 
-use self::login_delays::LoginDelays;
 use self::servers::Servers;
 use self::slow_log::SlowLog;
 use crate::channel::fence::Fences;

@@ -11,6 +11,7 @@ const MOST_CACHED_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Form {
     Slots,
+    SlotsFromLister,
     Nodes,
     Shards,
     /// The body of a `SMIGRATED` push.

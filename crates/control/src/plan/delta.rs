@@ -13,7 +13,8 @@ use crate::worker::{CellId, Occupant, Worker};
 /// What release 0.3.0 kept in a plan for scans. It is read past.
 type Retired = Option<(u64, u8, u32, Vec<(PartitionId, Option<CellId>)>)>;
 
-/// The order of the fields is the stored format. The [`Listers`] follow, if they have changed.
+/// The order of the fields is the stored format. The [`Listers`] and whether the pool is on one machine follow, if
+/// either has changed.
 #[derive(Serialize, Deserialize)]
 struct Changes {
     planner: Option<Occupant>,
@@ -56,10 +57,11 @@ impl Delta {
         let relays = (old.relays != new.relays).then(|| new.relays.clone());
         let Plan { planner, counts_pool_work, .. } = *new;
         let changes = Changes { planner, departed, workers, runs, relays, retired: None, counts_pool_work };
-        let changes = if old.listers == new.listers {
+        let rest = (&new.listers, new.is_pool_on_one_machine);
+        let changes = if rest == (&old.listers, old.is_pool_on_one_machine) {
             postcard::to_stdvec(&changes)
         } else {
-            postcard::to_stdvec(&(changes, &new.listers))
+            postcard::to_stdvec(&(changes, rest))
         };
         let changes = changes.expect("a plan has only plain fields").into();
         Delta { base: old.version, version: new.version, changes }
@@ -77,7 +79,8 @@ impl Delta {
     pub fn apply(&self, mut plan: Plan, cells: u32) -> Option<Plan> {
         let (changes, rest) = postcard::take_from_bytes::<Changes>(&self.changes).ok()?;
         if !rest.is_empty() {
-            plan.listers = Rc::new(postcard::from_bytes::<Listers>(rest).ok()?);
+            (plan.listers, plan.is_pool_on_one_machine) =
+                postcard::from_bytes::<(Rc<Listers>, bool)>(rest).ok()?;
         }
         let in_range = |cell: CellId| (cell < cells).then_some(cell);
         for cell in changes.departed {

@@ -55,6 +55,8 @@ pub struct Plan {
     /// Whether workers should report [`crate::Holder::pool_work`] as load.
     pub counts_pool_work: bool,
     pub listers: Rc<Listers>,
+    /// When all memory nodes last answered.
+    pub is_pool_on_one_machine: bool,
 }
 
 impl Plan {
@@ -67,6 +69,7 @@ impl Plan {
             relays: Relays::new(),
             counts_pool_work: false,
             listers: Rc::default(),
+            is_pool_on_one_machine: false,
         }
     }
 

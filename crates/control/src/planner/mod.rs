@@ -10,6 +10,7 @@ mod balance;
 mod exclusions;
 mod fleet;
 mod line;
+mod machines;
 mod membership;
 mod moves;
 mod pace;

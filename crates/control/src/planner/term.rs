@@ -1,6 +1,6 @@
 //! One spell in office.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use tenure_pool::{MemberId, PartitionId, Pool, PoolError};
 use super::assignments::Assignments;
 use super::exclusions::Exclusions;
 use super::fleet::Fleet;
+use super::machines;
 use super::membership::Membership;
 use super::pace::Pace;
 use super::publisher::Publisher;
@@ -55,6 +56,7 @@ pub struct Term {
     pace: Pace,
     hot_slots: HotSlots,
     seniority: Seniority,
+    is_pool_on_one_machine: Rc<Cell<bool>>,
     strain: Strain,
     counts_pool_work: bool,
     exclusions: Exclusions,
@@ -82,6 +84,7 @@ impl Term {
             pace: Pace::new(now()),
             hot_slots: HotSlots::new(&plan.relays, now()),
             seniority: Seniority::new(plan),
+            is_pool_on_one_machine: machines::watch(pool.clone(), plan.is_pool_on_one_machine),
             strain: Strain::default(),
             counts_pool_work: plan.counts_pool_work,
             exclusions: Exclusions::default(),
@@ -165,6 +168,7 @@ impl Term {
             placements: self.assignments.placements(),
             relays: self.hot_slots.relays(),
             counts_pool_work: self.counts_pool_work,
+            is_pool_on_one_machine: self.is_pool_on_one_machine.get(),
             listers: view.plan.listers.clone(),
         };
         plan.listers = self.seniority.revise(&plan, now());

@@ -131,6 +131,11 @@ impl Clock {
         self.verdict.get().is_some()
     }
 
+    /// Says whether the fleet has seen one machine run the whole pool. No member's address can show that.
+    pub fn recall_one_machine(&self, were_on_one_machine: bool) {
+        self.time_sources.borrow_mut().were_on_one_machine = were_on_one_machine;
+    }
+
     /// How far this node's wall clock is from the cluster's time.
     pub fn own_error_ms(&self) -> u64 {
         if self.is_known() { self.time().distance_to(wall_ms()) } else { 0 }
@@ -232,7 +237,7 @@ impl Clock {
     async fn poll(&self, straggling: Duration) -> bool {
         let (began, members) = (now(), self.time_sources.borrow_mut().choose(&self.pool));
         let mut answers: FuturesUnordered<_> =
-            members.iter().map(|&member| time_sources::read(&self.pool, member)).collect();
+            members.into_iter().map(|member| time_sources::read(&self.pool, member)).collect();
         let (mut readings, mut end, mut is_enough) = (Vec::new(), began + POLL_PATIENCE, false);
         while let Some(Some(answer)) = timeout(end - now(), answers.next()).await {
             let Some(reading) = answer else { continue };
@@ -244,7 +249,6 @@ impl Clock {
                 end = end.min(now() + straggling);
             }
         }
-        is_enough |= self.time_sources.borrow().is_all_here_but_one_of(&self.pool, &members);
         let is_answered = !readings.is_empty();
         // An older poll may have been answered before a pause.
         if is_answered && self.polled_at.get() <= Some(began) {

@@ -24,6 +24,8 @@ pub(super) struct Reading {
 #[derive(Default)]
 pub(super) struct TimeSources {
     members: BTreeMap<MemberId, Candidate>,
+    /// The fleet has seen all members on one machine.
+    pub were_on_one_machine: bool,
 }
 
 struct Candidate {
@@ -68,17 +70,9 @@ impl TimeSources {
 
     /// Whether the pool seems to have no clock but this machine's.
     pub fn is_all_here(&self, pool: &Pool) -> bool {
-        self.members.keys().all(|&member| self.likely_machine(pool, member) == machine())
-    }
-
-    /// Whether all members but one, which was `asked` in vain, have answered from this machine at several hosts' addresses.
-    /// They are containers then, and the other's address does not show that it is elsewhere.
-    pub fn is_all_here_but_one_of(&self, pool: &Pool, asked: &[MemberId]) -> bool {
-        let (here, others): (Vec<_>, Vec<_>) =
-            pool.members().into_iter().partition(|&member| self.machine_of(member) == Some(machine()));
-        let hosts = BTreeSet::from_iter(here.into_iter().filter_map(|member| host_of(pool, member)));
-        hosts.len() > 1
-            && matches!(others[..], [one] if asked.contains(&one) && self.machine_of(one).is_none())
+        let heard = || self.members.values().filter_map(|member| member.machine);
+        (self.were_on_one_machine && heard().next().is_some() && heard().all(|heard| heard == machine()))
+            || self.members.keys().all(|&member| self.likely_machine(pool, member) == machine())
     }
 
     fn machine_of(&self, member: MemberId) -> Option<u128> {

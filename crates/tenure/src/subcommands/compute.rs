@@ -80,10 +80,10 @@ pub fn run(args: Args) -> Result<()> {
     let running = Arc::new(OnceLock::<Handle>::new());
     let (to_stop, mut leaving) = (running.clone(), false);
     process::on_stop_signal(move || {
-        let Some(handle) = to_stop.get() else { std::process::exit(0) };
+        let Some(handle) = to_stop.get() else { process::exit(0) };
         if std::mem::replace(&mut leaving, true) {
             tracing::warn!("stopping at once; other nodes will take over what is left");
-            std::process::exit(1);
+            process::exit(1);
         }
         handle.leave();
     })?;

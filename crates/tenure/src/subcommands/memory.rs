@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     process::survive_reload_signal();
     // Everything that was answered is synced, so there is nothing to finish.
-    process::on_stop_signal(|| std::process::exit(0))?;
+    process::on_stop_signal(|| process::exit(0))?;
     let Err(error) = tls.block_on(tenure_memory::start(config))?;
     Err(error.into())
 }

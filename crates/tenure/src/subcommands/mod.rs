@@ -55,6 +55,15 @@ pub enum Subcommand {
 }
 
 impl Subcommand {
+    pub fn is_node(&self) -> bool {
+        matches!(self, Subcommand::Memory(_) | Subcommand::Compute(_))
+    }
+
+    /// Whether its output is all that it is for, so that it has not failed if the reader stops early.
+    pub fn only_shows(&self) -> bool {
+        matches!(self, Subcommand::Status(_) | Subcommand::Top(_))
+    }
+
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Subcommand::Dev(args) => dev::run(args)?,

@@ -66,9 +66,12 @@ fn unix_seconds() -> i64 {
 
 fn tells_time_with_skew(trial: &Trial, node: NodeId, skew: i64) -> bool {
     let Ok(Reply::Array(time)) = trial.connect(node).call(&["TIME"]) else { panic!("no time") };
+    (seconds_of(&time) - unix_seconds() - skew).abs() < LIFETIME_SECONDS / 2
+}
+
+fn seconds_of(time: &[Reply]) -> i64 {
     let Reply::Bulk(seconds) = &time[0] else { panic!("{time:?}") };
-    let seconds: i64 = str::from_utf8(seconds).unwrap().parse().unwrap();
-    (seconds - unix_seconds() - skew).abs() < LIFETIME_SECONDS / 2
+    str::from_utf8(seconds).unwrap().parse().unwrap()
 }
 
 /// Enough keys for every node to own some.
@@ -224,8 +227,7 @@ fn an_owner_whose_clocks_stop_gives_no_old_value() {
     let (sleeper, address) = (Compute(0), trial.address(Compute(0)));
     let recording = trial.record(|options| {
         options.roles.extend([Role::Loyal(address); 4]);
-        // Until it next reads the cluster's time, it may serve a key that expired during its pause.
-        (options.largest_value, options.clock_error) = (2000, Duration::from_secs(7));
+        options.largest_value = 2000;
     });
     let mut stood_still = 0;
     for round in rounds(2) {
@@ -247,6 +249,37 @@ fn an_owner_whose_clocks_stop_gives_no_old_value() {
     }
     trial.settle();
     trial.judge(recording);
+}
+
+/// Each request is the first after a pause of its own, which none of the node's clocks counts.
+#[test]
+fn a_woken_machine_goes_by_no_time_from_before_its_pause() {
+    const PAUSE_SECONDS: i64 = 2;
+    let mut trial =
+        Trial::start(1, |config| config.binary = skewed_tenure(&config.directory, "CLOCKS_MAY_STOP=1"));
+    let (sleeper, mut stood_still) = (Compute(0), 0);
+    let mut first_after_pause = |request: &[&str]| {
+        assert_eq!(trial.call(&["SET", "key", "held", "PX", "1000"]), ok());
+        let mut connection = trial.connect(sleeper);
+        assert!(connection.call(&["PING"]).is_ok());
+        trial.fleet.freeze(sleeper).unwrap();
+        stood_still += PAUSE_SECONDS;
+        set_skew(&trial, sleeper, 1, stood_still);
+        std::thread::sleep(Duration::from_millis(PAUSE_SECONDS as u64 * 1000 + 20));
+        let woke = unix_seconds();
+        trial.fleet.thaw(sleeper).unwrap();
+        (connection.call(request).unwrap(), woke)
+    };
+    assert_eq!(first_after_pause(&["GET", "key"]).0, Reply::Nil);
+    assert_eq!(first_after_pause(&["PERSIST", "key"]).0, Reply::Integer(0));
+    assert_eq!(first_after_pause(&[&["EXISTS"][..], &["key"; 100]].concat()).0, Reply::Integer(0));
+    let (page, _) =
+        first_after_pause(&["TENURE.SCAN", &tenure_resp::key_slot(b"key").to_string(), "0", "10"]);
+    assert!(matches!(&page, Reply::Array(page) if page[2] == Reply::Array(Vec::new())), "{page:?}");
+    for request in [&["TIME"][..], &["EVAL", "return redis.call('TIME')", "0"]] {
+        let (Reply::Array(time), woke) = first_after_pause(request) else { panic!("no time") };
+        assert!(seconds_of(&time) >= woke - 1, "{request:?} gave {time:?} at {woke}");
+    }
 }
 
 #[cfg(feature = "valkey")]

@@ -1,6 +1,7 @@
 //! The `tenure` binary, as an operator uses it.
 
 mod addresses;
+mod containers;
 mod copies;
 mod deployment;
 mod descriptors;
@@ -10,6 +11,7 @@ mod load;
 mod migration_faults;
 mod migrations;
 mod operations;
+mod output;
 mod safety;
 mod security;
 mod startup;

@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, ClientOptions, Config, Fleet, Reply};
+use tenure_resp::write_request;
 use tenure_tls::Trust;
 use tenure_tls::testing::Authority;
 
@@ -230,4 +233,35 @@ fn valkey_cli_follows_redirections_over_tls() {
         cli.args(["SET", key, "value"]);
         eventually("OK", || (cli.output().unwrap().stdout == b"OK\n").then_some(()));
     }
+}
+
+/// Ten are free, and the rest cost 50 ms each.
+const GUESSES: u32 = 31;
+
+/// Each guess is `hello`, and then, once `challenge_bytes` have come, a wrong proof.
+fn time_guesses(address: SocketAddr, hello: &[u8], challenge_bytes: usize, proof: &[u8]) -> Duration {
+    let began = Instant::now();
+    for _ in 0..GUESSES {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(hello).unwrap();
+        stream.read_exact(&mut vec![0; challenge_bytes]).unwrap();
+        stream.write_all(proof).unwrap();
+        assert_ne!(stream.read_to_end(&mut Vec::new()).unwrap(), 0, "a refusal");
+    }
+    began.elapsed()
+}
+
+#[test]
+fn wrong_secrets_are_slowed_to_twenty_a_second() {
+    let directory = TempDir::new().unwrap();
+    let (fleet, least) = (fleet(directory.path()), Duration::from_millis(900));
+    let hello = [&b"TNRverbs"[..], &1_u32.to_le_bytes(), &[7; 16]].concat();
+    assert!(time_guesses(fleet.address(Memory(0)).unwrap(), &hello, hello.len(), &[7; 48]) >= least);
+
+    let (node, mut hello) = (fleet.address(Compute(0)).unwrap(), BytesMut::new());
+    let info = Client::connect(node).unwrap().fields(&["INFO"]).unwrap();
+    let id = |name: &str| u128::from_str_radix(&info[name][..32], 16).unwrap();
+    let body = [7, id("pool_id"), id("run_id")].map(u128::to_le_bytes);
+    write_request(&mut hello, &[&b"TENURE.PEER"[..], b"3", body.as_flattened()]);
+    assert!(time_guesses(node, &hello, 17, &[7; 32]) >= least);
 }

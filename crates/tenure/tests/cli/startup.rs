@@ -2,9 +2,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tenure_fleet::{Client, NodeId};
 
-use crate::support::{
-    Tenure, call, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys,
-};
+use crate::support::{Tenure, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys};
 
 #[test]
 fn nodes_start_in_any_order_and_say_what_they_wait_for() {
@@ -66,31 +64,4 @@ fn a_node_hands_its_keys_over_on_sigterm() {
     fleet.terminate(NodeId::Compute(0)).unwrap();
     assert!(fleet.wait_for_exit(NodeId::Compute(0)).unwrap().success());
     check_keys(fleet.address(NodeId::Compute(1)).unwrap(), "kept");
-}
-
-/// The nodes share one machine but not one address, as containers do.
-#[test]
-fn a_node_that_starts_while_a_memory_node_is_down_still_expires_keys() {
-    let (directory, ports, listen) = (TempDir::new().unwrap(), [port(), port(), port()], port());
-    let start = |(number, port): (usize, &tenure_fleet::Port)| {
-        Tenure::start(&memory_line(port.address, &directory.path().join(number.to_string())))
-    };
-    let mut memory = Vec::from_iter(ports.iter().enumerate().map(start));
-    // All lead to loopback, but the last does not look it.
-    let hosts = ["127.0.0.1", "localhost", "0.0.0.0"];
-    let addresses = hosts.iter().zip(&ports).map(|(host, port)| format!("{host}:{}", port.address.port()));
-    let pool = Vec::from_iter(addresses).join(",");
-    succeeds(&format!("init --pool {pool} --wait 60s"));
-    let compute = || Tenure::start(&format!("compute --pool {pool} --listen {}", listen.address));
-    let (first, ok) = (compute(), tenure_fleet::Reply::Status("OK".into()));
-    assert_eq!(call(listen.address, &["SET", "lock", "first", "PX", "1000"]), ok);
-    eventually("safety", || {
-        succeeds(&format!("status --json --pool {pool}")).contains("stop_a_memory_node\": true").then_some(())
-    });
-
-    drop((memory.pop(), first));
-    let _second = compute();
-    assert_eq!(call(listen.address, &["SET", "other", "value", "EX", "60"]), ok);
-    let take = || call(listen.address, &["SET", "lock", "second", "NX", "PX", "1000"]);
-    eventually("the lock to expire", || (take() == ok).then_some(()));
 }

@@ -162,8 +162,17 @@ fn a_change_that_the_source_does_not_report_is_copied_at_the_cut_over() {
     let mut import = Import::start(&cluster, &valkey, &[]);
     import.says("Following");
     source.say("BITFIELD flags OVERFLOW FAIL INCRBY u2 100 9");
-    import.cut_over();
-    import.ends(0, "is a whole copy");
+    let stop = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stop = Stop(&stop);
+        scope.spawn(|| {
+            while !stop.load(Relaxed) {
+                source.say("BITFIELD flags GET u2 0");
+            }
+        });
+        import.cut_over();
+        import.ends(0, "is a whole copy");
+    });
     assert_eq!(cluster.connect().say("STRLEN flags"), Value::Integer(13));
 }
 

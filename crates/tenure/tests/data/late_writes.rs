@@ -100,3 +100,31 @@ fn a_write_that_import_gave_up_lands_on_no_later_one() {
     assert_ends(&cluster.run(&["import", "--from", &source.address().to_string()]), 0, "Imported 3 keys");
     assert_late_writes_change_nothing(&cluster, &held);
 }
+
+#[test]
+fn a_load_does_not_outlive_a_delete_or_a_flush_that_found_nothing() {
+    let cluster = Cluster::start(1);
+    let mut connection = cluster.connect();
+    for (between, is_void) in [("DEL trip", true), ("FLUSHALL", true), ("GET trip", false)] {
+        let version = connection.say("TENURE.VERSION trip").as_text().unwrap().to_owned();
+        connection.say(between);
+        let reply = connection.say(&format!("TENURE.LOAD trip 0 0 late {version}"));
+        assert_eq!(matches!(reply, Value::Error(text) if text.starts_with(b"CHANGED")), is_void, "{between}");
+    }
+}
+
+#[test]
+fn a_tools_versions_break_no_watch() {
+    let cluster = Cluster::start(1);
+    let (mut application, mut tool) = (cluster.connect(), Client::connect(cluster.any_key.address).unwrap());
+    application.say("WATCH trip");
+    for round in 0..9 {
+        tool.call(&["MULTI"]).unwrap();
+        (0..5000)
+            .for_each(|key| drop(tool.call(&["TENURE.VERSION", &format!("{{a}}{round}:{key}")]).unwrap()));
+        tool.call(&["EXEC"]).unwrap();
+    }
+    tool.call(&["TENURE.VERSION", "last"]).unwrap();
+    application.say("MULTI");
+    assert_eq!(application.say("EXEC"), Value::Array(Vec::new()));
+}

@@ -240,7 +240,14 @@ fn an_import_refuses_a_replica_that_lags_with_its_link_up() {
 
 #[test]
 fn an_import_neither_makes_its_source_evict_nor_overlooks_it() {
-    let flags = ["--enable-debug-command", "yes", "--maxmemory-policy", "allkeys-lru"];
+    let flags = [
+        "--enable-debug-command",
+        "yes",
+        "--maxmemory-policy",
+        "allkeys-lru",
+        "--repl-diskless-sync-delay",
+        "0",
+    ];
     let (cluster, valkey) = (Cluster::start(8), Valkey::start(&flags));
     let mut source = valkey.connect();
     source.say("DEBUG POPULATE 4000 key 1000");
@@ -255,6 +262,12 @@ fn an_import_neither_makes_its_source_evict_nor_overlooks_it() {
     limit_to(112);
     assert_ends(&cluster.run(&import), 1, "maxmemory");
     assert_eq!(valkey.connect().say("DBSIZE"), Value::Integer(4000));
+
+    limit_to(1000);
+    let replica = Valkey::start(&["--replicaof", "127.0.0.1", &valkey.address().port().to_string()]);
+    wait_for_info(&replica, "master_link_status:up");
+    limit_to(112);
+    assert_ends(&cluster.run(&["import", "--from", &replica.address().to_string()]), 1, "maxmemory");
 
     limit_to(1000);
     let slow = cluster.command(&import).args(["--rate", "1MiB"]).stderr(Stdio::piped()).spawn().unwrap();

@@ -89,6 +89,12 @@ fn the_slow_log_shortens_requests_and_shows_no_password() {
     assert_eq!(logged[1], ["SET", "k", &format!("{}... (872 more bytes)", "v".repeat(128))]);
     assert_eq!(logged[2..4], [["HELLO"], ["AUTH"]]);
 
+    eventually("the refused command is logged", || {
+        wire.call("CONFIG SET requirepass swordfish");
+        slow_requests(&mut wire).first().is_some_and(|newest| newest[0] == "CONFIG")
+    });
+    assert!(!slow_requests(&mut wire).concat().contains(&"swordfish".to_owned()));
+
     eventually("the log is full", || {
         wire.pipeline(&["PING"; 200]).unwrap();
         wire.call("SLOWLOG LEN") == Value::Integer(128)

@@ -1,6 +1,7 @@
 //! Commands over all keys, while partitions move.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use tenure_fleet::{Client, NodeId};
 use tenure_resp::{Value, key_slot};
 
-use crate::support::{Cluster, PATIENCE, Wire, error_code, eventually, ok};
+use crate::support::{Cluster, PATIENCE, Wire, bulk, error_code, eventually, ok};
 
 const KEYS: usize = 2000;
 
@@ -185,6 +186,53 @@ fn a_client_may_pause_and_keep_its_map_for_long_after_a_join() {
     assert_eq!(Vec::from_iter(BTreeSet::from_iter(keys)), names());
     (0..3).for_each(|node| assert_eq!(insist(&mut cluster.connect(node), "FLUSHALL"), ok()));
     assert_eq!(insist(&mut any_key, "DBSIZE"), Value::Integer(0));
+}
+
+#[test]
+fn keys_can_be_deleted_where_they_were_listed() {
+    let (cluster, mut any_key) = filled();
+    for mut wire in (0..3).map(|node| cluster.connect(node)) {
+        let deletes = Vec::from_iter(
+            finish(&mut wire, "SCAN", "0", "COUNT 100").iter().map(|key| format!("UNLINK {key}")),
+        );
+        assert!(wire.pipeline(&deletes).unwrap().iter().all(|reply| *reply == Value::Integer(1)));
+    }
+    assert_eq!(insist(&mut any_key, "DBSIZE"), Value::Integer(0));
+}
+
+#[test]
+fn a_library_that_skips_departed_nodes_is_sent_to_the_lister_first() {
+    let (mut cluster, _) = filled();
+    join(&mut cluster);
+    for _ in 0..2 {
+        let survivor = *kill_chief_lister(&mut cluster).first().unwrap();
+        let mut wire = Wire::connect(survivor);
+        wire.call("CLIENT SETINFO LIB-NAME node-redis");
+        eventually("the first node lists every key", || {
+            let first = &wire.call("CLUSTER SLOTS").as_array().unwrap()[0].as_array().unwrap()[2].clone();
+            let port = first.as_array().unwrap()[1].as_integer().unwrap() as u16;
+            let others = mapped_by(survivor).into_iter().filter(|node| node.port() != port);
+            listed_by(&Vec::from_iter(others)).is_empty()
+        });
+    }
+}
+
+#[test]
+fn scans_that_begin_together_share_their_reads_of_the_pool() {
+    const SCANS: u64 = 400;
+    let cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.init_flags) = (3, vec!["--partitions=128".to_owned()]);
+        config.memory_flags = vec!["--delay=5ms".to_owned()];
+    });
+    let is_idle = |&node: &usize| cluster.connect(node).call("SCAN 0").as_array().unwrap()[0] == bulk("0");
+    let idle = (0..3).find(is_idle).unwrap();
+    let mut wires = Vec::from_iter((0..SCANS).map(|_| cluster.connect(idle)));
+    let before = wires[0].counter("pool_verbs");
+    wires.iter_mut().for_each(|wire| wire.stream.write_all(b"SCAN 0\r\n").unwrap());
+    wires.iter_mut().for_each(|wire| assert!(wire.receive().unwrap().as_array().is_some()));
+    // One check alone takes over 40.
+    let verbs = wires[0].counter("pool_verbs") - before;
+    assert!(verbs < 20 * SCANS, "{verbs} verbs");
 }
 
 #[test]

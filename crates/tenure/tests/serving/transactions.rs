@@ -141,3 +141,52 @@ fn a_leaving_node_waits_for_a_watch_to_end() {
     assert_invites_no_resend(&wire.pipeline(&["MULTI", "SET key 1", "EXEC"]).unwrap());
     assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
 }
+
+#[test]
+fn nothing_in_a_transaction_runs_before_exec_or_without_it() {
+    let mut cluster = Cluster::start(1, 1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let (mut wire, mut rival) = (Wire::connect(port), Wire::connect(port));
+    let milliseconds = |time: &Value| {
+        let part = |index: usize| time.as_array().unwrap()[index].as_text().unwrap().parse::<u64>().unwrap();
+        part(0) * 1000 + part(1) / 1000
+    };
+    // The keys' owners are this node and the other.
+    for queued in ["PING", "SET a 1", "SET b 1", "SET c 1", "SET d 1"] {
+        wire.pipeline(&["MULTI", "TIME", queued]).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        let before = milliseconds(&rival.call("TIME"));
+        assert!(milliseconds(&wire.call("EXEC").as_array().unwrap()[0]) + 100 >= before);
+    }
+
+    let name = wire.call("SCRIPT LOAD return(1)").as_text().unwrap().to_owned();
+    let (exists, run) = (format!("SCRIPT EXISTS {name}"), format!("EVALSHA {name} 0"));
+    let is_known = |wire: &mut Wire| wire.call(&exists) == Value::Array(vec![Value::Integer(1)]);
+    for (change, is_known_before) in [("SCRIPT FLUSH", true), ("SCRIPT LOAD return(1)", false)] {
+        wire.pipeline(&["MULTI", change, "DISCARD", "MULTI", change, "NONSENSE", "EXEC", "WATCH a"]).unwrap();
+        rival.call("INCR a");
+        assert_eq!(wire.pipeline(&["MULTI", change, "EXEC"]).unwrap()[2], Value::Null);
+        assert_eq!(is_known(&mut wire), is_known_before, "{change}");
+        let replies = wire.pipeline(&["MULTI", change, &run, "INCR a", "EXEC", &run]).unwrap();
+        for ran in [&replies[4].as_array().unwrap()[1], &replies[5]] {
+            assert_eq!(error_code(ran), is_known_before.then_some("NOSCRIPT"), "{change}");
+        }
+    }
+    wire.pipeline(&["MULTI", "SCRIPT FLUSH", "EXEC", "MULTI", "EVAL return(1) 0", "DISCARD"]).unwrap();
+    assert!(!is_known(&mut wire));
+}
+
+#[test]
+fn a_library_that_may_not_watch_commits_nothing_by_overlooking_the_refusal() {
+    let mut cluster = Cluster::start(1, 1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    for (library, protocol) in [("ioredis", 2), ("GlideJS", 3), ("redis-rs", 3)] {
+        let mut wire = Wire::connect(port);
+        wire.pipeline(&[format!("HELLO {protocol}"), format!("CLIENT SETINFO LIB-NAME {library}")]).unwrap();
+        assert_eq!(error_code(&wire.pipeline(&["WATCH k", "GET k"]).unwrap()[0]), Some("ERR"));
+        let transaction = ["MULTI", &format!("SET k {library}"), "EXEC", "GET k"];
+        let replies = wire.pipeline(&transaction).unwrap();
+        assert!(error_code(&replies[2]) == Some("ERR") && replies[3] != bulk(library), "{replies:?}");
+        assert_eq!(wire.pipeline(&transaction).unwrap()[3], bulk(library));
+    }
+}

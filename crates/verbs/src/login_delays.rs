@@ -1,6 +1,6 @@
-//! Slowing down those who guess passwords.
+//! Slowing down those who guess passwords or secrets.
 //!
-//! Each wrong password adds to its address's penalty, which runs out with time. A login from such an address waits
+//! Each wrong guess adds to its address's penalty, which runs out with time. A login from such an address waits
 //! before it is checked, right or wrong, so a guesser learns nothing by hanging up. The wait is capped and nothing
 //! is refused, so whoever shares the address still gets in.
 
@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, now, sleep};
 
 const PENALTY_PER_FAILURE: Duration = Duration::from_millis(50);
 const FREE_PENALTY: Duration = Duration::from_millis(500);
@@ -42,6 +42,19 @@ impl LoginDelays {
 }
 
 impl LoginDelay<'_> {
+    /// Runs `is_right` once the wait is over.
+    pub async fn check(&self, is_right: impl FnOnce() -> bool) -> bool {
+        let wait = self.wait(now());
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        let is_right = is_right();
+        if !is_right {
+            self.note_failure(now());
+        }
+        is_right
+    }
+
     pub fn wait(&self, now: Instant) -> Duration {
         Instant(self.0.load(Ordering::Relaxed)) - (now + FREE_PENALTY)
     }

@@ -1,0 +1,34 @@
+//! What a transaction does to its node's scripts. Another node may run it, or find its watch broken, so the changes wait
+//! for its reply.
+
+use bytes::BytesMut;
+use tenure_commands::{Call, ServerCommand};
+use tenure_resp::{Protocol, Reply};
+use tenure_scripts::{Library, Precompiled};
+
+pub struct ScriptChanges {
+    pub calls: Vec<Call>,
+    pub precompiled: Precompiled,
+}
+
+impl ScriptChanges {
+    pub fn apply_if_committed(&self, reply: &[u8], library: &Library) {
+        if !reply.starts_with(b"*") || reply.starts_with(b"*-1") {
+            return;
+        }
+        for call in &self.calls {
+            match call.server_command() {
+                Some(ServerCommand::Eval) => drop(library.prepare(call.clone(), &self.precompiled)),
+                Some(ServerCommand::Script) => {
+                    let unread = &mut BytesMut::new();
+                    library.answer(
+                        call.request(),
+                        &self.precompiled,
+                        &mut Reply::new(unread, Protocol::Resp2),
+                    )
+                }
+                _ => {}
+            }
+        }
+    }
+}
