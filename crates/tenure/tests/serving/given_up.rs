@@ -162,12 +162,18 @@ fn when_another_node_dies_a_connection_stays_and_gets_every_answer_that_is_known
         let port = cluster.add_with_port("--any-key-listen").1;
         (Wire::connect(port), Wire::connect(port))
     };
+    eventually("the survivor has some of the keys", || {
+        (0..64)
+            .filter(|key| cluster.connect(1).named_for(&format!("k{key}")) == Some(cluster.address(1)))
+            .count()
+            > 16
+    });
     assert_eq!(for_each_key(&mut wire, "SET k# 0"), vec![ok(); 256]);
     let before = observer.counter("forwarded_requests");
     cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
     let commands = (0..64).flat_map(|key| [format!("GET k{key}"), format!("INCR k{key}")]);
     wire.stream.write_all(&encode(&Vec::from_iter(commands))).unwrap();
-    let is_forwarded = observer.counter("forwarded_requests") > before;
+    let is_forwarded = observer.counter("forwarded_requests") >= before + 2;
     cluster.fleet.kill(NodeId::Compute(0)).unwrap();
 
     let replies = Vec::from_iter((0..64).map(|_| [(); 2].map(|()| wire.receive().unwrap())));

@@ -50,6 +50,7 @@ fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
     wires.iter_mut().for_each(|(wire, _)| send(wire, &[&first, "PING"]));
     wires.iter().for_each(|(wire, _)| await_reply(wire));
     eventually("the heir serves", || Wire::connect(ports[0]).call(&format!("SET {orphan} 0")) == ok());
+    eventually("the heir is named", || Wire::connect(ports[0]).named_for(orphan) == Some(ports[0]));
 
     for (mut wire, later) in wires {
         send(&mut wire, &[&format!("GET {kept}"), later]);
