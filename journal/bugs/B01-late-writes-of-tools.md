@@ -5,7 +5,8 @@
 - **Cause.** After a time-out the tool closed its socket and sent the writes again on another. The kernel went on retransmitting the first ones, even after the process had ended.
 - **Fix.** Each write names the version that its key had a round trip earlier, and the owner refuses it if that has changed. Any later write, its own repetition included, makes it void,
   and so does a change of owner. `--follow` no longer needs to copy doubtful keys again.
-- **Costs.** One more round trip, and one more small request, for each key. The tools need nodes of this release.
+- **Costs.** One more round trip, and one more small request, for each key. The tools need nodes of this release. On four busy cores, a million keys of 100 B were restored in 9.4 and 9.8 s, against 8.9 and 5.6 s;
+  with values of 1 KB the difference was within the noise.
 - **Tests.** `data::late_writes`, in which a relay keeps the first writes until the application has changed one key and deleted another. Both fail on 0.3.0.
 
 | Not chosen | Why |
@@ -20,3 +21,5 @@
 It shared the versions of `WATCH`. A restore then pushed out three quarters of applications' watches, and with 256 jobs pushed out its own and never ended. And a key that was absent
 kept its version through `DEL` and `FLUSHALL`, so a stopped restore's writes could follow them. Tools now have a table of their own, whose versions also end with an update that
 wrote nothing, and with a listing of the partition. A job that loses most of its versions asks for fewer.
+
+A write whose reply was lost was also repeated over what an application had written since. In a cluster that was empty, a repetition now leaves a key that exists.

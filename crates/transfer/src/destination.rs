@@ -18,12 +18,18 @@ use crate::writing::write;
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`.
 pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
     let mut cluster = Cluster::open(options.endpoint()?)?;
+    let version =
+        cluster.pipeline(&[0], |_, connection| connection.queue(&["COMMAND", "INFO", "TENURE.VERSION"]))?;
+    ensure!(
+        version != [Value::Array(vec![Value::Null])],
+        "the cluster runs an earlier release; upgrade it first"
+    );
     ensure!(may_hold_keys || !cluster.has_keys()?, "the cluster already holds keys; {advice}");
     Ok(cluster)
 }
 
 pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
-    let replies = write(cluster, &Vec::from_iter(keys), |index| vec![b"TENURE.UNLOAD", &keys[index]])?;
+    let replies = write(cluster, &Vec::from_iter(keys), |index, _| vec![b"TENURE.UNLOAD", &keys[index]])?;
     for (key, reply) in keys.iter().zip(replies) {
         match reply {
             Value::Status(_) => {}
@@ -40,31 +46,37 @@ fn is_over_a_limit(refusal: &str) -> bool {
     refusal.starts_with("ERR ") && refusal.contains("limit")
 }
 
+/// What becomes of a key that the cluster has.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Existing {
+    Replaced,
+    Kept,
+    /// It had none. So one that is there when a write is repeated has that write, or an application's later one.
+    Unexpected,
+}
+
 pub(crate) struct Loader {
     pace: Pace,
     omitted: AtomicU64,
-    only_missing: bool,
+    existing: Existing,
     /// The keys that were not written because they exist.
     present: AtomicU64,
 }
 
 impl Loader {
-    pub fn new(pace: Pace) -> Loader {
-        Loader { pace, omitted: AtomicU64::new(0), only_missing: false, present: AtomicU64::new(0) }
-    }
-
-    /// Leaves every key that exists as it is.
-    pub fn only_missing(self, only_missing: bool) -> Loader {
-        Loader { only_missing, ..self }
+    pub fn new(pace: Pace, existing: Existing) -> Loader {
+        Loader { pace, omitted: AtomicU64::new(0), existing, present: AtomicU64::new(0) }
     }
 
     /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
     pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
-        let command = if self.only_missing { "TENURE.LOADNX" } else { "TENURE.LOAD" };
         let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
         let (keys, numbers): (Vec<_>, Vec<_>) =
             records.iter().map(|record| (&record.key, numbers(record))).unzip();
-        let replies = write(cluster, &keys, |index| {
+        let replies = write(cluster, &keys, |index, is_repeat| {
+            let keeps =
+                self.existing == Existing::Kept || (self.existing == Existing::Unexpected && is_repeat);
+            let command = if keeps { "TENURE.LOADNX" } else { "TENURE.LOAD" };
             let [kind, deadline_ms] = numbers[index].each_ref().map(String::as_bytes);
             vec![command.as_bytes(), keys[index], kind, deadline_ms, &records[index].value]
         })?;
@@ -72,12 +84,12 @@ impl Loader {
         for (record, reply) in records.into_iter().zip(replies) {
             let refusal = match reply {
                 Value::Status(_) => None,
-                Value::Null if self.only_missing => {
+                Value::Null => {
                     self.present.fetch_add(1, Relaxed);
                     None
                 }
                 Value::Error(text) => Some(printable(&text)),
-                _ => bail!("the reply to {command} is malformed"),
+                _ => bail!("the reply to TENURE.LOAD is malformed"),
             };
             match refusal {
                 None => loaded.push(record),
@@ -113,7 +125,7 @@ impl Loader {
 
     pub fn summarise(&self, verb: &str) {
         self.pace.finish(verb);
-        if self.only_missing {
+        if self.existing == Existing::Kept {
             eprintln!(
                 "{} of them existed, and were left as they are",
                 HumanCount(self.present.load(Relaxed))

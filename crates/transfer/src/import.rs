@@ -9,7 +9,7 @@ use tenure_verbs::read_password;
 
 use crate::connection::Endpoint;
 use crate::copier::Copier;
-use crate::destination::{Loader, open_destination};
+use crate::destination::{Existing, Loader, open_destination};
 use crate::follow::{CutOver, Follower};
 use crate::node::Node;
 use crate::options::Options;
@@ -62,7 +62,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut copier = Copier::new(open_destination(&args.options, args.overwrite, advice)?, nodes);
 
     let mut databases = copier.databases()?;
-    let loader = Loader::new(Pace::new(args.options.rate, databases.remove("db0").unwrap_or(0)));
+    let existing = if args.overwrite || args.follow { Existing::Replaced } else { Existing::Unexpected };
+    let loader = Loader::new(Pace::new(args.options.rate, databases.remove("db0").unwrap_or(0)), existing);
     name_databases(&databases, &loader)?;
     let Some(cut_over) = cut_over else {
         loader.count_omitted(databases.values().sum());

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use indicatif::HumanCount;
 
 use crate::archive::Reader;
-use crate::destination::{Loader, open_destination};
+use crate::destination::{Existing, Loader, open_destination};
 use crate::options::Options;
 use crate::pace::{Pace, progress_bar};
 use crate::workers::run_jobs;
@@ -48,7 +48,12 @@ pub fn run(args: Args) -> Result<()> {
     };
 
     file.rewind().with_context(unusable)?;
-    let loader = Loader::new(Pace::new(args.options.rate, keys)).only_missing(args.only_missing);
+    let existing = match (args.overwrite, args.only_missing) {
+        (true, _) => Existing::Replaced,
+        (_, true) => Existing::Kept,
+        _ => Existing::Unexpected,
+    };
+    let loader = Loader::new(Pace::new(args.options.rate, keys), existing);
     run_jobs(args.options.jobs, &cluster, Reader::new(file)?, |cluster, records| {
         loader.omit(loader.load(cluster, records)?)
     })?;

@@ -18,7 +18,7 @@ const SCAN_KEYS: &str = "1000";
 const MAX_FIELDS: i64 = Limits::DEFAULT.request_bytes as i64 / 8;
 /// Stands for the present where a source gives only the time left. Zero would mean no deadline.
 const RELATIVE_ORIGIN_MS: u64 = 1;
-/// How often a listing asks whether the source is still whole, so that an import which cannot succeed stops early.
+/// How often a connection asks whether the source is still whole, so that an import which cannot succeed stops early.
 const CONFIRMATION_PAUSE: Duration = Duration::from_millis(100);
 const HASH_ATTEMPTS: usize = 4;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
@@ -89,15 +89,21 @@ impl Source {
         };
         let next = next.as_text().context("the SCAN cursor is malformed")?;
         let keys = keys.iter().map(|key| key.as_bytes().cloned()).collect::<Option<_>>();
+        self.confirm_if_due()?;
+        Ok((keys.context("a key from SCAN is not a string")?, (next != "0").then(|| next.to_owned())))
+    }
+
+    fn confirm_if_due(&mut self) -> Result<()> {
         if self.confirmed_at.elapsed() >= CONFIRMATION_PAUSE {
             self.data_set.confirm(&mut self.connection)?;
             self.confirmed_at = Instant::now();
         }
-        Ok((keys.context("a key from SCAN is not a string")?, (next != "0").then(|| next.to_owned())))
+        Ok(())
     }
 
     /// Reads every key as a string first, so that only other types cost more round trips.
     pub fn read(&mut self, keys: &[Bytes]) -> Result<Batch> {
+        self.confirm_if_due()?;
         let mut batch = Batch::default();
         let mut others = Vec::new();
         let groups: Vec<_> = keys.chunk_by(|one, other| key_slot(one) == key_slot(other)).collect();

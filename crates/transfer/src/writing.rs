@@ -15,15 +15,16 @@ use crate::cluster::{Cluster, PATIENCE};
 /// A worker remembers only so many versions, for all jobs together. A job asks for fewer once it has lost most of its own.
 const MOST_KEYS_AT_ONCE: usize = 512;
 
-/// Runs `command(index)`, with the version added, for each key. Returns the replies in order.
+/// Runs `command(index, is_repeat)`, with the version added, for each key. Returns the replies in order.
 pub(crate) fn write<'a>(
     cluster: &mut Cluster,
     keys: &[&Bytes],
-    command: impl Fn(usize) -> Vec<&'a [u8]>,
+    command: impl Fn(usize, bool) -> Vec<&'a [u8]>,
 ) -> Result<Vec<Value>> {
     let slots_of = |indices: &[usize]| Vec::from_iter(indices.iter().map(|&index| key_slot(keys[index])));
     let (mut replies, mut unwritten) = (vec![Value::Null; keys.len()], Vec::from_iter((0..keys.len()).rev()));
     let (mut progressed_at, mut at_once) = (Instant::now(), MOST_KEYS_AT_ONCE);
+    let mut is_repeat = vec![false; keys.len()];
     while !unwritten.is_empty() {
         let left = unwritten.len();
         let asked = Vec::from_iter(unwritten.drain(left.saturating_sub(at_once)..).rev());
@@ -41,11 +42,15 @@ pub(crate) fn write<'a>(
             }
         }
         let answers = cluster.pipeline(&slots_of(&sent), |place, connection| {
-            connection.queue(&[&command(sent[place])[..], &[&versions[place]]].concat())
+            connection
+                .queue(&[&command(sent[place], is_repeat[sent[place]])[..], &[&versions[place]]].concat())
         })?;
         for (index, answer) in sent.into_iter().zip(answers).rev() {
             match answer {
-                Value::Error(text) if text.starts_with(b"CHANGED") => unwritten.push(index),
+                Value::Error(text) if text.starts_with(b"CHANGED") => {
+                    is_repeat[index] = true;
+                    unwritten.push(index);
+                }
                 answer => replies[index] = answer,
             }
         }

@@ -19,7 +19,8 @@ const KEYS: [&str; 3] = ["{trip}a", "{trip}b", "{trip}c"];
 type Held = Arc<Mutex<Option<(TcpStream, Vec<u8>)>>>;
 
 /// One node, which clients reach through a relay. That keeps back the first writes, and breaks their sender's connection.
-fn behind_a_relay() -> (Cluster, Held) {
+/// With an `application`, they go through instead, and it acts on them before their sender learns anything.
+fn behind_a_relay(application: Option<fn(&mut Connection)>) -> (Cluster, Held) {
     let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
     let mut fleet =
         Fleet::start(Config { compute_nodes: 0, ..Config::new(TENURE, directory.path()) }).unwrap();
@@ -29,10 +30,11 @@ fn behind_a_relay() -> (Cluster, Held) {
     let node =
         fleet.add_compute_with(&["--advertise", &advertised, "--any-key-listen", &any_key_address]).unwrap();
     let (node, holder) = (fleet.address(node).unwrap(), held.clone());
+    let gateway = any_key.address;
     thread::spawn(move || {
         for near in relay.incoming().flatten() {
             let holder = holder.clone();
-            thread::spawn(move || carry(near, node, &holder));
+            thread::spawn(move || carry(near, node, &holder, application.map(|act| (gateway, act))));
         }
     });
     let is_ready = || {
@@ -45,15 +47,27 @@ fn behind_a_relay() -> (Cluster, Held) {
     (Cluster { fleet, any_key, directory }, held)
 }
 
-fn carry(mut near: TcpStream, node: SocketAddr, held: &Held) -> io::Result<()> {
+fn carry(
+    mut near: TcpStream,
+    node: SocketAddr,
+    held: &Held,
+    application: Option<(SocketAddr, fn(&mut Connection))>,
+) -> io::Result<()> {
     let (mut far, mut chunk) = (TcpStream::connect(node)?, vec![0; 1 << 16]);
     let (mut replies, mut back) = (far.try_clone()?, near.try_clone()?);
     thread::spawn(move || io::copy(&mut replies, &mut back));
     while let length @ 1.. = near.read(&mut chunk)? {
         let (sent, mut held) = (&chunk[..length], held.lock().unwrap());
         if held.is_none() && sent.windows(5).any(|word| word == b"saved") {
+            near.shutdown(Shutdown::Both)?;
+            if let Some((gateway, act)) = application {
+                far.write_all(sent)?;
+                let mut connection = Connection::open(gateway);
+                while connection.say(&format!("EXISTS {}", KEYS.join(" "))) != Value::Integer(3) {}
+                act(&mut connection);
+            }
             *held = Some((far, sent.to_vec()));
-            return near.shutdown(Shutdown::Both);
+            return Ok(());
         }
         drop(held);
         far.write_all(sent)?;
@@ -86,7 +100,7 @@ fn a_write_that_restore_gave_up_lands_on_no_later_one() {
     assert_ends(&source.run(&["backup", "file"]), 0, "Saved 3 keys");
     let file = source.directory.path().join("file");
     for mode in ["--overwrite", "--only-missing"] {
-        let (cluster, held) = behind_a_relay();
+        let (cluster, held) = behind_a_relay(None);
         assert_ends(&cluster.run(&["restore", file.to_str().unwrap(), mode]), 0, " 3 keys");
         assert_late_writes_change_nothing(&cluster, &held);
     }
@@ -95,7 +109,7 @@ fn a_write_that_restore_gave_up_lands_on_no_later_one() {
 #[cfg(feature = "valkey")]
 #[test]
 fn a_write_that_import_gave_up_lands_on_no_later_one() {
-    let (source, (cluster, held)) = (tenure_conformance::Valkey::start(&[]), behind_a_relay());
+    let (source, (cluster, held)) = (tenure_conformance::Valkey::start(&[]), behind_a_relay(None));
     save_keys(&mut source.connect());
     assert_ends(&cluster.run(&["import", "--from", &source.address().to_string()]), 0, "Imported 3 keys");
     assert_late_writes_change_nothing(&cluster, &held);
@@ -127,4 +141,18 @@ fn a_tools_versions_break_no_watch() {
     tool.call(&["TENURE.VERSION", "last"]).unwrap();
     application.say("MULTI");
     assert_eq!(application.say("EXEC"), Value::Array(Vec::new()));
+}
+
+#[test]
+fn a_restore_that_lost_its_replies_does_not_undo_what_came_after() {
+    let source = Cluster::start(8);
+    save_keys(&mut source.connect());
+    assert_ends(&source.run(&["backup", "file"]), 0, "Saved 3 keys");
+    let (cluster, _) = behind_a_relay(Some(|application| drop(application.say("SET {trip}a newer"))));
+    assert_ends(
+        &cluster.run(&["restore", source.directory.path().join("file").to_str().unwrap()]),
+        0,
+        " 3 keys",
+    );
+    assert_eq!(cluster.connect().say("GET {trip}a"), Value::Bulk("newer".into()));
 }
