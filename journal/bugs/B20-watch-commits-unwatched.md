@@ -8,7 +8,7 @@
 - **A wrong first fix** forgot the refused `WATCH`, so a program that sent it in a pipeline and overlooked the error committed unwatched, with no fault at all. The next `EXEC` now fails too.
 - **Costs.** Programs that watch through those libraries must change. A library that does not name itself, such as ioredis with `disableClientInfo`, is not recognised.
 - **Still open.** Three more set-ups drop a watch with no sign that a node can see: redis-py with `health_check_interval`, and node-redis with `cluster.multi()` after a node's `watch`, or with `WATCH` through
-  `sendCommand`. Their safe uses give the same name. redis-rs's `ConnectionManager` in RESP3 did too, and is now refused.
+  `sendCommand`. Their safe uses give the same name. So does a program that overlooks the refusal, if its node then restarts. redis-rs's `ConnectionManager` in RESP3 did too, and is now refused.
 - **Test.** `tests/clients/check_watches.py`: six libraries on both ports, through a restart, a join and a kill. On 0.3.0 it reports eight lost updates.
   It replaces a check of ioredis through a join, which passed only while its map stayed old.
 

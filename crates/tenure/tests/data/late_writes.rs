@@ -17,10 +17,11 @@ const KEYS: [&str; 3] = ["{trip}a", "{trip}b", "{trip}c"];
 
 /// The node's side of a connection that the tool has lost, and what the tool last sent on it.
 type Held = Arc<Mutex<Option<(TcpStream, Vec<u8>)>>>;
+type Application = fn(&mut Connection);
 
 /// One node, which clients reach through a relay. That keeps back the first writes, and breaks their sender's connection.
 /// With an `application`, they go through instead, and it acts on them before their sender learns anything.
-fn behind_a_relay(application: Option<fn(&mut Connection)>) -> (Cluster, Held) {
+fn behind_a_relay(application: Option<Application>) -> (Cluster, Held) {
     let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
     let mut fleet =
         Fleet::start(Config { compute_nodes: 0, ..Config::new(TENURE, directory.path()) }).unwrap();
@@ -51,7 +52,7 @@ fn carry(
     mut near: TcpStream,
     node: SocketAddr,
     held: &Held,
-    application: Option<(SocketAddr, fn(&mut Connection))>,
+    application: Option<(SocketAddr, Application)>,
 ) -> io::Result<()> {
     let (mut far, mut chunk) = (TcpStream::connect(node)?, vec![0; 1 << 16]);
     let (mut replies, mut back) = (far.try_clone()?, near.try_clone()?);

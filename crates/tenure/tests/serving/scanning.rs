@@ -203,9 +203,11 @@ fn keys_can_be_deleted_where_they_were_listed() {
 #[test]
 fn a_library_that_skips_departed_nodes_is_sent_to_the_lister_first() {
     let (mut cluster, _) = filled();
-    join(&mut cluster);
-    for _ in 0..2 {
+    // The lister may have the first slots anyway, so it changes several times.
+    for _ in 0..5 {
         let survivor = *kill_chief_lister(&mut cluster).first().unwrap();
+        cluster.fleet.add_compute().unwrap();
+        eventually("the joiner has slots", || mapped_by(survivor).len() == 3);
         let mut wire = Wire::connect(survivor);
         wire.call("CLIENT SETINFO LIB-NAME node-redis");
         eventually("the first node lists every key", || {
