@@ -65,6 +65,8 @@ impl Writer {
                     *self.versions.get_mut(&key).unwrap() += 1;
                     bytes += VALUE_BYTES;
                 }
+                // The next read of the key accepts either outcome.
+                Reply::Error(error) if error.starts_with("UNKNOWN ") => return None,
                 Reply::Error(error) => assert!(is_retry_hint(&error) || error.starts_with("OOM"), "{error}"),
                 reply => assert_eq!(reply, Reply::Nil),
             }
