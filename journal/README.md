@@ -4,6 +4,8 @@ Why Tenure is built as it is. Each file takes one decision: the problem, the opt
 Its figures are of the commits that it names; [docs/](../docs) has the present ones. The sides that lost are patches in
 [experiments/](../experiments), and each begins with the commit that it applies to.
 
+[bugs/](bugs) has a file for each bug of release 0.3.0: how it was found, its cause, and its fix or what is known of one.
+
 ## The design
 
 Read these first, in order.
@@ -33,6 +35,13 @@ Read these first, in order.
 | [two-copies](two-copies.md) | Seats, runs and cuts: where the rules left a choice, and what a second copy costs |
 | [confirmed-reads](confirmed-reads.md) | Reads that ask, or leases that expire |
 | [repair](repair.md) | Knowing what lacks a copy, and restoring it behind traffic |
+| [reading-both-copies](reading-both-copies.md) | Who reads both copies, and when |
+| [hosts-and-zones](hosts-and-zones.md) | Which memory nodes may fail together, and what waits for that |
+| [order-of-changes](order-of-changes.md) | One agreed order for changes of members |
+| [moving-a-seat](moving-a-seat.md) | Giving up a seat only once its replacement is trusted |
+| [last-batch-in-place](last-batch-in-place.md) | A takeover that needs no space |
+| [room-for-the-index](room-for-the-index.md) | What a full pool keeps for the largest partition's next cycle |
+| [which-layout-to-believe](which-layout-to-believe.md) | Noticing a disk from before a migration |
 | [migration](migration.md) | Finding room for seats in an old pool, and a migration that can be raced or repeated |
 
 ## A compute node
@@ -44,6 +53,8 @@ Read these first, in order.
 | [reads-and-pending-writes](reads-and-pending-writes.md) | Whether a read waits for other clients' writes |
 | [cluster-time](cluster-time.md) | Whose clock sets and judges a deadline |
 | [request-order](request-order.md) | Keeping a pipeline in order through moves and refusals, and a watch on its connection |
+| [refusals-are-final](refusals-are-final.md) | Order for any sender, with no guess about what it has seen |
+| [given-up-writes](given-up-writes.md) | Making sure that a forwarded write cannot land late |
 | [threads](threads.md) | Messages or locks between a node's threads |
 | [allocator](allocator.md) | Keeping resident memory near the cache's budget |
 | [read-window](read-window.md) | Where a flood of uncached reads waits |
@@ -74,7 +85,7 @@ Read these first, in order.
 | [request-budget](request-budget.md) | What one request may cost a worker, and running large ones in slices |
 | [scripts](scripts.md) | Pausing Lua anywhere, undeclared keys, and where a script is looked up; what Valkey's own tests found |
 | [clients](clients.md) | Who is slow after a crash, and what a leaving node owes each library |
-| [scanning-each-node](scanning-each-node.md) | Fixed shares, or holding balancing still |
+| [scanning-each-node](scanning-each-node.md) | Fixed shares, and then one node that lists everything |
 | [tls](tls.md) | Where TLS goes |
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
 
