@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in 2 runs of 3 (not on `f6f1426`; on `d247c4c`; on `fc0a153`, where 5 pipelines also got errors).
 
 # B73: a plain join applies part of a redis-rs pipeline twice
 

@@ -1,4 +1,4 @@
-Status: open
+Status: open for want of a test that must pass. It no longer shows, in 3 runs (1 on `fc0a153`, 2 on `23d75a3`). `3394f80` removed `HOLD_DURING_TAKEOVER`.
 
 # B74: after a kill, go-redis applies a pipeline's writes to healthy keys two or three times
 

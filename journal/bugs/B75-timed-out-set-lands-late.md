@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B75: with the manual's go-redis tuning, half a second of packet loss undoes an acknowledged SET
 

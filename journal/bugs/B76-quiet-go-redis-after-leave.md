@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B76: after a planned leave, a quiet go-redis client's transactions and watches fail
 

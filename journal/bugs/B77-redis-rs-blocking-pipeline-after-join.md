@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B77: after one join, redis-rs's blocking pipelines keep failing
 

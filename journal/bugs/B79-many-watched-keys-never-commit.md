@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B79: with 28,000 keys watched in several commands, EXEC is always null
 

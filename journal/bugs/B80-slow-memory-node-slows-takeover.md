@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B80: a memory node that is slightly slow makes a takeover last over 5 s
 

@@ -1,4 +1,4 @@
-Status: open
+Status: open for want of a test that must pass. It no longer shows, in 4 runs (1 on `f6f1426`, 1 on `fc0a153`, 2 on `23d75a3`): the key is served in under 2 s. The fix of B35 does what is suggested below.
 
 # B81: an heir that must write a large batch again times out, try after try
 

@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B82: a disk that fills later does stop its memory node
 

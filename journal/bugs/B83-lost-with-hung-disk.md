@@ -1,4 +1,4 @@
-Status: open
+Status: open for want of a test that must pass. It no longer shows, in 2 runs (`fc0a153`, `23d75a3`): the repair ends in 9 s. It still showed on `d247c4c`, before changes of members were rewritten.
 
 # B83: repair --lost of a node whose disk hangs does not end
 

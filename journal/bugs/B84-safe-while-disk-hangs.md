@@ -1,4 +1,4 @@
-Status: open
+Status: open for want of a test that must pass. It no longer shows, in 3 runs (`d247c4c`, `fc0a153`, `23d75a3`): `status` says that it is not safe, as since the fix of B58.
 
 # B84: status says ok and safe while a memory node's disk hangs
 

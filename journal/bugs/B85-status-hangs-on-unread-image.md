@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B85: status hangs while one memory node cannot read its image
 

@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`.
 
 # B86: on XFS, the upgrade of a memory node's files needs about its size free
 

@@ -1,4 +1,4 @@
-Status: open
+Status: open. It still showed in one run on `fc0a153`, with a wait of 1.0 s. The script has 15,000 clients, since 6,000 cost only 0.33 s in it.
 
 # B87: thousands of TLS handshakes at once delay a node's open connections
 

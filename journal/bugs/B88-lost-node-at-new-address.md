@@ -1,4 +1,4 @@
-Status: open
+Status: open for want of a test that must pass. It no longer shows, in 2 runs (`fc0a153`, `23d75a3`): the node is drained in 2 s. On `d247c4c` the repair still failed after 31 s.
 
 # B88: repair --lost stalls on a node that only the tool can reach
 

@@ -1,6 +1,6 @@
-"""6,000 clients begin TLS handshakes at one compute node, and give up. Another client has a connection open already.
+"""15,000 clients begin TLS handshakes at one compute node, and give up. Another client has a connection open already.
 
-Right: that client never waits as long as 0.5 s. --control has the 6,000 connect and send nothing.
+Right: that client never waits as long as 0.5 s. --control has the 15,000 connect and send nothing.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ from harness.cluster import Cluster
 from harness.protocol import Connection
 from harness.script import main
 
-CLIENTS = 6000
+CLIENTS = 15_000
 
 
 def case(lab, control):

@@ -1,16 +1,20 @@
 """A pool is made with `--hash-bits 2 --segment-size 4KiB`, both within their documented limits, and a third filled with
 ordinary values.
 
-Right: `init` refuses those settings, or a put is refused, or all is stored; no compute node exits.
+Right: `init` refuses those settings, or a put is refused, or all is stored; no compute node crashes.
 --control uses `--hash-bits 20`.
 """
 
 import time
 
-from harness.checks import Bug, Failure, now
+from harness.checks import Bug, Failure
 from harness.lab import Lab
 from harness.script import main
 from harness.storage import Store, value_of
+
+
+def panic(node) -> str:
+    return " ".join(node.log.read_text().partition("panicked")[2].splitlines()[:2])
 
 
 def case(lab: Lab, control: bool) -> str:
@@ -27,18 +31,16 @@ def case(lab: Lab, control: bool) -> str:
         if set(replies) != {"OK"}:
             break
         stored |= values
-    if all(node.running() for node in pool.compute):
-        return f"{len(stored)} keys were stored, and no node exited"
-    said = [line for node in pool.compute for line in node.log.read_text().splitlines()[-4:] if "panicked" in line]
-    lives = []
-    for _ in range(3):
-        node, start = pool.add(), now()
-        while node.running() and now() - start < 8:
-            time.sleep(0.05)
-        lives.append("lives" if node.running() else f"aborts after {now() - start:.1f} s")
+    # A release build aborts when it panics. A development build only loses the thread.
+    if not any(map(panic, pool.compute)):
+        return f"{len(stored)} keys were stored, and no node crashed"
+    said = [panic(node) for node in pool.compute]
+    for node in pool.compute:
+        node.kill()
+    heir = pool.add()
+    time.sleep(3)
     raise Bug(
-        f"after {len(stored)} keys the compute nodes' exit statuses are {[node.process.poll() for node in pool.compute[:2]]}: "
-        f"{said[:1]}. Three new ones in turn, with no client: {lives}"
+        f"after {len(stored)} keys: {max(said)}. A new node, with no client, {'panics' if panic(heir) else 'lives'}"
     )
 
 

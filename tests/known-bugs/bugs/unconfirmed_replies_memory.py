@@ -1,6 +1,6 @@
 """While the pool stalls, replies that wait for their confirmation are charged to nobody.
 
-One compute node has a cache of 64 MiB and one thread. 100 clients each send 32 GETs of a cached value of 1 MB, while the
+One compute node has a cache of 64 MiB and one thread. 100 clients each send 32 GETs of a cached value of 1 MB, while two
 memory nodes are paused for 1.5 s. The clients then take every reply as fast as they can.
 
 Right outcome: the node never holds more than 640 MiB. It may close or hold back connections.
@@ -36,7 +36,7 @@ def case(lab, control):
     for connection in connections:
         assert len(connection.call("GET", "map")) == VALUE
         connection.pipeline([("EXISTS", "map")] * 16)
-    paused = [] if control else cluster.memory
+    paused = [] if control else cluster.memory[1:]  # The third still tells the time, without which no read runs.
     for memory in paused:
         memory.freeze()
     threads = [threading.Thread(target=read_all, args=(connection,), daemon=True) for connection in connections]

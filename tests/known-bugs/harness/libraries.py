@@ -1,6 +1,7 @@
 """Applications that use real client libraries: the versions that tests/clients/run fetches."""
 
 import fcntl
+import functools
 import os
 import subprocess
 from pathlib import Path
@@ -23,6 +24,7 @@ def node_program(lab, source, *words):
     return lab.spawn("node", str(path), *words, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
+@functools.cache
 def go_driver(name):
     """Builds drivers/go/NAME.go. Scripts run side by side, so they take turns."""
     sources, program = TARGET / "go-redis", TARGET / "go-redis" / f"known-bugs-{name}"
