@@ -8,7 +8,9 @@
 
 **Fix.** It counts live bytes, as `migrate` does, and refuses if two copies would fill over 85% of the nodes that stay.
 
-**Cost.** It reads every manifest and log first, and the index pages if the answer is close.
+With no limit, on four nodes of 32 MiB, a drain to about 88% ended in 0.8 s, and those to about 92% and 96% stalled and refused puts (one run each).
+
+**Cost.** A few drains that would just fit are refused, the test's among them. It reads every manifest and log first, and the index pages if the answer is close.
 
 **Not covered.** A drain still cannot be cancelled. If puts fill the pool meanwhile, it takes `add-memory` or deletes.
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_host::sleep;
 
 use super::cluster::Cluster;
+use super::drills::{Actor, Cues};
 use super::setup::Theme;
 use crate::world::{Death, Effect, MachineId, Step, Trap};
 
@@ -211,13 +212,23 @@ impl Cluster {
         self.world.arm(Trap { machines, step, spared: self.world.dice.magnitude(0..=most_spared), effect });
     }
 
-    /// As an operator would: again and again until it works.
+    /// As an operator would: again and again until it works. It runs on a machine of its own, where it may be killed.
     async fn add_member(self: Rc<Self>, address: String) {
-        while let Ok(pool) = self.open_pool().await {
-            match tenure_pool::add_member(&pool, &address, None, tenure_partition::format_member).await {
-                Ok(_) | Err(tenure_pool::AdminError::Invalid(_)) => return,
-                Err(error) => self.world.note(format_args!("add_member: {error}")),
-            }
+        loop {
+            let address = address.clone();
+            let add = async move |operator: Actor| match tenure_pool::add_member(
+                &operator.pool,
+                &address,
+                None,
+                tenure_partition::format_member,
+            )
+            .await
+            {
+                Ok(_) | Err(tenure_pool::AdminError::Invalid(_)) => Ok(()),
+                Err(error) => Err(error.into()),
+            };
+            let Err(failure) = self.cast(&Cues::default(), add).await else { return };
+            self.world.note(format_args!("add_member: {failure}"));
             sleep(Duration::from_millis(100)).await;
         }
     }
