@@ -81,9 +81,9 @@ def case(lab, control):
     expect(rival.call("SET", driver, "trip-2", "IFEQ", "free"), "OK", "the rival's booking")
     if not control:
         owner.kill()
-        if way == "redis-py":
+        if way in ("redis-py", "node-redis-send"):
             owner.start()
-    time.sleep(4)
+    time.sleep(8)  # node-redis fetches a map 5 s after a connection closes.
     reply, holder = commit(), rival.call("GET", driver)
     return judge(holder == b"trip-2", f"the rival booked trip-2, EXEC gave {reply}, and the driver has {holder}")
 
