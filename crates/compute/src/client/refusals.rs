@@ -69,7 +69,15 @@ impl Refusals {
     }
 
     pub fn has_only_redirected(&self, slot: u16) -> bool {
-        self.is_past(slot) && self.hint.is_none()
+        self.is_past(slot) && self.are_all_redirects()
+    }
+
+    pub fn are_all_redirects(&self) -> bool {
+        self.hint.is_none()
+    }
+
+    pub fn past_slots(&self) -> impl Iterator<Item = u16> {
+        self.past.keys().copied().filter(|&slot| slot != EVERY_SLOT)
     }
 
     /// Whether a command with keys would overtake a refused flush, or change what a refused listing finds.
@@ -81,7 +89,7 @@ impl Refusals {
     /// Whether a listing or a flush of the slots that it `covers` would overtake something. All replies have been sent.
     pub fn bars_sweep(&self, is_write: bool, covers: impl Fn(u16) -> bool) -> bool {
         let conflicts = |(&slot, &has_write)| (has_write || is_write) && (slot == EVERY_SLOT || covers(slot));
-        self.has_open_write || self.past.iter().any(conflicts)
+        self.past.iter().any(conflicts)
     }
 
     pub fn note_failed_watch(&mut self, ticket: Ticket) {

@@ -49,6 +49,16 @@ impl Session {
         self.is_in_transaction() || self.is_library(&["redis-py", "valkey-py", "go-redis"])
     }
 
+    /// These list and flush node by node, apart from the commands that they route, and retry no refusal of that.
+    pub fn sweeps_apart(&self) -> bool {
+        self.is_library(&["ioredis", "iovalkey", "redis-py", "valkey-py", "go-redis", "redis-rs"])
+    }
+
+    /// These try only a few of a pool's connections for a command, but renew those that have been closed.
+    pub fn has_few_tries(&self) -> bool {
+        self.is_library(&["go-redis", "redis-py", "valkey-py"])
+    }
+
     fn is_library(&self, names: &[&str]) -> bool {
         names
             .iter()

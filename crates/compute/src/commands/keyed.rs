@@ -102,9 +102,14 @@ pub async fn in_order(
     command: impl Future<Output = Replied>,
 ) -> Replied {
     let ticket = connection.last_ticket();
+    let is_barred = {
+        let refusals = connection.refusals.borrow();
+        let is_exempt = refusals.are_all_redirects() && connection.session.borrow().sweeps_apart();
+        refusals.has_open_write || !is_exempt && refusals.bars_sweep(is_write, covers)
+    };
     let outcome = if is_write && connection.is_stale.get() {
         Err(routing::STALE)
-    } else if connection.refusals.borrow().bars_sweep(is_write, covers) {
+    } else if is_barred {
         connection.retirement.want();
         Err(BEHIND_A_REFUSAL)
     } else {

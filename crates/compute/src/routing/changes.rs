@@ -11,7 +11,7 @@ use crate::worker::{ThreadMessage, Worker};
 
 /// Keeps routing up to date with the plan and with the worker's own store.
 pub async fn follow_changes(worker: Rc<Worker>) {
-    let mut served = Vec::new();
+    let (mut served, mut arrivals) = (Vec::new(), 0);
     loop {
         let changes = (worker.control.changed().notified(), worker.store.changed().notified());
         publish_served(&worker, &mut served);
@@ -20,9 +20,26 @@ pub async fn follow_changes(worker: Rc<Worker>) {
             worker.store.clock().recall_one_machine(worker.control.view().is_pool_on_one_machine());
             worker.cut_off_until.take();
             connect_to_watched_nodes(&worker);
+            let latest = worker.node.fences.arrivals();
+            if std::mem::replace(&mut arrivals, latest) != latest {
+                retire_barred_pools(&worker);
+            }
         }
         worker.lanes.retry_now();
         select(pin!(changes.0), pin!(changes.1)).await;
+    }
+}
+
+/// A whole pool of connections may have redirected a slot that has come back. See `client::refusals`.
+fn retire_barred_pools(worker: &Worker) {
+    let is_here = |slot| worker.node.servers.thread_of(worker.pool.partition_of(slot)).is_some();
+    for connection in worker.clients.connections.borrow().values() {
+        if connection.session.borrow().has_few_tries()
+            && connection.refusals.borrow().past_slots().any(is_here)
+        {
+            connection.retirement.want();
+            worker.clients.want_visit(connection);
+        }
     }
 }
 

@@ -68,10 +68,14 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     let (mut wires, mut key) = (Vec::new(), String::new());
     eventually("a key is redirected", || {
         key = keys.next().unwrap();
-        wires = vec![cluster.connect(0), cluster.connect(0)];
-        assert_eq!(wires[1].call("CLIENT SETINFO LIB-NAME node-redis"), ok());
+        wires = Vec::from([0; 4].map(|node| cluster.connect(node)));
+        for (wire, library) in wires[1..].iter_mut().zip(["node-redis", "ioredis", "go-redis"]) {
+            assert_eq!(wire.call(&format!("CLIENT SETINFO LIB-NAME {library}")), ok());
+        }
         wires.iter_mut().all(|wire| moved_to(&wire.call(&format!("SET {key} 1"))).is_some())
     });
+    // Libraries flush apart from the commands that they route.
+    assert_eq!(wires[2].call("FLUSHALL"), ok());
     cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
 
@@ -81,4 +85,5 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), Value::Null);
     // That library keeps no order across a redirect, and would report a closed connection as an error.
     assert_eq!(wires[1].call(&second), ok());
+    assert!(wires[3].is_closed(), "go-redis would spend its tries on a pool of such connections");
 }
