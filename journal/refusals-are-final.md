@@ -9,7 +9,7 @@ acknowledgement in TCP says nothing of the application, and RESP has no message 
 | A better guess | Any guess has a sender that defeats it. |
 | Never redirect, always forward | Clients would never learn a map. |
 | Close at every refusal | Every move would close connections, and a long outage would close them again and again, for other keys too. |
-| Close as soon as a redirected slot comes back | It closes connections that would never ask for the slot. |
+| Close as soon as a redirected slot comes back | It closes connections that would never ask for the slot. Built only for pools: see below. |
 | **Hold through takeovers; keep refusals; close when a refused slot is asked for and could be served** | Built. |
 
 The first four were weighed on paper. For the reply to a slot that has come back, three were built:
@@ -24,6 +24,10 @@ They differ by a few lines in `commands/keyed.rs`, so no patch is kept.
 
 **node-redis and GLIDE** are exempt from final redirects, though not from final `TRYAGAIN`s. Both report an error for whatever is unanswered when a connection closes, which would be errors
 in every leave. And both route each redirected command anew while later ones go ahead, so there is no order to lose.
+
+**Two regressions** were found by a test of this change. After a join, ioredis and redis-py got errors from scans and flushes, which they send node by node and do not retry. Those are apart from
+the commands that they route, so a redirect no longer bars them for a library that names itself. And after a leave, go-redis and redis-py's asyncio client spent all their tries on pooled connections
+that had each redirected the slot. Those are now closed when the partition comes back. A slot that comes back from a relay still closes them one by one.
 
 **A read and a listing** may pass each other: a listing is no snapshot.
 
