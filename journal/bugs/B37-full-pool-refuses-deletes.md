@@ -10,7 +10,7 @@ remainder of the reserve.
 
 **Fix.**
 
-- A node reserves a segment for each partition that has a seat on it, as far as that is under a 24th of it.
+- A node reserves two segments for each partition that has a seat on it, as far as that is under a 24th of it.
 - While the reserve is short, a cycle ends a run whose last segment has only tombstones, and so frees it. Partitions take turns, however many there are.
 - While space has run out, a put enters such a segment only once it has claimed a free one.
 - A worker changes a list one claim at a time. Thirty-two at once mostly lost to each other.
@@ -21,8 +21,12 @@ failure. Now they take turns. A failure also moves the indexes of 1,024 partitio
 With 8 nodes it is 2,048, which does not fit: in a pool that is completely full, with a node down, some partitions' deletes would wait until others' had freed
 space. This is arithmetic, and was not run.
 
-**Cost.** With default settings, up to 1.4% more of each node is reserved.
+**Cost.** With default settings, up to 3% more of each node is reserved.
+
+**Limit.** The indexes of all that a node inherits must fit there too. With one segment for each seat, the original case still failed in 2 runs of 4. Very small
+records make larger indexes, so a full pool of those may still refuse some partitions' deletes until the node is back, or others' deletes have freed space.
 
 **Test.** The drill `many-small-deletes`, and the sabotage `S10.return`.
 
-**Wrong guess.** Giving segments back only once half of the reserve was gone. Idle partitions kept the other half, and 2 seeds of 91 stopped for good.
+**Wrong guess.** Giving segments back only once half of the reserve was gone. Idle partitions kept the other half, and 2 seeds of 91 stopped for good. And counting a cycle's dead pages
+as repayment for survivors from another node, which left its new pages to take the room for deletes.

@@ -63,8 +63,11 @@ impl Partition {
         let (mut loan, for_survivors) = (Loan { dead, claimed: Vec::new() }, survivors.spool.new_segments());
         if let Some(pair) = survivors.pair.as_ref().filter(|_| for_survivors > 0) {
             space.check_choice(self.id, pair)?;
-            // Survivors that come from other members must not use up the room for deletes.
-            let leave = |member, more, quota: Quota| loan.leave(member, more, quota.total - quota.survivors);
+            // Survivors that come from other members must leave the room for deletes. What dies here is owed to the pages.
+            let leave = |member, more, quota: Quota| match quota.total - quota.survivors {
+                floor if survivors.source.contains(&member) => loan.leave(member, more, floor),
+                floor => floor,
+            };
             let claimed = space.claim_with_reserve(pair, claimant, for_survivors, leave).await;
             loan.claimed = claimed.ok_or_else(|| self.why_no_room(pair))?;
         }

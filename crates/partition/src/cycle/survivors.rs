@@ -19,6 +19,8 @@ const ENTRIES_AT_ONCE: usize = 64 << 10;
 
 pub(super) struct Survivors {
     pub spool: Spool,
+    /// Where their victims are.
+    pub source: Members,
     /// Where they go. `None` if there were no victims.
     pub pair: Option<Members>,
     /// The draft's row for each run of the spool. The rows of unclaimed segments name no segment yet.
@@ -55,12 +57,18 @@ impl Partition {
             self.site.space.note_gain(0);
         }
         let source = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.members());
-        let pair = source.and_then(|source| self.site.space.pair_for_survivors(self.id, &source));
+        let pair = source.as_ref().and_then(|source| self.site.space.pair_for_survivors(self.id, source));
         victims.slots.retain(|_| pair.is_some());
         let is_on_pair = |open: &Cursor| pair.as_ref().is_some_and(|pair| open.segment.is_on(pair));
         let open = self.cleaner.borrow().survivors.iter().copied().find(is_on_pair);
         let spool = Spool::new(self.segments().geometry.segment_bytes, open);
-        let mut survivors = Survivors { spool, pair, slots: Vec::new(), moved: Vec::new() };
+        let mut survivors = Survivors {
+            spool,
+            source: source.unwrap_or_default(),
+            pair,
+            slots: Vec::new(),
+            moved: Vec::new(),
+        };
 
         let live = live_records(draft, &victims.slots).await;
         let mut rest = &live[..];

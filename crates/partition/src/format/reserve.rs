@@ -23,7 +23,7 @@ pub struct Quota {
     pub survivors: usize,
     /// Segments for one whole cleaning cycle.
     pub bundle: usize,
-    /// Room for two cycles, and for a segment in each partition that it serves or may inherit.
+    /// Room for two cycles, and for the deletes of each partition that it serves or may inherit.
     pub total: usize,
 }
 
@@ -37,7 +37,8 @@ impl Quota {
         // The index of the smallest records takes a tenth of their space. Most are far smaller, so that a
         // second cycle needs little more than room for its survivors.
         let index = (segments / homed / 10).min(segments / 64).min(MOST_RESERVED / 4);
-        let deletes = homed.min(MOST_RESERVED / 2).max(seated.min(segments / 24));
+        // A partition that it inherits brings its index too.
+        let deletes = homed.min(MOST_RESERVED / 2).max((2 * seated).min(segments / 24));
         let total = (2 * survivors + index + deletes).min(MOST_RESERVED);
         Quota { survivors, bundle: survivors + index, total }
     }
