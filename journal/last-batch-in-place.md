@@ -13,4 +13,4 @@ An heir that reaches one copy of an open run must keep its last batch, which may
 Completing the other copy needs no new rule. It gets the bytes that were on their way to it, so no place holds two different records (C6), and the CAS expects a marker
 that is valid only in that use of the segment (S2).
 
-Any owner could complete any short copy in this way. It does not, because after an old disk that would copy stored values with no operator asking.
+Any owner could complete any short copy in this way. It does so only while the root says that a batch was kept, because after an old disk that would copy stored values with no operator asking.

@@ -13,7 +13,8 @@ the batch and counts those segments as having one copy. The other copy's segment
 in place, by CAS from the marker where they stop, as soon as that node answers ([the choice](../last-batch-in-place.md)).
 
 **Cost.** Such a takeover takes up to 1 s longer. A batch that was never acknowledged has one copy until its other node is back, and `status` shows that.
-If the partition moves again before then, it stays so until `repair`.
+The root has a bit for it, so that a later owner completes it too. At first only the heir did, and a tester
+showed that after one more move the batch kept one copy.
 
 **Elsewhere.** Handover settles by the same code. Deletes that needed several segments could trade one pair's last segments for another's without end;
 they now claim all or none.

@@ -14,6 +14,7 @@ remainder of the reserve.
 - While the reserve is short, a cycle ends a run whose last segment has only tombstones, and so frees it. Partitions take turns, however many there are.
 - While space has run out, a put enters such a segment only once it has claimed a free one.
 - A worker changes a list one claim at a time. Thirty-two at once mostly lost to each other.
+- A cycle with no log and no room for victims no longer rewrites its index in vain.
 - Survivors that repay nothing leave the room for deletes alone.
 
 **At the brief's size** there are 16,384 partitions. On 16 nodes of 67 GB, each reserved 1,000 segments for 2,048 partitions, so deletes could stop with no

@@ -200,6 +200,7 @@ impl Partition {
         // What an earlier owner found stands until this one has read all that is there.
         if !self.suspects().is_empty() {
             check.lack = check.lack.and(recorded.lack);
+            check.has_lone_batch = recorded.has_lone_batch;
             check.single_copy_bytes = check.single_copy_bytes.max(recorded.single_copy_bytes);
         }
         check

@@ -15,6 +15,7 @@ use tenure_host::{hooks, now, sleep, spawn};
 use tenure_pool::{Lane, MemberId, PartitionId};
 
 use super::is_gone;
+use crate::error::if_readable;
 use crate::format::footer::Footer;
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::{Location, Place, Segment, SegmentCopy};
@@ -180,9 +181,10 @@ impl Partition {
             Needs::of(segments, &checkpoint, (&chain, end)).await
         };
         let needs = self.despite_cleaning(list).await?;
+        let may_complete = self.authority.root().check.has_lone_batch && !hooks::sabotaged("C8.complete");
         let is_due = |&(segment, _, copy): &(Segment, &Needs, SegmentCopy)| {
             members.contains(&copy.member)
-                && !segments.bad_copies.lack(self.id, segment).may_be_on(copy.member)
+                && (may_complete || !segments.bad_copies.lack(self.id, segment).may_be_on(copy.member))
         };
         let copies = needs
             .iter()
@@ -197,6 +199,16 @@ impl Partition {
             }
             // An heir may have freed it. After that wait, a copy that was only short may have been completed (C8).
             self.confirm_now().await?;
+            if let Some(other) =
+                segment.members().into_iter().find(|&other| may_complete && other != copy.member)
+            {
+                let completing =
+                    self.complete_copy(segment.at(HEADER_BYTES, size - HEADER_BYTES), (other, copy.member));
+                let is_mended = if_readable(completing.await)? == Some(true) && is_sound().await?;
+                if is_mended && segments.bad_copies.lack(self.id, segment) == Lack::On(copy.member) {
+                    segments.bad_copies.forget(self.id, &[segment]);
+                }
+            }
             if !is_sound().await? && self.reaches(copy, segment.generation) {
                 hooks::probe("copies: a reading found a bad copy");
                 segments.bad_copies.note(self.id, segment, copy.member);

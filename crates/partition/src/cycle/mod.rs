@@ -138,6 +138,11 @@ impl Partition {
         let mut copied = 0;
         let outcome = async {
             let snapshot = self.snapshot();
+            // With no log to shorten, a cycle that sat out would only borrow what deletes are waiting for.
+            if snapshot.records == 0 && snapshot.chain.links.len() == 1 && !is_repair && losses.is_none() {
+                let mut cleaner = self.cleaner.borrow_mut();
+                cleaner.sat_out |= cleaner.failure == Some(Error::Full);
+            }
             let mut draft = self.resolve(&snapshot).await?;
             self.cleaner.borrow_mut().met_unreadable |= draft.unreadable;
             if let Some(losses) = losses {

@@ -89,6 +89,8 @@ pub struct CopyCheck {
     pub boots: u64,
     pub single_copy_bytes: u64,
     pub lack: Lack,
+    /// C8: a copy may lack a batch that an heir kept in place. Any owner completes it.
+    pub has_lone_batch: bool,
     /// The segments with both copies on one host or in one zone, where the pool has others.
     pub colocated_segments: u32,
     /// Whether any of those has them on one host.
@@ -131,6 +133,8 @@ impl CopyCheck {
         self.members[usize::from(member.0) / 8] >> (member.0 % 8) & 1 == 1
     }
 }
+
+const LONE_BATCH: u16 = 1 << 15;
 
 /// Where copies are missing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -211,7 +215,7 @@ pub(super) struct StoredRoot {
     checked_members: [u8; 32],
     checked_boots: U64,
     counts: U64,
-    /// Zero for none, one for several, or else two more than the member.
+    /// Zero for none, one for several, or else two more than the member. The top bit is [`LONE_BATCH`].
     lack: U16,
 }
 
@@ -236,11 +240,14 @@ impl From<Root> for StoredRoot {
             checked_members: check.members,
             checked_boots: check.boots.into(),
             counts: check.counts().into(),
-            lack: U16::new(match check.lack {
-                Lack::None => 0,
-                Lack::Several => 1,
-                Lack::On(member) => member.0 + 2,
-            }),
+            lack: U16::new(
+                if check.has_lone_batch { LONE_BATCH } else { 0 }
+                    | match check.lack {
+                        Lack::None => 0,
+                        Lack::Several => 1,
+                        Lack::On(member) => member.0 + 2,
+                    },
+            ),
         }
     }
 }
@@ -274,7 +281,8 @@ impl From<&StoredRoot> for Root {
                 colocated_segments: (counts >> COLOCATED_AT) as u32 & MOST_COLOCATED,
                 shares_a_host: counts >> 63 == 1,
                 reading: Reading::of(counts),
-                lack: match stored.lack.get() {
+                has_lone_batch: stored.lack.get() & LONE_BATCH != 0,
+                lack: match stored.lack.get() & !LONE_BATCH {
                     0 => Lack::None,
                     1 => Lack::Several,
                     code => Lack::On(MemberId(code - 2)),

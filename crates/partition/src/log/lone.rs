@@ -120,6 +120,7 @@ impl Partition {
             root.run.end = Some(replay.position);
             if let Some(other) = other {
                 root.check.extend_to(replay.position.segment);
+                root.check.has_lone_batch = true;
                 (root.check.lack, root.check.boots) = (root.check.lack.and(Lack::On(other)), 0);
                 root.check.single_copy_bytes +=
                     (stretches.len() * self.segments().geometry.segment_bytes) as u64;
@@ -135,7 +136,7 @@ impl Partition {
     /// more is left to `repair`. True if that has made the two alike.
     ///
     /// C6: the bytes are those that were sent to it. S2: its marker is valid only in this use of the segment.
-    async fn complete_copy(
+    pub(crate) async fn complete_copy(
         &self,
         stretch: Location,
         (whole, short): (MemberId, MemberId),
@@ -165,7 +166,8 @@ impl Partition {
     }
 }
 
-/// Waits for a member that is away, for as long as this worker owns the partition.
+/// Waits for a member that is away, for as long as this worker owns the partition. A later owner finds the short copies
+/// by reading all that the member has.
 async fn complete_copies(
     partition: Weak<Partition>,
     rank: Rank,

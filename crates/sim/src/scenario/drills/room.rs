@@ -71,8 +71,13 @@ pub async fn no_room_to_settle(cluster: &Rc<Cluster>) -> Outcome {
         cluster.afflict(&nodes[0], Ailment::Dead(Death::Kill));
     }
     sleep(Duration::from_secs(1)).await;
-    let heir = Puppet::start(cluster).await?;
+    let mut heir = Puppet::start(cluster).await?;
     heir.take_over().await?;
+    if !is_power_cut && world.dice.one_in(2) {
+        heir.kill();
+        heir = Puppet::start(cluster).await?;
+        heir.take_over().await?;
+    }
     heir.expect_large_batch(true).await?;
     if !is_power_cut {
         let check = heir.order(async |stage| match stage.partition()?.single_copy_bytes() {
