@@ -149,7 +149,7 @@ pub async fn begin_leaving<Failure: From<AdminError>>(
         }
         check().await.map(|()| departure(pool, id, Stage::Leaving))
     };
-    decide_and_publish(pool, None, propose).await
+    decide_and_publish(pool, Some(id), propose).await
 }
 
 /// For a member that no root uses any more.

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join, join_all};
-use tenure_host::{now, sleep, timeout};
+use tenure_host::{now, random_below, sleep, timeout};
 use zerocopy::little_endian::{U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::member::Member;
+use crate::pool::KEEPERS;
 use crate::{MemberId, Pool};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -103,5 +104,13 @@ impl Pool {
         };
         let read = join_all(self.keepers().iter().map(|keeper| timeout(PATIENCE, check(keeper)))).await;
         *last = read.into_iter().flatten().flatten().collect();
+        // Keepers that have been lost together can be replaced only if the news comes from elsewhere.
+        let others = || self.first_members(usize::MAX).into_iter().skip(KEEPERS);
+        if last.len() < self.majority() && !self.needs_witnesses() && others().next().is_some() {
+            let other =
+                others().nth(random_below(others().count() as u64) as usize).expect("it is one of them");
+            timeout(PATIENCE, async { self.read_directory(&self.side_link(&other).await.ok()?).await.ok() })
+                .await;
+        }
     }
 }

@@ -1,14 +1,18 @@
 //! C13: changes to the pool's members are decided one at a time, each against the outcome of all before it.
 //!
-//! With two copies the voters keep one register of Paxos, which holds the latest change. A voter takes a change only
-//! once its directory has all the earlier ones, so a quorum always shows every change that was decided. Nothing is
-//! published until it is decided, and whoever comes next publishes what an interrupted command left.
+//! With two copies the members keep one register of Paxos, which holds the latest change. A quorum is two of the first
+//! partition's seats, so it outlives whatever the data outlives. Every other member in reach takes part too, so that an
+//! old disk hides nothing. A member takes a change only once its directory has all the earlier ones.
+//!
+//! A change takes effect when it first reaches a directory. One that was decided but got no further is finished by
+//! whoever comes next, unless the disk that it concerns is in service: then its checks are out of date, and it is revoked.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_verbs::Link;
@@ -16,10 +20,10 @@ use tenure_verbs::Link;
 use crate::departure::spread_directory;
 use crate::member::Member;
 use crate::membership::publish_directory;
-use crate::pool::KEEPERS;
 use crate::records::{BALLOT_BYTES, Ballot, ENTRY_BYTES, Entry};
-use crate::{AdminError, Lane, MemberId, Pool};
+use crate::{AdminError, Lane, MemberId, Members, Pool};
 
+const QUORUM: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Once there is a quorum. The more that are heard, the more old disks it takes to hide a change.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(300);
@@ -28,7 +32,7 @@ const LONGEST_PAUSE_MS: u64 = 200;
 /// A member's next entry.
 pub(crate) type Change = (MemberId, Entry);
 
-/// Decides the change that `propose` makes of the present directory, if it makes one, and returns it to be published.
+/// Decides the change that `propose` makes of the present directory, if it makes one, and returns it to be spread.
 /// `propose` is asked again whenever a rival comes between. A member that is `given_up` has no say.
 pub(crate) async fn decide<Failure: From<AdminError>>(
     pool: &Pool,
@@ -45,8 +49,7 @@ pub(crate) async fn decide<Failure: From<AdminError>>(
         let Some(change) = propose().await? else { return Ok(None) };
         let turn = Turn::take(pool, given_up).await?;
         hooks::probe("repair: a change of members was checked");
-        if pool.directory() == checked && turn.pass(&change).await || hooks::sabotaged("C13.order") {
-            hooks::probe("repair: a change of members was decided");
+        if pool.directory() == checked && turn.enact(&change).await || hooks::sabotaged("C13.order") {
             return Ok(Some(change));
         }
         give_way().await;
@@ -80,6 +83,7 @@ async fn give_way() {
 
 /// One voter's register, as it was last read or written.
 struct Vote {
+    voter: MemberId,
     link: Link,
     word: Bytes,
 }
@@ -89,7 +93,7 @@ impl Vote {
         let link = pool.side_link(voter).await.ok()?;
         let word = link.read(pool.layout().ballot_address(), BALLOT_BYTES).await.ok()?;
         pool.read_directory(&link).await.ok()?;
-        (link.greeting().disk == voter.entry.borrow().disk).then_some(Vote { link, word })
+        (link.greeting().disk == voter.entry.borrow().disk).then_some(Vote { voter: voter.id, link, word })
     }
 
     fn ballot(&self) -> Ballot {
@@ -99,7 +103,7 @@ impl Vote {
     async fn replace(&self, pool: &Pool, ballot: Ballot) -> Option<Vote> {
         let word = ballot.encode();
         let swap = self.link.cas(pool.layout().ballot_address(), BALLOT_BYTES, &self.word, word.clone());
-        swap.await.ok()?.then(|| Vote { link: self.link.clone(), word })
+        swap.await.ok()?.then(|| Vote { voter: self.voter, link: self.link.clone(), word })
     }
 }
 
@@ -107,7 +111,7 @@ impl Vote {
 struct Turn<'a> {
     pool: &'a Pool,
     number: u64,
-    quorum: usize,
+    deciders: Members,
     promises: Vec<Vote>,
 }
 
@@ -122,65 +126,121 @@ impl<'a> Turn<'a> {
             let latest = turn.promises.iter().filter_map(|vote| vote.ballot().accepted).max();
             let is_news = |(id, entry): &Change| pool.directory().get(id).is_none_or(|known| known < entry);
             let Some(change) = latest.map(|(_, change)| change).filter(is_news) else { return Ok(turn) };
-            if turn.pass(&change).await {
-                hooks::probe("pool: another command's change of members was finished");
-                tracing::info!(member = %change.0, "finishing a change that another command began");
-                pool.learn(change.0, change.1);
-                spread_directory(pool).await;
-            }
+            turn.settle(change).await;
         }
     }
 
     /// `None` if a rival has come between.
     async fn try_to_take(pool: &'a Pool, given_up: Option<MemberId>) -> Result<Option<Turn<'a>>, AdminError> {
-        let (known, mut voters) =
-            (pool.directory(), pool.first_members(KEEPERS.max(pool.layout().ring as usize)));
-        // Two quorums share two voters, so that one old disk hides nothing. Three voters cannot afford that.
-        let quorum = if voters.len() <= KEEPERS { 2 } else { (voters.len() + 3) / 2 };
+        let (known, mut voters, mut deciders) =
+            (pool.directory(), pool.first_members(usize::MAX), pool.seats(0));
         voters.retain(|voter| Some(voter.id) != given_up);
-        let read = async |voter: &Rc<Member>| Some((voter.id, Vote::read(pool, voter).await?));
-        let (heard, votes): (Vec<_>, Vec<_>) =
-            canvass(voters.iter().map(read), quorum).await.into_iter().unzip();
+        deciders.retain(|id| voters.iter().any(|voter| voter.id == *id));
+        let votes = canvass(voters.iter().map(|voter| Vote::read(pool, voter)), &deciders).await;
         if pool.directory() != known {
             return Ok(None);
         }
-        // Running workers hear of a change only from a keeper.
-        if votes.len() < quorum || !pool.keepers().iter().any(|keeper| heard.contains(&keeper.id)) {
-            let absent = voters.iter().map(|voter| voter.id).filter(|id| !heard.contains(id)).collect();
-            return Err(AdminError::TooFewVoters { absent });
+        if !is_quorum(&votes, &deciders) {
+            let absent = pool.seats(0).into_iter().filter(|&id| votes.iter().all(|vote| vote.voter != id));
+            return Err(AdminError::TooFewVoters {
+                absent: absent.filter(|&id| Some(id) != given_up).collect(),
+            });
         }
         let round = votes.iter().map(|vote| vote.ballot().promised >> 32).max().unwrap_or(0) + 1;
         let number = round << 32 | u64::from(tenure_host::random() as u32);
         let promise = |vote: &Vote| Ballot { promised: number, ..vote.ballot() };
-        let promises = canvass(votes.iter().map(|vote| vote.replace(pool, promise(vote))), quorum).await;
-        Ok((promises.len() >= quorum).then_some(Turn { pool, number, quorum, promises }))
+        let promises = canvass(votes.iter().map(|vote| vote.replace(pool, promise(vote))), &deciders).await;
+        Ok(is_quorum(&promises, &deciders).then_some(Turn { pool, number, deciders, promises }))
     }
 
-    /// True if the change is decided. Otherwise the next turn may still find it, and decide it.
+    /// True if the change is decided. Otherwise the next turn may still find it.
     async fn pass(&self, change: &Change) -> bool {
         let accept = async |vote: &Vote| {
             publish_directory(self.pool, &vote.link).await.ok()?;
             let accepted = Some((self.number, change.clone()));
             vote.replace(self.pool, Ballot { promised: self.number, accepted }).await
         };
-        canvass(self.promises.iter().map(accept), self.quorum).await.len() >= self.quorum
+        is_quorum(&canvass(self.promises.iter().map(accept), &self.deciders).await, &self.deciders)
+    }
+
+    /// True if the change has been decided, and has reached a directory. It replaces only entries that were read before
+    /// it was decided, so a command that pauses cannot publish what another has revoked.
+    async fn enact(&self, change @ (id, entry): &Change) -> bool {
+        let address = self.pool.layout().directory().at(id.0.into());
+        let read = async |vote: &Vote| {
+            let old = timeout(PATIENCE, vote.link.read(address, ENTRY_BYTES)).await?.ok()?;
+            Some((vote.link.clone(), old))
+        };
+        // `pass` would otherwise change the very entries that are read.
+        let update = async |vote: &Vote| timeout(PATIENCE, publish_directory(self.pool, &vote.link)).await;
+        join_all(self.promises.iter().map(update)).await;
+        let olds: Vec<_> = join_all(self.promises.iter().map(read)).await.into_iter().flatten().collect();
+        if !self.pass(change).await {
+            return false;
+        }
+        hooks::probe("repair: a change of members was decided");
+        let earlier = olds.iter().filter(|(_, old)| Entry::decode(old).is_none_or(|old| old < *entry));
+        let swaps =
+            earlier.map(|(link, old)| timeout(PATIENCE, link.cas(address, ENTRY_BYTES, old, entry.encode())));
+        join_all(swaps).await.contains(&Some(Ok(true)))
+    }
+
+    /// Finishes or revokes a change that an earlier turn may have decided, and that no directory in reach has.
+    async fn settle(&self, change: Change) {
+        let (pool, id) = (self.pool, change.0);
+        let concerned = pool.member(id).ok().filter(|_| pool.members().contains(&id));
+        let is_in_service = async { timeout(PATIENCE, Vote::read(pool, &concerned?)).await? };
+        if is_in_service.await.is_some() && !hooks::sabotaged("C13.stale") {
+            let known = pool.directory()[&id].clone();
+            let members = pool.first_members(usize::MAX);
+            let restamp = |member| timeout(PATIENCE, restamp_entry(pool, member, id));
+            let restamped = join_all(members.iter().map(restamp)).await;
+            let is_fenced = |(member, done): (&Rc<Member>, &Option<Option<()>>)| {
+                done.flatten().is_some() || self.promises.iter().all(|vote| vote.voter != member.id)
+            };
+            if members.iter().zip(&restamped).all(is_fenced) && pool.directory()[&id] < change.1 {
+                hooks::probe("pool: another command's change of members was revoked");
+                self.pass(&(id, known)).await;
+            }
+        } else if self.enact(&change).await {
+            hooks::probe("pool: another command's change of members was finished");
+            tracing::info!(member = %id, "finishing a change that another command began");
+            pool.learn(id, change.1);
+            spread_directory(pool).await;
+        }
     }
 }
 
-async fn canvass<T>(
-    questions: impl Iterator<Item = impl Future<Output = Option<T>>>,
-    quorum: usize,
-) -> Vec<T> {
-    let (mut open, mut answers) = (questions.collect::<FuturesUnordered<_>>(), Vec::new());
-    for (enough, patience) in [(quorum, PATIENCE), (usize::MAX, STRAGGLER_PATIENCE)] {
+/// Takes in the member's copy of `id`'s entry, and gives it a new stamp (S2).
+async fn restamp_entry(pool: &Pool, member: &Rc<Member>, id: MemberId) -> Option<()> {
+    let (link, address) = (pool.side_link(member).await.ok()?, pool.layout().directory().at(id.0.into()));
+    loop {
+        let old = link.read(address, ENTRY_BYTES).await.ok()?;
+        Entry::decode(&old).into_iter().for_each(|entry| pool.learn(id, entry));
+        if link.cas(address, ENTRY_BYTES, &old, pool.directory()[&id].encode()).await.ok()? {
+            return Some(());
+        }
+    }
+}
+
+fn is_quorum(votes: &[Vote], deciders: &[MemberId]) -> bool {
+    votes.iter().filter(|vote| deciders.contains(&vote.voter)).count() >= QUORUM
+}
+
+async fn canvass(
+    questions: impl Iterator<Item = impl Future<Output = Option<Vote>>>,
+    deciders: &[MemberId],
+) -> Vec<Vote> {
+    let (mut open, mut votes) = (questions.collect::<FuturesUnordered<_>>(), Vec::new());
+    for (wants_all, patience) in [(false, PATIENCE), (true, STRAGGLER_PATIENCE)] {
         let listen = async {
-            while answers.len() < enough
-                && let Some(answer) = open.next().await
+            while (wants_all || !is_quorum(&votes, deciders))
+                && let Some(vote) = open.next().await
             {
-                answers.extend(answer);
+                votes.extend(vote);
             }
         };
         timeout(patience, listen).await;
     }
-    answers
+    votes
 }

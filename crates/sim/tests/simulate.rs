@@ -72,6 +72,7 @@ const SABOTAGES: &[&str] = &[
     "C13.newcomer",
     "C13.order",
     "C13.primed",
+    "C13.stale",
     "C13.unheard",
 ];
 

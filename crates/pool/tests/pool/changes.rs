@@ -127,3 +127,19 @@ fn a_damaged_superblock_is_written_afresh() {
         assert_eq!(word(&open(&nodes).await, member).await, Ok(kept));
     });
 }
+
+#[test]
+fn a_zone_that_had_every_keeper_is_given_up_and_running_workers_hear_of_it() {
+    run(async {
+        let (mut nodes, zones) = (start(5), ["a", "a", "a", "b", "c"].map(String::from).into());
+        init(&addresses(&nodes), &Secrets::none(), &Options { copies: 2, zones, ..options() }, format)
+            .await
+            .unwrap();
+        let running = open(&nodes).await;
+        nodes[..3].iter_mut().for_each(TestNode::stop);
+        for member in 0..3 {
+            assert_eq!(give_up(&open(&nodes).await, member, None).await, Ok(false));
+        }
+        eventually(async || (running.members().len() == 2).then_some(())).await;
+    });
+}

@@ -303,6 +303,7 @@ impl Recipe {
             "C13.dropped" => Recipe::Drill(Drill::LossInAMove),
             "C13.primed" => Recipe::Drill(Drill::SplitInAMove),
             "C13.order" => Recipe::Drill(Drill::RivalDeclarations),
+            "C13.stale" => Recipe::Drill(Drill::StaleDeclaration),
             "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
             "C3.any" => Recipe::Drill(Drill::ForgottenRoot),

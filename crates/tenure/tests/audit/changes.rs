@@ -172,11 +172,11 @@ fn no_disk_is_given_up_while_it_is_in_service_or_its_partner_is_down() {
 #[test]
 fn of_two_nodes_that_are_down_in_a_larger_pool_neither_is_given_up() {
     let (mut trial, ballast) = start(6);
-    [0, 1].into_iter().for_each(|member| trial.fleet.kill(Memory(member)).unwrap());
-    is_refused(&trial, &["repair", "--lost", "0", "--wait", "0s"], "Memory node 1 is down");
-    trial.fleet.restart(Memory(1)).unwrap();
-    trial.await_listening(Memory(1));
-    trial.repair(&["--lost", "0", "--wait", "0s"]);
+    [2, 3].into_iter().for_each(|member| trial.fleet.kill(Memory(member)).unwrap());
+    is_refused(&trial, &["repair", "--lost", "2", "--wait", "0s"], "Memory node 3 is down");
+    trial.fleet.restart(Memory(3)).unwrap();
+    trial.await_listening(Memory(3));
+    trial.repair(&["--lost", "2", "--wait", "0s"]);
     verify_afresh(&mut trial, &ballast);
 }
 

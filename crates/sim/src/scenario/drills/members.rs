@@ -103,7 +103,7 @@ pub async fn rival_declarations(cluster: &Rc<Cluster>) -> Outcome {
     cluster.calm();
     sleep(2 * LATE).await;
     let pool = cluster.open_pool().await?;
-    // It publishes what was decided, and is refused unless nothing was.
+    // It is refused if the other member has been lost.
     _ = declare_lost(&pool, MemberId(0), None).await;
     let lost = [0, 1].map(|member| pool.is_lost(MemberId(member)));
     if lost[0] == lost[1] || outcomes[1].is_ok() && !lost[1] {
@@ -113,6 +113,26 @@ pub async fn rival_declarations(cluster: &Rc<Cluster>) -> Outcome {
     }
     owner.keep_tending();
     sleep(2 * NOTICE).await;
+    read_afresh(cluster, &[&owner]).await
+}
+
+/// A declaration is decided, and its command dies or pauses. The member stays in service, and another is lost later.
+pub async fn stale_declaration(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, cues) = (Puppet::owner(cluster).await?, Cues::default());
+    let effect = cluster.world.dice.pick(&[Effect::Die(Death::Kill), Effect::PauseProcess(2 * LATE)]);
+    let stall = async move |operator: Actor| {
+        operator.arm(Step::Probe("repair: a change of members was decided"), 0, effect);
+        Ok(declare_lost(&operator.pool, MemberId(2), None).await.map(drop)?)
+    };
+    let lose_another = async {
+        sleep(LATE / 2).await;
+        let pool = cluster.open_pool().await?;
+        Outcome::Ok(declare_lost(&pool, MemberId(1), None).await?)
+    };
+    join(cluster.cast(&cues, stall), lose_another).await.1?;
+    if cluster.open_pool().await?.is_lost(MemberId(2)) {
+        return Err("a declaration took effect after a later one".into());
+    }
     read_afresh(cluster, &[&owner]).await
 }
 

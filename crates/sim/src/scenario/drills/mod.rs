@@ -56,6 +56,8 @@ pub enum Drill {
     SplitInAMove,
     /// A drill: two memory nodes are declared lost at once, by commands that stall or die at any step
     RivalDeclarations,
+    /// A drill: a declaration is decided but not published, and its member stays in service
+    StaleDeclaration,
     /// A drill: a frozen owner has not heard of a drain
     UnheardDrain,
     /// A drill: one copy restarts, and then the other dies with the owner
@@ -122,6 +124,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             LargeIndex => None,
+            StaleDeclaration => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
             _ => Some(1),
         }
@@ -132,6 +135,7 @@ impl Drill {
         setup.members = match self {
             Drill::TwoLosses => 3,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
+            Drill::StaleDeclaration => 4,
             Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
             Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
             Drill::FewClocks => 2,
@@ -174,6 +178,7 @@ impl Drill {
             Drill::LossInAMove => told(members::loss_in_a_move(cluster).await),
             Drill::SplitInAMove => told(members::split_in_a_move(cluster).await),
             Drill::RivalDeclarations => told(members::rival_declarations(cluster).await),
+            Drill::StaleDeclaration => told(members::stale_declaration(cluster).await),
             Drill::UnheardDrain => told(members::unheard_drain(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
             Drill::ShortCopy => told(runs::short_copy(cluster).await),
