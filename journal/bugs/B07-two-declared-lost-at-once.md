@@ -9,7 +9,7 @@
 **Fix.** [Changes pass through one order](../order-of-changes.md), and one whose directory has changed since its check is checked again. `accept-loss` takes
 back a member that was declared lost, as one that is being drained. On a pool that 0.3.0 had stopped so, every key came back.
 
-**Cost.** A change needs a quorum of the ring.
+**Cost.** A change needs two of the first partition's seats.
 
 **Elsewhere.** Drains, replacements and additions had the same race. `move-memory` could outrank a departure by its revision; now the stage comes first.
 

@@ -11,6 +11,6 @@ its old disks are refused.
 
 **Cost.** A few more round trips. Memory node 0 need no longer be up.
 
-**Not covered.** In a ring of three, a node that missed the addition and an old disk are a quorum while the third is down. `repair` brings every directory up to date.
+**Not covered.** A node that missed the addition and an old disk are a quorum, if every member that knows of it is down or slower than 0.3 s. `repair` brings every directory up to date.
 
 **Test.** `an_old_keeper_gives_out_no_number_twice` in the pool's tests.
