@@ -28,6 +28,7 @@ in every leave. And both route each redirected command anew while later ones go 
 **Two regressions** were found by a test of this change. After a join, ioredis and redis-py got errors from scans and flushes, which they send node by node and do not retry. Those are apart from
 the commands that they route, so a redirect no longer bars them for a library that names itself. And after a leave, go-redis and redis-py's asyncio client spent all their tries on pooled connections
 that had each redirected the slot. Those are now closed when the partition comes back. A slot that comes back from a relay still closes them one by one.
+A third was a `TRYAGAIN` that lay in a pool until after its outage, and made go-redis send a whole pipeline again. Such a connection is now closed along with the refusal.
 
 **A read and a listing** may pass each other: a listing is no snapshot.
 

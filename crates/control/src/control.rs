@@ -14,7 +14,7 @@ use crate::control_loop::ControlLoop;
 use crate::holder::Holder;
 use crate::listers;
 use crate::planner::PlannerHandle;
-use crate::shared::{Pause, Shared, Stats};
+use crate::shared::{Shared, Stats};
 use crate::succession::timing::{BEAT, LONGEST};
 use crate::view::View;
 use crate::worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, State};
@@ -71,12 +71,6 @@ impl Control {
     /// Whether this worker has joined, but no beat has landed lately.
     pub fn has_fallen_silent(&self) -> bool {
         self.shared.heartbeat.has_stopped_landing()
-    }
-
-    /// It is known from the moment that the worker wakes, whichever task runs first.
-    #[inline]
-    pub fn last_pause(&self, now: Instant) -> Option<Pause> {
-        self.shared.last_pause(now)
     }
 
     pub fn stats(&self) -> Stats {

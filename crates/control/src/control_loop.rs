@@ -72,7 +72,6 @@ impl<H: Holder> ControlLoop<H> {
         let shared = self.shared.clone();
         loop {
             let (began, mut alarm) = (now(), pin!(shared.alarm.notified()));
-            shared.last_pause.set(shared.last_pause(began));
             shared.due.set(began + self.tick(shared.due.get().min(began)));
             loop {
                 let (news, plan) = (pin!(shared.news.notified()), pin!(shared.log.changed.notified()));

@@ -41,6 +41,6 @@ pub use control::{AddressTooLong, Control};
 pub use holder::Holder;
 pub use inspect::{Overview, inspect};
 pub use planner::{PlannerHandle, PlannerThread};
-pub use shared::{Pause, Stats};
+pub use shared::Stats;
 pub use view::{Node, Route, View};
 pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, State, Worker};

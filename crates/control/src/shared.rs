@@ -9,7 +9,6 @@ use tenure_pool::Pool;
 use crate::board::heartbeat::Heartbeat;
 use crate::plan::log::PlanLog;
 use crate::succession::Watch;
-use crate::succession::timing::{BEAT, SILENCE};
 use crate::view::View;
 use crate::worker::{NodeId, State, Worker};
 
@@ -21,13 +20,6 @@ pub struct Stats {
     pub moves_in: u64,
     pub moves_out: u64,
     pub is_planner: bool,
-}
-
-/// A time when the worker was frozen, or starved of processor time, for long enough to lose its partitions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pause {
-    pub began: Instant,
-    pub ended: Instant,
 }
 
 pub struct Shared {
@@ -44,9 +36,8 @@ pub struct Shared {
     pub unheard: RefCell<Vec<String>>,
     /// Notified when the watch has been told something.
     pub news: Signal,
-    /// When the next tick is due, and the last that came so late that heirs may have stopped waiting.
+    /// When the next tick is due.
     pub due: Cell<Instant>,
-    pub last_pause: Cell<Option<Pause>>,
     /// Brings the next tick forward.
     pub alarm: Signal,
     /// The next tick takes the report to every keeper.
@@ -72,7 +63,6 @@ impl Shared {
             unheard: RefCell::default(),
             news: Signal::default(),
             due: Cell::new(now()),
-            last_pause: Cell::default(),
             alarm: Signal::default(),
             has_news: Cell::default(),
             releasing: Cell::default(),
@@ -93,12 +83,6 @@ impl Shared {
 
     pub fn with_watch<T: Default>(&self, action: impl FnOnce(&mut Watch) -> T) -> T {
         self.watch.borrow_mut().as_mut().map(action).unwrap_or_default()
-    }
-
-    #[inline]
-    pub fn last_pause(&self, now: Instant) -> Option<Pause> {
-        let began = self.due.get();
-        if now > began + (SILENCE - BEAT) { Some(Pause { began, ended: now }) } else { self.last_pause.get() }
     }
 
     /// The node's process has ended.

@@ -5,6 +5,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, Waker};
 
+use bytes::Bytes;
 use tenure_commands::Call;
 use tenure_host::{Ends, Instant, Stream, now};
 use tenure_resp::{Limits, ParseError, Request};
@@ -157,6 +158,14 @@ impl Connection {
     pub fn park(&self, call: Call) {
         self.parked.set(Some(Box::new(call)));
         self.raise_barrier();
+    }
+
+    pub fn note_refusal(&self, slot: u16, ticket: Ticket, reply: &Bytes, is_write: bool) {
+        self.refusals.borrow_mut().note(slot, ticket, reply, is_write);
+        // It would lie in a pool, and refuse the slot long after the outage.
+        if reply.starts_with(b"-TRYAGAIN") && self.session.borrow().has_few_tries() {
+            self.retirement.want();
+        }
     }
 
     /// Whether some request has come, in whole or in part, and has not been taken.

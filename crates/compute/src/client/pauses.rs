@@ -6,23 +6,49 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tenure_control::Control;
-use tenure_host::{Instant, next_turn, now};
+use tenure_host::{Instant, next_turn, now, sleep};
 
 /// Time enough to have looked at every socket.
 const AFTERMATH: Duration = Duration::from_secs(1);
+/// Together these are under the 200 ms after which a tuned client gives up. An idle worker's beats are too far apart.
+const TICK: Duration = Duration::from_millis(50);
+const LATE: Duration = Duration::from_millis(110);
+
+#[derive(Clone, Copy)]
+pub struct Pause {
+    pub began: Instant,
+    pub ended: Instant,
+}
 
 #[derive(Default)]
 pub struct Pauses {
+    due: Cell<Option<Instant>>,
+    last: Cell<Option<Pause>>,
     /// When the last pause began that this has noticed.
     noticed: Cell<Instant>,
     events_are_stale: Cell<bool>,
 }
 
 impl Pauses {
-    pub fn has_just_woken(&self, control: &Control) -> bool {
+    pub async fn keep_time(&self) {
+        loop {
+            let now = now();
+            self.last.set(self.last(now));
+            self.due.set(Some(now + TICK));
+            sleep(TICK).await;
+        }
+    }
+
+    /// It is known from the moment that the worker wakes, whichever task runs first.
+    #[inline]
+    pub fn last(&self, now: Instant) -> Option<Pause> {
+        let missed = self.due.get().filter(|&due| now > due + LATE);
+        missed.map(|began| Pause { began, ended: now }).or(self.last.get())
+    }
+
+    pub fn has_just_woken(&self) -> bool {
         let now = now();
-        let Some(pause) = control.last_pause(now).filter(|pause| now < pause.ended + AFTERMATH) else {
+        let Some(pause) = self.last(now).filter(|pause| now < pause.ended + AFTERMATH) else {
             return false;
         };
         if self.noticed.replace(pause.began) != pause.began {
@@ -32,8 +58,8 @@ impl Pauses {
     }
 
     /// A pause in the middle of a turn leaves the worker with what it knew of its sockets before.
-    pub fn events_are_stale(&self, control: &Control) -> bool {
-        self.has_just_woken(control) && self.events_are_stale.get()
+    pub fn events_are_stale(&self) -> bool {
+        self.has_just_woken() && self.events_are_stale.get()
     }
 
     pub async fn refresh_events(&self) {

@@ -117,7 +117,7 @@ pub async fn in_order(
     };
     outcome.inspect_err(|error| {
         if is_refusal(error) {
-            connection.refusals.borrow_mut().note(EVERY_SLOT, ticket, error, is_write);
+            connection.note_refusal(EVERY_SLOT, ticket, error, is_write);
         }
     })
 }

@@ -19,7 +19,7 @@ pub fn refuse(
 ) -> Bytes {
     refusal_while_watching(worker, connection, slot, work, &refusal).unwrap_or_else(|| {
         if !work.is_keyless() {
-            connection.refusals.borrow_mut().note(slot, ticket, &refusal, work.access() != Access::Read);
+            connection.note_refusal(slot, ticket, &refusal, work.access() != Access::Read);
         }
         refusal
     })

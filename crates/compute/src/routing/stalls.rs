@@ -139,9 +139,13 @@ fn reason_to_give_up(
 
 /// See `serving::waking`. Another node's write has a permit instead.
 fn is_stale(worker: &Worker, operation: &Operation) -> bool {
+    let has_waited = operation.serial < worker.waking.stale_before.get();
     operation.writes()
-        && operation.serial < worker.waking.stale_before.get()
-        && !matches!(operation.origin, Origin::Remote(_))
+        && match &operation.origin {
+            Origin::Client(connection, _) => has_waited || connection.is_stale.get(),
+            Origin::Task(_) => has_waited,
+            Origin::Remote(_) => false,
+        }
 }
 
 /// S15: a partition that has no owner because of a memory node says so. Its log may be on any of them.

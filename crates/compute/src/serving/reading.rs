@@ -49,7 +49,7 @@ pub async fn read_requests(worker: Rc<Worker>) {
 /// when there is a reason. Returns how many it took.
 fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
     let clients = &worker.clients;
-    if connection.has_hung_up() && clients.pauses.has_just_woken(&worker.control) {
+    if connection.has_hung_up() && clients.pauses.has_just_woken() {
         hooks::probe("compute: dropped the requests of a client that gave up during a pause");
         clients.close(connection);
         return 0;
@@ -93,7 +93,7 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
             clients.close(connection);
             return taken;
         }
-        if clients.pauses.events_are_stale(&worker.control) {
+        if clients.pauses.events_are_stale() {
             break;
         }
     }

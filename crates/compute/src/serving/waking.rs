@@ -6,15 +6,19 @@
 //!
 //! A machine whose clocks stood still knows of no pause. So the loss of a partition counts whenever it is found.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use tenure_host::{Instant, hooks, next_tick, now, sleep, timeout};
+use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn, timeout};
 
 use super::retiring;
+use crate::client::Connection;
+use crate::client::backlog::READ_AHEAD_BYTES;
+use crate::operation::Origin;
 use crate::worker::Worker;
 
 /// Shorter than any pause that counts, so that it is overdue on waking.
@@ -26,10 +30,16 @@ const SETTLING: Duration = Duration::from_millis(10);
 const FURTHER_LOSSES: Duration = Duration::from_millis(50);
 /// A worker that has no partition to show otherwise is taken to have been replaced after a pause of this length.
 const LONG_PAUSE: Duration = Duration::from_millis(500);
-/// A pause is dated from the tick that it made late, and an idle worker's are this far apart.
+/// Less than any socket holds.
+const BACKLOG_BYTES: usize = 32 << 10;
+/// A backlog that has not grown for this long has been read to its end.
+const BACKLOG_QUIET: Duration = Duration::from_millis(50);
+/// A pause is dated from the tick that it made late.
 const MARGIN: Duration = Duration::from_millis(250);
 
 pub(super) async fn judge_pauses(worker: Rc<Worker>) {
+    let timed = worker.clone();
+    spawn(async move { timed.clients.pauses.keep_time().await });
     loop {
         let (changed, stalled) =
             (worker.store.changed().notified(), worker.lanes.attention_wanted.notified());
@@ -42,9 +52,12 @@ pub(super) async fn judge_pauses(worker: Rc<Worker>) {
 
 async fn judge(worker: &Rc<Worker>) {
     let (waking, began) = (&worker.waking, now());
-    let pause = worker.control.last_pause(began).filter(|pause| pause.began != waking.judged_pause.get());
+    let pause = worker.clients.pauses.last(began).filter(|pause| pause.began != waking.judged_pause.get());
     let is_confirmed = confirm_partitions(worker).await;
     accept_waiting_callers(worker).await;
+    if pause.is_some() && !worker.has_unjudged_loss() {
+        look_for_hang_ups(worker).await;
+    }
     tell_losses(worker);
     let losses = worker.node.losses.load(Relaxed);
     let has_lost = waking.judged_losses.replace(losses) != losses;
@@ -92,15 +105,55 @@ async fn accept_waiting_callers(worker: &Worker) {
     }
 }
 
+/// A client may have given up although nobody replaced the node. Its hang-up comes behind all that it sent, which is
+/// read ahead meanwhile. One that has sent too much for that is taken to have given up.
+async fn look_for_hang_ups(worker: &Rc<Worker>) {
+    let received = |connections: &[Rc<Connection>]| {
+        connections.iter().map(|connection| connection.input.borrow().received_bytes()).sum::<u64>()
+    };
+    let began = now();
+    let mut blocked = blocked_connections(worker);
+    while !blocked.is_empty() && began.elapsed() < PATIENCE {
+        let before = received(&blocked);
+        blocked.iter().for_each(|connection| worker.clients.want_visit(connection));
+        sleep(BACKLOG_QUIET).await;
+        let is_read = |it: &Rc<Connection>| !it.should_read_ahead(|| true) || !it.is_readable();
+        if received(&blocked) == before && blocked.iter().all(is_read) {
+            break;
+        }
+        blocked = blocked_connections(worker);
+    }
+    for connection in blocked.iter().filter(|it| it.input.borrow().bytes() >= READ_AHEAD_BYTES) {
+        disown(worker, connection);
+    }
+}
+
+/// Those that have work held, and may have filled their sockets.
+fn blocked_connections(worker: &Worker) -> Vec<Rc<Connection>> {
+    let stalls = worker.lanes.stalls.borrow();
+    let held =
+        stalls.values().flat_map(|stall| &stall.held).filter_map(|operation| match &operation.origin {
+            Origin::Client(connection, _) if connection.bytes() >= BACKLOG_BYTES => {
+                Some((connection.id, connection.clone()))
+            }
+            _ => None,
+        });
+    BTreeMap::from_iter(held).into_values().collect()
+}
+
+fn disown(worker: &Rc<Worker>, connection: &Rc<Connection>) {
+    connection.is_stale.set(true);
+    connection.retirement.want();
+    retiring::attend(worker, connection);
+}
+
 fn disown_what_waits(worker: &Rc<Worker>, since: Instant) {
     hooks::probe("compute: a node that was replaced disowned the requests that waited");
     worker.waking.stale_before.set(worker.lanes.next_serial());
     for connection in worker.clients.all() {
         let was_active = connection.latest.get().began() + MARGIN >= since;
         if was_active || !connection.is_alone() || connection.is_readable() {
-            connection.is_stale.set(true);
-            connection.retirement.want();
-            retiring::attend(worker, &connection);
+            disown(worker, &connection);
         }
     }
 }

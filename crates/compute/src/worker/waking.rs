@@ -23,7 +23,7 @@ impl Worker {
     /// While so, nothing is sent to another node. This one's own store looks at its authority anyway.
     #[inline]
     pub fn has_unjudged_pause(&self) -> bool {
-        self.control.last_pause(now()).is_some_and(|pause| pause.began != self.waking.judged_pause.get())
+        self.clients.pauses.last(now()).is_some_and(|pause| pause.began != self.waking.judged_pause.get())
     }
 
     /// While so, all work is held.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tenure_fleet::NodeId;
+use tenure_fleet::{NodeId, Port};
 use tenure_resp::Value;
 
 use crate::support::*;
@@ -153,6 +153,48 @@ fn a_node_that_wakes_replaced_runs_no_waiting_write_though_it_sees_no_hang_up() 
     }
     cluster.wait_until_all_have_slots();
     assert_eq!(for_each_key(&mut Wire::connect(any_key), "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn a_node_that_nobody_replaced_finds_a_hang_up_behind_a_long_pipeline() {
+    // A node that has no partition loses none.
+    let mut cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.threads) = (1, 1);
+        config.init_flags = vec!["--partitions".into(), "1".into()];
+    });
+    let reserved = Port::reserve(0).unwrap();
+    let port = reserved.address;
+    let frozen = cluster.fleet.add_compute_with(&["--any-key-listen", &port.to_string()]).unwrap();
+    for key in 0..4 {
+        cluster.fleet.wait_until_ready().unwrap();
+        let (mut wire, old) = (Wire::connect(port), format!("SET {key} {}", "x".repeat(4000)));
+        assert_eq!(wire.call("PING"), status("PONG"));
+        let pipeline = encode(&vec![old; 3000]);
+        cluster.fleet.freeze(frozen).unwrap();
+        // It stands for a proxy that holds the rest, and then the hang-up, of a client that has gone.
+        let proxy = thread::spawn(move || {
+            let mut progress = Vec::new();
+            for piece in pipeline.chunks(64 << 10) {
+                _ = wire.stream.write_all(piece);
+                thread::sleep(Duration::from_millis(1));
+                progress.push(Instant::now());
+            }
+            _ = wire.stream.shutdown(Shutdown::Write);
+            progress.push(Instant::now());
+            while wire.receive().is_ok() {}
+            progress
+        });
+        thread::sleep(Duration::from_millis(200));
+        eventually("it is written", || cluster.connect(0).call(&format!("SET {key} new")) == ok());
+        let thawed = Instant::now();
+        cluster.fleet.thaw(frozen).unwrap();
+        let progress = Vec::from_iter(proxy.join().unwrap().into_iter().map(|at| at.max(thawed)));
+        // A backlog that stops coming, or takes a second, cannot be told from a client that is still there.
+        let is_prompt = progress.windows(2).all(|pair| pair[1] - pair[0] < Duration::from_millis(30))
+            && progress[progress.len() - 1] - thawed < Duration::from_millis(700);
+        let is_new = Wire::connect(port).call(&format!("GET {key}")) == bulk("new");
+        assert!(is_new || !is_prompt, "it went back");
+    }
 }
 
 #[test]

@@ -48,6 +48,12 @@ fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
     let later = [&first, &format!("GET {orphan}"), "DBSIZE", "SCAN 0", "CLUSTERSCAN 0", "FLUSHALL"];
     let mut wires = Vec::from_iter(ports.iter().flat_map(|&port| later.map(|it| (Wire::connect(port), it))));
     wires.iter_mut().for_each(|(wire, _)| send(wire, &[&first, "PING"]));
+    let mut pooled = Wire::connect(ports[1]);
+    let replies = pooled.pipeline(&["CLIENT SETINFO LIB-NAME go-redis", &first, "PING"]).unwrap();
+    assert_eq!(error_code(&replies[1]), Some("TRYAGAIN"));
+    assert!(pooled.is_closed());
+    let reply = Wire::connect(ports[1]).pipeline(&[&first, "PING"]).unwrap().remove(0);
+    assert_eq!(error_code(&reply), Some("TRYAGAIN"), "a pool kept the refusal until the outage was over");
     wires.iter().for_each(|(wire, _)| await_reply(wire));
     eventually("the heir serves", || Wire::connect(ports[0]).call(&format!("SET {orphan} 0")) == ok());
     eventually("the heir is named", || Wire::connect(ports[0]).named_for(orphan) == Some(ports[0]));
