@@ -1,11 +1,13 @@
 //! Verifying a pool's structures and accounting for its space. It only reads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
+use tenure_host::now;
 use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool, Sharing};
 
 use crate::Error;
@@ -22,8 +24,10 @@ use crate::space::all_headers;
 
 const PARTITIONS_AT_ONCE: usize = 8;
 const READS_AT_ONCE: usize = 1024;
-/// A partition that is in use may write a checkpoint while it is being checked.
+/// A partition that is in use may write a checkpoint while it is being checked. A small one that is overwritten fast
+/// does so during most attempts, but each is short. So it is given up only when both of these have run out.
 const ATTEMPTS: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// One memory node's segments. The counts add up to `total`, and are exact when nothing is being written.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -196,7 +200,8 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
 
 async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
     let (mut suspects, mut seemed_bad) = (Vec::new(), None);
-    for _ in 0..ATTEMPTS {
+    let began = now();
+    for _ in (0..).take_while(|&attempts| attempts < ATTEMPTS || began.elapsed() < PATIENCE) {
         let segments = &Segments::new(pool.clone());
         let (root, mut invalid) = (read_root(pool, id).await?.0, None);
         match verify(segments, id, root, &mut invalid).await {
