@@ -1,6 +1,6 @@
 # B4: one memory node lost as a drain began stopped keys for good
 
-**Found by** a tester of the operator's tools, who destroyed a node 50 ms into another's drain.
+**Found by** running the operator's tools on real processes, and destroying a node 50 ms into another's drain.
 
 **How it showed.** Up to half the keys gave `TRYAGAIN` for good, while `check` called the pool sound.
 

@@ -1,6 +1,6 @@
 # B5: draining all three seats lost the partition
 
-**Found by** a tester of the operator's tools, with three drains and no compute node, or one killed.
+**Found by** running the operator's tools on real processes, with three drains and no compute node, or one killed.
 
 **How it showed.** Every key was `damaged`, and the advised `accept-loss` erased it, with all disks healthy.
 

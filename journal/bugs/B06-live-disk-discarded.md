@@ -1,6 +1,6 @@
 # B6: `repair --lost N --address` threw away a disk in service
 
-**Found by** a tester of the operator's tools, who typed the wrong number.
+**Found by** running the operator's tools on real processes, and typing the wrong number.
 
 **How it showed.** Half the keys stopped, or all of them after a command that had exited 1.
 

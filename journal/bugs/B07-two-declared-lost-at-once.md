@@ -1,6 +1,6 @@
 # B7: two `repair --lost` at once both passed
 
-**Found by** a tester of the operator's tools.
+**Found by** running the operator's tools on real processes.
 
 **How it showed.** Both nodes were lost for good, half the keys stopped, and `accept-loss` refused both.
 

@@ -1,6 +1,6 @@
 # B8: a drain ended before workers had heard of it
 
-**Found by** a tester of the operator's tools, who drained an empty node and wrote at once.
+**Found by** running the operator's tools on real processes: draining an empty node, and writing at once.
 
 **How it showed.** Acknowledged writes had a copy on the node that had been removed.
 

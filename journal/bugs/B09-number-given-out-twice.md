@@ -1,6 +1,6 @@
 # B9: `add-memory` gave out an existing member's number
 
-**Found by** a tester of the operator's tools, with an old disk on keeper 0 and slow other keepers.
+**Found by** running the operator's tools on real processes, with an old disk on keeper 0 and slow other keepers.
 
 **How it showed.** The new node displaced member 3.
 

@@ -1,6 +1,6 @@
 # B34: one large partition stopped every put and delete for good
 
-**Found by** two testers on the real system, one filling pools and one reading the code. K12 had been the same thing, seen once.
+**Found by** filling real pools, and by reading the code. K12 had been the same thing, seen once.
 
 **How it showed.** A million small keys under one hash tag were overwritten at random, with no fault. Every put then got `OOM` in a pool
 43% live. A pool that had been filled that way served a few percent of its deletes. No restart helped.

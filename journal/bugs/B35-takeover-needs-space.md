@@ -1,6 +1,6 @@
 # B35: a takeover needed space
 
-**Found by** three testers on the real system, with kills and power cuts during large writes.
+**Found by** fault tests on real processes, with kills and power cuts during large writes.
 
 **How it showed.** In a nearly full pool, a partition could not be read until a dead memory node returned, or after a power cut ever again.
 In an empty pool behind narrow links, an heir timed out at every try.
@@ -13,7 +13,7 @@ the batch and counts those segments as having one copy. The other copy's segment
 in place, by CAS from the marker where they stop, as soon as that node answers ([the choice](../last-batch-in-place.md)).
 
 **Cost.** Such a takeover takes up to 1 s longer. A batch that was never acknowledged has one copy until its other node is back, and `status` shows that.
-The root has a bit for it, so that a later owner completes it too. At first only the heir did, and a tester
+The root has a bit for it, so that a later owner completes it too. At first only the heir did, and a test on real processes
 showed that after one more move the batch kept one copy.
 
 **Elsewhere.** Handover settles by the same code. Deletes that needed several segments could trade one pair's last segments for another's without end;

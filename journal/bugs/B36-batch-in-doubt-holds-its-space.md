@@ -1,6 +1,6 @@
 # B36: a batch in doubt waited for space that it held
 
-**Found by** a tester who recorded clients' requests, pausing a memory node during a large write in a nearly full pool.
+**Found by** recording clients' requests, and pausing a memory node during a large write in a nearly full pool.
 
 **How it showed.** With every node healthy again, the partition's deletes timed out until its owner was killed.
 

@@ -1,6 +1,6 @@
 # B37: a full pool refused deletes while a memory node was down
 
-**Found by** a tester of storage, on the real system.
+**Found by** fault tests of storage on real processes.
 
 **How it showed.** With one of three nodes killed, up to a quarter of the partitions refused every `DEL`.
 

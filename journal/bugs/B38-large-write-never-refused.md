@@ -1,6 +1,6 @@
 # B38: a large write that could not be appended was never answered
 
-**Found by** two testers on the real system, with a memory node down in a pool of one copy.
+**Found by** fault tests on real processes, with a memory node down in a pool of one copy.
 
 **How it showed.** A `SET` of 300 KB or an `MSET` of 100 keys got no reply, and was applied when the node returned.
 

@@ -1,6 +1,6 @@
 # B41: a drain that could not fit stopped puts
 
-**Found by** a tester of the operator's tools, on four nodes that were 76% full.
+**Found by** running the operator's tools on real processes, on four nodes that were 76% full.
 
 **How it showed.** A warning, and then `OOM` with no way back.
 

@@ -1,6 +1,6 @@
 # B62: a refused `add-memory` left a hidden member
 
-**Found by** a tester of the operator's tools.
+**Found by** running the operator's tools on real processes.
 
 **How it showed.** A later `repair --lost` stalled, however many nodes were added.
 

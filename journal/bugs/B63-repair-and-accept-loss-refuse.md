@@ -1,6 +1,6 @@
 # B63: `repair` and `accept-loss` each refused, and named the other
 
-**Found by** two testers, with an old disk beside an empty one, and with a bit flipped in a superblock.
+**Found by** running the operator's tools on real processes, with an old disk beside an empty one, and with a bit flipped in a superblock.
 
 **How it showed.** Every key was served, but no command would restore the second copies.
 

@@ -1,6 +1,6 @@
 # B64: `repair --lost` exited 0 and kept the node
 
-**Found by** a tester of the operator's tools.
+**Found by** running the operator's tools on real processes.
 
 **How it showed.** A node on an old disk stayed a member. Run again after a replacement, the command could drain that instead.
 

@@ -1,6 +1,6 @@
 # B65: running workers did not hear of a replaced memory node
 
-**Found by** the simulator (seed 65800236), and then a tester on the real system.
+**Found by** the simulator (seed 65800236), and then a test on real processes.
 
 **How it showed.** With two keepers down, the third was replaced, and `repair` stalled.
 

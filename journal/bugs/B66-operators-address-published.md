@@ -1,6 +1,6 @@
 # B66: `accept-loss` published the operator's own address
 
-**Found by** a tester of the operator's tools, through a tunnel.
+**Found by** running the operator's tools on real processes, through a tunnel.
 
 **How it showed.** Compute nodes could no longer reach the node.
 
