@@ -1,6 +1,6 @@
 # Leads
 
-Things that were seen once, or only suspected, in the last testing of 0.3.0. None has a script. The [loads](../../tests/known-bugs/README.md#loads) are the place to start.
+Things that were seen once, or only suspected, in the last testing of 0.3.0 and of the fixes that followed. None has a script. The [loads](../../tests/known-bugs/README.md#loads) are the place to start.
 
 ## Client libraries and the protocol
 
@@ -66,3 +66,44 @@ What held:
 | `full_disk_matrix` | Full ext4 and XFS | 5 cases of 65,536 writes |
 
 The torn sectors come from `power.c`, not from real devices. With `LIE=2` it ignores the image's syncs, and `torn_verbs` fails, as it should.
+
+## After the fixes
+
+Seen, and not traced:
+
+- Seed 30328 of the simulator's recipe `contest`, at `d4abc55`.
+- Puts resume slowly after one large value is deleted in a full pool.
+- `check` exits 1 under load with nothing wrong. [One cause](check-gives-up-under-load.md) is fixed.
+- go-redis's `TxPipelined` got one `MOVED` and one EOF at leaves, and default redis-py's transactions got `TryAgainError` after a freeze. Neither was repeated.
+- 92 requests waited over 5 s around a stall of 6 s on a link between compute nodes.
+
+To try, with clients:
+
+- Relays that come and go, under a library's pool of connections that were once redirected.
+- redis-rs was not in `minds_a_close` at `ffdd02a`. The order of refused and resent writes was not tested with several threads, TLS, or tuned redis-py and go-redis.
+- Scans during splits with rival planners, with a lister whose only slot has relays, and with go-redis or GLIDE's `libName`.
+- redis-py's time-out resending a long `FLUSHALL`.
+- Shared reads of a key with a deadline, after a pause.
+
+With members, hosts and repair:
+
+- [B89](B89-grown-pool-keeps-seats-on-one-host.md)'s `accept-loss` under load.
+- An interrupted `add-memory` or drain that is finished later, a refused command that leaves a vote, and rival repairs.
+- Two moves that put three seats on one host, and founders that have all moved being taken for one zone.
+- One machine under two names passing for two hosts.
+- Compute nodes of 0.3.0 beside new ones while seats move.
+- Pools of two zones or two hosts that are nearly full.
+- A flipped bit in a free segment's zeros.
+
+With migrations:
+
+- A node of 0.2.2 that is paused through `migrate`.
+- `accept-loss` killed, or run twice at once, during a migration.
+- Snapshots from the middle of a migration.
+
+With `import` and `restore`:
+
+- A connection is dropped at every refusal, so a long outage may use up local ports.
+- The first connection to a source may evict one value of over 1 MiB before the count of evictions is first read, and `CONFIG RESETSTAT` hides that count.
+- The map's watcher may store a stale map.
+- The copy without `O_TMPFILE` was not run.
