@@ -23,3 +23,9 @@ more. The reserve list gains demands where it had padding.
 that of about 4.5 million, and once that of about 9 million. A larger partition is not protected, and in a full pool needs new nodes.
 
 **Test.** The simulator's drill `large-index`, and the sabotage `S10.index`, which removes the demand.
+
+**A regression, found by an upgrade test.** A full pool that 0.3.0 wrote, with one large partition, refused every delete under the first version of this fix,
+though 0.3.0 could empty it. A demand raised what deletes must leave as soon as it was recorded, above what the reserve held, so nothing was freed to fill it.
+Now a list also stores the demand that it has been full for, and only that raises the bundle. An unmet demand raises only what frees repay. The list's length cannot
+tell the two apart, because a cycle's loan shortens it too, and deletes would then take the room that was promised. Withdrawing an unmet demand would let other puts
+take what is freed. The test is `deletes_leave_room_for_a_demand_only_once_it_has_been_met`.

@@ -13,7 +13,8 @@ const MOST_DEMANDS: usize = 32;
 pub const GREATEST_DEMAND: usize = 1950;
 const WORD_BYTES: usize = 4;
 const _: () = assert!(
-    size_of::<Stored>() + WORD_BYTES * (MOST_RESERVED + MOST_DEMANDS) + CHECK_BYTES <= RESERVE_BYTES as usize
+    size_of::<Stored>() + WORD_BYTES * (MOST_RESERVED + MOST_DEMANDS + 1) + CHECK_BYTES
+        <= RESERVE_BYTES as usize
 );
 
 /// How much a memory node sets aside.
@@ -59,6 +60,8 @@ pub struct ReserveList {
     pub indices: Vec<u32>,
     /// The segments that the next checkpoints of large partitions need, greatest first.
     demands: Vec<(PartitionId, u16)>,
+    /// As much of the greatest demand as the list has ever been full for. It is stored as a demand of no segments.
+    met: u16,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -71,11 +74,22 @@ struct Stored {
 
 impl ReserveList {
     pub fn new(indices: Vec<u32>) -> ReserveList {
-        ReserveList { indices, demands: Vec::new() }
+        ReserveList { indices, demands: Vec::new(), met: 0 }
     }
 
     pub fn greatest_demand(&self) -> usize {
         self.demands.first().map_or(0, |&(_, segments)| segments.into())
+    }
+
+    pub fn met_demand(&self) -> usize {
+        self.met.into()
+    }
+
+    /// Must follow each change. `quota` is the one before any demand.
+    pub fn update_met_demand(&mut self, quota: Quota) {
+        let greatest = self.greatest_demand();
+        let is_full = self.indices.len() >= quota.with_demand(greatest).total;
+        self.met = if is_full { greatest as u16 } else { self.met.min(greatest as u16) };
     }
 
     pub fn demanders(&self) -> impl Iterator<Item = PartitionId> {
@@ -99,6 +113,7 @@ impl ReserveList {
         let mut bytes = Stored { stamp, version: u16::from(VERSION).into(), count }.as_bytes().to_vec();
         bytes.extend(self.indices.iter().flat_map(|index| index.to_le_bytes()));
         let demands = self.demands.iter().flat_map(|&(partition, segments)| [partition, segments]);
+        let demands = demands.chain((self.met > 0).then_some([self.met, 0]).into_iter().flatten());
         bytes.extend(demands.flat_map(u16::to_le_bytes).chain([0; CHECK_BYTES]));
         sign(&mut bytes, member.0.into());
         bytes.resize(RESERVE_BYTES as usize, 0);
@@ -117,6 +132,7 @@ impl ReserveList {
         let demands = demands.iter().map(|[partition, segments]| (partition.get(), segments.get()));
         (stored.version == u16::from(VERSION) && indices.len() <= MOST_RESERVED).then(|| ReserveList {
             indices: indices.iter().map(|index| index.get()).collect(),
+            met: demands.clone().find(|&(_, segments)| segments == 0).map_or(0, |(met, _)| met),
             demands: demands.filter(|&(_, segments)| segments > 0).take(MOST_DEMANDS).collect(),
         })
     }
@@ -133,7 +149,8 @@ mod tests {
         let mut list = ReserveList::new(Vec::from_iter(0..MOST_RESERVED as u32));
         (1..100).for_each(|partition| _ = list.set_demand(partition, partition.into()));
         assert!(!list.set_demand(1, 1) && list.set_demand(99, 0));
-        assert_eq!(list.greatest_demand(), 98);
+        list.update_met_demand(Quota { survivors: 4, bundle: 8, total: 16 });
+        assert_eq!((list.greatest_demand(), list.met_demand()), (98, 98));
         let check = async move { assert_eq!(ReserveList::decode(&list.encode(MEMBER), MEMBER), Some(list)) };
         tenure_host::os::block_on(check).unwrap();
     }

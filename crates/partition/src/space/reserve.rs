@@ -31,8 +31,13 @@ struct Read {
 
 impl Space {
     /// With the demands that the member's list had when it was last read.
+    ///
+    /// S10: a demand raises the bundle only once it has been met. Until then, to keep that much back would refuse the
+    /// deletes and the cycles that are to fill the reserve.
     pub fn quota(&self, member: MemberId) -> Quota {
-        quota(&self.segments.pool, member).with_demand(self.knowledge(member).demand.get())
+        let (usual, knowledge) = (quota(&self.segments.pool, member), self.knowledge(member));
+        let total = usual.with_demand(knowledge.demand.get()).total;
+        Quota { total, ..usual.with_demand(knowledge.met_demand.get()) }
     }
 
     pub fn bundle(&self, member: MemberId) -> usize {
@@ -75,13 +80,13 @@ impl Space {
                     // Entries that are no longer reserved would hide the shortfall from those who repay it.
                     list.indices.extend(chosen.iter().map(|&(index, _)| index));
                     if list.indices.len() < listed {
-                        self.write_list(member, &bytes, &list).await;
+                        self.write_list(member, &bytes, list).await;
                     }
                     return None;
                 };
                 chosen.extend(self.still_reserved(member, list.indices.split_off(kept)).await?);
             }
-            if self.write_list(member, &bytes, &list).await {
+            if self.write_list(member, &bytes, list).await {
                 let take = |(claimed, &(index, header)): (&'_ &'a Claimed, _)| {
                     claimed.take(position, SegmentCopy { member, index }, header)
                 };
@@ -101,7 +106,7 @@ impl Space {
         loop {
             let Read { bytes, mut list } = self.read_list(member).await?;
             list.indices.retain(|index| !taken.contains(index));
-            if self.write_list(member, &bytes, &list).await {
+            if self.write_list(member, &bytes, list).await {
                 return Some(());
             }
         }
@@ -130,7 +135,7 @@ impl Space {
             }
             let total = quota(&self.segments.pool, member).with_demand(list.greatest_demand()).total;
             let surplus = list.indices.split_off(total.min(list.indices.len()));
-            if self.write_list(member, &bytes, &list).await {
+            if self.write_list(member, &bytes, list).await {
                 return self.enlist(member, surplus).await;
             }
         }
@@ -165,7 +170,7 @@ impl Space {
             let room = self.quota(member).total.saturating_sub(list.indices.len());
             let surplus = reserved.split_off(room.min(reserved.len()));
             list.indices.extend(reserved.iter().map(|&(index, _)| index));
-            if reserved.is_empty() || self.write_list(member, &bytes, &list).await {
+            if reserved.is_empty() || self.write_list(member, &bytes, list).await {
                 join_all(surplus.into_iter().map(|(index, header)| self.unreserve(member, index, header)))
                     .await;
                 break;
@@ -207,6 +212,7 @@ impl Space {
             pool.read(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES).await.ok()?;
         let list = ReserveList::decode(&bytes, member).unwrap_or_default();
         self.knowledge(member).demand.set(list.greatest_demand());
+        self.knowledge(member).met_demand.set(list.met_demand());
         // An earlier owner may have left a demand that is no longer needed.
         for owned in list.demanders().filter_map(|id| self.fenced.borrow().get(&id).and_then(Weak::upgrade)) {
             owned.demand.borrow_mut().note_listed_on(member);
@@ -214,7 +220,8 @@ impl Space {
         Some(Read { bytes, list })
     }
 
-    async fn write_list(&self, member: MemberId, expected: &[u8], list: &ReserveList) -> bool {
+    async fn write_list(&self, member: MemberId, expected: &[u8], mut list: ReserveList) -> bool {
+        list.update_met_demand(quota(&self.segments.pool, member));
         let (pool, new) = (&self.segments.pool, list.encode(member).into());
         pool.swap(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES, expected, new).await
             == Ok(Swapped::Applied)
@@ -256,11 +263,34 @@ mod tests {
     }
 
     #[test]
+    fn deletes_leave_room_for_a_demand_only_once_it_has_been_met() {
+        with_reserve(async |space, member, listed| {
+            let (usual, demand) = (space.quota(member), listed.len());
+            let raised = usual.with_demand(demand);
+            let admits_delete = async || space.lists_enough(member, 1, |quota| quota.bundle).await;
+            space.record_demand(member, 0, demand).await.unwrap();
+            assert!(admits_delete().await);
+            assert_eq!(space.reserve_shortfall(member).await, raised.total - usual.total);
+
+            space.fill_reserve(member).await.unwrap();
+            // Neither a loan nor a greater demand gives deletes the room that was promised.
+            let _loan = claim_reserved(&space, member, raised.total - raised.bundle + 1).await.unwrap();
+            space.record_demand(member, 0, 2 * demand).await.unwrap();
+            assert!(!admits_delete().await);
+            assert_eq!(space.bundle(member), raised.bundle);
+
+            space.record_demand(member, 0, 0).await.unwrap();
+            assert!(admits_delete().await);
+            assert_eq!(space.quota(member), usual);
+        });
+    }
+
+    #[test]
     fn a_claim_that_fails_for_stale_entries_reveals_the_shortfall() {
         with_reserve(async |space, member, listed| {
             let _claimed = claim_reserved(&space, member, 3).await.unwrap();
             let bytes = space.read_list(member).await.unwrap().bytes;
-            assert!(space.write_list(member, &bytes, &ReserveList::new(listed.clone())).await);
+            assert!(space.write_list(member, &bytes, ReserveList::new(listed.clone())).await);
             assert!(claim_reserved(&space, member, listed.len()).await.is_none());
             assert_eq!(space.reserve_shortfall(member).await, 3);
         });

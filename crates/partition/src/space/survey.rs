@@ -41,6 +41,8 @@ pub(super) struct Knowledge {
     pub exhausted_at: Cell<Option<Instant>>,
     /// The greatest in the list of its reserve.
     pub demand: Cell<usize>,
+    /// As much of that as the list has been full for.
+    pub met_demand: Cell<usize>,
     /// Headers that the patrol still has to read.
     owed: Cell<u32>,
     owed_for_claims: Cell<u32>,
