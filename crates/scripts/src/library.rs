@@ -47,6 +47,10 @@ impl Default for Library {
 }
 
 impl Library {
+    pub fn has_all_of(&self, precompiled: &Precompiled) -> bool {
+        precompiled.0.keys().all(|name| self.find(name).is_some())
+    }
+
     /// A copy, whose changes the node does not see.
     pub fn draft(&self) -> Library {
         Library(Mutex::new(self.sources().clone()))

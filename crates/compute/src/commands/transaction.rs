@@ -89,7 +89,8 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     }
     let (calls, library) = (pending.queued.take().unwrap_or_default(), &worker.node.scripts);
     let has_script_command = calls.iter().any(|call| call.server_command() == Some(ServerCommand::Script));
-    let draft = has_script_command.then(|| (library.draft(), calls.clone()));
+    let changes_scripts = has_script_command || !library.has_all_of(&pending.precompiled);
+    let draft = changes_scripts.then(|| (library.draft(), calls.clone()));
     let (scripts, protocol) =
         (draft.as_ref().map_or(library, |draft| &draft.0), connection.session.borrow().protocol);
     let steps = calls.into_iter().map(|call| step_of(call, scripts, &mut pending, protocol));

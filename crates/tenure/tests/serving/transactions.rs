@@ -174,6 +174,12 @@ fn nothing_in_a_transaction_runs_before_exec_or_without_it() {
     }
     wire.pipeline(&["MULTI", "SCRIPT FLUSH", "EXEC", "MULTI", "EVAL return(1) 0", "DISCARD"]).unwrap();
     assert!(!is_known(&mut wire));
+    let evaluation = ["MULTI", "EVAL return(1) 1 a", "EXEC"];
+    wire.pipeline(&["WATCH a", "INCR a"]).unwrap();
+    assert_eq!(wire.pipeline(&evaluation).unwrap()[2], Value::Null);
+    assert!(!is_known(&mut wire));
+    wire.pipeline(&evaluation).unwrap();
+    assert!(is_known(&mut wire));
 }
 
 #[test]
