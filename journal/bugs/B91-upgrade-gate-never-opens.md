@@ -1,4 +1,4 @@
-Status: open. It showed in 2 runs of 2 on `ffdd02a`. Its script here has not been run.
+Status: open. It showed in 2 runs of 2 on `ffdd02a`. On `229d74a` the script here showed it in its one run.
 
 # B91: the upgrade's wait for `safe_to_stop_a_memory_node` never ends for a pool that 0.3.0 drained
 

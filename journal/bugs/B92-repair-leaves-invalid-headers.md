@@ -1,4 +1,4 @@
-Status: open. It showed in 2 runs of 3 on `ffdd02a` (in the third the damaged node did not start), and once under random damage. Its script here has not been run.
+Status: open. It showed in 2 runs of 3 on `ffdd02a` (in the third the damaged node did not start), and once under random damage. On `229d74a` the script here showed it in 1 run of 2. In the other, `repair` had not ended after 20 s, which was not traced.
 
 # B92: `repair` exits 0 with damage left, and `check` then advises `accept-loss`
 

@@ -75,7 +75,8 @@ Seen, and not traced:
 - Puts resume slowly after one large value is deleted in a full pool.
 - `check` exits 1 under load with nothing wrong. [One cause](check-gives-up-under-load.md) is fixed.
 - go-redis's `TxPipelined` got one `MOVED` and one EOF at leaves, and default redis-py's transactions got `TryAgainError` after a freeze. Neither was repeated.
-- 92 requests waited over 5 s around a stall of 6 s on a link between compute nodes.
+- In `order_chaos`, which stalls a link between compute nodes for 6 s, 92 requests waited over 5 s, and 379 in a later run.
+- Once, with the damage of [B92](B92-repair-leaves-invalid-headers.md), `repair` had not ended after 20 s. It usually takes about one.
 
 To try, with clients:
 

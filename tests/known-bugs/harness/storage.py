@@ -15,7 +15,7 @@ from harness.checks import Failure, now, wait_for
 from harness.cluster import Cluster
 from harness.lab import Lab
 from harness.network import free_address, text
-from harness.node import Node
+from harness.node import Node, kill_together
 from harness.protocol import Address, Command, Connection, Error, owner_in
 
 
@@ -40,6 +40,14 @@ class Store(Cluster):
         self.memory.append(self.node(["memory", "--dir", str(folder), "--size", f"{mib}MiB"], free_address()))
         self.memory[-1].start()
         return self.memory[-1]
+
+    def restart_with(self, binary: str) -> None:
+        """Kills every node, and starts each with that program."""
+        kill_together(self.compute + self.memory)
+        self.lab.binary, self.map, self.connections = binary, [], {}
+        for node in self.memory + self.compute:
+            node.command[0] = binary
+            node.start()
 
     def command(self, *words: str, seconds: float = 90) -> tuple[int, str]:
         pool = ",".join(text(node.listen) for node in self.memory)
