@@ -11,7 +11,9 @@ use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, ClientOptions, Config, Fleet, Reply};
 
 use crate::load::Load;
-use crate::support::{BINARY, call, check_keys, eventually, fails, fleet, port, succeeds, write_keys};
+use crate::support::{
+    BINARY, Tenure, call, check_keys, eventually, fails, fleet, port, succeeds, write_keys,
+};
 
 #[test]
 fn a_rolling_restart_of_every_node_under_load_loses_nothing() {
@@ -124,6 +126,9 @@ fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
         write_keys(old.address(Compute(0)).unwrap(), "added later");
         check_keys(old.address(Compute(0)).unwrap(), "added later");
         if succeeds(&format!("status --pool {}", old.pool())).contains("Two copies") {
+            // A repair must not hide damage: before it, only second copies may be missing.
+            let mut check = Tenure::start(&format!("check --pool {}", old.pool()));
+            assert!(check.wait().success() || check.output().contains("Every key can be read"));
             succeeds(&format!("repair --pool {}", old.pool()));
         }
         assert!(succeeds(&format!("check --pool {}", old.pool())).contains("sound"));
