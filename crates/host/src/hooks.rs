@@ -1,7 +1,7 @@
 //! Where the simulator looks into, and interferes with, the shipped code.
 //!
 //! Unless they are [`ENABLED`], hooks are constants that the compiler removes. When they are, they do
-//! nothing until a thread installs an [`Observer`], which only the simulator does.
+//! nothing until a thread installs an [`Observer`], which only the simulator and tests do.
 
 /// Never in a release build, even one of the whole workspace, where Cargo gives every crate the simulator's
 /// features.
@@ -12,6 +12,7 @@ pub trait Observer {
     fn probe(&self, name: &'static str);
     fn provoke(&self, name: &'static str) -> bool;
     fn sabotaged(&self, rule: &'static str) -> bool;
+    fn is_near_limit(&self, counter: &'static str) -> bool;
 }
 
 #[cfg(feature = "simulation")]
@@ -51,4 +52,10 @@ pub fn provoke(name: &'static str) -> bool {
 #[inline(always)]
 pub fn sabotaged(rule: &'static str) -> bool {
     ask(|observer| observer.sabotaged(rule))
+}
+
+/// Where a counter starts: at zero, unless the simulator wants it to run out soon.
+#[inline(always)]
+pub fn first_count(counter: &'static str) -> u32 {
+    if ask(|observer| observer.is_near_limit(counter)) { u32::MAX - 8 } else { 0 }
 }

@@ -42,7 +42,7 @@ impl Geometry {
         KeyHash { full, filed: (full >> 32) as u32 & self.filed_mask }
     }
 
-    /// A value's fragments share a page, and a page must fit a segment.
+    /// Such that a value's fragments fit one page.
     pub fn limits(&self) -> Limits {
         match self.segment_bytes {
             size if size < 32 << 10 => Limits { key_bytes: size / 16, value_bytes: size.pow(2) / 1024 },

@@ -14,6 +14,8 @@ const BYTES_PER_PARTITION: u64 = 10_000_000;
 const LEAST_BYTES_PER_PARTITION: u64 = 4_000_000;
 /// About five segments of each partition are part empty or in reserve, which must be a small share.
 const SEGMENTS_PER_PARTITION: u64 = 128;
+/// A lookup may read every record that has its hash, and hash tags can put the whole pool in one partition.
+const MOST_BYTES_PER_HASH: u64 = 16 << 20;
 const BYTES_PER_CELL: u64 = 4 << 20;
 
 /// The settings that are fixed for the life of a pool. `None` is chosen from the pool's size.
@@ -95,9 +97,10 @@ impl Options {
             .unwrap_or(1 << (partition_bytes / SEGMENTS_PER_PARTITION).clamp(32 << 10, 128 << 10).ilog2());
         power_of_two("the segment size", segment_bytes, 4 << 10..=1 << 20)?;
         // Eight bits more than it takes to number a partition's smallest records.
-        let records = partition_bytes / 64;
+        let (records, bytes_to_hash) = (partition_bytes / 64, self.bytes_of_a_copy(sizes));
         let hash_bits = self.hash_bits.unwrap_or((records.max(1).ilog2() + 8).clamp(20, 32));
-        within("the number of hash bits", hash_bits, 1..=32)?;
+        let least_bits = bytes_to_hash.div_ceil(MOST_BYTES_PER_HASH).next_power_of_two().ilog2().clamp(1, 20);
+        within("the number of hash bits, in a pool of this size,", hash_bits, least_bits..=32)?;
         let plan_bytes =
             self.plan_bytes.unwrap_or((512 * cells + 64 * partitions).clamp(256 << 10, MAX_VERB_BYTES));
         within("the size of the plan area", plan_bytes, 4 << 10..=MAX_VERB_BYTES)?;

@@ -102,11 +102,14 @@ impl Authority {
     pub fn amend(&self, change: impl FnOnce(&mut Root)) -> Rank {
         let mut root = self.root.get();
         change(&mut root);
-        root.rank = Rank {
-            epoch: self.bid.epoch,
-            sequence: self.own_root().map_or(0, |last| last.rank.sequence + 1),
-        };
+        let sequence = self.own_root().map(|last| last.rank.sequence.saturating_add(1));
+        root.rank =
+            Rank { epoch: self.bid.epoch, sequence: sequence.unwrap_or_else(|| hooks::first_count("roots")) };
         self.root.set(root);
+        // C1: a later root must rank higher. The epoch has run out of numbers, so a takeover begins another.
+        if root.rank.sequence == u32::MAX {
+            self.depose();
+        }
         self.changed.notify();
         root.rank
     }

@@ -62,7 +62,7 @@ impl Needs {
         (chain, end): (&Chain, u32),
     ) -> Result<Vec<(Segment, Needs)>, Error> {
         let mut all = BTreeMap::<Segment, Needs>::new();
-        for (link, slot) in chain.links.iter().zip(chain.first_slot..) {
+        for (link, slot) in chain.with_slots() {
             let end = if slot == chain.open_slot() { Some(end) } else { link.run_end };
             all.entry(link.segment).or_default().log = Some(end.map_or(LogEnd::Footer, LogEnd::At));
         }

@@ -8,10 +8,11 @@ use super::Snapshot;
 use super::resolve::Draft;
 use super::spool::Spool;
 use crate::Partition;
+use crate::format::header::HEADER_BYTES;
 use crate::format::manifest::{Holding, Manifest, PageRef};
 use crate::format::page::{self, Entry};
 use crate::format::place::{Location, Place, StoredLocation, UNIT};
-use crate::format::record::{Head, Kind};
+use crate::format::record::{Head, Kind, MARKER_BYTES};
 use crate::segments::Cursor;
 
 const PAGES_PER_TURN: usize = 64;
@@ -56,7 +57,8 @@ impl Partition {
             parts: Vec::new(),
         };
         let (head, mut entries) = (Head::new(Kind::Page, &[]), Vec::new());
-        for (number, drafted) in page::paginate(&draft.entries).enumerate() {
+        let most_bytes = size - HEADER_BYTES - MARKER_BYTES - head.record_length(0) - UNIT;
+        for (number, drafted) in page::paginate(&draft.entries, most_bytes).enumerate() {
             drafted.clone_into(&mut entries);
             for entry in &mut entries {
                 entry.pointer.slot =

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
+use rustc_hash::FxHashMap;
 use tenure_host::{TimeSlice, hooks, next_turn};
 
 use super::Snapshot;
@@ -24,6 +24,8 @@ pub(super) struct Draft {
     pub table: Vec<Holding>,
     pub entries: Vec<Entry>,
     pub keys: u64,
+    /// The manifest's.
+    pub clock: u32,
     /// Entries of the old checkpoint that died, each with its key's new pointer if that is known.
     pub replaced: Vec<(Pointer, Option<Pointer>)>,
     /// Some record's key could not be read.
@@ -100,8 +102,9 @@ impl Partition {
         let tail = tail.map(|newest| Newest { had_value: newest.had_value && !met_unreadable, ..newest });
         let (mut tail, mut inherited) = (tail.peekable(), snapshot.inherited.all());
         let mut merge = Merge::new(self, snapshot, entries);
-        for first in (0..pages.len().max(1)).step_by(PAGES_AT_ONCE) {
-            let end = pages.len().min(first + PAGES_AT_ONCE);
+        let mut first = 0;
+        loop {
+            let end = snapshot.checkpoint.pages_from(first, PAGES_AT_ONCE).end;
             (merge.old, merge.copied) = (snapshot.checkpoint.entries(self.segments(), first..end).await?, 0);
             let belongs = |hash: u32| pages.get(end).is_none_or(|next| hash < next.first_hash);
             let tail: Vec<_> = std::iter::from_fn(|| tail.next_if(|newest| belongs(newest.hash))).collect();
@@ -120,8 +123,11 @@ impl Partition {
             }
             merge.copy_old_until(merge.old.len());
             after_each(&mut merge.draft);
+            if end == pages.len() {
+                return Ok(merge.draft);
+            }
+            first = end;
         }
-        Ok(merge.draft)
     }
 }
 
@@ -155,7 +161,7 @@ impl<'a> Merge<'a> {
     fn new(partition: &'a Partition, snapshot: &'a Snapshot, entries: Vec<Entry>) -> Merge<'a> {
         let mut table = snapshot.checkpoint.manifest.table.clone();
         let mut slots = Vec::new();
-        for (link, written_at) in snapshot.chain.links.iter().zip(snapshot.chain.first_slot..) {
+        for (link, written_at) in snapshot.chain.with_slots() {
             // The old replay point's segment is in the table already, if anything before that point lives.
             let rows = if slots.is_empty() { &table[..] } else { &[] };
             let slot = rows.iter().position(|holding| holding.segment == link.segment).unwrap_or_else(|| {
@@ -165,8 +171,8 @@ impl<'a> Merge<'a> {
             table[slot].review_at_ms.update(|at_ms| at_ms.min(link.review_at_ms));
             slots.push(slot as u32);
         }
-        let keys = snapshot.checkpoint.manifest.keys;
-        let draft = Draft { table, entries, keys, replaced: Vec::new(), unreadable: false };
+        let (keys, clock) = (snapshot.checkpoint.manifest.keys, snapshot.chain.open_slot());
+        let draft = Draft { table, entries, keys, clock, replaced: Vec::new(), unreadable: false };
         Merge { partition, snapshot, old: Vec::new(), slots, copied: 0, draft }
     }
 
@@ -206,7 +212,7 @@ impl<'a> Merge<'a> {
         heads: &mut impl Iterator<Item = (&'h Location, &'h Bytes)>,
     ) {
         // Each key that has been met, with the version of its fragments if more of them may follow.
-        let mut met: SmallVec<[(&[u8], Option<u64>); 4]> =
+        let mut met: FxHashMap<&[u8], Option<u64>> =
             group.tail.iter().map(|newest| (newest.key, None)).collect();
         // An unreadable inherited record may be any key's newest version. Older ones must not outlive it,
         // or a read would return one of them instead of an error.
@@ -216,8 +222,8 @@ impl<'a> Merge<'a> {
                 Record::decode_indexed(bytes, location.place(self.partition.id)).map(|record| record.head);
             let newest = head.is_none_or(|head| {
                 let version = head.fragment.map(|fragment| fragment.version);
-                let earlier = met.iter().find(|(key, _)| *key == head.key).map(|&(_, version)| version);
-                met.extend(earlier.is_none().then_some((head.key, version)));
+                let earlier = met.get(head.key).copied();
+                met.entry(head.key).or_insert(version);
                 earlier.is_none_or(|earlier| earlier.is_some() && earlier == version)
             });
             let lives = newest && !shadowed && head.is_none_or(|head| head.kind == Kind::Value);
@@ -250,7 +256,7 @@ impl<'a> Merge<'a> {
     }
 
     fn in_draft(&self, logged: Pointer) -> Pointer {
-        Pointer { slot: self.slots[(logged.slot - self.snapshot.chain.first_slot) as usize], ..logged }
+        Pointer { slot: self.slots[self.snapshot.chain.position(logged.slot)], ..logged }
     }
 
     fn keep_logged(&mut self, hash: u32, logged: Pointer) {

@@ -1,5 +1,7 @@
 //! Copying the live records out of victims. They stay on their own pair of memory nodes if that is whole.
 
+use std::cmp::Reverse;
+
 use tenure_host::{TimeSlice, hooks, next_turn};
 use tenure_pool::{Lane, Members};
 
@@ -40,12 +42,12 @@ impl Partition {
                 && !self.needs_repair(open.segment)
         };
         self.cleaner.borrow_mut().survivors.retain(is_sound);
-        let clock = snapshot.chain.open_slot();
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
         // Victims that found no room before promise nothing, or a full pool would never be called so.
         let is_second_try = self.cleaner.borrow().sat_out;
         let table = if self.cleaner.borrow_mut().sits_out() { &[] } else { &draft.table[..] };
-        let mut victims = self.choose_victims(table, clock, replay_segment, snapshot.chain.links.len() - 1);
+        let mut victims =
+            self.choose_victims(table, draft.clock, replay_segment, snapshot.chain.links.len() - 1);
         let is_before_replay = |&slot: &u32| draft.table[slot as usize].segment != snapshot.end.segment;
         assert!(
             victims.slots.iter().all(is_before_replay) || hooks::sabotaged("S7.victim"),
@@ -136,7 +138,7 @@ async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
         }
     }
     let (mut victims, mut all) = (victims.to_vec(), Vec::new());
-    victims.sort_unstable_by_key(|&slot| (draft.table[slot as usize].written_at, slot));
+    victims.sort_unstable_by_key(|&slot| (Reverse(draft.table[slot as usize].age(draft.clock)), slot));
     for mut live in victims.into_iter().filter_map(|slot| by_slot[slot as usize].take()) {
         live.sort_unstable();
         all.append(&mut live);
@@ -161,7 +163,8 @@ impl Survivors {
         record::relocate(&mut output[start..], place, Place::NOWHERE);
 
         let from = draft.entries[position].pointer;
-        let written_at = draft.table[from.slot as usize].written_at;
+        let source = &draft.table[from.slot as usize];
+        let (written_at, age) = (source.written_at, source.age(draft.clock));
         if run == self.slots.len() {
             let open = self.spool.open().filter(|_| run == 0).map(|open| open.segment);
             let row =
@@ -175,7 +178,9 @@ impl Survivors {
         draft.table[from.slot as usize].live_bytes -= from.length() as u32;
         let holding = &mut draft.table[to.slot as usize];
         holding.live_bytes += to.length() as u32;
-        holding.written_at = holding.written_at.max(written_at);
+        if age < holding.age(draft.clock) {
+            holding.written_at = written_at;
+        }
         holding.review_at_ms.update(|at_ms| at_ms.min(deadline_ms.unwrap_or(u64::MAX)));
         draft.entries[position].pointer = to;
         self.moved.push((from, to));

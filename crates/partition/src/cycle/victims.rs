@@ -146,7 +146,7 @@ impl Partition {
             });
             let Some((bar, starved)) = bars[known].1 else { continue };
             // What has lasted is likely to go on lasting, so old garbage is worth more than young.
-            let age = clock.saturating_sub(holding.written_at) as f32 / table.len() as f32;
+            let age = holding.age(clock) as f32 / table.len() as f32;
             let weight = age.sqrt().clamp(if starved { 1.0 } else { 0.35 }, 1.6);
             let live = holding.live_bytes as f32 / size as f32;
             let worth = weight * (1.0 - live) / live / bar;

@@ -25,6 +25,11 @@ impl Holding {
     pub fn empty(segment: Segment, written_at: u32) -> Holding {
         Holding { segment, live_bytes: 0, written_at, review_at_ms: u64::MAX.into() }
     }
+
+    /// In log segments.
+    pub fn age(&self, clock: u32) -> u32 {
+        clock.wrapping_sub(self.written_at)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +44,7 @@ pub struct PageRef {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Manifest {
     pub keys: u64,
-    /// Log segments that the partition has ever filled.
+    /// Log segments that the partition has ever filled. It wraps.
     pub clock: u32,
     pub table: Vec<Holding>,
     pub pages: Vec<PageRef>,

@@ -18,6 +18,8 @@ use super::place::Pointer;
 pub const PAGE_ENTRIES: usize = 128;
 /// As many as one word holds, wherever in a byte they start.
 const WORD_BITS: usize = 56;
+/// A pointer's word, the low bits of a distance, and up to three bits of the unary part.
+const MOST_ENTRY_BYTES: usize = (WORD_BITS + 31 + 3).div_ceil(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -49,12 +51,19 @@ impl Header {
     }
 }
 
-/// Cuts sorted entries into pages. Equal hashes stay together, so a lookup needs one page.
-pub fn paginate(mut entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+/// Cuts sorted entries into pages of at most `most_bytes`. Equal hashes stay together if they can, so that a
+/// lookup needs one page. If they cannot, each page that has any of them begins with one.
+pub fn paginate(mut entries: &[Entry], most_bytes: usize) -> impl Iterator<Item = &[Entry]> {
+    let most = (most_bytes.min(u16::MAX.into()) - size_of::<Header>()) / MOST_ENTRY_BYTES;
+    assert!(most >= PAGE_ENTRIES, "the smallest segment holds a usual page");
     std::iter::from_fn(move || {
         let last = entries.get(PAGE_ENTRIES - 1).or(entries.last())?.hash;
         let mut end = PAGE_ENTRIES.min(entries.len());
-        end += entries[end..].iter().take_while(|entry| entry.hash == last).count();
+        end += entries[end..].iter().take(most).take_while(|entry| entry.hash == last).count();
+        if end > most {
+            let before = entries[..end].partition_point(|entry| entry.hash < last);
+            end = if before > 0 { before } else { most };
+        }
         entries.split_off(..end)
     })
 }
@@ -269,7 +278,7 @@ mod tests {
             let slots = 1 << random.random_range(0..31);
             let entries = sorted_entries(&mut random, count, hash_bits, slots, 255);
             let mut decoded = Vec::new();
-            for run in paginate(&entries) {
+            for run in paginate(&entries, usize::MAX) {
                 let mut bytes = Vec::new();
                 encode(run, &mut bytes);
                 let page = Page::new(&bytes, run[0].hash).unwrap();
@@ -290,10 +299,27 @@ mod tests {
     }
 
     #[test]
+    fn a_hash_that_outgrows_a_page_begins_each_of_its_pages() {
+        let mut random = ChaCha8Rng::seed_from_u64(4);
+        for hash_bits in 1..=8 {
+            let entries = sorted_entries(&mut random, 40_000, hash_bits, u32::MAX, 255);
+            let pages: Vec<_> = paginate(&entries, 4000).collect();
+            assert_eq!(pages.concat(), entries);
+            for pair in pages.windows(2) {
+                let goes_on = pair[0][pair[0].len() - 1].hash == pair[1][0].hash;
+                assert_eq!(goes_on, pair[0][0].hash == pair[1][0].hash);
+                let mut bytes = Vec::new();
+                encode(pair[0], &mut bytes);
+                assert!(bytes.len() <= 4000);
+            }
+        }
+    }
+
+    #[test]
     fn a_typical_index_takes_under_five_bytes_a_key() {
         let entries = sorted_entries(&mut ChaCha8Rng::seed_from_u64(2), 8000, 26, 100, 1);
         let mut bytes = Vec::new();
-        paginate(&entries).for_each(|run| encode(run, &mut bytes));
+        paginate(&entries, usize::MAX).for_each(|run| encode(run, &mut bytes));
         assert!(bytes.len() < 8000 * 46 / 10, "{} bytes", bytes.len());
     }
 

@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tenure_cache::prefetch;
-use tenure_host::Instant;
-use tenure_host::next_turn;
+use tenure_host::{Instant, hooks, next_turn};
 use tenure_pool::{Lane, PartitionId};
 
 use super::resident::Resident;
@@ -70,7 +69,7 @@ impl Checkpoint {
         let manifest = if root.manifest.is_some() {
             Manifest::decode(&encoded, segment_bytes)
         } else {
-            Some(Manifest::default())
+            Some(Manifest { clock: hooks::first_count("log segments"), ..Manifest::default() })
         };
         let manifest = manifest.ok_or_else(|| Error::damaged(partition, "its manifest is malformed"))?;
         Ok(Checkpoint::new(partition, manifest, manifest_parts, Vec::new()))
@@ -124,8 +123,23 @@ impl Checkpoint {
         self.resident.borrow().len()
     }
 
-    /// The only page that can hold `hash`.
-    pub fn page_of(&self, hash: u32) -> Option<usize> {
+    /// The pages that can hold `hash`. There are several only if its entries outgrew one.
+    #[inline]
+    pub fn pages_of(&self, hash: u32) -> Range<usize> {
+        let Some(last) = self.last_page_of(hash) else { return 0..0 };
+        let pages = &self.manifest.pages[..=last];
+        let own = pages.iter().rev().take_while(|page| page.first_hash == hash).count();
+        last + 1 - own.max(1)..last + 1
+    }
+
+    /// Up to `count` pages from `first`, and any more that go on with the hash of the last.
+    pub fn pages_from(&self, first: usize, count: usize) -> Range<usize> {
+        let pages = &self.manifest.pages;
+        let last = pages[..pages.len().min(first + count)].last();
+        first..last.map_or(0, |last| self.pages_of(last.first_hash).end)
+    }
+
+    fn last_page_of(&self, hash: u32) -> Option<usize> {
         let (pages, near) = (&self.manifest.pages, self.pages_near(hash));
         let has_begun = |page: &PageRef| page.first_hash <= hash;
         let is_near =
@@ -150,7 +164,8 @@ impl Checkpoint {
 
     #[inline]
     pub fn prefetch_page(&self, hash: u32) -> Option<()> {
-        let (page, pages, resident) = (self.page_of(hash)?, &self.manifest.pages, self.resident.borrow());
+        let (page, pages, resident) =
+            (self.last_page_of(hash)?, &self.manifest.pages, self.resident.borrow());
         let hashes = pages[page].first_hash..pages.get(page + 1).map_or(u32::MAX, |next| next.first_hash);
         Page::prefetch(resident.page(self.span(page..page + 1))?, hashes, hash);
         Some(())

@@ -12,8 +12,12 @@ use crate::format::place::Pointer;
 pub(crate) struct Inherited(Vec<(u32, Listing)>);
 
 impl Inherited {
+    /// `records` are in the order of the log.
     pub fn new(mut records: Vec<(u32, Listing)>) -> Inherited {
-        records.sort_unstable_by_key(|&(slot, listing)| (listing.hash(), Reverse(listing.pointer(slot))));
+        let first_slot = records.first().map_or(0, |&(slot, _)| slot);
+        records.sort_unstable_by_key(|&(slot, listing)| {
+            (listing.hash(), Reverse(listing.pointer(slot.wrapping_sub(first_slot))))
+        });
         records.shrink_to_fit();
         Inherited(records)
     }

@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 
 use super::Checkpoint;
 use crate::format::place::Location;
@@ -36,10 +37,9 @@ pub(super) struct Candidates {
 impl Window {
     /// For about `count` records.
     pub fn new(checkpoint: &Checkpoint, from_hash: u32, count: usize) -> Window {
-        let (pages, first) = (&checkpoint.manifest.pages, checkpoint.page_of(from_hash).unwrap_or(0));
-        let end = pages.len().min(first + 2 + count / 128);
-        let last_hash = pages.get(end).map_or(u32::MAX, |page| page.first_hash - 1);
-        Window { pages: first..end, hashes: from_hash..=last_hash, count }
+        let pages = checkpoint.pages_from(checkpoint.pages_of(from_hash).start, 2 + count / 128);
+        let last_hash = checkpoint.manifest.pages.get(pages.end).map_or(u32::MAX, |page| page.first_hash - 1);
+        Window { pages, hashes: from_hash..=last_hash, count }
     }
 }
 
@@ -98,15 +98,14 @@ impl Partition {
         candidates: &Candidates,
         records: &'a [Bytes],
     ) -> Result<Vec<(Head<'a>, Range<usize>)>, Error> {
-        let (mut live, mut seen, mut start) = (Vec::new(), Vec::new(), 0);
+        let (mut live, mut seen, mut start) = (Vec::new(), FxHashSet::default(), 0);
         for same_hash in candidates.hashes.chunk_by(|left, right| left == right) {
             let end = start + same_hash.len();
             seen.clear();
             for (which, &location) in (start..end).zip(&candidates.locations[start..]) {
                 let record = Record::decode_indexed(&records[which], location.place(self.id));
                 let head = record.ok_or_else(|| self.invalid_record(location))?.head;
-                if !seen.contains(&head.key) {
-                    seen.push(head.key);
+                if seen.insert(head.key) {
                     live.extend((head.kind == Kind::Value).then_some((head, which..end)));
                 }
             }

@@ -1,5 +1,6 @@
 //! Finding one key's committed value, with as many reads as that takes.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
@@ -76,7 +77,7 @@ impl Partition {
             Nomination::Deleted => false,
             Nomination::Tail(pointers) => pointers.iter().any(|&pointer| is_it(log.chain.locate(pointer))),
             Nomination::Inherited(_) => true,
-            Nomination::Checkpoint => index.checkpoint.page_of(hash).is_some_and(in_page),
+            Nomination::Checkpoint => index.checkpoint.pages_of(hash).any(in_page),
         }
     }
 }
@@ -110,11 +111,37 @@ impl Lookup<'_> {
             }
             hooks::probe("index: an inherited record with the same hash had another key");
         }
-        let Some(page) = checkpoint.page_of(self.hash) else { return Ok((Verdict::Silent, Served::Page)) };
+        let page = match checkpoint.pages_of(self.hash) {
+            pages if pages.is_empty() => return Ok((Verdict::Silent, Served::Page)),
+            pages if pages.len() == 1 => pages.start,
+            pages => return Box::pin(self.run_through_pages(&checkpoint, pages)).await,
+        };
         match checkpoint.find_resident(page, self.hash) {
             Some(pointers) => Ok((self.examine_entries(&checkpoint, &pointers).await?, Served::Page)),
             None => Box::pin(self.run_without_page(&checkpoint, page)).await,
         }
+    }
+
+    /// So many keys have this hash that their heads are read first, and then only this key's records.
+    async fn run_through_pages(
+        &mut self,
+        checkpoint: &Checkpoint,
+        pages: Range<usize>,
+    ) -> Result<(Verdict, Served), Error> {
+        let (segments, id) = (self.partition.segments(), self.partition.id);
+        let mut candidates = Locations::new();
+        for page in pages {
+            let entries = checkpoint.entries(segments, page..page + 1).await?;
+            let entries = entries.iter().filter(|entry| entry.hash == self.hash);
+            let locations: Vec<_> = entries.map(|entry| checkpoint.locate(entry.pointer)).collect();
+            let heads = segments.read_heads(id, &locations).await?;
+            self.verbs += locations.len();
+            candidates.extend(locations.into_iter().zip(heads).filter_map(|(location, head)| {
+                let record = Record::decode_indexed(&head, location.place(id));
+                record.is_none_or(|record| record.head.key == self.key).then_some(location)
+            }));
+        }
+        Ok((self.examine(&candidates, Order::OneVersionEach).await?, Served::Page))
     }
 
     async fn run_without_page(

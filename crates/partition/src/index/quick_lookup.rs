@@ -98,11 +98,13 @@ impl Partition {
             Nomination::Tail(&[pointer]) => Said::Logged(pointer),
             Nomination::Inherited(&[(slot, listing), ..]) => Said::Logged(listing.pointer(slot)),
             Nomination::Tail(_) | Nomination::Inherited(_) => Said::Unsure,
-            Nomination::Checkpoint => match index.checkpoint.page_of(hash) {
-                None => Said::Absent(Served::Page),
-                Some(page) => {
+            Nomination::Checkpoint => match index.checkpoint.pages_of(hash) {
+                pages if pages.len() == 1 => {
+                    let page = pages.start;
                     index.checkpoint.with_resident(page, in_page).unwrap_or(Said::PageMissing(page, hash))
                 }
+                pages if pages.is_empty() => Said::Absent(Served::Page),
+                _ => Said::Unsure,
             },
         })
     }
@@ -151,8 +153,9 @@ impl Partition {
     /// S6: the page counts only if the index still leads this key to it.
     fn follow_page(&self, key: &[u8], hash: u32, location: Location, record: &[u8]) -> Option<QuickLookup> {
         let index = &mut *self.index.borrow_mut();
-        let page =
-            index.checkpoint.page_of(hash).filter(|&page| index.checkpoint.locate_page(page) == location);
+        let pages = index.checkpoint.pages_of(hash);
+        let page = (pages.len() == 1).then_some(pages.start);
+        let page = page.filter(|&page| index.checkpoint.locate_page(page) == location);
         let page = page.filter(|_| matches!(index.nominate(hash, key), Nomination::Checkpoint))?;
         match index.checkpoint.find_in_record(page, hash, record).ok()?[..] {
             [] => Some(settled(None, Served::Missed, 1)),

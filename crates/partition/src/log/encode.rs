@@ -62,7 +62,7 @@ impl Partition {
             Some(opening) => {
                 let at = fresh.next().expect("room was made");
                 opening.encode(Place::new(self.id, at.segment, at.offset), &mut bytes);
-                (at, log.chain.open_slot() + 1, &[][..], u64::MAX)
+                (at, log.chain.open_slot().wrapping_add(1), &[][..], u64::MAX)
             }
             None => {
                 let review_at_ms = log.chain.links.back().expect("a chain has an open segment").review_at_ms;
@@ -82,7 +82,7 @@ impl Partition {
                 footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, &mut bytes);
                 pieces.push(Piece { at, bytes: bytes.split().freeze() });
                 listings.clear();
-                (at, slot, listed, earliest_deadline_ms) = (next, slot + 1, &[], u64::MAX);
+                (at, slot, listed, earliest_deadline_ms) = (next, slot.wrapping_add(1), &[], u64::MAX);
             }
             let (write, offset) = (&writes[step.write], at.offset + bytes.len());
             let value = write.value.as_ref().map_or(&[][..], |value| &value.bytes[step.part.clone()]);

@@ -47,10 +47,10 @@ pub(crate) struct LogSegment {
 }
 
 /// The segments from the replay point on. They are the segment table of the tail's pointers: a segment's
-/// slot is its number in the whole life of the log.
+/// slot is its number in the whole life of the log, which wraps, so slots are compared only by [`Chain::position`].
 #[derive(Clone)]
 pub(crate) struct Chain {
-    pub first_slot: u32,
+    first_slot: u32,
     pub links: VecDeque<LogSegment>,
 }
 
@@ -70,11 +70,21 @@ impl Chain {
     }
 
     pub fn open_slot(&self) -> u32 {
-        self.first_slot + self.links.len() as u32 - 1
+        self.first_slot.wrapping_add(self.links.len() as u32 - 1)
+    }
+
+    /// Among the links.
+    #[inline]
+    pub fn position(&self, slot: u32) -> usize {
+        slot.wrapping_sub(self.first_slot) as usize
+    }
+
+    pub fn with_slots(&self) -> impl Iterator<Item = (&LogSegment, u32)> {
+        self.links.iter().zip((0..).map(|position| self.first_slot.wrapping_add(position)))
     }
 
     pub fn locate(&self, pointer: Pointer) -> Location {
-        pointer.within(self.links[(pointer.slot - self.first_slot) as usize].segment)
+        pointer.within(self.links[self.position(pointer.slot)].segment)
     }
 
     pub fn segments(&self) -> impl Iterator<Item = Segment> {
@@ -83,7 +93,7 @@ impl Chain {
 
     /// For a checkpoint whose replay point is in the segment of `slot`, which it names as `segment`.
     pub fn start_at(&mut self, slot: u32, segment: Segment) {
-        self.links.drain(..(slot - self.first_slot) as usize);
+        self.links.drain(..self.position(slot));
         self.first_slot = slot;
         if segment.copies().is_empty() {
             (self.links[0].segment, self.links[0].review_at_ms) = (segment, u64::MAX);

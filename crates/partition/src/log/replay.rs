@@ -260,7 +260,7 @@ impl Replay {
         let Boundary { slot, offset, listings } = self.boundaries[boundary];
         self.boundaries.truncate(boundary + 1);
         self.listings.truncate(listings);
-        self.chain.links.truncate((slot - self.chain.first_slot) as usize + 1);
+        self.chain.links.truncate(self.chain.position(slot) + 1);
         (self.position.segment, self.position.offset) = (self.chain.open().segment, offset);
     }
 

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use tenure_host::sleep;
+use tenure_memory::testing::TestNode;
 use tenure_pool::{AdminError, CELL_BYTES, Lane, Layout, MemberId, Options, Pool, PoolError, init};
 use tenure_verbs::Secrets;
 
@@ -110,6 +111,17 @@ fn bad_settings_change_nothing() {
             assert!(matches!(init_at(&once, bad.clone()).await, Err(AdminError::Invalid(_))), "{bad:?}");
         }
         assert_eq!(init_at(&once, options()).await.unwrap().partitions, 16);
+    });
+}
+
+#[test]
+fn hash_bits_that_would_make_each_lookup_read_much_of_the_pool_are_refused() {
+    run(async {
+        let nodes = [TestNode::start(48 << 20)];
+        let with_bits = |bits| Options { hash_bits: Some(bits), ..options() };
+        let refusal = init_at(&addresses(&nodes), with_bits(1)).await.unwrap_err().to_string();
+        assert!(refusal.contains("must be from 2 to 32"), "{refusal}");
+        init_at(&addresses(&nodes), with_bits(2)).await.unwrap();
     });
 }
 

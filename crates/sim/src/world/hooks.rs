@@ -68,6 +68,11 @@ impl Observer for Watcher {
     fn sabotaged(&self, rule: &'static str) -> bool {
         self.0.hooks.sabotage.as_deref().is_some_and(|rules| rules.split('+').any(|broken| broken == rule))
     }
+
+    /// The count of log segments wraps unnoticed, so every run can cross its limit.
+    fn is_near_limit(&self, counter: &'static str) -> bool {
+        counter == "log segments"
+    }
 }
 
 thread_local! {

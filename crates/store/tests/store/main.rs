@@ -1,6 +1,8 @@
 //! The store against real memory nodes.
 
 mod capacity;
+mod collisions;
+mod counters;
 mod damage;
 mod floods;
 mod losses;
@@ -85,6 +87,10 @@ async fn assert_holds(worker: &Worker, model: &Model, keys: u32) {
     for (key, reply) in join_all((0..keys).map(|key| worker.get(key))).await.into_iter().enumerate() {
         assert!(reply.unwrap() == [model.get(&(key as u32)).cloned()], "key {key}");
     }
+    assert_lists(worker, model).await;
+}
+
+async fn assert_lists(worker: &Worker, model: &Model) {
     assert_eq!(key_count(worker).await, Ok(model.len() as u64));
     let mut listed = Vec::new();
     for partition in worker.store.held() {

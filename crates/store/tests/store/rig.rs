@@ -77,6 +77,16 @@ fn start_node(segments: u64) -> TestNode {
 
 /// `sizes` has each member's segments.
 pub fn with_sizes(sizes: &[u64], partitions: PartitionId, test: impl AsyncFnOnce(Rig) + 'static) {
+    // Few enough that keys often share a hash.
+    with_hash_bits(10, sizes, partitions, test);
+}
+
+pub fn with_hash_bits(
+    hash_bits: u32,
+    sizes: &[u64],
+    partitions: PartitionId,
+    test: impl AsyncFnOnce(Rig) + 'static,
+) {
     let rig = Rig { nodes: sizes.iter().copied().map(start_node).collect(), partitions };
     let options = tenure_pool::Options {
         partitions: Some(partitions.into()),
@@ -84,8 +94,7 @@ pub fn with_sizes(sizes: &[u64], partitions: PartitionId, test: impl AsyncFnOnce
         cells: Some(16),
         member_limit: sizes.len().max(5) as _,
         copies: if sizes.len() < 3 { 1 } else { 2 },
-        // Few enough that keys often share a hash.
-        hash_bits: Some(10),
+        hash_bits: Some(hash_bits),
         ..Default::default()
     };
     let run = async move {
