@@ -14,7 +14,7 @@ hid that only while the client did not come back.
 
 These were weighed on paper. The permit is looked at when the store executes the write, because two channels of one worker can reach different threads.
 
-Any later request that succeeds is therefore its own fence, and the slot need not be refused. The `UNKNOWN` still waits for a read of the key, so that it holds for the client's other
+Any later request that succeeds is therefore its own fence, and the slot need not be refused. The `UNKNOWN` still waits for a read of the key in the write's session, so that it holds for the client's other
 connections too. If that read does not succeed within 4.6 s of the request, the error says that the write may yet land, and the connection may not list or flush: a listing does not wait for
 writes that are staged.
 

@@ -14,9 +14,12 @@ use crate::worker::Worker;
 pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
 /// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.
 pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, Bytes> {
+    ask_in(worker, tenure_host::random() as u64, slot, work).await
+}
+
+async fn ask_in(worker: &Rc<Worker>, session: u64, slot: u16, work: Work) -> Result<Value, Bytes> {
     let awaited = Rc::new(Awaited::default());
     let answered = awaited.answered.notified();
-    let session = tenure_host::random() as u64;
     let origin = Origin::Task(awaited.clone());
     submit(worker, worker.operation(origin, work, Protocol::Resp2, slot, session));
     answered.await;
@@ -29,8 +32,9 @@ pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, By
     }
 }
 
-/// Succeeds once the owner of the slot's partition has answered, after all writes of `keys` that it had executed.
-pub async fn probe(worker: &Rc<Worker>, slot: u16, keys: &[&[u8]]) -> Result<(), Bytes> {
+/// Succeeds once the owner of the slot's partition has answered, after all writes of `keys` that it had executed in
+/// `session`. A read may precede those of other sessions.
+pub async fn probe(worker: &Rc<Worker>, session: u64, slot: u16, keys: &[&[u8]]) -> Result<(), Bytes> {
     let exists = Call::new(Request::from_arguments(&[&[&b"EXISTS"[..]], keys].concat()));
-    ask(worker, slot, Work::Call(exists.expect("EXISTS takes any keys"))).await.map(drop)
+    ask_in(worker, session, slot, Work::Call(exists.expect("EXISTS takes any keys"))).await.map(drop)
 }

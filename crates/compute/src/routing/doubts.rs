@@ -1,7 +1,7 @@
 //! S3: a write that may have been applied is answered with `UNKNOWN`, which no client library sends again.
 //!
-//! Its client may go on through another node. So the answer waits for a read of its key to succeed, after which the
-//! write cannot land (`channel::fence`). If that takes too long, the answer says so.
+//! Its client may go on through another node. So the answer waits for a read of its key, in its session, to succeed.
+//! By then it has been saved, or can no longer be executed (`channel::fence`). If that takes too long, the answer says so.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,22 +29,24 @@ const OPEN: Bytes = Bytes::from_static(
 pub async fn answer_doubts(worker: Rc<Worker>) {
     loop {
         let mut doubts = worker.doubts.take().await;
-        doubts.sort_by_key(|operation| operation.partition);
-        while let Some(partition) = doubts.last().map(|last| last.partition) {
-            let first = doubts.partition_point(|operation| operation.partition < partition);
+        let kind = |operation: &Operation| (operation.partition, operation.session);
+        doubts.sort_by_key(|operation| kind(operation));
+        while let Some(last) = doubts.last().map(|last| kind(last)) {
+            let first = doubts.partition_point(|operation| kind(operation) < last);
             let group = doubts.split_off(first.max(doubts.len().saturating_sub(KEYS_PER_PROBE)));
             spawn(answer(worker.clone(), group));
         }
     }
 }
 
-/// `doubts` are of one partition. One key stands for all of an operation's, since they are saved together.
+/// `doubts` are of one partition and session. One key stands for all of an operation's, since they are saved together.
 async fn answer(worker: Rc<Worker>, doubts: Operations) {
     hooks::probe("compute: an outcome was unknown");
     let oldest = doubts.iter().map(|operation| age(operation)).max().unwrap_or_default();
     let keys = Vec::from_iter(doubts.iter().map(|operation| operation.work.key(0)));
     let patience = PATIENCE.saturating_sub(oldest).max(LEAST_PATIENCE);
-    let has_ended = timeout(patience, probe(&worker, doubts[0].slot, &keys)).await == Some(Ok(()));
+    let has_ended =
+        timeout(patience, probe(&worker, doubts[0].session, doubts[0].slot, &keys)).await == Some(Ok(()));
     for operation in doubts {
         worker.counters.unknown_outcomes.add();
         if let Origin::Client(connection, _) = &operation.origin {

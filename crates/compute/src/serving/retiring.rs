@@ -49,7 +49,9 @@ pub(super) fn attend(worker: &Rc<Worker>, connection: &Rc<Connection>) {
 async fn retire(worker: Rc<Worker>, connection: Rc<Connection>) {
     let retirement = &connection.retirement;
     if let Stage::Considered(slot) = retirement.stage.get()
-        && !probe(&worker, slot, &[b""]).await.is_err_and(|error| error.starts_with(b"-TRYAGAIN"))
+        && !probe(&worker, connection.session_id, slot, &[b""])
+            .await
+            .is_err_and(|error| error.starts_with(b"-TRYAGAIN"))
     {
         retirement.want();
     }

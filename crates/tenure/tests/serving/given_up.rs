@@ -20,6 +20,7 @@ struct Link {
     /// Connections that have stalled, and that the node has not yet read to their ends.
     stalled: AtomicUsize,
     deliveries: AtomicUsize,
+    callers: Mutex<Vec<TcpStream>>,
 }
 
 impl Link {
@@ -38,6 +39,7 @@ impl Link {
     fn carry(&self, mut near: &TcpStream) -> io::Result<()> {
         let mut far = &TcpStream::connect(self.target.wait())?;
         [near, far].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
+        self.callers.lock().unwrap().push(near.try_clone()?);
         let (mut buffer, mut has_stalled) = (vec![0; 1 << 16], false);
         thread::scope(|scope| {
             scope.spawn(move || {
@@ -70,6 +72,10 @@ impl Link {
         });
         *self.stalls_at.lock().unwrap() = None;
         reply
+    }
+
+    fn sever(&self) {
+        self.callers.lock().unwrap().drain(..).for_each(|near| _ = near.shutdown(Shutdown::Both));
     }
 
     fn deliver(&self) {
@@ -108,6 +114,41 @@ fn a_forwarded_write_of_unknown_outcome_does_not_land_after_a_later_one() {
     assert_eq!(for_each_key(&mut wire, "SET k# new"), vec![ok(); 256]);
     link.deliver();
     assert_eq!(for_each_key(&mut wire, "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn a_write_that_is_said_to_have_ended_is_not_still_being_saved() {
+    const KEYS: usize = 256;
+    let (mut cluster, port, link) = gateway();
+    let (mut ended, mut turns) = (0, (0..3).cycle().map(NodeId::Memory));
+    eventually("enough writes have ended unknown", || {
+        let slow = turns.next().unwrap();
+        assert_eq!(for_each_key(&mut Wire::connect(port), "SET k# old"), vec![ok(); KEYS]);
+        // Each has a connection to itself, so that no reply waits for another.
+        let mut wires = Vec::from_iter((0..KEYS).map(|_| Wire::connect(port)));
+        cluster.fleet.freeze(slow).unwrap();
+        for (key, wire) in wires.iter_mut().enumerate() {
+            wire.stream.write_all(&encode(&[format!("SET k{key} new")])).unwrap();
+        }
+        thread::sleep(Duration::from_millis(5));
+        link.sever();
+        let seen = thread::scope(|scope| {
+            let read_if_ended = |(key, mut wire): (usize, Wire)| {
+                scope.spawn(move || {
+                    matches!(wire.receive().unwrap(), Value::Error(text) if text.ends_with(b"will not be later"))
+                        .then(|| (key, Wire::connect(port).call(&format!("GET k{key}"))))
+                })
+            };
+            let clients = Vec::from_iter(wires.into_iter().enumerate().map(read_if_ended));
+            Vec::from_iter(clients.into_iter().filter_map(|client| client.join().unwrap()))
+        });
+        cluster.fleet.thaw(slow).unwrap();
+        thread::sleep(Duration::from_millis(700));
+        let values = for_each_key(&mut Wire::connect(port), "GET k#");
+        seen.iter().for_each(|(key, value)| assert_eq!(*value, values[*key], "k{key} changed afterwards"));
+        ended += seen.len();
+        ended >= 64
+    });
 }
 
 #[test]
