@@ -4,7 +4,8 @@
 use rustc_hash::FxHashMap;
 
 /// When this many keys have been asked about, those not asked about since the last time are forgotten.
-const WATCHED_GENERATION: usize = 14_000;
+/// It is enough for three transactions that watch all the keys that they may.
+const WATCHED_GENERATION: usize = 229_000;
 const LOADING_GENERATION: usize = 112_000;
 
 /// Kept apart, so that a restore does not push out the versions of applications' watches.

@@ -8,8 +8,11 @@ use tenure_scripts::Precompiled;
 /// Limits on the queued commands and the watched keys together.
 const MAX_BYTES: usize = 16 << 20;
 const MAX_KEYS: usize = 64 << 10;
-const TOO_LARGE: &str = "ERR a transaction is limited to 16 MiB and 65536 keys, watched ones included";
-/// What a command or a watched key is charged beyond its bytes.
+/// It bounds those that name no key.
+const MAX_COMMANDS: usize = 128 << 10;
+const TOO_LARGE: &str =
+    "ERR a transaction is limited to 16 MiB, 131072 commands and 65536 keys, watched ones included";
+/// The memory that a command or a key takes beyond its bytes. It does not count towards the limits.
 const ITEM_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -94,7 +97,9 @@ pub struct Pending {
     pub precompiled: Precompiled,
     pub is_aborted: bool,
     pub crosses_slots: bool,
+    /// The memory that it takes.
     pub bytes: usize,
+    request_bytes: usize,
     keys: usize,
 }
 
@@ -118,15 +123,22 @@ impl Pending {
 
     /// For one command, or one `WATCH`.
     pub fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
-        self.grow(bytes + ITEM_BYTES * keys.max(1), keys)
-    }
-
-    pub fn grow(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
-        let (bytes, keys) = (self.bytes + bytes, self.keys + keys);
-        if bytes > MAX_BYTES || keys > MAX_KEYS {
+        let commands = self.queued.as_ref().map_or(0, Vec::len);
+        if commands == MAX_COMMANDS || self.keys + keys > MAX_KEYS {
             return Err(TOO_LARGE);
         }
-        (self.bytes, self.keys) = (bytes, keys);
+        self.grow(bytes)?;
+        self.bytes += ITEM_BYTES * keys.max(1);
+        self.keys += keys;
+        Ok(())
+    }
+
+    pub fn grow(&mut self, bytes: usize) -> Result<(), &'static str> {
+        if self.request_bytes + bytes > MAX_BYTES {
+            return Err(TOO_LARGE);
+        }
+        self.request_bytes += bytes;
+        self.bytes += bytes;
         Ok(())
     }
 

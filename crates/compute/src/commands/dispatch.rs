@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_commands::{Call, ServerCommand, describe_commands};
+use tenure_commands::{Call, Rejection, ServerCommand, describe_commands};
 use tenure_host::{now, sleep, spawn};
 use tenure_resp::{ParseError, Request};
 
@@ -36,6 +36,7 @@ pub fn dispatch(worker: &Rc<Worker>, connection: &Rc<Connection>, request: Resul
     }
     match Call::new(request) {
         Ok(call) => run(worker, connection, call),
+        Err(Rejection::WrongArity("exec")) => transaction::refuse_exec(worker, connection),
         Err(rejection) => reject(worker, connection, rejection),
     }
 }

@@ -127,6 +127,13 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     replies::answer_now(worker, connection, reply);
 }
 
+/// An `EXEC` with arguments still ends the transaction, so that the client's later commands are not queued.
+pub fn refuse_exec(worker: &Worker, connection: &Rc<Connection>) {
+    begin_or_drop(worker, connection, ServerCommand::Unwatch);
+    let error = "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+    reject(worker, connection, error);
+}
+
 /// Charges the transaction for what the step holds beyond its request.
 fn step_of(
     call: Call,
@@ -141,10 +148,10 @@ fn step_of(
         Some(ServerCommand::Time) => return Ok(Step::Time),
         Some(ServerCommand::Eval) => {
             let eval = Box::new(scripts.prepare(call, &pending.precompiled));
-            return pending.grow(eval.bytes() - request_bytes, 0).map(|()| Step::Eval(eval));
+            return pending.grow(eval.bytes() - request_bytes).map(|()| Step::Eval(eval));
         }
         Some(ServerCommand::Script) => scripts.answer(call.request(), &pending.precompiled, reply),
         Some(command) => server::answer_stateless(command, call.request(), reply),
     }
-    pending.grow(answer.len().saturating_sub(request_bytes), 0).map(|()| Step::Answered(answer.freeze()))
+    pending.grow(answer.len().saturating_sub(request_bytes)).map(|()| Step::Answered(answer.freeze()))
 }

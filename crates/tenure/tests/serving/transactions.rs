@@ -196,3 +196,47 @@ fn a_library_that_may_not_watch_commits_nothing_by_overlooking_the_refusal() {
         assert_eq!(wire.pipeline(&transaction).unwrap()[3], bulk(library));
     }
 }
+
+#[test]
+fn a_transaction_may_reach_its_limits_and_not_pass_them() {
+    const KEYS: usize = 65_536;
+    let cluster = Cluster::start_with(|config| (config.compute_nodes, config.memory_bytes) = (1, 192 << 20));
+    let mut wire = cluster.connect(0);
+    let mut transact = |count, command: &dyn Fn(usize) -> String| {
+        assert_eq!(wire.call("MULTI"), ok());
+        Vec::from_iter((0..count).map(command))
+            .chunks(1000)
+            .for_each(|part| drop(wire.pipeline(part).unwrap()));
+        wire.call("EXEC").as_array().map(<[_]>::len)
+    };
+    // Each takes 256 bytes.
+    let set = |key| format!("SET {{t}}{key:05} {}", "v".repeat(221));
+    assert_eq!(encode(&[set(0)]).len() * KEYS, 16 << 20);
+    assert_eq!(transact(KEYS, &set), Some(KEYS));
+    assert_eq!(transact(KEYS, &|key| set(key) + if key == 0 { "v" } else { "" }), None);
+    assert_eq!(transact(KEYS + 1, &|key| format!("GET {{t}}{key}")), None);
+    assert_eq!(transact(2 * KEYS, &|_| "PING".into()), Some(2 * KEYS));
+    assert_eq!(transact(2 * KEYS + 1, &|_| "PING".into()), None);
+}
+
+#[test]
+fn watches_of_many_keys_in_many_commands_fail_only_for_a_write() {
+    let cluster = Cluster::start(1, 1);
+    let mut wires = [0, 1, 2].map(|_| cluster.connect(0));
+    for (client, wire) in wires.iter_mut().enumerate() {
+        for part in 0..65 {
+            let keys = String::from_iter((0..1000).map(|key| format!(" {{t}}{client}:{part}:{key}")));
+            assert_eq!(wire.call(&format!("WATCH{keys}")), ok());
+        }
+    }
+    assert_eq!(cluster.connect(0).call("SET {t}1:0:0 changed"), ok());
+    let replies = wires.map(|mut wire| wire.pipeline(&["MULTI", "SET {t}a 1", "EXEC"]).unwrap().remove(2));
+    assert_eq!(replies, [Value::Array(vec![ok()]), Value::Null, Value::Array(vec![ok()])]);
+}
+
+#[test]
+fn an_exec_with_arguments_discards_the_transaction() {
+    let cluster = Cluster::start(1, 1);
+    let replies = cluster.connect(0).pipeline(&["MULTI", "SET a 1", "EXEC x", "GET a"]).unwrap();
+    assert_eq!((error_code(&replies[2]), &replies[3]), (Some("EXECABORT"), &Value::Null));
+}
