@@ -5,11 +5,12 @@
 //! write is undone meanwhile, the job is taken back with all the others, which ends the task.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{AbortHandle, abortable};
-use tenure_host::{hooks, now, spawn};
+use tenure_host::{hooks, now, spawn, timeout};
 use tenure_partition::{Partition, Value};
 
 use crate::clock::Origin;
@@ -18,8 +19,9 @@ use crate::keys::{Change, Keys, Stored, entry_of};
 use crate::meter::{BUDGET_BYTES, BUDGET_TIME, CHEAP_BYTES, Meter};
 use crate::ownership::{Ownership, Queues};
 use crate::room::Charge;
+use crate::upkeep::TICK;
 use crate::view::{Cached, Dependency, View};
-use crate::{Operation, Refusal, Time};
+use crate::{Access, FREE_REPLY_BYTES, Length, Operation, Refusal, Time};
 
 /// Kept with the job in its lines.
 pub(crate) struct Costly {
@@ -113,7 +115,12 @@ impl<O: Operation> Run<O> {
                 Err(Stop::NoRoom(bytes)) => {
                     hooks::probe("store: a costly job waited for room, and began again");
                     self.charge.take();
-                    self.ownership.queues.borrow_mut().lines.leave_out_long_values(self.position);
+                    self.with_job(|job| job.work.forget_reply());
+                    self.ownership
+                        .queues
+                        .borrow_mut()
+                        .lines
+                        .leave_out_values(self.position, FREE_REPLY_BYTES);
                     self.charge.replace(Some(self.ownership.shared.rooms.cover(bytes).await));
                 }
                 Err(Stop::Refused(refusal)) => {
@@ -135,6 +142,7 @@ impl<O: Operation> Run<O> {
         let values = self.gather().await?;
         confirmation.await;
         let held_bytes: usize = values.iter().flatten().map(|value| value.bytes.len()).sum();
+        self.pass_outlet(held_bytes).await;
         let mut changes = vec![Change::None; values.len()];
         let (time, timed_at, origin_ms) = (OnceCell::from(clock.time()), now(), &Cell::new(None));
         let stored = self.view(&values, &mut changes, &time);
@@ -168,12 +176,32 @@ impl<O: Operation> Run<O> {
                 return Err(Stop::Refused(Refusal::TooSlow));
             }
         }
+        let reply_bytes = self.with_job(|job| job.work.reply_bytes());
+        if self.charge.borrow().is_none() && self.ownership.shared.outlet.bars(|| reply_bytes) {
+            return Err(Stop::NoRoom(reply_bytes.max(held_bytes + keys.meter.bytes())));
+        }
         let own_bytes = keys.meter.own_bytes;
         if changes.iter().all(|change| matches!(change, Change::None)) {
             changes.clear();
         }
         let origin = origin_ms.get().map(|unix_ms| Origin { at: timed_at, unix_ms });
         Ok(Executed { changes, charge: self.charge.take(), own_bytes, origin })
+    }
+
+    /// Replies leave, or are refused, within a bounded time. So the job loses no patience here.
+    async fn pass_outlet(&self, held_bytes: usize) {
+        let outlet = &self.ownership.shared.outlet;
+        let room_bytes = self.charge.borrow().as_ref().map(Charge::bytes);
+        let may_reply = self.with_job(|job| job.access != Access::Overwrite);
+        // A room has half as much again as was asked for.
+        let length = room_bytes.and_then(|bytes| Length::of(held_bytes.max(bytes / 3 * 2)));
+        if let Some(length) = length.filter(|&length| may_reply && outlet.is_shut(length)) {
+            hooks::probe("store: a job waited for replies to leave");
+            let mut opening = pin!(outlet.opening(length));
+            while timeout(TICK, &mut opening).await.is_none() {
+                self.note_progress();
+            }
+        }
     }
 
     fn view<'a>(

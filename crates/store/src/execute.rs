@@ -131,13 +131,18 @@ impl<O: Operation> Ownership<O> {
             progress: None,
         };
         job.work.execute(&mut keys);
-        if keys.progress.is_some() || keys.meter.put_bytes > CHEAP_BYTES {
+        if keys.progress.is_some()
+            || keys.meter.put_bytes > CHEAP_BYTES
+            || self.shared.outlet.bars(|| job.work.reply_bytes())
+        {
+            job.work.forget_reply();
             return Err(Delay::Costly);
         }
         let has_used_time = keys.time.get().is_some();
         let is_unchanged = changes.iter().all(|change| matches!(change, Change::None));
         // A batch confirms the time that its lifetimes count from.
         if has_used_time && (is_unchanged || origin_ms.get().is_none()) && !clock.is_confirmed(job.arrived) {
+            job.work.forget_reply();
             return Err(Delay::Time);
         }
         if is_unchanged {

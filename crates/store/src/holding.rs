@@ -38,6 +38,7 @@ impl<O: Operation> Ownership<O> {
         queues.held.extend(queues.flying.jobs.drain(queues.sent_jobs..));
         queues.staged.drain_into(&mut queues.held);
         queues.lines.drain_into(&mut queues.held);
+        queues.held.iter_mut().for_each(|job| job.work.forget_reply());
         queues.held.make_contiguous().sort_by_key(|job| job.serial);
         self.resume();
     }

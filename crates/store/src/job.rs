@@ -195,6 +195,16 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
+    fn reply_bytes(&self) -> usize {
+        if let Work::Client(operation) = self { operation.reply_bytes() } else { 0 }
+    }
+
+    fn forget_reply(&mut self) {
+        if let Work::Client(operation) = self {
+            operation.forget_reply();
+        }
+    }
+
     #[inline]
     fn finish(self, outcome: Outcome) {
         match self {

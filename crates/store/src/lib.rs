@@ -10,7 +10,8 @@
 //!    Otherwise it finishes when the partition's seats have confirmed its owner (`confirmation`).
 //!
 //! Every operation has one budget of bytes and time (`meter`). One that uses more than a little of it takes the first two
-//! steps in slices, between other work (`costly`, `gather`, `room`).
+//! steps in slices, between other work (`costly`, `gather`, `room`). So does one that must wait for earlier replies to leave
+//! (`outlet`).
 //!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`).
@@ -34,6 +35,7 @@ mod loads;
 mod meter;
 mod moves;
 mod operation;
+mod outlet;
 mod ownership;
 mod room;
 mod stats;
@@ -47,6 +49,7 @@ pub use keys::{Entry, Keys};
 pub use meter::{BUDGET_BYTES, BUDGET_TIME};
 pub use moves::MoveError;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
+pub use outlet::{FREE_REPLY_BYTES, Length, Outlet};
 pub use stats::Stats;
 pub use store::{Options, Standing, Store};
 pub use tenure_cache::{Policy, prefetch};

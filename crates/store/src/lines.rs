@@ -150,12 +150,12 @@ impl<O: Operation> Lines<O> {
         }
     }
 
-    /// For a job that has to wait with no room of its own. Long values are loaded again when it goes on.
-    pub fn leave_out_long_values(&mut self, position: usize) {
+    /// For a job that has to wait with no room of its own. Longer values are loaded again when it goes on.
+    pub fn leave_out_values(&mut self, position: usize, most_bytes: usize) {
         for &line in &self.waiting[position].lines {
             let line = &mut self.lines[line as usize];
             if let Some(Ok(Some(value))) = &mut line.loaded
-                && value.bytes.len() > CHEAP_BYTES
+                && value.bytes.len() > most_bytes
             {
                 line.left_out_bytes = std::mem::take(&mut value.bytes).len() as u32;
             }
@@ -373,7 +373,7 @@ impl<O: Operation> Ownership<O> {
                 continue;
             }
             if executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
-                queues.lines.leave_out_long_values(position);
+                queues.lines.leave_out_values(position, CHEAP_BYTES);
                 queues.lines.crowded_out.push_back(line);
                 continue;
             }

@@ -32,6 +32,12 @@ pub trait Operation: 'static {
     /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
     /// counts. It must not call the store. If it can take long, it must ask [`Keys::must_stop`] between steps.
     fn execute(&mut self, keys: &mut Keys<'_>);
+    /// Of the reply that it keeps.
+    fn reply_bytes(&self) -> usize {
+        0
+    }
+    /// Its last execution does not count, and it may wait long for the next.
+    fn forget_reply(&mut self) {}
     /// Called exactly once, perhaps before `submit` returns. It may call the store.
     fn finish(self, outcome: Outcome);
 }

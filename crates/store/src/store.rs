@@ -18,7 +18,7 @@ use crate::ownership::Ownership;
 use crate::room::Rooms;
 use crate::stats::{Counters, count};
 use crate::versions::Versions;
-use crate::{Clock, Operation, Outcome};
+use crate::{Clock, Operation, Outcome, Outlet};
 
 const COPIED_BYTES_BETWEEN_PAUSES: usize = 2 << 20;
 
@@ -64,6 +64,7 @@ pub(crate) struct Shared {
     pub advancing: TimeSlice,
     pub costly: TimeSlice,
     pub rooms: Rooms,
+    pub outlet: Rc<Outlet>,
     copied_bytes: Cell<usize>,
 }
 
@@ -131,6 +132,7 @@ impl<O: Operation> Store<O> {
             advancing: TimeSlice::default(),
             costly: TimeSlice::default(),
             rooms: Rooms::default(),
+            outlet: Rc::default(),
             copied_bytes: Cell::new(0),
         };
         let store = Store(Rc::new(Inner {
@@ -220,6 +222,10 @@ impl<O: Operation> Store<O> {
 
     pub fn clock(&self) -> &Clock {
         &self.0.shared.clock
+    }
+
+    pub fn outlet(&self) -> Rc<Outlet> {
+        self.0.shared.outlet.clone()
     }
 
     pub fn limits(&self) -> Limits {
