@@ -8,5 +8,5 @@
 - **Costs.** None in a pool whose nodes have stayed where they were.
 - **Elsewhere.** Drains and migrations now count a host's nodes as one when they ask whether the data fits (`a_drain_is_refused_if_the_data_would_not_fit_outside_the_largest_host`).
 - **A wrong guess.** At first a seat moved unasked only while it shared a host. When the node moved away again, that seat stayed where no heir watches, and `status` was not safe until a repair. Any stray seat now moves after 2 s.
-- **Left.** If all three seats of a partition come to be on one host, only one moves. Its data survives that host, but its keys wait for it, or for `accept-loss`.
+- **Left**, until [B89](B89-grown-pool-keeps-seats-on-one-host.md): only one seat of three moved.
 - **Tests.** `cli::copies::copies_and_seats_that_a_move_put_on_one_host_are_counted_and_separated` and `a_migration_goes_by_the_hosts_that_nodes_have_moved_to`, which fail on 0.3.0; and those in `pool/src/domains.rs`.

@@ -1,5 +1,3 @@
-Status: open. It showed in 2 runs of 2 on `ffdd02a`, and once on a pool that 0.3.0 had made. On `229d74a` the script here showed it in its one run, and so did `--zones`.
-
 # B89: a pool that grew from one host still depends on that host
 
 - **Found by** testing the fixes for hosts and zones, on real processes.
@@ -7,6 +5,11 @@ Status: open. It showed in 2 runs of 2 on `ffdd02a`, and once on a pool that 0.3
   Run `repair`, which exits 0, and wait until `status` is ok and safe. Kill the first three nodes, and read the keys.
 - **Showed as** every key stopping until `accept-loss`, though `status` had given no `host_warning`. Losing 127.0.0.4 instead did no harm, nor did it show in a pool that began with two nodes on one host and one on another (1 run each).
 - **Zones do the same** (`--zones`; 2 of 2, with no control). Make a pool on four hosts with `--zones x,x,y,y`, add two nodes with `--zone z`, run `repair`, and kill both nodes of x. Half of the keys or more stop.
-- **Cause**, by reading. Two of a partition's three seats stay on the first host, because `Domains::separate` moves only one. `host_warning` ignores seats.
-- **Suggested fix.** Move seats until no host or zone has two, and let `status` warn until then.
-- **Test.** `tests/known-bugs/run BINARY B89` (`grown_pool_keeps_seats_on_one_host`).
+- **Cause.** Only one seat of a partition ever left a crowded host, and none left a crowded zone.
+- **Fix.** Every seat but the first moves while some member would share less. `status` is not safe until they have.
+  With two seats on the move, an heir that lacks the first may find none where the directory wants them, so for such partitions a failed search, and `accept-loss`, look at every member.
+- **Elsewhere.** The first test of the fix failed: all three keepers were on the lost host too, so no compute node could join. That held for any pool whose first three nodes share a host.
+  Keepers are now the first three that are apart. A pool of one copy keeps the first three, since they hold its witnesses' notes.
+- **Costs.** A pool that has grown to new hosts or zones moves seats once after the upgrade.
+- **Tests**, in `cli::copies`. `a_pool_that_has_gained_a_third_zone_survives_either_of_the_first` fails without the fix, and `a_pool_that_has_grown_from_one_host_survives_that_host` without the keepers' part.
+  `seats_that_no_owner_has_moved_yet_are_found_without_the_one_that_stays` guards against what the fix could have broken.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_host::Listener;
@@ -10,7 +11,7 @@ use tenure_verbs::Secrets;
 
 use crate::files::Files;
 use crate::serving::serve_monitored;
-use crate::{Error, Options};
+use crate::{Error, Options, Standing};
 
 /// About what it costs to sleep and wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(20);
@@ -24,6 +25,7 @@ pub struct Config {
     pub listen: String,
     /// For metrics and health checks, over HTTP.
     pub metrics_listen: Option<String>,
+    pub standing: Arc<Standing>,
     pub dir: PathBuf,
     /// The array's length in bytes, fixed at the first start.
     pub size: u64,
@@ -38,6 +40,7 @@ impl Config {
         Config {
             listen,
             metrics_listen: None,
+            standing: Arc::default(),
             dir,
             size,
             delay: Duration::ZERO,
@@ -83,6 +86,7 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
     serve_monitored(
         listener,
         monitor,
+        config.standing,
         files,
         Options {
             size,

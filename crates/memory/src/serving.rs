@@ -12,6 +12,7 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
@@ -19,6 +20,7 @@ use tenure_host::{Instant, Listener, PendingCallers, Stream, hooks, monitoring};
 use tenure_verbs::wire::HEARTBEAT_INTERVAL;
 use tenure_verbs::{ConnectError, LoginDelays, Secrets, handshake};
 
+pub use self::metrics::Standing;
 use self::metrics::{Subject, Traffic};
 use self::pacer::Pacer;
 use self::replies::Replies;
@@ -62,17 +64,18 @@ struct Node {
 /// A new disk's areas hold zeros: [`crate::image_area_bytes`] in the image, and eight blocks or more in the
 /// journal. A mutation that carries more than a quarter of the journal is refused as out of range.
 pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Result<Infallible, Error> {
-    serve_monitored(listener, None, disk, options).await
+    serve_monitored(listener, None, Arc::default(), disk, options).await
 }
 
 /// As [`serve`], with metrics and health checks on `monitor`.
 pub async fn serve_monitored(
     listener: Listener,
     monitor: Option<Listener>,
+    standing: Arc<Standing>,
     disk: impl Disk,
     options: Options,
 ) -> Result<Infallible, Error> {
-    let subject = Subject::default();
+    let subject = Subject(Rc::default(), standing);
     if let Some(monitor) = monitor {
         tenure_host::spawn(monitoring::serve(monitor, subject.clone()));
     }
@@ -86,6 +89,7 @@ pub async fn serve_monitored(
         traffic: Traffic::default(),
     });
     subject.0.get_or_init(|| node.clone());
+    subject.1.recovered.get_or_init(|| ());
     node.storage.image().populate_in_background(node.options.populating_threads);
     let network = pin!(futures_util::future::join(node.accept_forever(&listener), node.beat_forever()));
     match select(pin!(node.storage.run(&disk)), network).await {

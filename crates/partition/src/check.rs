@@ -96,6 +96,7 @@ impl Report {
         self.problems.is_empty()
             && self.absences.is_empty()
             && self.bad_copies.is_empty()
+            && self.space.values().all(|space| space.invalid == 0)
             && (copies == 1 || self.single_copy_bytes == 0)
     }
 
@@ -112,15 +113,24 @@ impl Report {
         self.same_zone_bytes += if pool.sharing(&members) == Sharing::Nothing { 0 } else { bytes };
     }
 
-    fn count_segments(&mut self, member: MemberId, headers: Vec<Option<Header>>, holders: &Holders) {
+    fn count_segments(
+        &mut self,
+        member: MemberId,
+        headers: Vec<Option<Header>>,
+        holders: &Holders,
+        copies: u32,
+    ) {
         let space = self.space.entry(member.0).or_default();
         for (header, index) in headers.into_iter().zip(0..) {
             space.total += 1;
             let Some(header) = header else {
                 space.invalid += 1;
-                self.problems
-                    .push(format!("the header of segment {index} on memory node {member} is invalid"));
-                self.damaged_members.insert(member.0);
+                // With two copies it is a repair's work. If a segment has no other, its partition reports that.
+                if copies == 1 {
+                    self.problems
+                        .push(format!("the header of segment {index} on memory node {member} is invalid"));
+                    self.damaged_members.insert(member.0);
+                }
                 continue;
             };
             let segment = (SegmentCopy { member, index }, header.generation());
@@ -189,7 +199,12 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
         match link {
             Err(absence) if pool.layout().copies > 1 => report.absences.push(absence.to_string()),
             _ => {
-                report.count_segments(member, all_headers(&segments, member).await?, &holders);
+                report.count_segments(
+                    member,
+                    all_headers(&segments, member).await?,
+                    &holders,
+                    pool.layout().copies,
+                );
                 let seats = read_seats(pool, member, &pool.seated_on(member), Lane::Bulk).await?;
                 seats.iter().filter(|seat| seat.is_none()).for_each(|_| report.count_bad_copy(member));
             }

@@ -83,25 +83,41 @@ impl Domains {
         self.spans_zones && self.sites[&member].zone != self.sites[&member].host
     }
 
-    /// If two of `seats` have come to be on one host, gives the later to a member on a host that has none. The other
-    /// two stay, so that a majority is still where the ring has it. `draw` spreads the seats that move.
-    pub fn separate(&self, seats: &mut Members, draw: u32) {
-        let sharing = |member, seats: &[MemberId]| seats.iter().map(|&seat| self.sharing(seat, member)).max();
-        let is_crowded = |&at: &usize| sharing(seats[at], &seats[..at]) == Some(Sharing::Host);
-        let Some(position) = (0..seats.len()).rfind(is_crowded) else { return };
-        let mut others = seats.clone();
-        others.remove(position);
-        let candidates = self.sites.iter().filter(|(member, site)| site.is_active && !seats.contains(member));
-        // Each has a rank of its own, so one that comes or goes moves no seat between two others.
-        let rank = |member: MemberId| {
-            let mixed = checksum_of(&[&draw.to_le_bytes(), &member.0.to_le_bytes()]);
-            mixed.wrapping_mul(mixed.rotate_left(32) | 1)
-        };
-        let best = candidates.map(|(&member, _)| (sharing(member, &others), rank(member), member)).min();
-        if let Some((_, _, member)) = best.filter(|&(sharing, ..)| sharing < Some(Sharing::Host)) {
-            others.push(member);
-            *seats = others;
+    /// Up to `count` of `members`, each the first that shares least with those chosen before it.
+    pub fn first_apart(&self, mut members: Vec<MemberId>, count: usize) -> Members {
+        let mut chosen = Members::new();
+        while chosen.len() < count {
+            let shared = |&at: &usize| chosen.iter().map(|&other| self.sharing(other, members[at])).max();
+            let Some(at) = (0..members.len()).min_by_key(shared) else { break };
+            chosen.push(members.remove(at));
         }
+        chosen.sort_unstable();
+        chosen
+    }
+
+    /// Gives away each of `seats` that shares more with another than some other member would. The first always stays.
+    /// `draw` spreads the seats that move. True if any did.
+    pub fn separate(&self, seats: &mut Members, draw: u32) -> bool {
+        let placed = seats.clone();
+        for &seat in placed.iter().skip(1).rev() {
+            let others = Members::from_iter(seats.iter().copied().filter(|&other| other != seat));
+            let sharing = |member| others.iter().map(|&other| self.sharing(other, member)).max();
+            if sharing(seat) == Some(Sharing::Nothing) {
+                continue;
+            }
+            let candidates =
+                self.sites.iter().filter(|(member, site)| site.is_active && !seats.contains(member));
+            // Each has a rank of its own, so one that comes or goes moves no seat between two others.
+            let rank = |member: MemberId| {
+                let mixed = checksum_of(&[&draw.to_le_bytes(), &member.0.to_le_bytes()]);
+                mixed.wrapping_mul(mixed.rotate_left(32) | 1)
+            };
+            let best = candidates.map(|(&member, _)| (sharing(member), rank(member), member)).min();
+            if let Some((_, _, member)) = best.filter(|&(shared, ..)| shared < sharing(seat)) {
+                *seats = others.into_iter().chain([member]).collect();
+            }
+        }
+        *seats != placed
     }
 }
 
@@ -119,6 +135,13 @@ impl Pool {
         let first = members.next()?;
         // If all the rest are where the first is, they are all in one place.
         members.map(|other| self.sharing(&[first, other])).min()
+    }
+
+    /// Whether all active members are on one host, and `address` is on another.
+    pub fn is_second_host(&self, address: &str) -> bool {
+        let domains = &self.placement().domains;
+        let is_elsewhere = |site: &Site| !site.is_active || site.host != host_of(address);
+        !domains.spans_hosts && domains.sites.values().all(is_elsewhere)
     }
 
     /// A member without which all the others would be on one host, where no write is acknowledged.
@@ -171,10 +194,12 @@ mod tests {
     fn a_seat_leaves_a_host_that_has_two_only_for_one_that_has_none() {
         let separated = |hosts: &[&str]| {
             let mut seats = Members::from_iter((0..3).map(MemberId));
-            domains(&Vec::from_iter(hosts.iter().map(|&host| (None, "a", host)))).separate(&mut seats, 0);
+            _ = domains(&Vec::from_iter(hosts.iter().map(|&host| (None, "a", host)))).separate(&mut seats, 0);
             Vec::from_iter(seats.iter().map(|seat| seat.0))
         };
         assert_eq!(separated(&["a", "a", "b", "b", "c"]), [0, 2, 4]);
         assert_eq!(separated(&["a", "a", "b", "b"]), [0, 1, 2]);
+        assert_eq!(separated(&["a", "a", "a", "b"]), [0, 1, 3]);
+        assert!([[0, 3, 4], [0, 4, 3]].map(Vec::from).contains(&separated(&["a", "a", "a", "b", "c"])));
     }
 }

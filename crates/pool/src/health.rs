@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
+use tenure_verbs::Link;
 
 use crate::member::Member;
 use crate::{Lane, MemberId, Pool, PoolError, STAMP_BYTES};
@@ -26,6 +27,7 @@ const PASSES: u32 = 5;
 /// One that lags and takes this long to sync is of no more use than one that is down.
 const STALL: Duration = Duration::from_secs(1);
 const CHOICE_LIFE: Duration = Duration::from_secs(1);
+const HANG: Duration = Duration::from_secs(5);
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,6 +114,24 @@ impl Pool {
             Either::Left((output, _)) => Ok(output),
             Either::Right((member, _)) => Err(self.why_unsound(member)),
         }
+    }
+
+    /// Runs `reads` on the member's bulk link, unless that answers nothing for seconds. A node whose disk hangs in a read
+    /// still sends heartbeats, so the link itself would wait for ever.
+    pub async fn unless_reads_hang<T, Failure: From<PoolError>>(
+        &self,
+        member: MemberId,
+        reads: impl AsyncFnOnce(&Link) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let hangs = || self.unreachable(member, "it does not answer reads; look at its disk");
+        let link = timeout(HANG, self.link(member, Lane::Bulk)).await.ok_or_else(hangs)??;
+        let (began, mut reads) = (now(), pin!(reads(&link)));
+        while let Some(left) = HANG.checked_sub(link.answered_at().max(began).elapsed()) {
+            if let Some(outcome) = timeout(left.max(SECOND_CHOICE_AFTER), reads.as_mut()).await {
+                return outcome;
+            }
+        }
+        Err(hangs().into())
     }
 
     pub fn why_unsound(&self, member: MemberId) -> PoolError {

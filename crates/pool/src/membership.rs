@@ -70,6 +70,11 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
 }
 
 impl Pool {
+    /// Of the memory node at `address`, which need not be a member.
+    pub async fn segment_count_at(&self, address: &str) -> Result<u32, AdminError> {
+        Ok(self.layout().segments_in(Disk::require(address, &self.0.secrets).await?.size()))
+    }
+
     /// Whether the member's present disk answers at `address`.
     pub async fn is_served_at(&self, id: MemberId, address: &str) -> bool {
         let found = Disk::find(address, &self.0.secrets).await;

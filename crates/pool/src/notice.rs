@@ -11,7 +11,6 @@ use zerocopy::little_endian::{U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::member::Member;
-use crate::pool::KEEPERS;
 use crate::{MemberId, Pool};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -102,10 +101,12 @@ impl Pool {
             }
             Some((keeper.id, notice))
         };
-        let read = join_all(self.keepers().iter().map(|keeper| timeout(PATIENCE, check(keeper)))).await;
+        let keepers = self.keepers();
+        let read = join_all(keepers.iter().map(|keeper| timeout(PATIENCE, check(keeper)))).await;
         *last = read.into_iter().flatten().flatten().collect();
         // Keepers that have been lost together can be replaced only if the news comes from elsewhere.
-        let others = || self.first_members(usize::MAX).into_iter().skip(KEEPERS);
+        let is_keeper = |member: &Rc<Member>| keepers.iter().any(|keeper| keeper.id == member.id);
+        let others = || self.first_members(usize::MAX).into_iter().filter(|member| !is_keeper(member));
         if last.len() < self.majority() && !self.needs_witnesses() && others().next().is_some() {
             let other =
                 others().nth(random_below(others().count() as u64) as usize).expect("it is one of them");

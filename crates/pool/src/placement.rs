@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use crate::domains::Domains;
 use crate::records::{Departure, Entry, Stage};
-use crate::{Layout, MemberId, Members, PartitionId};
+use crate::{Layout, MemberId, Members, PartitionId, Pool};
 
 /// A departed member's run of seats is dealt out in this many pieces.
 const PIECES: u32 = 8;
@@ -19,6 +19,8 @@ type Directory = BTreeMap<MemberId, Entry>;
 pub(crate) struct Placement {
     /// By partition.
     pub seats: Vec<Members>,
+    /// By partition, whether a seat is away from its place in the ring, to be on another host or in another zone.
+    is_separated: Vec<bool>,
     /// By member of the ring, its place there.
     places: Vec<usize>,
     pub domains: Domains,
@@ -32,10 +34,9 @@ impl Placement {
             places[usize::from(member.0)] = place;
         }
         let (domains, mut seats) = (Domains::new(layout, directory), seats(layout, directory));
-        for (seats, partition) in seats.iter_mut().zip(0..) {
-            domains.separate(seats, piece_of(layout, partition));
-        }
-        Placement { seats, places, domains }
+        let separate = |(seats, partition)| domains.separate(seats, piece_of(layout, partition));
+        let is_separated = seats.iter_mut().zip(0..).map(separate).collect();
+        Placement { seats, is_separated, places, domains }
     }
 
     /// Steps round the ring from the partition's three places there. Zero for its seats, and for a member that was
@@ -47,6 +48,14 @@ impl Placement {
         let middle = (self.places[partition * length / self.seats.len()] + 1) % length;
         let steps = place.abs_diff(middle);
         steps.min(length - steps).saturating_sub(1)
+    }
+}
+
+impl Pool {
+    /// Whether the partition's seats are kept apart by members that were added or moved. Each such change may then want
+    /// one elsewhere, so that until an owner has followed them, they can be on any member.
+    pub fn has_roaming_seats(&self, partition: PartitionId) -> bool {
+        self.placement().is_separated[usize::from(partition)]
     }
 }
 

@@ -152,8 +152,14 @@ impl Pool {
         self.0.members.borrow().get(&id).cloned().ok_or(PoolError::UnknownMember(id))
     }
 
+    /// The first members. With two copies they are on different hosts and in different zones where possible. One change of
+    /// the directory replaces one of them, so the others tell of it.
     pub(crate) fn keepers(&self) -> Vec<Rc<Member>> {
-        self.first_members(KEEPERS)
+        if self.needs_witnesses() {
+            return self.first_members(KEEPERS);
+        }
+        let apart = self.placement().domains.first_apart(self.members(), KEEPERS);
+        apart.into_iter().flat_map(|id| self.member(id)).collect()
     }
 
     /// Of those that have finished joining, and are not lost.
@@ -215,7 +221,7 @@ impl Pool {
     }
 
     /// The members that should hold the partition's seats: one or three. They change only when a member departs,
-    /// or when that takes one off a host that has two.
+    /// or when that takes one out of a host or zone that has two.
     pub fn seats(&self, partition: PartitionId) -> Members {
         self.placement().seats[usize::from(partition)].clone()
     }
@@ -259,7 +265,7 @@ impl Pool {
         self.0.layout.segment_address(index)
     }
 
-    /// They change only when one of them is declared lost.
+    /// They change when one of them is declared lost, or the pool gains a host or a zone.
     pub fn board_members(&self) -> Vec<MemberId> {
         self.keepers().iter().take(self.0.layout.ring as usize).map(|keeper| keeper.id).collect()
     }

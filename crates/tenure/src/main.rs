@@ -4,6 +4,7 @@ mod exposure;
 mod flags;
 mod logging;
 mod process;
+mod readiness;
 mod subcommands;
 mod survey;
 mod table;

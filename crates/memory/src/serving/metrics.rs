@@ -2,6 +2,9 @@
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use tenure_host::monitoring::{Monitored, exposition};
 
@@ -17,9 +20,17 @@ pub struct Traffic {
     pub bytes_out: Cell<u64>,
 }
 
-/// Empty until the node has recovered.
-#[derive(Clone, Default)]
-pub struct Subject(pub(super) Rc<OnceCell<Rc<Node>>>);
+/// Lets another thread, which knows what the array is for, hold readiness back.
+#[derive(Debug, Default)]
+pub struct Standing {
+    /// Set once the node answers verbs.
+    pub recovered: OnceLock<()>,
+    pub is_out_of_service: AtomicBool,
+}
+
+/// The node is missing until it has recovered.
+#[derive(Clone)]
+pub struct Subject(pub(super) Rc<OnceCell<Rc<Node>>>, pub(super) Arc<Standing>);
 
 impl Monitored for Subject {
     async fn metrics(&self) -> Result<String, &'static str> {
@@ -34,7 +45,10 @@ impl Monitored for Subject {
 
     fn readiness(&self) -> Result<(), &'static str> {
         let node = self.0.get().ok_or(STARTING)?;
-        (node.storage.unloaded_bytes() == 0).then_some(()).ok_or("loading the array")
+        (node.storage.unloaded_bytes() == 0).then_some(()).ok_or("loading the array")?;
+        (!self.1.is_out_of_service.load(Relaxed))
+            .then_some(())
+            .ok_or("the pool cannot spare a memory node yet")
     }
 }
 

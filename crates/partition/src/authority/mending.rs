@@ -66,6 +66,9 @@ impl Site {
     async fn seize(&self, id: PartitionId, lost: MemberId, least_epoch: u32) -> Result<SeizedSeats, Error> {
         let pool = &self.segments.pool;
         let (mut unread, mut seen) = (possible_seats(pool, id), Vec::<Sighting>::new());
+        if pool.has_roaming_seats(id) {
+            unread.extend(find_roots(pool, id).await?.iter().map(|sighting| sighting.name.member));
+        }
         while let Some(member) = unread.pop() {
             if !pool.is_lost(member) && seen.iter().all(|sighting| sighting.name.member != member) {
                 seen.push(Sighting::read(pool, id, member, &pool.link(member, Lane::Request).await?).await?);
@@ -73,7 +76,8 @@ impl Site {
             }
         }
         if pool.needs_witnesses() && greatest_root(&seen).is_none() {
-            seen.extend(find_stray_root(pool, id).await?);
+            // A migration that had lost a partition's lone seat left the root on the member that it came from.
+            seen.extend(find_roots(pool, id).await?.into_iter().next());
         }
         let may_be_old = pool.seats(id).contains(&lost) || choose(pool, &seen).is_none();
         let epoch = match may_be_old {
@@ -112,19 +116,18 @@ impl SeizedSeats {
     }
 }
 
-/// A migration that had lost a partition's lone seat left the root on the member that it came from.
-async fn find_stray_root(pool: &Pool, id: PartitionId) -> Result<Option<Sighting>, Error> {
+/// The partition's seats that have a root, on any member.
+async fn find_roots(pool: &Pool, id: PartitionId) -> Result<Vec<Sighting>, Error> {
+    let mut found = Vec::new();
     for member in pool.members() {
         let link = match pool.link(member, Lane::Request).await {
             Err(error) if error.is_permanent() => continue,
             link => link?,
         };
         let sighting = Sighting::read(pool, id, member, &link).await?;
-        if sighting.seat.root.is_some() {
-            return Ok(Some(sighting));
-        }
+        found.extend(sighting.seat.root.is_some().then_some(sighting));
     }
-    Ok(None)
+    Ok(found)
 }
 
 fn offer_address(pool: &Pool, member: MemberId, id: PartitionId) -> u64 {

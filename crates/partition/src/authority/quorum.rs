@@ -233,6 +233,9 @@ pub(crate) async fn read_root(pool: &Pool, id: PartitionId) -> Result<(Root, Vec
         async |member| Ok(Sighting::read(pool, id, member, &pool.link(member, Lane::Request).await?).await?);
     match gather(pool, id, pool.seats(id), read).await {
         // C13: the seats may all have yet to move to where the directory wants them.
+        Err(failure) if pool.has_roaming_seats(id) => {
+            gather(pool, id, pool.members().into_iter().collect(), read).await.or(Err(failure))
+        }
         Err(_) if !pool.leaving().is_empty() => gather(pool, id, possible_seats(pool, id), read).await,
         outcome => outcome,
     }

@@ -1,4 +1,4 @@
-//! C13: what is checked before a member is given up or drained. The pool runs each check in its turn, so it sees every
+//! C13: what is checked before a member is given up, drained or added. The pool runs each check in its turn, so it sees every
 //! earlier change, and a refusal changes nothing.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -12,6 +12,8 @@ use crate::{Error, check, format_member, room};
 
 /// Of the room for two copies that a drain leaves. Beyond it the cleaner, which moves them, has too little to work with.
 const FULLEST_AFTER_DRAIN: f64 = 0.85;
+/// The manual's rule for sizing a pool.
+const FULLEST_SECOND_HOST: f64 = 0.8;
 const PARTITIONS_AT_ONCE: usize = 16;
 
 /// Declares the member lost, for good. If an empty disk is served at `address`, or else where the member was, that
@@ -86,6 +88,33 @@ async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), Repair
 async fn insist_on_room(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
     let staying = pool.members().into_iter().filter(|&other| other != member && pool.is_active(other));
     let most = (room::room_for_two_copies(pool, staying) as f64 * FULLEST_AFTER_DRAIN) as u64;
+    live_bytes_beyond(pool, most).await?.map_or(Ok(()), |live| Err(RepairError::NoRoom { live, most }))
+}
+
+/// A pool's second host gets one copy of every write from then on, so it must have room for one of everything.
+pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminError> {
+    if pool.layout().copies == 1 || !pool.is_second_host(address) {
+        return Ok(());
+    }
+    let bytes = u64::from(pool.segment_count_at(address).await?) * u64::from(pool.layout().segment_bytes);
+    let active = pool.members().into_iter().filter(|&member| pool.is_active(member));
+    if bytes >= room::room_for_two_copies(pool, active) {
+        return Ok(());
+    }
+    let live = live_bytes_beyond(pool, (bytes as f64 * FULLEST_SECOND_HOST) as u64).await?;
+    live.map_or(Ok(()), |live| {
+        Err(AdminError::Invalid(format!(
+            "{address} would be this pool's second host, which gets a copy of every write, and it is too small for \
+             the {} MiB that the pool holds; nothing was changed. Start it with a --size of {} MiB or more, or add a \
+             node on the first host",
+            live.div_ceil(1 << 20),
+            ((live as f64 / FULLEST_SECOND_HOST) as u64 + pool.segment_address(MemberId(0), 1)).div_ceil(1 << 20)
+        )))
+    })
+}
+
+/// What the pool holds, in one copy, if that is more than `most`.
+async fn live_bytes_beyond(pool: &Pool, most: u64) -> Result<Option<u64>, AdminError> {
     let segments = Segments::new(pool.clone());
     let count = async |is_exact| {
         let partitions = stream::iter(0..pool.layout().partitions as PartitionId);
@@ -94,13 +123,10 @@ async fn insist_on_room(pool: &Pool, member: MemberId) -> Result<(), RepairError
         let sum = each.try_fold(0, async |sum, bytes| Ok(sum + bytes as u64)).await;
         sum.map_err(|error| AdminError::Invalid(format!("cannot tell how much the pool holds: {error}")))
     };
-    if count(false).await? > most
-        && let live = count(true).await?
-        && live > most
-    {
-        return Err(RepairError::NoRoom { live, most });
+    if count(false).await? <= most {
+        return Ok(None);
     }
-    Ok(())
+    Ok(Some(count(true).await?).filter(|&live| live > most))
 }
 
 async fn live_bytes(segments: &Segments, id: PartitionId, is_exact: bool) -> Result<usize, Error> {

@@ -32,14 +32,10 @@ pub(super) struct Goal<'a> {
 
 impl Goal<'_> {
     pub async fn new(pool: &Pool) -> Goal<'_> {
-        let segments = Segments::new(pool.clone());
-        let damaged =
-            async |member| (has_invalid_header(&segments, member).await == Ok(true)).then_some(member);
-        let damaged = join_all(pool.members().into_iter().map(damaged)).await.into_iter().flatten();
         let goal = Goal {
             pool,
             request: Cell::default(),
-            with_invalid_headers: Cell::new(damaged.collect()),
+            with_invalid_headers: Cell::new(find_invalid_headers(pool).await.0),
             least_shared: Cell::default(),
         };
         goal.begin_reading(&survey(pool).await).await;
@@ -86,6 +82,20 @@ impl Goal<'_> {
             self.begin_reading(wholeness).await;
             return false;
         }
+        if !self.is_separated(wholeness).await {
+            return false;
+        }
+        // A member may have been out of reach at first, or have failed to free them.
+        let (damaged, has_read_all) = find_invalid_headers(self.pool).await;
+        if damaged.is_empty() {
+            return has_read_all;
+        }
+        self.with_invalid_headers.set(damaged);
+        self.begin_reading(wholeness).await;
+        false
+    }
+
+    async fn is_separated(&self, wholeness: &Wholeness) -> bool {
         let shared = wholeness.same_zone_bytes;
         let least = self.least_shared.get().filter(|&(least, _)| least <= shared).unwrap_or((shared, now()));
         self.least_shared.set(Some(least));
@@ -102,4 +112,12 @@ impl Goal<'_> {
         let roomy = join_all(pool.members().into_iter().map(roomy)).await;
         pool.least_sharing(roomy.into_iter().flatten()) == Some(Sharing::Nothing)
     }
+}
+
+/// The members that have any, and whether every member answered.
+async fn find_invalid_headers(pool: &Pool) -> (Vec<MemberId>, bool) {
+    let (segments, members) = (Segments::new(pool.clone()), pool.members());
+    let found = join_all(members.iter().map(|&member| has_invalid_header(&segments, member))).await;
+    let damaged = members.iter().zip(&found).filter(|(_, found)| **found == Ok(true));
+    (damaged.map(|(&member, _)| member).collect(), found.iter().all(Result::is_ok))
 }

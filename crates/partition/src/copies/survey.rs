@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::{join_all, try_join_all};
 use serde::Serialize;
-use tenure_pool::{Lane, MemberId, PartitionId, Pool};
+use tenure_pool::{MemberId, PartitionId, Pool, PoolError};
+use tenure_verbs::Link;
 
 use crate::authority::{Sighting, greatest_root};
 use crate::format::root::{Lack, Reading, Root, SeatName};
@@ -106,18 +107,18 @@ fn has_loss_apart_from(pool: &Pool, root: &Root, member: MemberId) -> bool {
 
 pub async fn survey(pool: &Pool) -> Wholeness {
     let partitions = Vec::from_iter(0..pool.layout().partitions as PartitionId);
-    let read_member = async |member| {
-        let link = pool.link(member, Lane::Bulk).await.ok()?;
+    let read_seats = async |member, link: &Link| {
         // One that is leaving still has seats that the directory no longer gives it.
         let seated = if pool.is_active(member) { pool.seated_on(member) } else { partitions.clone() };
         let mut seats = Vec::with_capacity(seated.len());
         for ids in seated.chunks(SEATS_AT_ONCE) {
-            let read =
-                try_join_all(ids.iter().map(|&id| Sighting::read(pool, id, member, &link))).await.ok()?;
+            let read = try_join_all(ids.iter().map(|&id| Sighting::read(pool, id, member, link))).await?;
             seats.extend(ids.iter().copied().zip(read));
         }
-        Some((member, link.greeting().boot, seats))
+        Ok::<_, PoolError>((member, link.greeting().boot, seats))
     };
+    let read_member =
+        async |member| pool.unless_reads_hang(member, async |link| read_seats(member, link).await).await;
     let (mut boots, mut seats) = (BTreeMap::new(), vec![Vec::new(); partitions.len()]);
     for (member, boot, found) in
         join_all(pool.members().into_iter().map(read_member)).await.into_iter().flatten()

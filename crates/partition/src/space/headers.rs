@@ -32,18 +32,20 @@ impl Space {
 
 /// An estimate, from up to a thousand headers, of the segments that are neither free nor reserved.
 pub async fn used_segments(pool: &Pool, member: MemberId) -> Result<u32, Error> {
-    pool.link(member, Lane::Bulk).await?;
-    let total = pool.segment_count(member);
-    let indices = (0..total).step_by((total as usize).div_ceil(HEADERS_AT_ONCE));
-    let headers = read_in_bulk(&Segments::new(pool.clone()), member, indices).await?;
+    let read = async |_: &_| {
+        let total = pool.segment_count(member);
+        let indices = (0..total).step_by((total as usize).div_ceil(HEADERS_AT_ONCE));
+        read_in_bulk(&Segments::new(pool.clone()), member, indices).await
+    };
+    let (headers, total) = (pool.unless_reads_hang(member, read).await?, pool.segment_count(member));
     let unused = |header: &Header| matches!(header.state, State::Free | State::Reserved);
     let used = headers.len() - headers.iter().flatten().filter(|header| unused(header)).count();
     Ok((used as u64 * u64::from(total) / headers.len() as u64) as u32)
 }
 
 pub(crate) async fn all_headers(segments: &Segments, member: MemberId) -> Result<Vec<Option<Header>>, Error> {
-    segments.pool.link(member, Lane::Bulk).await?;
-    read_in_bulk(segments, member, 0..segments.pool.segment_count(member)).await
+    let read = async |_: &_| read_in_bulk(segments, member, 0..segments.pool.segment_count(member)).await;
+    segments.pool.unless_reads_hang(member, read).await
 }
 
 /// For an operator's commands: out of the way of requests, and over as many connections as it takes.

@@ -24,6 +24,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     args.pool.with_pool(async move |pool| {
         let add = async || {
+            tenure_partition::insist_on_room_at(&pool, &args.address).await?;
             tenure_pool::add_member(
                 &pool,
                 &args.address,

@@ -44,6 +44,9 @@ fn describe(report: &Report, copies: u32) -> String {
         |member| format!("`tenure accept-loss --member {member}` gives up what that memory node lacks.");
     let bad = |(member, count)| format!("Memory node {member} has {count} damaged or missing copies.");
     let mut verdict = Vec::from_iter(report.bad_copies.iter().map(bad));
+    for (member, space) in report.space.iter().filter(|(_, space)| copies > 1 && space.invalid > 0) {
+        verdict.push(format!("The header is invalid in {} segments of memory node {member}.", space.invalid));
+    }
     if report.same_zone_bytes > 0 {
         let bytes = ByteSize(report.same_zone_bytes);
         verdict.push(format!(

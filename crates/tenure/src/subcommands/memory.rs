@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tenure_memory::Config;
-use tenure_tls::Tls;
+use tenure_tls::{Tls, TrustArgs};
 
 use crate::exposure::ListenerTlsArgs;
 use crate::flags::{self, SecretArgs};
-use crate::{exposure, process, volatility};
+use crate::{exposure, process, readiness, volatility};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,6 +37,8 @@ pub struct Args {
     secret: SecretArgs,
     #[command(flatten)]
     tls: ListenerTlsArgs,
+    #[command(flatten)]
+    trust: TrustArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -64,6 +66,9 @@ pub fn run(args: Args) -> Result<()> {
     process::survive_reload_signal();
     // Everything that was answered is synced, so there is nothing to finish.
     process::on_stop_signal(|| process::exit(0))?;
+    if config.metrics_listen.is_some() {
+        readiness::hold_back(&config, args.trust.load()?)?;
+    }
     let Err(error) = tls.block_on(tenure_memory::start(config))?;
     Err(error.into())
 }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
 use tenure_partition::Wholeness;
-use tenure_pool::{Lane, MemberId, Pool};
+use tenure_pool::{MemberId, Pool};
 use tenure_tls::Trust;
 
 use self::counters::{Counters, HotKey};
@@ -196,9 +196,10 @@ fn host_warning(pool: &Pool, wholeness: &Wholeness) -> Option<String> {
 
 async fn memory_node(pool: &Pool, member: MemberId) -> MemoryNode {
     let segment_bytes = u64::from(pool.layout().segment_bytes);
-    let (used_segments, error) = match pool.link(member, Lane::Bulk).await {
-        Ok(_) => (tenure_partition::used_segments(pool, member).await.ok(), None),
-        Err(error) => (None, Some(error)),
+    let (used_segments, error) = match tenure_partition::used_segments(pool, member).await {
+        Ok(used) => (Some(used), None),
+        Err(tenure_partition::Error::Pool(error)) => (None, Some(error)),
+        Err(_) => (None, None),
     };
     MemoryNode {
         id: member.0,

@@ -72,6 +72,15 @@ impl Site {
         self.start(member);
     }
 
+    /// Returns the command that adds it.
+    fn start_another(&mut self, host: u8, flags: &str) -> String {
+        let (port, directory) = (port(), TempDir::new().unwrap());
+        self.memory.push(Memory { process: None, address: port.address, directory, _port: port });
+        let member = self.memory.len() - 1;
+        self.start_on(member, host);
+        self.line(&format!("add-memory --address {} {flags}", self.memory[member].address))
+    }
+
     fn move_to(&mut self, member: usize, host: u8) {
         self.start_on(member, host);
         succeeds(&self.line(&format!("move-memory --address {}", self.memory[member].address)));
@@ -188,6 +197,74 @@ fn repair_frees_segments_whose_headers_are_damaged() {
     succeeds(&site.line("repair"));
     succeeds(&site.line("check"));
     site.read(0..500);
+}
+
+#[test]
+fn one_repair_frees_damaged_headers_on_a_disk_whose_own_records_it_must_mend_first() {
+    let mut site = Site::new(&[1, 2, 3], 32, "");
+    site.write(0..500);
+    site.await_status(SAFE);
+    site.damage(1, |index, _| Vec::from_iter((index % 100 == 99).then_some(3)));
+    let mut check = Tenure::start(&site.line("check"));
+    assert!(!check.wait().success());
+    let address = site.memory[1].address.to_string();
+    let spoil_superblock = async move {
+        let link = Link::connect(&address, &Secrets::default(), Rc::default()).await.unwrap();
+        link.write(60, 1, vec![!link.read(60, 1).await.unwrap()[0]].into()).await.unwrap();
+    };
+    block_on(spoil_superblock).unwrap();
+    site.start(1);
+    succeeds(&site.line("repair"));
+    succeeds(&site.line("check"));
+    assert!(!check.output().contains("accept-loss"));
+}
+
+#[test]
+fn a_pool_that_has_grown_from_one_host_survives_that_host() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..500);
+    for host in 2..5 {
+        succeeds(&site.start_another(host, ""));
+    }
+    succeeds(&site.line("repair"));
+    site.read_without(&[0, 1, 2], 0..500);
+}
+
+#[test]
+fn a_pool_that_has_gained_a_third_zone_survives_either_of_the_first() {
+    let mut site = Site::new(&[1, 2, 3, 4], 32, "--zones x,x,y,y");
+    site.write(0..500);
+    succeeds(&site.start_another(5, "--zone z"));
+    succeeds(&site.line("repair"));
+    site.read_without(&[0, 1], 0..500);
+    site.read_without(&[2, 3], 0..500);
+}
+
+#[test]
+fn seats_that_no_owner_has_moved_yet_are_found_without_the_one_that_stays() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..500);
+    site.await_status(SAFE);
+    site.compute = None;
+    for host in 2..4 {
+        succeeds(&site.start_another(host, ""));
+    }
+    site.stop(&[0]);
+    site.restart_compute();
+    site.read(0..500);
+}
+
+#[test]
+fn a_second_host_that_could_not_hold_a_copy_of_everything_is_refused() {
+    let mut site = Site::new(&[1; 3], 16, "");
+    site.write(0..3600);
+    let mut refused = Tenure::start(&site.start_another(2, ""));
+    assert!(!refused.wait().success());
+    let advised = refused.output().split_once("--size of ").unwrap().1.split(' ').next().unwrap().parse();
+    site.memory.pop();
+    site.mebibytes = advised.unwrap();
+    succeeds(&site.start_another(2, ""));
+    site.write(0..3600);
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod migration_faults;
 mod migrations;
 mod operations;
 mod output;
+mod readiness;
 mod safety;
 mod security;
 mod startup;

@@ -1,0 +1,50 @@
+//! A restarted memory node's `/ready`, which is all that a rolling update or an eviction waits for before it stops the
+//! next. Only the pool can tell when that is safe, so a thread asks it, as `status` does.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use tenure_control::inspect;
+use tenure_host::{now, sleep};
+use tenure_memory::Config;
+use tenure_pool::Pool;
+use tenure_tls::{Tls, Trust};
+
+use crate::flags::with_pool;
+
+/// Several beats of an idle worker.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// A look reads every seat, so it gets only a small share of the time.
+const PAUSE_FACTOR: u32 = 10;
+
+pub fn hold_back(config: &Config, trust: Option<Trust>) -> Result<()> {
+    let Config { listen, secrets, standing, .. } = config.clone();
+    standing.is_out_of_service.store(true, Relaxed);
+    thread::Builder::new().name("readiness".into()).spawn(move || {
+        standing.recovered.wait();
+        // A disk that is in no pool yet has nothing to wait for.
+        if let Err(error) = with_pool(Tls { trust, ..Tls::default() }, vec![listen], secrets, await_service) {
+            tracing::info!("/ready does not wait for the pool, which cannot be opened here: {error:#}");
+        }
+        standing.is_out_of_service.store(false, Relaxed);
+    })?;
+    Ok(())
+}
+
+/// Until the pool could spare any one memory node, or has no compute node whose clients a stop would harm.
+async fn await_service(pool: Pool) -> Result<()> {
+    let beats = async || inspect(&pool).await.map(|overview| overview.beats).unwrap_or_default();
+    loop {
+        let began = now();
+        if tenure_partition::survey(&pool).await.is_whole() {
+            return Ok(());
+        }
+        let (pause, before) = (LEAST_PAUSE.max(began.elapsed() * PAUSE_FACTOR), beats().await);
+        sleep(pause).await;
+        if beats().await == before {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What an operator's gates say of a memory node that runs, but is of no use yet.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tenure_fleet::Reply;
+
+use crate::support::{Tenure, call, eventually, file, memory_line, port, succeeds, write_keys};
+
+fn is_ready(address: SocketAddr) -> io::Result<bool> {
+    let (mut stream, mut response) = (TcpStream::connect(address)?, String::new());
+    write!(stream, "GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")?;
+    stream.read_to_string(&mut response)?;
+    Ok(response.starts_with("HTTP/1.1 200"))
+}
+
+fn await_readiness(address: SocketAddr) {
+    eventually("readiness", || is_ready(address).ok().filter(|&is_ready| is_ready));
+}
+
+fn status(pool: &str) -> Value {
+    let mut tool = Tenure::start_with(&format!("status --json {pool}"), |tool| {
+        tool.stderr(Stdio::null());
+    });
+    assert!(tool.wait().success());
+    serde_json::from_str(&tool.output()).unwrap()
+}
+
+#[test]
+fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
+    let (directory, ports) = (TempDir::new().unwrap(), [(); 6].map(|()| port()));
+    let [first, second, third, elsewhere, probe, seed] = ports.each_ref().map(|port| port.address);
+    let line = |address, name: &str| memory_line(address, &directory.path().join(name));
+    let _others = [Tenure::start(&line(first, "first")), Tenure::start(&line(second, "second"))];
+    let start_third =
+        |address| Tenure::start(&format!("{} --metrics-listen {probe}", line(address, "third")));
+    let node = start_third(third);
+    await_readiness(probe);
+    let pool = format!("--pool {first},{second},{third}");
+    succeeds(&format!("init {pool}"));
+    let compute = Tenure::start(&format!("compute --listen {seed} --threads 1 {pool}"));
+    write_keys(seed, "kept");
+
+    // As when its name still leads to its former address.
+    drop(node);
+    let node = start_third(elsewhere);
+    eventually("the node to start", || is_ready(probe).ok());
+    for _ in 0..30 {
+        assert!(!is_ready(probe).unwrap());
+        thread::sleep(Duration::from_millis(100));
+    }
+    succeeds(&format!("move-memory --address {elsewhere} {pool}"));
+    await_readiness(probe);
+    assert_eq!(status(&pool)["safe_to_stop_a_memory_node"], true);
+
+    // With no compute node there is nobody to wait for.
+    drop((compute, node));
+    let _node = start_third(elsewhere);
+    await_readiness(probe);
+}
+
+#[test]
+fn status_reports_a_memory_node_whose_disk_hangs_in_reads() {
+    let (directory, ports) = (TempDir::new().unwrap(), [(); 4].map(|()| port()));
+    let [first, second, third, seed] = ports.each_ref().map(|port| port.address);
+    let line = |address: SocketAddr| memory_line(address, &directory.path().join(address.to_string()));
+    let [_first, _second, node] = [first, second, third].map(|address| Tenure::start(&line(address)));
+    let pool = format!("--pool {first},{second},{third}");
+    succeeds(&format!("init {pool}"));
+    let compute = Tenure::start(&format!("compute --listen {seed} --threads 1 {pool}"));
+    // More than the journal holds, so that a start must read the image.
+    for key in 0..120 {
+        assert_eq!(call(seed, &["SET", &key.to_string(), &"x".repeat(500_000)]), Reply::Status("OK".into()));
+    }
+    drop((compute, node));
+
+    let (source, library) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/known-bugs/harness/stall.c"),
+        directory.path().join("stall.so"),
+    );
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
+    );
+    file(&directory, "image-read", "");
+    let _node = Tenure::start_with(&line(third), |node| {
+        node.env("LD_PRELOAD", &library).env("STALL_DIR", directory.path());
+        node.env("STALL_FROM", (4 << 20).to_string()).env("STALL_TO", (64 << 20).to_string());
+    });
+    let nodes = eventually("the node to start", || {
+        Some(status(&pool)["memory_nodes"].take())
+            .filter(|nodes| !nodes[2]["error"].to_string().contains("refused"))
+    });
+    assert!(nodes[2]["error"].to_string().contains("does not answer reads"), "{nodes}");
+    assert_eq!([&nodes[0]["state"], &nodes[1]["state"]], ["up"; 2]);
+}
