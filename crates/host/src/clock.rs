@@ -45,7 +45,7 @@ thread_local! {
     static LATEST_READING: Cell<Instant> = const { Cell::new(Instant(0)) };
 }
 
-/// What the clock said when this thread last looked, which is in this turn. For statistics only.
+/// What the clock said when this thread last looked, which is in this turn. For statistics and hints only.
 #[inline]
 pub fn latest_reading() -> Instant {
     LATEST_READING.get()

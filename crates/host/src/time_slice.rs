@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use crate::{Instant, end_of_turn, hooks, next_turn, runtime};
+use crate::{Instant, end_of_turn, hooks, latest_reading, next_turn, runtime};
 
 /// Longer than ordinary turns take, so that they lose no batching.
 const TIME_SLICE: Duration = Duration::from_millis(4);
@@ -34,12 +34,18 @@ impl TimeSlice {
         is_over
     }
 
-    /// As [`Self::is_over`], but cheap enough to ask for each request. It may notice a few requests late.
+    /// As [`Self::is_over`], but cheap enough to ask for each request. It may notice a few requests late, unless
+    /// the one that took long has looked at the clock since.
     #[inline]
     pub fn seems_over(&self) -> bool {
         let left = self.requests_until_look.get();
         self.requests_until_look.set(left.saturating_sub(1));
-        left == 0 && self.is_over()
+        (left == 0 || self.was_seen_to_end()) && self.is_over()
+    }
+
+    #[inline]
+    fn was_seen_to_end(&self) -> bool {
+        latest_reading() >= self.ends.get() && self.turn.get() == Some(runtime::with(|core| core.turns.get()))
     }
 
     /// Waits for a turn in which the time slice is not over. Tasks that share one have it in rotation.
@@ -103,6 +109,9 @@ mod tests {
             assert!((0..REQUESTS_PER_LOOK).any(|_| time_slice.seems_over()) && time_slice.seems_over());
             next_turn().await;
             assert!(!time_slice.seems_over());
+            std::thread::sleep(2 * TIME_SLICE);
+            crate::now();
+            assert!(time_slice.seems_over());
         };
         block_on(test).unwrap();
     }

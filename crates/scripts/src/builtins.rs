@@ -8,7 +8,7 @@ use tenure_resp::{Protocol, Request};
 
 use crate::interpreter::CHUNK_NAME;
 use crate::pause::{self, with_context};
-use crate::{from_reply, json, strings, to_reply};
+use crate::{from_reply, json, metered, strings, to_reply};
 
 /// How far up the stack the script's own frame can be, from inside a built-in function.
 const BUILTIN_LEVELS: usize = 8;
@@ -33,6 +33,9 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
         caught: caught,
         as_builtin: |lua, function| wrap(lua, function, call_wrapped),
         as_insert: |lua, function| wrap(lua, function, append_or_call_wrapped),
+        as_variadic: |lua, function| wrap(lua, function, metered::call_on_many),
+        as_format: |lua, function| wrap(lua, function, metered::call_format),
+        as_shift: |lua, function| wrap(lua, function, metered::call_shift),
         find: strings::find,
         match_first: strings::match_first,
         match_next: strings::match_next,
@@ -161,7 +164,7 @@ fn command(lua: &Lua, (arguments, count): (Table, usize)) -> Result<(Value, bool
     Ok((from_reply::read(lua, &mut &reply[..])?, reply[0] == b'-'))
 }
 
-/// Makes a C function of a Lua one. A tail call to that keeps the caller's frame, and so its line for errors.
+/// Makes a C function of another. A tail call to that keeps the caller's frame, and so its line for errors.
 fn wrap(lua: &Lua, function: Function, wrapper: ffi::lua_CFunction) -> Result<Function> {
     // SAFETY: the function is the only value on the stack, and the closure replaces it.
     unsafe { lua.exec_raw(function, |state| ffi::lua_pushcclosure(state, wrapper, 1)) }

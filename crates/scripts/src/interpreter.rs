@@ -1,6 +1,8 @@
 //! A sandboxed Lua state, which runs one script at a time and keeps nothing of it but its compiled code.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::BytesMut;
 use corosensei::stack::DefaultStack;
@@ -10,7 +12,8 @@ use rustc_hash::FxHashMap;
 use tenure_commands::Call;
 use tenure_resp::{Protocol, Reply};
 
-use crate::pause::{self, MAX_HEAP_BYTES, with_context};
+use crate::heap::Heap;
+use crate::pause::{self, with_context};
 use crate::source::Name;
 use crate::{Source, builtins, to_reply};
 
@@ -25,7 +28,8 @@ const MOST_COMPILED: usize = 512;
 
 thread_local! {
     static IDLE: RefCell<Vec<(Interpreter, DefaultStack)>> = const { RefCell::new(Vec::new()) };
-    static COUNT: Cell<usize> = const { Cell::new(0) };
+    /// Each interpreter that this thread made has a clone, wherever it is dropped.
+    static COUNTED: Arc<()> = Arc::new(());
 }
 
 pub(crate) struct Interpreter {
@@ -33,11 +37,14 @@ pub(crate) struct Interpreter {
     environment: Table,
     run: Function,
     pub lua: Lua,
+    pub heap: Rc<Heap>,
+    _counted: Arc<()>,
 }
 
 impl Drop for Interpreter {
     fn drop(&mut self) {
-        COUNT.set(COUNT.get() - 1);
+        // SAFETY: `new` attached it.
+        unsafe { self.heap.detach(&self.lua) };
     }
 }
 
@@ -47,7 +54,7 @@ impl Interpreter {
         if let Some(idle) = IDLE.with_borrow_mut(Vec::pop) {
             return Ok(idle);
         }
-        if COUNT.get() >= MOST_INTERPRETERS {
+        if COUNTED.with(Arc::strong_count) > MOST_INTERPRETERS {
             return Err(format!("ERR a thread is at its limit of {MOST_INTERPRETERS} unfinished scripts"));
         }
         let stack =
@@ -55,8 +62,12 @@ impl Interpreter {
         Ok((Interpreter::new().expect("the sandbox loads"), stack))
     }
 
+    pub fn is_worth_keeping(&self) -> bool {
+        self.heap.bytes() <= MOST_IDLE_BYTES
+    }
+
     pub fn put_back(self, stack: DefaultStack) {
-        if self.lua.used_memory() <= MOST_IDLE_BYTES && IDLE.with_borrow(Vec::len) < MOST_IDLE {
+        if self.is_worth_keeping() && IDLE.with_borrow(Vec::len) < MOST_IDLE {
             IDLE.with_borrow_mut(|idle| idle.push((self, stack)));
         }
     }
@@ -65,9 +76,9 @@ impl Interpreter {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
         let sandbox = lua.load(include_str!("sandbox.lua")).set_name("=builtin");
         let (environment, run) = sandbox.call(builtins::create(&lua)?)?;
-        lua.set_memory_limit(MAX_HEAP_BYTES)?;
-        COUNT.set(COUNT.get() + 1);
-        Ok(Interpreter { compiled: FxHashMap::default(), environment, run, lua })
+        // SAFETY: `drop` detaches it.
+        let (heap, _counted) = (unsafe { Heap::attach(&lua) }?, COUNTED.with(Arc::clone));
+        Ok(Interpreter { compiled: FxHashMap::default(), environment, run, lua, heap, _counted })
     }
 
     pub fn compile(&mut self, source: &Source) -> Result<Function, String> {

@@ -5,15 +5,19 @@
 //! says so, as a [`Sequence`](tenure_commands::Sequence) does. It touches only the keyspace and the reply, so it
 //! may be dropped at any stop and begun again.
 
+mod aside;
 mod builtins;
 mod eval;
 mod from_reply;
+mod heap;
 mod interpreter;
 mod json;
 mod library;
+mod metered;
 mod pattern;
 mod pause;
 mod run;
+mod script;
 mod source;
 mod strings;
 mod to_reply;

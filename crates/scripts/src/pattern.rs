@@ -72,9 +72,11 @@ impl<'a> Matcher<'a> {
     #[inline]
     fn run_length(&mut self, at: usize, class: &[u8], is_in: bool, most: usize) -> Result<usize> {
         let (bytes, mut length) = (&self.subject[at..], 0);
-        for chunk in bytes[..most.min(bytes.len())].chunks(BYTES_AT_ONCE) {
+        for chunk in
+            bytes[..most.min(bytes.len())].chunks((STEPS_AT_ONCE / class.len()).clamp(1, BYTES_AT_ONCE))
+        {
             let count = chunk.iter().take_while(|&&byte| matches(class, byte) == is_in).count();
-            self.step(count * class.len())?;
+            self.step((count + 1) * class.len())?;
             length += count;
             if count < chunk.len() {
                 break;

@@ -2,19 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use bytes::{Bytes, BytesMut};
-use corosensei::{Coroutine, CoroutineResult};
+use bytes::{Buf, Bytes, BytesMut};
 use tenure_commands::{Access, Call, Entry, Keyspace, Rejection, Sequence, Stopped};
 use tenure_resp::{Protocol, Reply, Request};
 
 use crate::Eval;
-use crate::interpreter::Interpreter;
-use crate::pause::{self, MAX_HEAP_BYTES, Need, Pause, Resume};
+use crate::heap::MAX_LIVE_BYTES;
+use crate::pause::{Need, Pause};
+use crate::script::{Outcome, Script};
 
 /// Among more keys than this, one is found through an index.
 const FEW_KEYS: usize = 8;
-
-type Script = Coroutine<Resume, Pause, (Interpreter, BytesMut)>;
+const COPIED_AT_ONCE: usize = 1 << 20;
 
 /// Until it has ended, the keyspace may lack some changes, so nothing else may use it.
 #[derive(Default)]
@@ -34,15 +33,6 @@ pub struct Run {
     numbers: BTreeMap<Bytes, usize>,
 }
 
-impl Drop for Run {
-    fn drop(&mut self) {
-        if let Some(mut script) = self.script.take() {
-            let (interpreter, _) = script.resume(None).as_return().expect("an ended script does not pause");
-            interpreter.put_back(script.into_stack());
-        }
-    }
-}
-
 impl Run {
     /// Appends exactly one reply. The script's keys are numbered from `first`, and `seed` is for `math.random`.
     /// After [`Stopped`], repeat the call to go on, unless there is an [overrun](Self::overrun).
@@ -59,7 +49,7 @@ impl Run {
             if keys.must_stop(reply.position()) {
                 return Err(Stopped);
             }
-            match start(eval, seed(), reply.protocol()) {
+            match Script::start(eval, seed(), reply.protocol()) {
                 Ok(script) => self.script = Some(script),
                 Err(error) => {
                     reply.error(error);
@@ -76,8 +66,10 @@ impl Run {
                 self.sequence.run(call, keys, number, &mut Reply::new(&mut self.output, *protocol))?;
                 self.command = None;
             }
-            match script.resume(Some(std::mem::take(&mut self.output))) {
-                CoroutineResult::Yield(Pause { held_bytes, need }) => {
+            match script.resume(&mut self.output) {
+                None if keys.must_stop(held_bytes) => return Err(Stopped),
+                None => {}
+                Some(Outcome::Paused(Pause { held_bytes, need, .. })) => {
                     self.held_bytes = held_bytes;
                     match need {
                         Need::Time => {}
@@ -92,25 +84,28 @@ impl Run {
                         return Err(Stopped);
                     }
                 }
-                CoroutineResult::Return((interpreter, output)) => {
-                    interpreter.put_back(self.script.take().expect("it has just run").into_stack());
-                    (self.output, self.has_returned) = (output, true);
+                Some(Outcome::Returned(output)) => {
+                    (self.script, self.output, self.has_returned) = (None, output, true);
                 }
             }
         }
         let held_bytes = reply.position() + self.output.len();
         self.sequence.finish(&mut ScriptKeys { keys, first, declared, more: &[], held_bytes }, 0)?;
-        if keys.must_stop(held_bytes) {
-            return Err(Stopped);
+        while !self.output.is_empty() {
+            if keys.must_stop(held_bytes) {
+                return Err(Stopped);
+            }
+            let length = self.output.len().min(COPIED_AT_ONCE);
+            reply.raw(&self.output[..length]);
+            self.output.advance(length);
         }
-        reply.raw(&self.output);
         *self = Run::default();
         Ok(())
     }
 
     /// After [`Stopped`], the error if it cannot go on. The caller must then undo all of the request's changes.
     pub fn overrun(&self) -> Option<String> {
-        let limit = MAX_HEAP_BYTES >> 20;
+        let limit = MAX_LIVE_BYTES >> 20;
         let error =
             || format!("ERR the script needs more than the limit of {limit} MiB; nothing was changed");
         self.is_out_of_memory.then(error)
@@ -158,16 +153,6 @@ impl Run {
         }
         Ok(())
     }
-}
-
-fn start(eval: &Eval, seed: u64, protocol: Protocol) -> Result<Script, String> {
-    let (source, call) = (eval.source.clone()?, eval.call.clone());
-    let (mut interpreter, stack) = Interpreter::take()?;
-    Ok(Coroutine::with_stack(stack, move |yielder, _| {
-        let lua = interpreter.lua.clone();
-        let output = pause::enter(yielder, lua, seed, || interpreter.evaluate(&source, &call, protocol));
-        (interpreter, output)
-    }))
 }
 
 fn answer_keyless(call: &Call, keys: &impl Keyspace, reply: &mut Reply<'_>) {

@@ -65,7 +65,7 @@ globals.unpack = as_builtin(function(list, first, last)
   return unpack(list, first, last)
 end)
 
--- A whole collection cannot pause, and the collector's settings would outlive the script.
+-- Garbage is collected when there is much, and the collector's settings would outlive the script.
 function globals.collectgarbage(option)
   return option == "count" and collectgarbage("count") or 0
 end
@@ -76,6 +76,8 @@ local function check_shift(list, position)
   if not (is_short(position) and is_short(#list)) then error("position out of bounds", CALLER + 1) end
 end
 
+local insert_at, remove_at = builtins.as_shift(insert), builtins.as_shift(remove)
+
 local function less(left, right) return left < right end
 
 globals.table = freeze {
@@ -83,11 +85,19 @@ globals.table = freeze {
   maxn = table.maxn,
   insert = builtins.as_insert(function(list, ...)
     if frozen[list] then error(READ_ONLY, 0) end
-    if select("#", ...) == 2 then check_shift(list, (...)) end
+    local insert = insert
+    if select("#", ...) == 2 then
+      check_shift(list, (...))
+      insert = insert_at
+    end
     insert(list, ...)
   end),
   remove = as_builtin(function(list, position)
-    if position ~= nil then check_shift(list, position) end
+    local remove = remove
+    if position ~= nil then
+      check_shift(list, position)
+      remove = remove_at
+    end
     return remove(list, position)
   end),
   sort = as_builtin(function(list, is_before)
@@ -109,6 +119,7 @@ globals.table = freeze {
 local match_next, locate_next, sub = builtins.match_next, builtins.locate_next, string.sub
 string.find, string.match, string.gsub, string.rep = builtins.find, builtins.match_first, builtins.gsub, builtins.rep
 string.upper, string.lower, string.reverse = builtins.upper, builtins.lower, builtins.reverse
+string.char, string.format = builtins.as_variadic(string.char), builtins.as_format(string.format)
 string.dump = nil
 
 function string.gmatch(subject, pattern)
@@ -135,6 +146,7 @@ getmetatable("").__metatable = freeze { __index = globals.string }
 -- math and bit
 
 local random, bits = builtins.random, builtins.bits
+math.max, math.min = builtins.as_variadic(math.max), builtins.as_variadic(math.min)
 math.randomseed = builtins.seed
 math.random = as_builtin(function(low, high)
   if low == nil then return random() end

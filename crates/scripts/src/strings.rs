@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use mlua::{Lua, LuaString, MultiValue, Result, Value};
+use mlua::{Function, Lua, LuaString, MultiValue, Result, Table, Value};
 
 use crate::builtins::call_back;
+use crate::heap::MAX_LIVE_BYTES;
 use crate::pattern::{Capture, Matcher};
-use crate::pause::{self, MAX_HEAP_BYTES};
+use crate::pause;
 use crate::source::name_from;
 
 type Search = (LuaString, LuaString, Option<f64>, bool);
@@ -66,6 +67,11 @@ pub(crate) fn gsub(
         return Err(matcher.fail("bad argument #3 to 'gsub' (string/function/table expected)"));
     }
     let most = most.map_or(usize::MAX, |most| most as usize).min(if is_anchored { 1 } else { usize::MAX });
+    let indexing = match &replacement {
+        Value::Table(table) if table.metatable().is_some() => Some(indexing(lua, table)?),
+        _ => None,
+    };
+    let replacement = indexing.map_or(replacement, Value::Function);
     let (mut output, mut copied, mut from, mut count) = (Vec::new(), 0, 0, 0);
     while count < most
         && let Some(found) = matcher.search(from, is_anchored)?
@@ -77,7 +83,7 @@ pub(crate) fn gsub(
                 expand(&template.as_bytes(), &matcher, found, &mut output)?;
                 continue;
             }
-            (_, Value::Table(table)) => table.get(&captures(lua, &matcher, Some(found.clone()))?[0])?,
+            (_, Value::Table(table)) => table.raw_get(&captures(lua, &matcher, Some(found.clone()))?[0])?,
             (_, Value::Function(function)) => {
                 call_back(lua, function, captures(lua, &matcher, Some(found.clone()))?)?
             }
@@ -96,10 +102,15 @@ pub(crate) fn gsub(
     Ok((lua.create_string(output)?, count))
 }
 
+/// A metamethod is a callback like any other. The binding would turn its error into text, however long.
+fn indexing(lua: &Lua, table: &Table) -> Result<Function> {
+    lua.load("local table = ... return function(key) return table[key] end").set_name("=builtin").call(table)
+}
+
 pub(crate) fn rep(lua: &Lua, (text, count): (LuaString, f64)) -> Result<LuaString> {
     let text = text.as_bytes();
     let bytes = text.len().saturating_mul(count as usize);
-    if bytes > MAX_HEAP_BYTES {
+    if bytes > MAX_LIVE_BYTES {
         return Err(mlua::Error::MemoryError(String::new()));
     }
     pause::copying(bytes, bytes)?;

@@ -18,7 +18,13 @@ pub fn eval(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         Err(rejection) => return replies::answer_now(worker, connection, worker.encode_error(rejection)),
     };
     let eval = worker.node.scripts.prepare(call, &Precompiled::default());
+    note_compiling();
     keyed::admit(worker, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
+}
+
+/// A script may just have taken long to compile. A look at the clock ends the turn's time slice if so.
+pub fn note_compiling() {
+    tenure_host::now();
 }
 
 pub fn slot_of(call: &Call) -> Result<Option<u16>, tenure_commands::Rejection> {

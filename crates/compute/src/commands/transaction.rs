@@ -52,6 +52,7 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         pending.make_room(request.frame().len(), call.key_count()).map(|()| {
             slot.into_iter().for_each(|slot| pending.touch(slot));
             worker.node.scripts.precompile(&call, &mut pending.precompiled);
+            scripts::note_compiling();
             // The copy lets go of the arena, for a client that is slow to say `EXEC`.
             let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
             pending.queued.get_or_insert_default().push(Call::new(copy).expect("it was a valid call"));

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use tenure_fleet::NodeId;
@@ -165,4 +166,85 @@ fn a_script_cannot_catch_the_error_value_of_an_earlier_one() {
         assert_eq!(ask(&mut one, "EVAL", FAILS, "0"), bulk("private"));
         assert_eq!(ask(&mut other, "EVAL", &PRIES.replace("TEXT", &format!("{text:?}")), "0"), bulk(text));
     }
+}
+
+/// Runs the scripts at once, each on a key of its own. Returns their replies, and the longest that `other` took.
+fn beside(cluster: &Cluster, scripts: &[&str], mut other: impl FnMut()) -> (Vec<Value>, Duration) {
+    thread::scope(|scope| {
+        let start = |(key, script)| {
+            let mut wire = cluster.connect(0);
+            wire.stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            scope.spawn(move || ask(&mut wire, "EVAL", script, &format!("1 {{t}}{key}")))
+        };
+        let (runs, mut longest) =
+            (Vec::from_iter(scripts.iter().copied().enumerate().map(start)), Duration::ZERO);
+        while !runs.iter().all(|run| run.is_finished()) {
+            let began = Instant::now();
+            other();
+            longest = longest.max(began.elapsed());
+            thread::sleep(Duration::from_millis(5));
+        }
+        (runs.into_iter().map(|run| run.join().unwrap()).collect(), longest)
+    })
+}
+
+#[test]
+fn no_step_of_a_script_holds_its_thread() {
+    let grown = format!(
+        "local a = ('\\0'):rep(500) redis.call('ping') {} {}",
+        "a = a..a..a..a..a..a..a..a..a..a ".repeat(4),
+        "if a < a then end ".repeat(200)
+    );
+    let scripts = [
+        &grown[..],
+        "local a = ('\\0'):rep(3e7) while a <= a do end",
+        "while true do table.insert({}, -2^21, 1) end",
+        // Each empty position that it visits fills the table, which is then rebuilt.
+        "local t = {} for i = 1, 2047 do t[i + 0.5] = 1 end while true do table.insert(t, -1e5, 1) end",
+        "local f, t = ('%99.99f'):rep(7000), {} for i = 1, 7000 do t[i] = 1e308 end
+         while true do f:format(unpack(t)) end",
+        "local p = '[' .. ('b'):rep(7e6) .. ']' while true do ('a'):rep(100):find(p) end",
+        "local s, t = ('0'):rep(4e6), {} for i = 1, 1000 do t[i] = s end math.max(unpack(t))",
+        "local s, t = ('0'):rep(9e3), {} for i = 1, 7000 do t[i] = s end while true do string.char(unpack(t)) end",
+        // These keys all collide once the table has grown for the last.
+        "local t = {} for i = 0, 32768 do t[2^52 + i * 65535] = 1 end while true do end",
+    ];
+    let cluster = Cluster::start(1, 1);
+    let mut other = cluster.connect(0);
+    let holds = |script: &&str| {
+        let (replies, longest) = beside(&cluster, &[script], || assert_eq!(other.call("GET b"), Value::Null));
+        let text = error_code(&replies[0]).map(|_| error_text(&replies[0]));
+        assert!(text.is_none_or(|text| text.ends_with("nothing was changed")), "{text:?}");
+        longest > Duration::from_millis(500)
+    };
+    assert_eq!(Vec::from_iter(scripts.into_iter().filter(holds)), [""; 0]);
+}
+
+#[test]
+fn a_script_is_refused_for_what_it_keeps_and_not_for_its_garbage() {
+    let cluster = Cluster::start(1, 1);
+    let run = |script| ask(&mut cluster.connect(0), "EVAL", script, "1 k");
+    let joins = "local rows, s = {}, '' for i = 1, 2e4 do rows[i] = {i} end
+                 for i = 1, 100 do s = s .. ('x'):rep(2e4) end return #s";
+    assert_eq!(run(joins), Value::Integer(2_000_000));
+    let beside_much = "local kept, s = {} for i = 1, 24 do kept[i] = ('x'):rep(2^20 + i) end
+                       for i = 1, 30 do s = kept[1] .. i .. kept[2] end return #kept";
+    assert_eq!(run(beside_much), Value::Integer(24));
+    assert_eq!(
+        run("local s = ('x'):rep(1e7) local twice = s .. s return #twice"),
+        Value::Integer(20_000_000)
+    );
+    let keeps = "local kept = {} for i = 1, 40 do kept[i] = ('x'):rep(2^20 + i) end";
+    assert!(error_text(&run(keeps)).contains("more than the limit of 32 MiB"));
+}
+
+#[test]
+fn a_script_that_changes_threads_keeps_its_state() {
+    const SCRIPT: &str = "local t, large = {}, ('x'):rep(9e6)
+        for i = 1, 1e4 do t['k' .. i] = i if i % 1000 == 0 then redis.call('incrby', KEYS[1], t['k' .. i / 2]) end end
+        assert(not pcall(string.gsub, 'a', 'a', function() error(large .. 'y') end))
+        return {redis.call('get', KEYS[1]), #large, ('%5s'):format(t.k77)}";
+    let cluster = Cluster::start(1, 1);
+    let reply = ask(&mut cluster.connect(0), "EVAL", SCRIPT, "1 k");
+    assert_eq!(reply, Value::Array(vec![bulk("27500"), Value::Integer(9_000_000), bulk("   77")]));
 }

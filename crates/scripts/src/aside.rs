@@ -1,0 +1,55 @@
+//! Threads for the steps of scripts that can neither pause nor be trusted to be short.
+//!
+//! They never end, because C code on a script's stack may keep the address of a thread's local variable.
+
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+
+/// For one worker. It bounds the processors and the memory that steps can hold once nobody waits for them.
+const MOST_AT_ONCE: usize = 4;
+
+type Task = (Box<dyn FnOnce() + Send>, Arc<()>);
+
+static IDLE: Mutex<Vec<Sender<Task>>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// Each of this worker's tasks has a clone.
+    static BUSY: Arc<()> = Arc::new(());
+}
+
+/// A thread that waits for one task.
+pub(crate) struct Aside {
+    tasks: Sender<Task>,
+    place: Arc<()>,
+}
+
+impl Aside {
+    /// `None` if no thread can be had now.
+    pub fn take() -> Option<Aside> {
+        let place =
+            BUSY.try_with(|busy| (Arc::strong_count(busy) <= MOST_AT_ONCE).then(|| busy.clone())).ok()??;
+        let idle = idle().pop();
+        Some(Aside { tasks: idle.or_else(start)?, place })
+    }
+
+    pub fn run(self, task: impl FnOnce() + Send + 'static) {
+        self.tasks.send((Box::new(task), self.place)).expect("the thread never ends");
+    }
+}
+
+fn start() -> Option<Sender<Task>> {
+    let (sender, tasks) = channel::<Task>();
+    let own = sender.clone();
+    let serve = move || {
+        for (task, _place) in tasks {
+            task();
+            idle().push(own.clone());
+        }
+    };
+    thread::Builder::new().name("script".into()).spawn(serve).ok().map(|_| sender)
+}
+
+fn idle() -> MutexGuard<'static, Vec<Sender<Task>>> {
+    IDLE.lock().expect("no thread panics with it")
+}
