@@ -17,18 +17,18 @@ impl ScriptChanges {
             return;
         }
         for call in &self.calls {
-            match call.server_command() {
-                Some(ServerCommand::Eval) => drop(library.prepare(call.clone(), &self.precompiled)),
-                Some(ServerCommand::Script) => {
-                    let unread = &mut BytesMut::new();
-                    library.answer(
-                        call.request(),
-                        &self.precompiled,
-                        &mut Reply::new(unread, Protocol::Resp2),
-                    )
-                }
-                _ => {}
+            keep_script(call, &self.precompiled, library);
+            if call.server_command() == Some(ServerCommand::Script) {
+                let unread = &mut BytesMut::new();
+                library.answer(call.request(), &self.precompiled, &mut Reply::new(unread, Protocol::Resp2));
             }
         }
+    }
+}
+
+/// Adds the script to the library, if the call is an `EVAL`.
+pub fn keep_script(call: &Call, precompiled: &Precompiled, library: &Library) {
+    if call.server_command() == Some(ServerCommand::Eval) {
+        library.prepare(call.clone(), precompiled);
     }
 }

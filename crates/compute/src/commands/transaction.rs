@@ -13,7 +13,7 @@ use super::common::{OK, encode, reject};
 use super::{keyed, scripts, server, watch};
 use crate::client::{Connection, Pending};
 use crate::replies;
-use crate::script_changes::ScriptChanges;
+use crate::script_changes::{ScriptChanges, keep_script};
 use crate::work::{Step, Transaction, Work};
 use crate::worker::Worker;
 
@@ -48,10 +48,14 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         }
     };
     let queued = {
-        let pending = &mut connection.session.borrow_mut().transaction;
+        let session = &mut *connection.session.borrow_mut();
+        let (keeps_script, pending) = (sends_scripts_once(&session.library), &mut session.transaction);
         pending.make_room(request.frame().len(), call.key_count()).map(|()| {
             slot.into_iter().for_each(|slot| pending.touch(slot));
             worker.node.scripts.precompile(&call, &mut pending.precompiled);
+            if keeps_script {
+                keep_script(&call, &pending.precompiled, &worker.node.scripts);
+            }
             scripts::note_compiling();
             // The copy lets go of the arena, for a client that is slow to say `EXEC`.
             let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
@@ -62,6 +66,12 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         Ok(()) => replies::answer_now(worker, connection, Bytes::from_static(b"+QUEUED\r\n")),
         Err(error) => reject(worker, connection, error),
     }
+}
+
+/// These send a script's text once on a connection, and from then on only its name, whatever became of the first
+/// transaction. A `NOSCRIPT` inside a later one would leave that half done.
+fn sends_scripts_once(library: &str) -> bool {
+    ["ioredis", "iovalkey"].iter().any(|name| library.starts_with(name))
 }
 
 /// A client that is in the wrong place, and watches nothing, hears so from `EXEC`. Nothing was applied then.
@@ -100,6 +110,10 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         Err(error) => return reject(worker, connection, error),
     };
     let script_changes = draft.map(|(_, calls)| ScriptChanges { calls, precompiled: pending.precompiled });
+    if let Some(changes) = script_changes.as_ref().filter(|_| pending.watched.is_empty()) {
+        // Only a redirect or a refusal can stop it now, and a lone `EVAL` leaves its script through those too.
+        changes.calls.iter().for_each(|call| keep_script(call, &changes.precompiled, library));
+    }
     let needs_store = || steps.iter().any(|step| !matches!(step, Step::Answered(_)));
     if let Some(slot) = pending.slot.or_else(|| needs_store().then(|| scripts::any_slot(worker))) {
         if script_changes.is_some() {

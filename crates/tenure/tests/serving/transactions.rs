@@ -240,3 +240,22 @@ fn an_exec_with_arguments_discards_the_transaction() {
     let replies = cluster.connect(0).pipeline(&["MULTI", "SET a 1", "EXEC x", "GET a"]).unwrap();
     assert_eq!((error_code(&replies[2]), &replies[3]), (Some("EXECABORT"), &Value::Null));
 }
+
+#[test]
+fn a_script_that_is_sent_once_outlives_a_transaction_that_did_not_run() {
+    const BY_NAME: &str = "EVALSHA 930269f31393d0be681588b6ab08dccee7d6bb67 0";
+    let cluster = Cluster::start(2, 1);
+    let (mut wire, mut key) = (cluster.connect(0), None);
+    eventually("the first node redirects", || {
+        key = (0..64).find(|key| moved_to(&cluster.connect(0).call(&format!("GET {key}"))).is_some());
+        key.is_some()
+    });
+    let redirected = ["MULTI", &format!("EVAL return(1) 1 {}", key.unwrap()), "EXEC"];
+    assert_eq!(error_code(&wire.pipeline(&redirected).unwrap()[2]), Some("MOVED"));
+    assert_eq!(cluster.connect(0).call(BY_NAME), Value::Integer(1));
+
+    let mut wire = cluster.connect(0);
+    wire.pipeline(&["SCRIPT FLUSH", "CLIENT SETINFO LIB-NAME ioredis"]).unwrap();
+    let aborted = wire.pipeline(&["MULTI", "EVAL return(1) 0", "NONSENSE", "EXEC", BY_NAME]).unwrap();
+    assert_eq!((error_code(&aborted[3]), &aborted[4]), (Some("EXECABORT"), &Value::Integer(1)));
+}
