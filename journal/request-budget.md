@@ -94,6 +94,5 @@ CAS. That needs no new format, but two appends in flight in one partition, which
 
 - Taking on, staging and appending a request of 65,000 keys are each one step, and so is one command on a hash. The last rows above are the worst found.
 - A request for a key of a costly job waits for that job, for up to its second of execution and its loads.
-- Costly jobs that wait 2 s for room get `TRYAGAIN`, as do the other unsent requests of their partition.
 - Replies count against the clients' buffers once they are made, so a pipeline of large replies that is read slowly can still lose its connection.
 - No test in the suite reaches 12 million keys. That row was measured with a throwaway program.

@@ -28,6 +28,8 @@ The first guess was that Lua could have the whole budget. These are the longest 
 | `<` on 10 MB of zero bytes | 494 | 265, still too long. A release build takes about 110, and Valkey 310. |
 | Compiling 13,000 `or`s | 235 | Refused |
 
+[B46](bugs/B46-script-holds-its-thread.md) later dealt with the steps that were still too long.
+
 ## Undeclared keys
 
 Valkey lets a script use any key of its slot. Here a job holds its place in its keys' lines before it runs. To allow more, a script that

@@ -6,7 +6,6 @@ Things that were seen once, or only suspected, in the last testing of 0.3.0 and 
 
 Seen:
 
-- `EXEC x` inside `MULTI` leaves the transaction open and doomed. Valkey discards it with `EXECABORT`.
 - A go-redis `SCAN` on every node got "TRYAGAIN the nodes have not yet agreed" in a join: once, on busy cores, and not in 971 further scans.
 - redis-rs's blocking cluster client cannot send `MULTI` pipelines at all, which is the library's limit.
 

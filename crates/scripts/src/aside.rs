@@ -2,12 +2,15 @@
 //!
 //! They never end, because C code on a script's stack may keep the address of a thread's local variable.
 
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
+use std::time::{Duration, Instant};
 
 /// For one worker. It bounds the processors and the memory that steps can hold once nobody waits for them.
 const MOST_AT_ONCE: usize = 4;
+/// A script crosses over twice for each command, and waking a thread takes far longer than most commands.
+const SPIN: Duration = Duration::from_micros(50);
 
 type Task = (Box<dyn FnOnce() + Send>, Arc<()>);
 
@@ -38,11 +41,17 @@ impl Aside {
     }
 }
 
+/// What arrives within a moment.
+pub(crate) fn spin_for<T>(receiver: &Receiver<T>) -> Option<T> {
+    let began = Instant::now();
+    std::iter::repeat(()).take_while(|()| began.elapsed() < SPIN).find_map(|()| receiver.try_recv().ok())
+}
+
 fn start() -> Option<Sender<Task>> {
     let (sender, tasks) = channel::<Task>();
     let own = sender.clone();
     let serve = move || {
-        for (task, _place) in tasks {
+        while let Some((task, _place)) = spin_for(&tasks).or_else(|| tasks.recv().ok()) {
             task();
             idle().push(own.clone());
         }

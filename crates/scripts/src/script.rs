@@ -12,7 +12,7 @@ use corosensei::{Coroutine, CoroutineResult};
 use tenure_resp::Protocol;
 
 use crate::Eval;
-use crate::aside::Aside;
+use crate::aside::{Aside, spin_for};
 use crate::interpreter::Interpreter;
 use crate::pause::{self, Need, Pause, Resume};
 
@@ -68,7 +68,8 @@ impl Script {
             }
             None => {}
         }
-        match self.trip.as_ref().expect("it is aside").recv_timeout(WAIT) {
+        let trip = self.trip.as_ref().expect("it is aside");
+        match spin_for(trip).map_or_else(|| trip.recv_timeout(WAIT), Ok) {
             Ok((frames, outcome)) => {
                 (self.frames, self.trip) = (Some(frames), None);
                 Some(outcome)

@@ -16,12 +16,15 @@ use tenure_partition::{Partition, Value};
 use crate::clock::Origin;
 use crate::job::Job;
 use crate::keys::{Change, Keys, Stored, entry_of};
-use crate::meter::{BUDGET_BYTES, BUDGET_TIME, CHEAP_BYTES, Meter};
+use crate::meter::{BUDGET_BYTES, BUDGET_TIME, CHEAP_BYTES, LENGTHY_TIME, Meter};
 use crate::ownership::{Ownership, Queues};
 use crate::room::Charge;
 use crate::upkeep::TICK;
 use crate::view::{Cached, Dependency, View};
 use crate::{Access, FREE_REPLY_BYTES, Length, Operation, Refusal, Time};
+
+/// For how many ticks a job's queue may stand still before the wait counts against its patience.
+const IDLE_TICKS: u32 = 10;
 
 /// Kept with the job in its lines.
 pub(crate) struct Costly {
@@ -64,6 +67,10 @@ pub(crate) struct Run<O> {
     /// Of the job among those that wait in lines.
     pub position: usize,
     charge: RefCell<Option<Charge>>,
+    /// Only once it is lengthy. It covers at least as much as the charge.
+    permit: RefCell<Option<Charge>>,
+    is_lengthy: Cell<bool>,
+    peak_bytes: Cell<usize>,
     progress_tick: Cell<Option<u32>>,
 }
 
@@ -72,7 +79,16 @@ impl<O: Operation> Ownership<O> {
     pub fn start_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize) -> Box<Costly> {
         hooks::probe("store: a job was costly");
         let (ownership, partition) = (self.clone(), partition.clone());
-        let run = Run { ownership, partition, position, charge: None.into(), progress_tick: None.into() };
+        let run = Run {
+            ownership,
+            partition,
+            position,
+            charge: None.into(),
+            permit: None.into(),
+            is_lengthy: false.into(),
+            peak_bytes: 0.into(),
+            progress_tick: None.into(),
+        };
         let (running, task) = abortable(run.run());
         spawn(async { _ = running.await });
         Box::new(Costly { task, executed: None })
@@ -115,13 +131,14 @@ impl<O: Operation> Run<O> {
                 Err(Stop::NoRoom(bytes)) => {
                     hooks::probe("store: a costly job waited for room, and began again");
                     self.charge.take();
+                    self.permit.take();
                     self.with_job(|job| job.work.forget_reply());
                     self.ownership
                         .queues
                         .borrow_mut()
                         .lines
                         .leave_out_values(self.position, FREE_REPLY_BYTES);
-                    self.charge.replace(Some(self.ownership.shared.rooms.cover(bytes).await));
+                    self.queue(self.await_room(bytes.max(self.peak_bytes.get()))).await;
                 }
                 Err(Stop::Refused(refusal)) => {
                     self.with_job(|job| job.refuse(refusal));
@@ -129,8 +146,30 @@ impl<O: Operation> Run<O> {
                 }
             }
         };
+        self.permit.take();
+        self.is_lengthy.set(false);
         self.pace().await;
         self.ownership.end_costly(&self.partition, self.position, executed);
+    }
+
+    async fn await_room(&self, bytes: usize) {
+        let shared = &self.ownership.shared;
+        if self.is_lengthy.get() {
+            self.permit.replace(Some(shared.permits.cover(bytes).await));
+        }
+        self.charge.replace(Some(shared.rooms.cover(bytes).await));
+    }
+
+    /// Waits behind other costly jobs. While they make progress, that is not waiting for the pool, and must not have
+    /// the partition's requests refused.
+    async fn queue(&self, turn: impl Future<Output = ()>) {
+        let (shared, mut turn, mut idle_ticks) = (&self.ownership.shared, pin!(turn), 0);
+        while timeout(TICK, &mut turn).await.is_none() {
+            idle_ticks += u32::from(shared.tick.get().wrapping_sub(shared.costly_tick.get()) > 1);
+            if idle_ticks < IDLE_TICKS {
+                self.renew_patience();
+            }
+        }
     }
 
     async fn attempt(&self) -> Result<Executed, Stop> {
@@ -158,7 +197,7 @@ impl<O: Operation> Run<O> {
             clock,
             time,
             origin_ms,
-            meter: Meter::cheap(),
+            meter: Meter::cheap(timed_at),
             progress: None,
         };
         let mut spent = Duration::ZERO;
@@ -168,6 +207,7 @@ impl<O: Operation> Run<O> {
             let began = now();
             self.with_job(|job| job.work.execute(&mut keys));
             spent += began.elapsed();
+            self.is_lengthy.update(|was| was || spent >= LENGTHY_TIME && keys.progress.is_some());
             self.afford(held_bytes + keys.meter.bytes())?;
             if keys.progress.is_none() {
                 break;
@@ -225,16 +265,22 @@ impl<O: Operation> Run<O> {
         action(self.ownership.queues.borrow_mut().lines.job_mut(self.position))
     }
 
-    /// Called between any two pieces of work. All costly jobs share one time slice.
+    /// Called between any two pieces of work. Lengthy jobs share one time slice, and the rest another.
     pub async fn pace(&self) {
         let shared = &self.ownership.shared;
-        if shared.costly.is_over() {
-            shared.costly.next().await;
+        let time_slice = if self.is_lengthy.get() { &shared.lengthy } else { &shared.costly };
+        if time_slice.is_over() {
+            self.queue(time_slice.next()).await;
         }
         self.note_progress();
     }
 
     pub fn note_progress(&self) {
+        self.ownership.shared.costly_tick.set(self.ownership.shared.tick.get());
+        self.renew_patience();
+    }
+
+    fn renew_patience(&self) {
         let tick = self.ownership.shared.tick.get();
         if self.progress_tick.replace(Some(tick)) != Some(tick) {
             self.ownership.queues.borrow_mut().lines.renew_patience(self.position, tick);
@@ -249,9 +295,13 @@ impl<O: Operation> Run<O> {
         if self.charge.borrow().is_none() && hooks::provoke("store: find no room") {
             return Err(Stop::NoRoom(bytes));
         }
-        let rooms = &self.ownership.shared.rooms;
-        let is_covered =
-            bytes <= self.allowed_bytes() || rooms.try_cover(&mut self.charge.borrow_mut(), bytes);
+        self.peak_bytes.update(|peak| peak.max(bytes));
+        let (shared, has_outgrown) = (&self.ownership.shared, bytes > self.allowed_bytes());
+        let lacks_permit = self.charge.borrow().is_some() && self.permit.borrow().is_none();
+        let needs_permit = self.is_lengthy.get() && (has_outgrown || lacks_permit);
+        let is_covered = (!needs_permit
+            || shared.permits.try_cover(&mut self.permit.borrow_mut(), self.peak_bytes.get()))
+            && (!has_outgrown || shared.rooms.try_cover(&mut self.charge.borrow_mut(), bytes));
         if is_covered { Ok(()) } else { Err(Stop::NoRoom(bytes)) }
     }
 

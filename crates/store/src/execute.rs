@@ -115,7 +115,7 @@ impl<O: Operation> Ownership<O> {
             }
             _ => None,
         };
-        let (firsts, meter) = (&job.firsts, Meter::cheap());
+        let (firsts, meter) = (&job.firsts, Meter::cheap(self.shared.wary_until.get()));
         let mut keys = Keys {
             stored,
             changes,
@@ -131,6 +131,7 @@ impl<O: Operation> Ownership<O> {
             progress: None,
         };
         job.work.execute(&mut keys);
+        keys.meter.overrun().inspect(|&until| self.shared.wary_until.set(until));
         if keys.progress.is_some()
             || keys.meter.put_bytes > CHEAP_BYTES
             || self.shared.outlet.bars(|| job.work.reply_bytes())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, now};
+use tenure_host::{Instant, hooks, latest_reading, now};
 
 /// The most that one operation may hold: the values that it needs, its reply, and twice what it writes, since
 /// an append makes a copy.
@@ -16,6 +16,8 @@ pub(crate) const CHEAP_KEYS: usize = 64;
 const CHEAP_TIME: Duration = Duration::from_micros(500);
 
 const SLICE: Duration = Duration::from_millis(2);
+/// A costly job that has executed for this long, and has not ended, gives way to the others.
+pub(crate) const LENGTHY_TIME: Duration = Duration::from_millis(10);
 
 pub(crate) struct Meter {
     pub put_bytes: usize,
@@ -25,17 +27,20 @@ pub(crate) struct Meter {
     allowed_time: Duration,
     /// The first look at the clock, so that an operation that never asks costs none.
     began: Option<Instant>,
+    /// Before this, it is spent from the start.
+    not_before: Instant,
 }
 
 impl Meter {
     #[inline]
-    pub fn cheap() -> Meter {
+    pub fn cheap(not_before: Instant) -> Meter {
         Meter {
             put_bytes: 0,
             own_bytes: 0,
             allowed_bytes: CHEAP_BYTES,
             allowed_time: CHEAP_TIME,
             began: None,
+            not_before,
         }
     }
 
@@ -55,6 +60,13 @@ impl Meter {
             now - began >= self.allowed_time || hooks::provoke("store: a slice ends early")
         });
         self.began.get_or_insert(now);
-        is_late || self.bytes() > self.allowed_bytes
+        is_late || now < self.not_before || self.bytes() > self.allowed_bytes
+    }
+
+    /// If one step took longer than a slice, a moment as far ahead again. Several such steps must not share a turn.
+    #[inline]
+    pub fn overrun(&self) -> Option<Instant> {
+        let took = latest_reading() - self.began?;
+        (took > SLICE).then(|| latest_reading() + took)
     }
 }

@@ -2,9 +2,12 @@
 //!
 //! Middling jobs share one room. Large ones have another in turn, so that they do not keep the rest waiting.
 //! Nobody waits for room while holding any, so there is no deadlock.
+//!
+//! A job that has run for long also needs a permit for its room, which it waits for first. There are fewer permits
+//! than room, so however many such jobs there are, they keep no short one waiting for more than one of them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tenure_host::Signal;
@@ -27,6 +30,10 @@ impl Default for Rooms {
 }
 
 impl Rooms {
+    pub fn permits() -> Rooms {
+        Rooms { shared: Room::new(SHARED_BYTES - MIDDLING_BYTES), large: Room::new(BUDGET_BYTES) }
+    }
+
     /// Makes `charge` cover `bytes`, if that needs no wait.
     pub fn try_cover(&self, charge: &mut Option<Charge>, bytes: usize) -> bool {
         let (room, bytes) = self.fitting(bytes);
@@ -48,9 +55,10 @@ impl Rooms {
         let (room, bytes) = self.fitting(bytes);
         room.arrivals.update(|count| count + 1);
         let place = Place { room, number: room.arrivals.get() };
-        room.waiting.borrow_mut().insert(place.number);
-        let has_turn = || room.waiting.borrow().first() == Some(&place.number) && room.free.get() >= bytes;
-        room.changed.until(has_turn).await;
+        let changed = Rc::new(Signal::default());
+        room.waiting.borrow_mut().insert(place.number, changed.clone());
+        let is_first = || room.waiting.borrow().keys().next() == Some(&place.number);
+        changed.until(|| is_first() && room.free.get() >= bytes).await;
         room.take(bytes)
     }
 
@@ -66,14 +74,17 @@ impl Rooms {
 #[derive(Default)]
 struct Room {
     free: Cell<usize>,
-    waiting: RefCell<BTreeSet<u64>>,
+    waiting: RefCell<BTreeMap<u64, Rc<Signal>>>,
     arrivals: Cell<u64>,
-    changed: Signal,
 }
 
 impl Room {
     fn new(bytes: usize) -> Rc<Room> {
         Rc::new(Room { free: bytes.into(), ..Room::default() })
+    }
+
+    fn wake_first(&self) {
+        self.waiting.borrow().values().next().inspect(|changed| changed.notify());
     }
 
     fn take(self: &Rc<Self>, bytes: usize) -> Charge {
@@ -91,7 +102,7 @@ struct Place<'a> {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         self.room.waiting.borrow_mut().remove(&self.number);
-        self.room.changed.notify();
+        self.room.wake_first();
     }
 }
 
@@ -111,7 +122,7 @@ impl Charge {
         if freed > 0 {
             self.bytes -= freed;
             self.room.free.update(|free| free + freed);
-            self.room.changed.notify();
+            self.room.wake_first();
         }
     }
 }

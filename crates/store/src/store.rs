@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
-use tenure_host::{Signal, TimeSlice, hooks, next_turn, spawn};
+use tenure_host::{Instant, Signal, TimeSlice, hooks, next_turn, spawn};
 use tenure_partition::{Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
@@ -64,6 +64,13 @@ pub(crate) struct Shared {
     pub advancing: TimeSlice,
     pub costly: TimeSlice,
     pub rooms: Rooms,
+    /// These two are for costly jobs that have run for long.
+    pub lengthy: TimeSlice,
+    pub permits: Rooms,
+    /// When some costly job last made progress.
+    pub costly_tick: Cell<u32>,
+    /// Until then, no job that could take long is tried on the spot.
+    pub wary_until: Cell<Instant>,
     pub outlet: Rc<Outlet>,
     copied_bytes: Cell<usize>,
 }
@@ -132,6 +139,10 @@ impl<O: Operation> Store<O> {
             advancing: TimeSlice::default(),
             costly: TimeSlice::default(),
             rooms: Rooms::default(),
+            lengthy: TimeSlice::default(),
+            permits: Rooms::permits(),
+            costly_tick: Cell::new(0),
+            wary_until: Cell::default(),
             outlet: Rc::default(),
             copied_bytes: Cell::new(0),
         };

@@ -248,3 +248,39 @@ fn a_script_that_changes_threads_keeps_its_state() {
     let reply = ask(&mut cluster.connect(0), "EVAL", SCRIPT, "1 k");
     assert_eq!(reply, Value::Array(vec![bulk("27500"), Value::Integer(9_000_000), bulk("   77")]));
 }
+
+#[test]
+fn long_scripts_leave_room_and_time_for_short_requests() {
+    const SCRIPT: &str = "local t = {} for i = 1, 110 do t[i] = ('x'):rep(1e5 + i) end while true do end";
+    let cluster = Cluster::start(1, 1);
+    let (mut other, value) = (cluster.connect(0), "x".repeat(300_000));
+    assert_eq!(other.call(&format!("SET {{t}}other {value}")), ok());
+    let read = || assert!(other.call("GET {t}other") == bulk(value.clone()), "the read failed");
+    let (replies, longest) = beside(&cluster, &[SCRIPT; 6], read);
+    assert!(replies.iter().all(|reply| error_text(reply).contains("runs for longer than")), "{replies:?}");
+    assert!(longest < Duration::from_secs(1), "the read waited {longest:?}");
+}
+
+#[test]
+fn pipelined_scripts_whose_first_steps_are_long_do_not_share_a_turn() {
+    let cluster = Cluster::start(1, 1);
+    let (mut wire, mut other, mut requests) = (cluster.connect(0), cluster.connect(0), BytesMut::new());
+    for key in 0..16 {
+        let sums = "x = s + s ".repeat(120);
+        let script = format!("local x = {}{key} local s = ('1'):rep(1e5) {sums}", "1 or ".repeat(4000));
+        write_request(&mut requests, &["EVAL", &script, "1", &key.to_string()]);
+    }
+    let mut longest = Duration::ZERO;
+    thread::scope(|scope| {
+        let run = scope.spawn(|| {
+            wire.stream.write_all(&requests).unwrap();
+            (0..16).for_each(|_| assert_eq!(wire.receive().unwrap(), Value::Null));
+        });
+        while !run.is_finished() {
+            let asked = Instant::now();
+            assert_eq!(other.call("PING"), status("PONG"));
+            longest = longest.max(asked.elapsed());
+        }
+    });
+    assert!(longest < Duration::from_millis(500), "another client waited {longest:?}");
+}
