@@ -531,7 +531,7 @@ func (c *client) exchange(n *conn, out *bytes.Buffer, all []request) bool {
 			if r.kind == '-' && o.text != "ERR no such key" {
 				o.refused, served = true, false
 				note(o.text)
-				if strings.Contains(o.text, "partly done") {
+				if strings.HasPrefix(o.text, "UNKNOWN") || strings.Contains(o.text, "partly done") {
 					o.refused, o.ret = false, never
 				} else if (strings.HasPrefix(o.text, "MOVED") || strings.HasPrefix(o.text, "TRYAGAIN")) && refusedKeys[q.g] == nil {
 					refusedKeys[q.g] = o
