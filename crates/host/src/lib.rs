@@ -84,6 +84,8 @@ pub trait Host {
     fn ends(&self, _socket: SocketId) -> Option<Ends> {
         None
     }
+    /// Tells the peer now, and not with the next reply, that its bytes have come.
+    fn acknowledge(&self, _socket: SocketId) {}
     fn wake_handle(&self) -> Arc<dyn WakeHandle>;
     /// How many more sockets the process can afford.
     fn room(&self) -> Room {

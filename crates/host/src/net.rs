@@ -133,6 +133,11 @@ impl Stream {
         self.0.readiness(|readiness| readiness.hung_up)
     }
 
+    /// See [`Host::acknowledge`].
+    pub fn acknowledge(&self) {
+        self.0.host.acknowledge(self.0.id);
+    }
+
     pub fn poll_readable(&self, context: &Context<'_>) -> Poll<()> {
         self.0.poll_ready(READ, context)
     }

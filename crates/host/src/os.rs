@@ -271,6 +271,11 @@ impl Host for Os {
         Some(Ends { local: local?, remote: remote? })
     }
 
+    fn acknowledge(&self, socket: SocketId) {
+        // A connection that has failed says so at its next read.
+        _ = self.socket(socket).and_then(|socket| socket.set_tcp_quickack(true));
+    }
+
     fn wake_handle(&self) -> Arc<dyn WakeHandle> {
         self.wake_handle.clone()
     }

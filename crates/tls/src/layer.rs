@@ -207,6 +207,10 @@ impl Host for Layer {
         self.os.ends(socket)
     }
 
+    fn acknowledge(&self, socket: SocketId) {
+        self.os.acknowledge(socket);
+    }
+
     fn room(&self) -> Room {
         self.os.room()
     }

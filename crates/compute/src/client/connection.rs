@@ -12,7 +12,9 @@ use tenure_resp::{Limits, ParseError, Request};
 
 use super::arena::Arena;
 use super::backlog::{Backlog, READ_AHEAD_BYTES};
+use super::burst::Burst;
 use super::input::Input;
+use super::lateness::Lateness;
 use super::output::{Output, Ticket};
 use super::refusals::Refusals;
 use super::retirement::{Retirement, Stage};
@@ -49,8 +51,10 @@ pub struct Connection {
     pub last_write: Cell<Ticket>,
     /// When a request was last refused for having been held too long.
     pub timed_out_at: Cell<Option<Instant>>,
-    /// Its client may have given up on what it sent, so it may write no more. See `serving::waking`.
+    /// Its client may have given up on what it sent, so it may write no more. See `serving::waking` and `serving::late`.
     pub is_stale: Cell<bool>,
+    pub lateness: Lateness,
+    pub burst: Burst,
     pub retirement: Retirement,
     pub backlog: Backlog,
     /// No request is taken until every earlier one has been answered.
@@ -91,6 +95,8 @@ impl Connection {
             last_write: Cell::new(0),
             timed_out_at: Cell::new(None),
             is_stale: Cell::new(false),
+            lateness: Lateness::default(),
+            burst: Burst::default(),
             retirement: Retirement::default(),
             backlog: Backlog::default(),
             barrier: Cell::new(false),
@@ -124,6 +130,15 @@ impl Connection {
     /// The client has given up, unless it closed only its sending half.
     pub fn has_hung_up(&self) -> bool {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
+    }
+
+    pub fn acknowledge(&self) {
+        self.stream.borrow().iter().for_each(Stream::acknowledge);
+    }
+
+    /// Whether a library may have sent the latest burst in pieces, and have more to come.
+    pub fn has_long_burst(&self) -> bool {
+        self.burst.is_long(self.input.borrow().received_bytes())
     }
 
     /// Reserves the place of the reply to the request that has just been read. `is_unsized`: it could be large.
@@ -212,7 +227,7 @@ impl Connection {
         if output.is_empty() {
             self.barrier.set(false);
         }
-        !self.ending.get() && !self.barrier.get() && output.has_room()
+        !self.ending.get() && !self.barrier.get() && !self.lateness.is_waiting.get() && output.has_room()
     }
 
     /// `is_waking`: the client may have hung up behind what it sent.
@@ -257,7 +272,10 @@ impl Connection {
     }
 
     pub fn read(&self, arena: &mut Arena) -> io::Result<()> {
-        if self.is_alone() {
+        let received = || self.input.borrow().received_bytes();
+        let is_whole = self.input.borrow().bytes() == 0 && !self.lateness.is_waiting.get();
+        let (before, is_alone) = (received(), is_whole && !self.owes_replies());
+        if is_alone {
             // What comes now is another pipeline.
             self.refusals.borrow_mut().take_failed_watch();
         }
@@ -265,11 +283,24 @@ impl Connection {
             true => self.input.borrow_mut().read_from(stream, arena),
             false => self.input.borrow_mut().read_ahead_from(stream),
         })?;
+        if received() > before {
+            self.burst.note_read(before, is_alone, is_whole, !self.is_readable());
+        }
         if self.retirement.ends_withholding() { self.write() } else { Ok(()) }
     }
 
     pub fn write(&self) -> io::Result<()> {
-        self.with_stream(|stream| self.output.borrow_mut().write_to(stream))?;
+        self.write_at_most(usize::MAX)
+    }
+
+    /// Sends the first of the replies that are withheld, unless it is the only one.
+    pub fn write_one_of_several(&self) -> io::Result<bool> {
+        let bytes = self.output.borrow().first_of_several_bytes();
+        bytes.map(|bytes| self.write_at_most(bytes)).transpose().map(|sent| sent.is_some())
+    }
+
+    fn write_at_most(&self, bytes: usize) -> io::Result<()> {
+        self.with_stream(|stream| self.output.borrow_mut().write_to(stream, bytes))?;
         if !self.refusals.borrow().is_empty() {
             let orders_redirects = || !self.session.borrow().scatters_redirects();
             self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), orders_redirects);

@@ -3,9 +3,11 @@
 mod anonymous;
 mod arena;
 pub mod backlog;
+mod burst;
 mod clients;
 mod connection;
 mod input;
+mod lateness;
 mod output;
 mod pauses;
 mod refusals;

@@ -185,11 +185,19 @@ impl Output {
             && self.burst_ends.front().is_some_and(|&end| end > self.ready_until)
     }
 
+    /// What is unsent of the first reply, if that is ready and others follow it.
+    pub fn first_of_several_bytes(&self) -> Option<usize> {
+        match self.places.front() {
+            Some(Place::Ready(reply)) if self.places.len() > 1 => Some(reply.len()),
+            _ => None,
+        }
+    }
+
     /// Writes the replies that are next in order, until they run out, the socket is full, or enough is written for now.
-    pub fn write_to(&mut self, stream: &Stream) -> io::Result<()> {
+    pub fn write_to(&mut self, stream: &Stream, most_bytes: usize) -> io::Result<()> {
         self.socket_is_full = false;
         while self.burst_ends.pop_front_if(|end| *end <= self.ready_until).is_some() {}
-        let mut room = BYTES_PER_WRITE;
+        let mut room = BYTES_PER_WRITE.min(most_bytes);
         while room > 0
             && let Some(Place::Ready(_)) = self.places.front()
         {

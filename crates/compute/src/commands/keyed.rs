@@ -27,7 +27,8 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
 /// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
 #[inline]
 pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
-    let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(worker, slot, call));
+    let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(worker, slot, call))
+        && !connection.refusals.borrow().has_open_write;
     // A question orders its reads only against the session that it is asked in. So one is shared between
     // connections only if each has nothing else under way, and starts nothing until the answer.
     let session = if may_share && connection.is_alone() {
@@ -46,6 +47,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         connection.last_write.set(ticket);
     }
     if matches!(work, Work::Call(_) | Work::Transaction(_) | Work::Eval(_)) && !work.is_keyless() {
+        connection.burst.note_admitted(slot, access != Access::Read);
         worker.heat.count(slot, work.key(0), access == Access::Read);
     }
     let protocol = connection.session.borrow().protocol;
@@ -141,7 +143,8 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
             let stays = work.is_keyless()
                 || is_watching(connection, work)
                 || is_scanning(connection)
-                || worker.owes_announcement(connection);
+                || worker.owes_announcement(connection)
+                || connection.burst.keeps(slot);
             (!stays).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),

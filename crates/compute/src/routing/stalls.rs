@@ -30,7 +30,7 @@ pub const HALF_CLOSE: Duration = Duration::from_millis(100);
 const TICK: Duration = Duration::from_millis(1);
 const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
 pub const STALE: Bytes = Bytes::from_static(
-    b"-TRYAGAIN this node was taken for dead while the request waited; nothing was changed\r\n",
+    b"-TRYAGAIN the request waited so long that its client may have given up; nothing was changed\r\n",
 );
 
 pub async fn retry_stalled_lanes(worker: Rc<Worker>) {

@@ -7,6 +7,7 @@
 mod accepting;
 mod anonymous;
 mod backlog;
+mod late;
 mod overflow;
 mod reading;
 mod retiring;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_host::{TimeSlice, hooks, next_turn};
 
-use super::{backlog, retiring};
+use super::{backlog, late, retiring};
 use crate::client::Connection;
 use crate::commands;
 use crate::replies::charge;
@@ -62,7 +62,9 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
                 continue;
             }
             if let Some(request) = connection.next_request().transpose() {
-                commands::dispatch(worker, connection, request);
+                if !request.as_ref().is_ok_and(|request| late::holds(worker, connection, request)) {
+                    commands::dispatch(worker, connection, request);
+                }
                 taken += 1;
                 if time_slice.seems_over() {
                     break;
@@ -78,7 +80,9 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
             }
         } else {
             connection.paused.set(true);
-            if !connection.should_read_ahead(|| worker.is_waking()) {
+            let seeks_hang_up =
+                || connection.lateness.is_waiting.get() && clients.bytes() < clients.most_bytes / 4;
+            if !connection.should_read_ahead(|| worker.is_waking() || seeks_hang_up()) {
                 return taken;
             }
         }

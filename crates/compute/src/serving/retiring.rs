@@ -3,6 +3,8 @@
 //! Everything that ran is answered first. But some libraries send a whole pipeline again if any of it is unanswered, so
 //! the close must also fall between two bursts. A busy client leaves no longer a gap there than within one. So its
 //! replies are withheld, and it cannot begin another: once it has fallen quiet, it gets them, and the close.
+//!
+//! A sender may also stall within a long burst. So that needs a longer quiet, if waiting for it cannot time the client out.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,6 +19,9 @@ use crate::worker::Worker;
 /// under the 200 ms after which a tuned client would send its requests again.
 const LOOK: Duration = Duration::from_millis(25);
 const QUIET_LOOKS: u32 = 4;
+/// After a long burst. Only a leaver has no refused request to keep waiting.
+const LONG_QUIET: Duration = Duration::from_secs(1);
+const LEAVERS_LONG_QUIET: Duration = Duration::from_secs(3);
 /// For a transaction, a watch, or a pipeline that would be sent again whole.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
 /// A leaver serves as usual meanwhile.
@@ -67,7 +72,8 @@ async fn retire(worker: Rc<Worker>, connection: Rc<Connection>) {
 /// False if none came in time.
 async fn await_end_of_burst(worker: &Worker, connection: &Rc<Connection>, patience: Duration) -> bool {
     let (began, mut quiet_looks) = (now(), 0);
-    while quiet_looks < QUIET_LOOKS && !connection.ending.get() {
+    let long_quiet = if patience == LEAVERS_PATIENCE { LEAVERS_LONG_QUIET } else { LONG_QUIET };
+    while !connection.ending.get() {
         let received = || connection.input.borrow().received_bytes();
         let before = received();
         sleep(LOOK).await;
@@ -78,8 +84,23 @@ async fn await_end_of_burst(worker: &Worker, connection: &Rc<Connection>, patien
         if !is_quiet && began.elapsed() >= patience {
             return false;
         }
+        if quiet_looks == QUIET_LOOKS {
+            let may_have_stalled =
+                connection.has_long_burst() && connection.latest.get().began().elapsed() < long_quiet;
+            if !may_have_stalled || !buy_time(connection) {
+                break;
+            }
+            quiet_looks = 0;
+        }
     }
     true
+}
+
+/// Whether the client can be left for another spell of quiet. One that times each reply by itself gets one for that.
+fn buy_time(connection: &Connection) -> bool {
+    let times_each_reply =
+        ["redis-py", "valkey-py"].iter().any(|name| connection.session.borrow().library.starts_with(name));
+    !connection.owes_replies() || times_each_reply && connection.write_one_of_several().unwrap_or(false)
 }
 
 async fn end(worker: &Worker, connection: &Rc<Connection>, is_quiet: bool) {

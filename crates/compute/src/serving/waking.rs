@@ -133,12 +133,12 @@ fn blocked_connections(worker: &Worker) -> Vec<Rc<Connection>> {
     let stalls = worker.lanes.stalls.borrow();
     let held =
         stalls.values().flat_map(|stall| &stall.held).filter_map(|operation| match &operation.origin {
-            Origin::Client(connection, _) if connection.bytes() >= BACKLOG_BYTES => {
-                Some((connection.id, connection.clone()))
-            }
+            Origin::Client(connection, _) => Some(connection.clone()),
             _ => None,
         });
-    BTreeMap::from_iter(held).into_values().collect()
+    let late = worker.clients.all().into_iter().filter(|connection| connection.lateness.is_waiting.get());
+    let blocked = held.chain(late).filter(|connection| connection.bytes() >= BACKLOG_BYTES);
+    BTreeMap::from_iter(blocked.map(|connection| (connection.id, connection))).into_values().collect()
 }
 
 fn disown(worker: &Rc<Worker>, connection: &Rc<Connection>) {
@@ -152,7 +152,11 @@ fn disown_what_waits(worker: &Rc<Worker>, since: Instant) {
     worker.waking.stale_before.set(worker.lanes.next_serial());
     for connection in worker.clients.all() {
         let was_active = connection.latest.get().began() + MARGIN >= since;
-        if was_active || !connection.is_alone() || connection.is_readable() {
+        if was_active
+            || connection.owes_replies()
+            || connection.has_untaken_input()
+            || connection.is_readable()
+        {
             disown(worker, &connection);
         }
     }

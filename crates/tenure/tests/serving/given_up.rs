@@ -1,5 +1,8 @@
 //! A request that somebody gave up on never runs late, and no node makes a client send again what has run.
 
+mod bursts;
+mod late;
+
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};

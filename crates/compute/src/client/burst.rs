@@ -1,0 +1,68 @@
+//! The requests that a client has sent since it last had all its answers, and so perhaps as one pipeline.
+//!
+//! Some libraries send a whole pipeline again if its end is redirected or unanswered, and its front then runs twice.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tenure_host::{Instant, now};
+
+/// Libraries send a shorter pipeline in one piece.
+const LONG_BYTES: u64 = 2 << 10;
+/// Many tasks that share a connection may never all have their answers. After this long, a gap in their bytes will do.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Burst {
+    /// As a count of the connection's bytes.
+    began_at: Cell<u64>,
+    /// The slot of the latest requests, if one of them was a write that was taken on.
+    written_slot: Cell<Option<u16>>,
+    /// Since when they have been kept from a redirect.
+    kept_since: Cell<Option<Instant>>,
+    was_drained: Cell<bool>,
+}
+
+impl Burst {
+    /// Notes a read that found bytes, with `received` before it. `is_alone`: all of those had been answered.
+    /// `is_whole`: they ended with a request. `is_drained`: it left none in the socket.
+    #[inline]
+    pub fn note_read(&self, received: u64, is_alone: bool, is_whole: bool, is_drained: bool) {
+        if !self.was_drained.replace(is_drained) {
+            return;
+        }
+        if is_alone {
+            self.began_at.set(received);
+        }
+        if is_alone || is_whole && self.kept_since.get().is_some_and(|since| since.elapsed() >= PATIENCE) {
+            self.end_run();
+        }
+    }
+
+    pub fn is_long(&self, received: u64) -> bool {
+        received.saturating_sub(self.began_at.get()) >= LONG_BYTES
+    }
+
+    #[inline]
+    pub fn note_admitted(&self, slot: u16, is_write: bool) {
+        if self.written_slot.get() != Some(slot) {
+            self.end_run();
+            self.written_slot.set(is_write.then_some(slot));
+        }
+    }
+
+    /// Whether a request for this slot must be taken on, wherever the slot has gone. redis-rs's pipelines have one slot.
+    pub fn keeps(&self, slot: u16) -> bool {
+        let keeps = self.written_slot.get() == Some(slot);
+        if keeps {
+            self.kept_since.update(|since| since.or(Some(now())));
+        }
+        keeps
+    }
+
+    #[inline]
+    fn end_run(&self) {
+        self.written_slot.set(None);
+        self.kept_since.set(None);
+    }
+}
