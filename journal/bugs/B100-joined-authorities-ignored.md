@@ -1,5 +1,3 @@
-Status: open. It showed in 2 runs of 2, and in one of one with `--no-newline`. The control passed.
-
 # B100: an authority that is appended to `--tls-ca` can be ignored with no warning
 
 - **Found by** giving `--tls-ca` eleven files as editors and `cat` make them, beside `openssl verify`.
@@ -7,5 +5,5 @@ Status: open. It showed in 2 runs of 2, and in one of one with `--no-newline`. T
 - **Promise.** "Finish each step on all nodes before the next, and no request fails" (`docs/security.md`).
 - **Cause.** `read_pem` (`tls/src/credentials.rs`) strips only the file's first byte-order mark, and the parser skips a certificate whose `BEGIN` is not at the start of a line. OpenSSL accepts that file.
   The second certificate is also skipped if the first lacks its last line's end, which OpenSSL refuses, if it is indented, or if it is a `TRUSTED CERTIFICATE`. A chain in `--tls-cert` is read by the same code.
-- **Suggested fix.** Strip every mark, and refuse a file in which `BEGIN CERTIFICATE` occurs more often than certificates were read.
-- **Test.** `tests/known-bugs/run BINARY B100` (`joined_authorities_ignored`).
+- **Fix.** Every mark is stripped, and a `BEGIN` that is glued to an `END` gets its line. Any other certificate that the parser would skip makes the file refused. One that is commented out stays out.
+- **Test.** `credentials::tests::every_certificate_of_joined_files_is_read_however_each_was_saved`, which fails without the fix.

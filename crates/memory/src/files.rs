@@ -10,13 +10,14 @@ use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{FallocateFlags, IFlags, OFlags};
+use rustix::io::Errno;
 
 use self::scatter::Scatterer;
 use self::threads::Threads;
@@ -25,6 +26,7 @@ use crate::{Area, Disk, Error, Extent, Pages, image_area_bytes, pieces};
 const MIB: u64 = 1 << 20;
 /// A first start fills the journal with zeros, while `init` waits.
 const LONGEST_JOURNAL: u64 = 512 * MIB;
+const ALLOCATION_STEP: u64 = 16 * MIB;
 const BACKGROUND_THREADS: usize = 8;
 
 /// A killed predecessor holds the lock until the kernel has freed its memory.
@@ -49,6 +51,12 @@ impl AreaFile {
     fn open(path: &Path) -> Result<AreaFile, Error> {
         let file = open_direct(path, false).map_err(failed("open", path))?;
         let length = file.metadata().map_err(failed("measure", path))?.len();
+        // The node can serve without it, for as long as the disk has room.
+        if let Err(error) = own_every_block(&file) {
+            tracing::warn!(
+                "a full disk may stop this node, because space for {path:?} cannot be taken: {error}"
+            );
+        }
         Ok(AreaFile { file: Arc::new(file), length: Cell::new(length) })
     }
 }
@@ -129,10 +137,10 @@ impl Disk for Files {
     }
 
     async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {
-        let file = self.image.file.clone();
+        let (file, old) = (self.image.file.clone(), self.image.length.get());
         let job = move |_: &mut Scatterer| {
             // The length changes last, and at once, so that a failure does not leave it somewhere between.
-            rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
+            allocate_range(&file, FallocateFlags::KEEP_SIZE, old..bytes)?;
             file.set_len(bytes)?;
             file.sync_all()
         };
@@ -168,6 +176,24 @@ fn open_direct(path: &Path, create: bool) -> io::Result<File> {
     File::options().read(true).write(true).create_new(create).custom_flags(direct).open(path)
 }
 
+/// In steps, because XFS wants the whole range to be free, even where it is allocated already.
+fn allocate_range(file: &File, flags: FallocateFlags, range: Range<u64>) -> rustix::io::Result<()> {
+    let step = |start: u64| rustix::fs::fallocate(file, flags, start, ALLOCATION_STEP.min(range.end - start));
+    range.clone().step_by(ALLOCATION_STEP as usize).try_for_each(step)
+}
+
+/// A copy of the directory may have holes, or share blocks with the original. A write there would need new space.
+fn own_every_block(file: &File) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    if metadata.blocks() * 512 < metadata.len() {
+        allocate_range(file, FallocateFlags::empty(), 0..metadata.len())?;
+    }
+    match allocate_range(file, FallocateFlags::UNSHARE_RANGE, 0..metadata.len()) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 fn free_bytes(directory: &Path) -> io::Result<u64> {
     let space = rustix::fs::statvfs(directory)?;
     Ok(space.f_bavail.saturating_mul(space.f_frsize))
@@ -194,6 +220,8 @@ fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
     };
     let build = || {
         fs::DirBuilder::new().mode(0o700).create(draft)?;
+        // On btrfs every write would take new space otherwise. Other file systems refuse the flag, and do not need it.
+        _ = rustix::fs::ioctl_setflags(File::open(draft)?, IFlags::NOCOW);
         create("image", image_area_bytes(size), 0)?;
         // The first write to an allocated block changes metadata, which would slow the first lap's commits.
         create("journal", journal_bytes, journal_bytes)?;

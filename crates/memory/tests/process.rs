@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::rc::Rc;
@@ -34,6 +35,19 @@ fn a_missing_file_is_an_error_and_an_unfinished_directory_is_not() {
     assert!(node.try_restart().unwrap_err().to_string().contains("journal"));
     fs::rename(node.dir().join("disk"), node.dir().join("disk.new")).unwrap();
     node.restart();
+}
+
+#[test]
+fn a_start_takes_the_space_that_a_sparse_copy_of_its_files_lacks() {
+    let mut node = TestNode::start(SIZE);
+    node.stop();
+    let (image, copy) = (node.dir().join("disk/image"), node.dir().join("copy"));
+    assert!(Command::new("cp").arg("--sparse=always").args([&image, &copy]).status().unwrap().success());
+    fs::rename(&copy, &image).unwrap();
+    let has_holes = || fs::metadata(&image).map(|file| file.blocks() * 512 < file.len()).unwrap();
+    assert!(has_holes());
+    node.restart();
+    assert!(!has_holes());
 }
 
 #[test]

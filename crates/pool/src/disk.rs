@@ -10,7 +10,9 @@ use bytes::Bytes;
 use tenure_verbs::{ConnectError, Link, Secrets};
 
 use crate::layout::Words;
-use crate::records::{ADDRESS_LIMIT, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of};
+use crate::records::{
+    ADDRESS_LIMIT, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of,
+};
 use crate::seat_table::encode_index;
 use crate::{AdminError, Layout, MemberId, Refusal, STAMP_BYTES, fresh_stamp};
 
@@ -143,6 +145,15 @@ impl Disk {
         } else {
             Err(self.holds_data())
         }
+    }
+
+    /// Undoes a claim that was made with so many entries, after which nothing was written.
+    pub async fn release(&self, entries: usize) -> Result<(), AdminError> {
+        let claim = self.read(0, SUPERBLOCK_BYTES + entries as u32 * ENTRY_BYTES).await?;
+        if claim.starts_with(&self.record) && self.superblock().is_ok_and(|superblock| !superblock.ready) {
+            self.cas(0, &claim, vec![0; claim.len()].into()).await?;
+        }
+        Ok(())
     }
 
     pub async fn replace_superblock(&self, layout: Layout, member: MemberId) -> Result<(), AdminError> {

@@ -2,7 +2,8 @@
 //!
 //! 1. The first CAS, on the disk with the lowest identity, fixes the layout and the members. An `init` that
 //!    finds them fixed, by a rival or by an interrupted run, adopts them and does the same work.
-//! 2. Every disk is claimed and formatted, by swaps from zero that overwrite nothing.
+//! 2. Every disk is claimed and formatted, by swaps from zero that overwrite nothing. Claims go in the order of
+//!    identities, so of two runs whose lists overlap one gets them all, and the other gives back what it has.
 //! 3. Only then are the superblocks marked ready, in order. Whoever marks the last has won.
 
 use std::fmt::Display;
@@ -31,6 +32,7 @@ pub async fn init<Failure: Display>(
     check_usable(&disks)?;
     let proposed = options.lay_out(&disks.iter().map(Disk::size).collect::<Vec<u64>>())?;
 
+    let were_blank = Vec::from_iter(disks.iter().map(Disk::is_blank));
     let anchor = &mut disks[0];
     let position = proposed_entries.iter().position(|entry| entry.disk == anchor.identity());
     let anchor_id = MemberId(position.expect("every disk has an entry") as u16);
@@ -47,10 +49,17 @@ pub async fn init<Failure: Display>(
         return Err(AdminError::OtherSettings(format!("{layout:?}, on {}", addresses.join(","))));
     }
 
-    for disk in &mut disks {
+    for position in 0..disks.len() {
+        let disk = &mut disks[position];
         let member = member_on(disk).expect("checked above");
         member.address.replace(disk.address.as_str().into());
-        disk.claim_exactly(layout, member.id, &entries).await?;
+        let claimed = disk.claim_exactly(layout, member.id, &entries).await;
+        if let Err(AdminError::HoldsData(_)) = claimed {
+            // Another pool has it, so no run can have begun to format these, and none ever will.
+            let own = disks[..position].iter().zip(&were_blank).filter(|(_, was_blank)| **was_blank);
+            try_join_all(own.map(|(disk, _)| disk.release(entries.len()))).await?;
+        }
+        claimed?;
     }
     try_join_all(disks.iter().map(|disk| disk.stamp_blank_words(&layout))).await?;
     try_join_all(members.iter().map(|member| prepare(&pool, member.id, &format_member))).await?;

@@ -26,6 +26,19 @@ pub fn also_from_environment(command: Command) -> Command {
     command.mut_subcommands(also_from_environment)
 }
 
+/// `bench` either starts a cluster or is given one, and refuses the other way's flags. Their variables may be set for
+/// other commands, so it ignores those.
+pub fn without_idle_variables(command: Command) -> Command {
+    let Ok(matches) = command.clone().ignore_errors(true).try_get_matches() else { return command };
+    let Some(bench) = matches.subcommand_matches("bench") else { return command };
+    let idle = if bench.contains_id("address") { "FleetArgs" } else { "GivenArgs" };
+    command.mut_subcommand("bench", |bench| {
+        let group = bench.get_groups().filter(|group| group.get_id() == idle);
+        let flags = Vec::from_iter(group.flat_map(|group| group.get_args().cloned()));
+        bench.mut_args(|flag| if flags.contains(flag.get_id()) { flag.env(None) } else { flag })
+    })
+}
+
 #[derive(clap::Args)]
 pub struct SecretArgs {
     /// A file with the cluster secret. Each further line is accepted too, and changes apply within a second

@@ -35,12 +35,19 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let matches = flags::also_from_environment(Cli::command()).get_matches();
+    let matches = flags::without_idle_variables(flags::also_from_environment(Cli::command())).get_matches();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let (is_node, only_shows) = (cli.subcommand.is_node(), cli.subcommand.only_shows());
+    if is_node {
+        process::end_soon_after_a_panic();
+    }
     let outcome = process::prepare()
         .and_then(|()| logging::start(cli.logging, is_node))
         .and_then(|()| cli.subcommand.run());
+    if is_node {
+        let has_succeeded = outcome.as_ref().is_ok_and(|&status| status == ExitCode::SUCCESS);
+        process::end_soon(move || std::process::exit((!has_succeeded).into()));
+    }
     logging::finish();
     outcome.unwrap_or_else(|error| {
         if only_shows

@@ -3,6 +3,7 @@
 use std::ffi::c_int;
 use std::os::fd::RawFd;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -11,6 +12,7 @@ use signal_hook::iterator::Signals;
 
 /// The descriptors that a process has room for from its start, at 8 bytes of the kernel's memory each.
 const READY_DESCRIPTORS: u64 = 65_536;
+const PATIENCE_FOR_LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// Must be called while the process has one thread.
 pub fn prepare() -> Result<()> {
@@ -32,7 +34,24 @@ pub fn on_stop_signal(mut stop: impl FnMut() + Send + 'static) -> Result<()> {
     Ok(())
 }
 
+/// A node's last words wait for the log's reader, which may never come. It must end all the same, to be started again.
+pub fn end_soon(end: impl FnOnce() + Send + 'static) {
+    thread::spawn(|| {
+        thread::sleep(PATIENCE_FOR_LAST_WORDS);
+        end();
+    });
+}
+
+pub fn end_soon_after_a_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        end_soon(|| std::process::abort());
+        report(panic);
+    }));
+}
+
 pub fn exit(status: i32) -> ! {
+    end_soon(move || std::process::exit(status));
     crate::logging::finish();
     std::process::exit(status)
 }

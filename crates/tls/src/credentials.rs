@@ -165,13 +165,14 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-fn read_pem(path: &Path) -> Result<Vec<u8>> {
+fn read_pem(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?} as PEM text"))?;
-    Ok(text.trim_start_matches('\u{feff}').into())
+    // Files that were joined may each have had a byte-order mark, or no last newline. The parser would skip what follows.
+    Ok(text.replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN"))
 }
 
 fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
-    PrivateKeyDer::from_pem_slice(&read_pem(path)?)
+    PrivateKeyDer::from_pem_slice(read_pem(path)?.as_bytes())
         .map_err(|_| anyhow!("{path:?} holds no unencrypted private key in PEM form"))
 }
 
@@ -180,10 +181,36 @@ fn unusable_key(chain_path: &Path, key_path: &Path) -> String {
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let text = read_pem(path)?;
     // The parser's own errors may quote the file, which may also hold a key.
-    let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_pem(path)?)
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes())
         .collect::<Result<_, _>>()
         .map_err(|_| anyhow!("{path:?} is not valid PEM"))?;
     ensure!(!certificates.is_empty(), "{path:?} holds no certificate in PEM form");
+    let begins_one = |line: &&str| line.starts_with("-----BEGIN ") && line.ends_with(" CERTIFICATE-----");
+    ensure!(
+        text.lines().map(str::trim).filter(begins_one).count() <= certificates.len(),
+        "{path:?} has a certificate that would be skipped: each must begin with an unindented BEGIN CERTIFICATE line"
+    );
     Ok(certificates)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Authority;
+
+    #[test]
+    fn every_certificate_of_joined_files_is_read_however_each_was_saved() {
+        let [old, new] = ["old", "new"].map(|name| Authority::new(name).pem());
+        let (file, cut) = (tempfile::NamedTempFile::new().unwrap(), old.trim_end());
+        for joined in [format!("{old}\u{feff}{new}"), format!("{cut}{new}"), format!("{cut}\u{feff}{new}")] {
+            fs::write(&file, joined).unwrap();
+            assert_eq!(read_certificates(file.path()).unwrap().len(), 2);
+        }
+        for skipped in [format!("  {new}"), new.replace("CERTIFICATE", "TRUSTED CERTIFICATE")] {
+            fs::write(&file, format!("{old}{skipped}")).unwrap();
+            assert!(read_certificates(file.path()).is_err());
+        }
+    }
 }

@@ -73,6 +73,20 @@ fn exactly_one_of_many_rivals_wins() {
 }
 
 #[test]
+fn of_two_runs_whose_lists_overlap_one_wins_and_the_other_leaves_its_nodes_empty() {
+    run(async {
+        for _ in 0..12 {
+            let nodes = start(4);
+            let all = addresses(&nodes);
+            let (first, second) = join(init_at(&all[..3], options()), init_at(&all[1..], options())).await;
+            assert!(first.is_ok() != second.is_ok(), "{first:?} {second:?}");
+            let left_over = if first.is_ok() { &all[3..] } else { &all[..1] };
+            init_at(left_over, options()).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn an_interrupted_init_is_not_a_pool_and_can_be_run_again() {
     run(async {
         let nodes = start(2);

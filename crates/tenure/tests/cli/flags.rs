@@ -1,6 +1,6 @@
 use tempfile::TempDir;
 
-use crate::support::{Tenure, fails, port, succeeds};
+use crate::support::{Tenure, fails, file, fleet, port, succeeds};
 
 #[test]
 fn bad_flags_are_named_and_change_nothing() {
@@ -34,6 +34,21 @@ fn flags_come_from_the_environment_unless_given() {
     let logs = memory.output();
     let start = logs.lines().find(|line| line.contains("memory node starting")).unwrap();
     assert_eq!(serde_json::from_str::<serde_json::Value>(start).unwrap()["size"], 64 << 20);
+}
+
+#[test]
+fn bench_ignores_the_variables_that_are_set_for_nodes_but_not_such_flags() {
+    let directory = TempDir::new().unwrap();
+    let (mut fleet, password) = (fleet(directory.path()), file(&directory, "password", "swordfish"));
+    let (line, given) = ("bench --keys 1000 --duration 1s --rate 500", fleet.compute_addresses()[0]);
+    let mut bench =
+        Tenure::start_with(&format!("{line} --address {given}"), |it| _ = it.env("TENURE_CACHE", "256MiB"));
+    assert!(bench.wait().success());
+    let mut bench = Tenure::start_with(&format!("{line} --compute 1"), |it| {
+        _ = it.env("TENURE_PASSWORD_FILE", &password)
+    });
+    assert!(bench.wait().success());
+    fails(&format!("{line} --address {given} --cache 1MiB"), "cannot be used with");
 }
 
 #[test]

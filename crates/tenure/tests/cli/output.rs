@@ -27,6 +27,14 @@ fn a_node_whose_log_nobody_reads_serves_and_leaves() {
 }
 
 #[test]
+fn a_node_that_fails_exits_though_nobody_reads_why() {
+    let (_reader, mut log) = io::pipe().unwrap();
+    fill(&mut log);
+    let mut node = Tenure::start_with("memory --size 64MiB --dir /dev/null/disk", |it| _ = it.stderr(log));
+    assert_eq!(node.wait().code(), Some(1));
+}
+
+#[test]
 fn only_a_command_that_just_shows_succeeds_once_its_output_is_closed() {
     let directory = TempDir::new().unwrap();
     let fleet = fleet(directory.path());
