@@ -265,16 +265,16 @@ fn long_scripts_leave_room_and_time_for_short_requests() {
 fn pipelined_scripts_whose_first_steps_are_long_do_not_share_a_turn() {
     let cluster = Cluster::start(1, 1);
     let (mut wire, mut other, mut requests) = (cluster.connect(0), cluster.connect(0), BytesMut::new());
-    for key in 0..16 {
+    for key in 0..24 {
         let sums = "x = s + s ".repeat(120);
         let script = format!("local x = {}{key} local s = ('1'):rep(1e5) {sums}", "1 or ".repeat(4000));
         write_request(&mut requests, &["EVAL", &script, "1", &key.to_string()]);
     }
-    let mut longest = Duration::ZERO;
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
     thread::scope(|scope| {
         let run = scope.spawn(|| {
             wire.stream.write_all(&requests).unwrap();
-            (0..16).for_each(|_| assert_eq!(wire.receive().unwrap(), Value::Null));
+            (0..24).for_each(|_| assert_eq!(wire.receive().unwrap(), Value::Null));
         });
         while !run.is_finished() {
             let asked = Instant::now();
@@ -282,5 +282,6 @@ fn pipelined_scripts_whose_first_steps_are_long_do_not_share_a_turn() {
             longest = longest.max(asked.elapsed());
         }
     });
-    assert!(longest < Duration::from_millis(500), "another client waited {longest:?}");
+    let limit = (began.elapsed() / 5).max(Duration::from_millis(300));
+    assert!(longest < limit, "another client waited {longest:?}");
 }
