@@ -43,6 +43,6 @@ Medians of seven in ms, in development builds, at a load average of 55 on 32 cor
 
 - Of some 50 scripts that each repeat one costly step, the worst made another client wait 82 ms: sums of a string of 100,000 digits. Compiling is still one step, of 30 ms for 4,090 `or`s.
 - A step on another thread cannot be stopped. Keys made to collide can keep it busy, with its heap, long after the script was refused. With all four of a worker's threads so taken,
-  other scripts that need one run out of time. Nothing else waits.
+  other scripts that need one run out of time (`tests/known-bugs/run BINARY B46`). Nothing else waits.
 
 **Tests.** In `serving::scripts`: `no_step_of_a_script_holds_its_thread`, `pipelined_scripts_whose_first_steps_are_long_do_not_share_a_turn` and `a_script_that_changes_threads_keeps_its_state`.
