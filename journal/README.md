@@ -69,6 +69,7 @@ Read these first, in order.
 | [control-plane](control-plane.md) | Noticing deaths, electing a planner and publishing plans |
 | [flapping-links](flapping-links.md) | Serving within 5 s while links flap or lose packets |
 | [starved-workers](starved-workers.md) | What overload may be blamed for, with 80 workers on two cores |
+| [reachability](reachability.md) | Who finds that a node cannot be reached, and why a cut deposes nobody for ever |
 | [split-networks](split-networks.md) | Serving every home from one side of a split, with or without a keeper |
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
 | [evening](evening.md) | Why seconds are late; overload without moves; the pace of moves; relays only for a strained owner |

@@ -8,13 +8,14 @@ use futures_util::future::{Either, select};
 use tenure_host::{Instant, now, sleep_until, spawn};
 use tenure_pool::{Leases, PartitionId};
 
-use crate::board::cell::{Beat, Marks};
+use crate::board::cell::Marks;
 use crate::corrections::Corrections;
 use crate::follower::Follower;
 use crate::holder::Holder;
 use crate::meter::Meter;
 use crate::mover::Mover;
 use crate::planner::PlannerHandle;
+use crate::reach::Witness;
 use crate::rounds::Rounds;
 use crate::seating::Seating;
 use crate::shared::Shared;
@@ -34,6 +35,7 @@ pub struct ControlLoop<H> {
     rounds: Rc<Rounds>,
     mover: Rc<Mover<H>>,
     follower: Follower,
+    witness: Witness<H>,
     meter: Meter,
     corrections: Corrections,
     seating: Rc<Seating>,
@@ -52,6 +54,7 @@ impl<H: Holder> ControlLoop<H> {
         ControlLoop {
             mover: Mover::new(shared.clone(), holder.clone()),
             follower: Follower::new(shared.clone(), planner),
+            witness: Witness::new(shared.clone(), holder.clone()),
             meter: Meter::new(&shared.pool),
             corrections: Corrections::new(shared.clone()),
             seating: Rc::new(Seating::of(&shared.pool)),
@@ -102,14 +105,11 @@ impl<H: Holder> ControlLoop<H> {
 
         let period = self.period();
         let grace = 2 * period.saturating_sub(BEAT) + self.lateness.at(now());
-        shared.heartbeat.beat.set(Beat {
-            grace,
-            is_busy: self.meter.is_busy(),
-            marks: self.marks(),
-            ..Beat::default()
-        });
+        shared.heartbeat.begin_beat(grace, self.meter.is_busy(), self.marks());
+        shared.heartbeat.report.borrow_mut().lacks_seats = self.lacks_seats();
         shared.heartbeat.report.borrow_mut().lateness_ms =
             shared.with_watch(|watch| watch.lateness(now())).as_millis() as u16;
+        self.witness.attend();
         self.beat(is_reporting);
         if self.is_alert() || is_reporting || shared.log.view().plan.workers.len() <= SMALL_FLEET {
             self.follower.poll();
@@ -198,6 +198,14 @@ impl<H: Holder> ControlLoop<H> {
         marked.extend(self.holder.stuck());
         marked.sort_unstable();
         Marks::of(marked)
+    }
+
+    fn lacks_seats(&self) -> bool {
+        let (view, me) = (self.shared.log.view(), self.shared.heartbeat.occupant().map(|me| me.cell));
+        self.shared.with_watch(|watch| {
+            let lost = self.seating.runs.iter().filter(|(_, seats)| watch.is_out_of_reach(seats, now()));
+            lost.flat_map(|(run, _)| run.clone()).any(|at| view.plan.placement(at).owner == me)
+        })
     }
 
     /// Those that the plan calls dead. A worker that reaches seats but no keeper hears of nobody's silence.

@@ -1,17 +1,19 @@
-//! Every worker polls the plan, listens for the planner's beat, and stands for election when that stops.
+//! Every worker polls the plan, listens for the planner's beat, and stands for election when that stops. The
+//! planner resigns if its node's planning thread does not plan.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join};
-use tenure_host::{Instant, hooks, now, random_below, timeout};
+use futures_util::future::{Either, join_all, select, try_join};
+use tenure_host::{Instant, hooks, now, random_below, sleep, timeout};
 use tenure_pool::{MemberId, PoolError};
 
 use crate::board;
 use crate::board::cell::Beat;
 use crate::plan::{Election, Plan, Version};
-use crate::planner::PlannerHandle;
+use crate::planner::{PlannerHandle, Vitals};
 use crate::rotation::{RETRY_DELAY, Rotation};
 use crate::shared::Shared;
 use crate::view::View;
@@ -23,6 +25,13 @@ const SILENCE: Duration = Duration::from_millis(500);
 const SPREAD_AFTER: Duration = Duration::from_millis(500);
 /// About this many workers try in one round of polls, however large the fleet.
 const SPREADERS: u64 = 4;
+/// The planner resigns after this long without a round of its thread, and [`ROUND_TRIPS`] times its own beats' lateness.
+const NO_PLANNING: Duration = Duration::from_secs(2);
+const ROUND_TRIPS: u32 = 4;
+/// A node that has resigned gives the others this much of a start, with as many round trips.
+const ABSTENTION: Duration = Duration::from_secs(1);
+/// Several round trips over the slowest links that work.
+const SLOWEST_ELECTION: Duration = Duration::from_secs(5);
 
 /// Why the post is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +40,8 @@ enum Vacancy {
     /// The planner's cell is free or has a new occupant.
     Departed,
     Silent,
+    /// This worker has it, and its node does not plan.
+    Neglected,
 }
 
 /// The latest election that this worker knows of.
@@ -39,12 +50,15 @@ struct LatestElection {
     election: Election,
     known_since: Instant,
     beat: Beat,
+    /// If this worker won it: [`Vitals::rounds`], which stands for the beat.
+    rounds: u64,
     /// When that beat was first seen, by [`crate::board::heartbeat::Heartbeat::keeper_time`].
     heard_at: Duration,
 }
 
 struct Voter {
     shared: Rc<Shared>,
+    vitals: Vitals,
     latest_election: Cell<LatestElection>,
     is_standing: Cell<bool>,
     has_read_every_keeper: Cell<bool>,
@@ -61,11 +75,18 @@ impl Follower {
     pub fn new(shared: Rc<Shared>, planner: PlannerHandle) -> Follower {
         let (keepers, (latest_election, is_standing, has_read_every_keeper)) =
             (Rotation::new(shared.pool.clone()), Default::default());
-        let voter = Rc::new(Voter { shared, latest_election, is_standing, has_read_every_keeper });
+        let voter = Rc::new(Voter {
+            shared,
+            vitals: planner.vitals.clone(),
+            latest_election,
+            is_standing,
+            has_read_every_keeper,
+        });
         Follower { voter, keepers, planner, summoned_for: Election::default() }
     }
 
     pub fn poll(&mut self) {
+        self.voter.shared.heartbeat.report.borrow_mut().has_failed_to_plan = self.voter.vitals.has_failed();
         self.keepers.visit_next(|keeper| self.voter.clone().visit(keeper));
     }
 
@@ -73,7 +94,7 @@ impl Follower {
     pub fn note_plan(&mut self, view: &View) {
         let election = view.plan.version.election();
         if self.voter.shared.is_planner() && std::mem::replace(&mut self.summoned_for, election) != election {
-            self.planner.summon(election);
+            self.planner.summon(election, &self.voter.shared.pool);
         }
     }
 }
@@ -92,7 +113,8 @@ impl Voter {
             && log.view().plan.version == judged.plan.version
             && !self.is_standing.replace(true)
         {
-            self.stand(candidacy(&judged.plan, me), keeper, vacancy).await;
+            let planner = (vacancy != Vacancy::Neglected).then_some(me);
+            self.stand(Plan { planner, ..candidacy(&judged.plan, me) }, keeper, vacancy).await;
             self.is_standing.set(false);
         }
         Ok(())
@@ -106,6 +128,7 @@ impl Voter {
                 election,
                 known_since: now(),
                 beat: Beat::default(),
+                rounds: self.vitals.rounds(),
                 heard_at,
             });
         }
@@ -129,9 +152,13 @@ impl Voter {
 
     async fn listen(&self, keeper: MemberId, plan: &Plan) -> Result<Option<Vacancy>, PoolError> {
         let (shared, asked_at) = (&self.shared, self.shared.heartbeat.keeper_time());
-        let Some(planner) = plan.planner else { return Ok(Some(Vacancy::NoPlanner)) };
+        let Some(planner) = plan.planner else {
+            let abstains = self.vitals.has_failed()
+                && self.latest_election(plan).known_since.elapsed() < ABSTENTION + self.slack();
+            return Ok((!abstains).then_some(Vacancy::NoPlanner));
+        };
         if shared.heartbeat.occupant() == Some(planner) {
-            return Ok(None);
+            return Ok(self.neglects_post(plan).then_some(Vacancy::Neglected));
         }
         let beat = board::read_beat(&shared.pool, keeper, planner.cell).await?;
         let (known, heard_at) = (self.latest_election(plan), shared.heartbeat.keeper_time());
@@ -151,25 +178,55 @@ impl Voter {
         Ok(is_silent.then_some(Vacancy::Silent))
     }
 
-    /// Candidates meet on the first keeper that they do not know to be failing. The winner learns it from the log.
+    fn slack(&self) -> Duration {
+        ROUND_TRIPS * self.shared.with_watch(|watch| watch.lateness(now()))
+    }
+
+    /// By a clock that runs only while this worker's beats land, so that a pool which stalls is not held against it.
+    fn neglects_post(&self, plan: &Plan) -> bool {
+        let (mut known, time) = (self.latest_election(plan), self.shared.heartbeat.keeper_time());
+        if self.vitals.rounds() != known.rounds {
+            (known.rounds, known.heard_at) = (self.vitals.rounds(), time);
+            self.latest_election.set(known);
+        }
+        let is_neglected = time >= known.heard_at + NO_PLANNING + self.slack();
+        if is_neglected {
+            self.vitals.note_failure();
+        }
+        is_neglected
+    }
+
+    /// Candidates meet on the first keeper that they do not know to be failing, and wait for it unless it lags behind
+    /// the others. The winner learns it from the log. A plan that names no planner is a resignation.
     async fn stand(&self, plan: Plan, answering: MemberId, vacancy: Vacancy) {
         let (log, pool) = (&self.shared.log, &self.shared.pool);
         let is_prompt =
             |&keeper: &MemberId| pool.answered_at(keeper).is_some_and(|then| then.elapsed() < SILENCE);
-        for keeper in pool.board_members().into_iter().filter(is_prompt).chain([answering]) {
+        let keepers = pool.board_members();
+        for keeper in keepers.iter().copied().filter(is_prompt).chain([answering]) {
             let attempt = async {
                 let cursor = log.catch_up(keeper).await?;
-                if log.view().plan.version.term < plan.version.term
-                    && log.extend(keeper, cursor, &plan).await?
+                if log.view().plan.version.term >= plan.version.term
+                    || !log.extend(keeper, cursor, &plan).await?
                 {
+                    hooks::probe("control: lost an election");
+                } else if plan.planner.is_some() {
                     let last = log.view().planner().map(|worker| worker.identity.address.clone());
                     tracing::info!(term = plan.version.term, last, cause = ?vacancy, "elected planner");
                 } else {
-                    hooks::probe("control: lost an election");
+                    hooks::probe("control: a planner resigned");
+                    tracing::warn!(
+                        "resigned as planner: this node's planning thread is stuck, or cannot reach the pool"
+                    );
                 }
                 log.catch_up(keeper).await
             };
-            if let Some(Ok(_)) = timeout(RETRY_DELAY, attempt).await {
+            let lag = async {
+                sleep(RETRY_DELAY).await;
+                // Of two keepers that hang, neither lags behind the other.
+                timeout(SLOWEST_ELECTION, pool.straggler(&keepers, |it| it == keeper)).await
+            };
+            if let Either::Left((Ok(_), _)) = select(pin!(attempt), pin!(lag)).await {
                 return;
             }
         }

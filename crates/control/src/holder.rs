@@ -3,7 +3,9 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use tenure_pool::PartitionId;
+use tenure_pool::{PartitionId, Pool};
+
+use crate::worker::NodeId;
 
 /// One worker's partitions. At most one of the asynchronous calls is pending for a partition, and none but
 /// [`Holder::could_serve`] is dropped before it ends.
@@ -35,6 +37,11 @@ pub trait Holder: 'static {
     /// `(slot, requests)` that clients sent to this worker since the last call, whether it served, relayed
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;
+
+    /// Opens a new connection to `address`, and says why if `node` does not answer there within a few seconds.
+    fn greet(&self, _: &Pool, _node: NodeId, _address: &str) -> impl Future<Output = Result<(), String>> {
+        async { Ok(()) }
+    }
 
     /// Stops serving a partition that has another owner, and writes nothing.
     fn let_go(&self, partition: PartitionId);

@@ -19,7 +19,7 @@ pub struct Overview {
     /// What each occupied cell says.
     pub reports: BTreeMap<CellId, Report>,
     /// The count of each occupied cell's beats. It grows at least four times a second while the worker lives.
-    pub beats: BTreeMap<CellId, u32>,
+    pub beats: BTreeMap<CellId, u64>,
 }
 
 /// Changes nothing. Needs one of the memory nodes that keep the board.

@@ -1,7 +1,7 @@
 //! The control plane. It only gives advice: authority is decided in the pool, partition by partition, so a wrong
 //! takeover, two planners or none cost time and never a right answer.
 //!
-//! Workers never talk to one another here. Everything passes through the memory nodes:
+//! Workers only check here that they can `reach` one another. All that they have to say passes through the memory nodes:
 //!
 //! ```text
 //!  each worker                       the pool                           one thread of one node
@@ -26,6 +26,7 @@ mod meter;
 mod mover;
 mod plan;
 mod planner;
+mod reach;
 mod rotation;
 mod rounds;
 mod seating;
@@ -41,6 +42,7 @@ pub use control::{AddressTooLong, Control};
 pub use holder::Holder;
 pub use inspect::{Overview, inspect};
 pub use planner::{PlannerHandle, PlannerThread};
+pub use reach::Reach;
 pub use shared::Stats;
 pub use view::{Node, Route, View};
 pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, State, Worker};

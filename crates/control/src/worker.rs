@@ -33,12 +33,14 @@ pub struct Identity {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
-    /// Has not yet seen itself in a plan, so it is given nothing.
+    /// Has not yet seen itself in a plan, or been reached by another node, so it is given nothing.
     Joining,
     Active,
     Leaving,
     /// Unheard on the keepers. It stays in the plan while a seat names it.
     Dead,
+    /// Only in plans: no other node reaches its address. It hands over all that it has, and is the last of heirs.
+    Unreachable,
 }
 
 /// One occupancy of a cell. Of two that claim a cell, the greater generation has it.

@@ -46,6 +46,20 @@ impl Pool {
         Pool::try_open(addresses, secrets, false).await
     }
 
+    /// For a thread that answers no client, in a process that has the pool open with this layout. So one disk is enough,
+    /// and those of other pools are passed over.
+    pub async fn open_again(
+        addresses: &[impl AsRef<str>],
+        secrets: &Secrets,
+        layout: Layout,
+    ) -> Result<Pool, PoolError> {
+        let found = survey(addresses, secrets).await;
+        if members(&found).next().is_none() {
+            return Err(explain_absence(addresses, &found));
+        }
+        Ok(Pool::latest_of(&found, layout, secrets).await?.started(addresses, &found))
+    }
+
     async fn try_open(
         addresses: &[impl AsRef<str>],
         secrets: &Secrets,
@@ -78,15 +92,19 @@ impl Pool {
             }
         }
         pool.0.belief.is_for_serving.set(is_for_serving);
-        for (address, disk) in addresses.iter().map(AsRef::as_ref).zip(&found) {
-            let listed = pool.0.members.borrow().values().any(|member| *member.address() == *address);
-            if !disk.as_ref().is_ok_and(|disk| pool.prefer_address(disk)) && !listed {
-                spawn(identify_straggler(pool.downgrade(), address.to_owned()));
+        Ok(pool.started(addresses, &found))
+    }
+
+    fn started(self, addresses: &[impl AsRef<str>], found: &[Answer]) -> Pool {
+        for (address, disk) in addresses.iter().map(AsRef::as_ref).zip(found) {
+            let listed = self.0.members.borrow().values().any(|member| *member.address() == *address);
+            if !disk.as_ref().is_ok_and(|disk| self.prefer_address(disk)) && !listed {
+                spawn(identify_straggler(self.downgrade(), address.to_owned()));
             }
         }
-        spawn(follow_directory(pool.downgrade()));
-        pool.start_witnessing();
-        Ok(pool)
+        spawn(follow_directory(self.downgrade()));
+        self.start_witnessing();
+        self
     }
 
     /// By the disks that have come furthest, of the pool that `layout` is or was of.

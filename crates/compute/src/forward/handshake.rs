@@ -69,6 +69,15 @@ pub async fn leads_to_another_node(node: &Shared, pool: &Pool) -> bool {
     matches!(outcome, Err(Failure::WrongNode))
 }
 
+/// Whether `other` answers at `address`.
+pub async fn greet(node: &Shared, pool: &Pool, other: NodeId, address: &str) -> Result<(), String> {
+    let greeting = async {
+        let stream = Stream::connect(address)?;
+        introduce(&stream, node.config.peer_secrets(), Callee::new(pool, other)).await
+    };
+    timeout(PATIENCE, greeting).await.unwrap_or(Err(Failure::Silent)).map_err(|failure| failure.to_string())
+}
+
 pub fn is_hello(request: &Request) -> bool {
     request.argument_count() == 3 && request.argument(0) == HELLO
 }

@@ -19,7 +19,7 @@ use crate::routing;
 use crate::worker::channels::Dial;
 use crate::worker::{ThreadMessage, Worker};
 
-pub use handshake::{authenticate as authenticate_peer, is_hello, leads_to_another_node};
+pub use handshake::{authenticate as authenticate_peer, greet, is_hello, leads_to_another_node};
 pub use peer::{admit as admit_peer, serve as serve_peer};
 pub use receive::receive;
 

@@ -80,10 +80,11 @@ async fn until_succeeded(worker: &Worker) {
     }
 }
 
-/// The other nodes that the plan has at this one's address, and whether each is active.
+/// The other nodes that the plan has at this one's address, and whether each has finished joining.
 fn others_at_our_address(worker: &Worker) -> Vec<(NodeId, bool)> {
     let (view, node) = (worker.control.view(), &worker.node);
     let others =
         view.nodes().iter().filter(|other| other.id != node.id() && other.address == node.config.advertise);
-    others.map(|other| (other.id, other.workers.iter().any(|worker| worker.state == State::Active))).collect()
+    let has_joined = |state| matches!(state, State::Active | State::Unreachable);
+    others.map(|other| (other.id, other.workers.iter().any(|worker| has_joined(worker.state)))).collect()
 }

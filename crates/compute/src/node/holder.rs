@@ -4,10 +4,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_control::Holder;
-use tenure_pool::PartitionId;
+use tenure_control::{Holder, NodeId};
+use tenure_pool::{PartitionId, Pool};
 use tenure_store::{MoveError, Standing, Store};
 
+use crate::forward;
 use crate::heat::Heat;
 use crate::shared::Shared;
 use crate::worker::Submitted;
@@ -47,6 +48,10 @@ impl Holder for StoreHolder {
 
     fn take_slot_requests(&self) -> Vec<(u16, u32)> {
         self.heat.take_slot_requests()
+    }
+
+    async fn greet(&self, pool: &Pool, node: NodeId, address: &str) -> Result<(), String> {
+        forward::greet(&self.node, pool, node, address).await
     }
 
     fn let_go(&self, partition: PartitionId) {

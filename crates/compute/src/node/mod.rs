@@ -68,13 +68,8 @@ pub struct PlannerTask {
 impl PlannerTask {
     /// Returns once the node has left.
     pub async fn run(self) {
-        let config = &self.node.config;
-        let open_pool = async || {
-            let pool = Pool::open(&config.pool, &config.secrets).await?;
-            spawn(count_traffic(self.node.clone(), pool.clone()));
-            Ok(pool)
-        };
-        self.thread.run(open_pool).await;
+        let opened = |pool| spawn(count_traffic(self.node.clone(), pool));
+        self.thread.run(&self.node.config.secrets, opened).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! The stored form of a board cell. Heirs read only its head.
 //!
 //! ```text
-//! stamp 16 | checksum 4 | generation 8 | count 4 | grace 2 | busy 1 | marks 12 | report's length 1, checksum 4 | report
+//! stamp 16 | checksum 4 | generation 8 | count 4 | grace 2 | upper 1 | marks 12 | report's length 1, checksum 4 | report
 //! ```
 
 use std::ops::Range;
@@ -28,7 +28,8 @@ struct Head {
     generation: U64,
     count: U32,
     grace_ms: U16,
-    is_busy: u8,
+    /// Whether it is busy in the lowest bit, and above that the count's bits 32 to 38.
+    upper: u8,
     marks: [[U16; 2]; MARKED_RUNS],
     /// Zero in a free cell.
     report_length: u8,
@@ -40,7 +41,8 @@ struct Head {
 pub struct Serial {
     /// A count of occupants, then 32 bits that tell rival claimants apart.
     pub generation: u64,
-    pub count: u32,
+    /// Of the occupant's ticks. The 39 bits that are stored last for 87 years at the quickest rate, 200 a second.
+    pub count: u64,
 }
 
 impl Serial {
@@ -110,9 +112,12 @@ impl BoardCell {
         let head = Head::ref_from_prefix(&bytes).ok().map(|(head, _)| head);
         let head = head.filter(|head| head.checksum == checksum(&head.as_bytes()[CHECKSUM.end..]) as u32);
         let beat = head.map_or_else(Beat::default, |head| Beat {
-            serial: Serial { generation: head.generation.get(), count: head.count.get() },
+            serial: Serial {
+                generation: head.generation.get(),
+                count: u64::from(head.upper >> 1) << 32 | u64::from(head.count.get()),
+            },
             grace: Duration::from_millis(head.grace_ms.get().into()),
-            is_busy: head.is_busy != 0,
+            is_busy: head.upper & 1 != 0,
             marks: Marks(head.marks.map(|run| run.map(U16::get))),
         });
         BoardCell { is_occupied: head.is_some_and(|head| head.report_length > 0), beat, bytes }
@@ -131,9 +136,9 @@ impl BoardCell {
             stamp: fresh_stamp(),
             checksum: U32::ZERO,
             generation: beat.serial.generation.into(),
-            count: beat.serial.count.into(),
+            count: (beat.serial.count as u32).into(),
             grace_ms: u16::try_from(beat.grace.as_millis()).unwrap_or(u16::MAX).into(),
-            is_busy: beat.is_busy.into(),
+            upper: ((beat.serial.count >> 32) as u8) << 1 | u8::from(beat.is_busy),
             marks: beat.marks.0.map(|run| run.map(U16::new)),
             report_length: report.len() as u8,
             report_checksum: (checksum(report) as u32).into(),
@@ -199,6 +204,20 @@ mod tests {
     }
 
     #[test]
+    fn stored_beats_stay_in_order_past_32_bits() {
+        tenure_host::os::block_on(async {
+            let report = Report::new(largest_report().identity);
+            let stored = |count| {
+                let beat = Beat { serial: Serial { generation: 1, count }, ..Beat::default() };
+                BoardCell::new(BoardCell::occupied(beat, &report).bytes().clone()).beat()
+            };
+            let beats = [(1 << 32) - 1, 1 << 32, (1 << 39) - 1].map(stored);
+            assert!(beats.is_sorted_by(|one, next| one.serial < next.serial && !next.is_busy));
+        })
+        .unwrap();
+    }
+
+    #[test]
     fn marks_cover_every_partition_and_others_only_when_the_runs_are_too_many() {
         let covered = |marks: Marks| Vec::from_iter((0..12).filter(|&at| marks.touch(at..at + 1)));
         assert_eq!(covered(Marks::of([0, 1, 4, 9])), [0, 1, 4, 9]);
@@ -211,7 +230,7 @@ mod tests {
         tenure_host::os::block_on(async {
             let first = Serial::default().successor();
             let vacated = Serial::vacated(first.generation);
-            assert!(Serial { count: u32::MAX, ..first } < vacated && vacated < vacated.successor());
+            assert!(Serial { count: u64::MAX, ..first } < vacated && vacated < vacated.successor());
         })
         .unwrap();
     }

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tenure_host::{Instant, Signal, hooks, now, sleep, timeout};
 use tenure_pool::{Leases, MemberId, Pool, PoolError};
 
-use super::cell::{Beat, BoardCell, Serial};
+use super::cell::{Beat, BoardCell, Marks, Serial};
 use super::report::Report;
 use crate::board;
 use crate::rotation::RETRY_DELAY;
@@ -22,10 +22,9 @@ pub struct Heartbeat {
     pool: Pool,
     leases: Leases,
     occupant: Cell<Option<Occupant>>,
-    /// What the next beat will say, but for its serial.
-    pub beat: Cell<Beat>,
+    /// What the next beat will say, but for its generation.
+    beat: Cell<Beat>,
     pub report: RefCell<Report>,
-    count: Cell<u32>,
     /// What this worker last wrote on each member.
     written: RefCell<BTreeMap<MemberId, BoardCell>>,
     /// What a later occupant of the cell last wrote on a member that is no keeper, and when that was first seen.
@@ -40,13 +39,13 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     pub fn new(pool: Pool, leases: Leases, report: Report) -> Heartbeat {
+        let serial = Serial { generation: 0, count: hooks::first_count("beats").into() };
         Heartbeat {
             pool,
             leases,
             occupant: Cell::default(),
-            beat: Cell::default(),
+            beat: Cell::new(Beat { serial, ..Beat::default() }),
             report: RefCell::new(report),
-            count: Cell::default(),
             written: RefCell::default(),
             rivals: RefCell::default(),
             evicted: Signal::default(),
@@ -82,6 +81,12 @@ impl Heartbeat {
         self.landed_on_keeper_at.get().is_some_and(|then| then.elapsed() >= OUT_OF_REACH)
     }
 
+    /// At each tick. A beat has one count on all members, so that a large pool uses up no more than a small one.
+    pub fn begin_beat(&self, grace: Duration, is_busy: bool, marks: Marks) {
+        let serial = Serial { generation: 0, count: self.beat.get().serial.count + 1 };
+        self.beat.set(Beat { serial, grace, is_busy, marks });
+    }
+
     /// Frees the cell and stops for good.
     pub async fn retire(&self) {
         self.retired.set(true);
@@ -107,7 +112,9 @@ impl Heartbeat {
             Ok(None) => {
                 tracing::warn!(cells = self.pool.layout().cells, "waiting for a cell: the board is full");
                 // After a failure, the next claim says what is wrong.
-                _ = board::reclaim_silent(&self.pool, LONGEST).await;
+                if !board::clear_if_abandoned(&self.pool, LONGEST).await.is_ok_and(|is_cleared| is_cleared) {
+                    sleep(LONGEST).await;
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "waiting for a memory node that keeps the board");
@@ -130,11 +137,8 @@ impl Heartbeat {
         {
             return Ok(false);
         }
-        self.count.update(|count| count.wrapping_add(1));
-        let beat = Beat {
-            serial: Serial { generation: occupant.generation, count: self.count.get() },
-            ..self.beat.get()
-        };
+        let mut beat = self.beat.get();
+        beat.serial.generation = occupant.generation;
         let new = match &*self.report.borrow() {
             report if is_keeper => BoardCell::occupied(beat, report),
             report => BoardCell::occupied(

@@ -18,6 +18,7 @@ use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_pool::{CELL_BYTES, Health, Lane, MemberId, Pool, PoolError};
 
 use crate::rotation::RETRY_DELAY;
+use crate::succession::timing::IDLE_BEAT;
 use crate::worker::{CellId, Occupant};
 use cell::{Beat, BoardCell, HEAD_BYTES};
 use report::Report;
@@ -111,15 +112,16 @@ impl Copies {
         pool: &Pool,
         members: &mut Vec<MemberId>,
         (cell, index): (CellId, usize),
-        new: &BoardCell,
+        new: impl Fn(&BoardCell) -> BoardCell,
     ) -> Result<bool, PoolError> {
         for (member, copy) in &self.copies {
+            let new = new(&copy[index]);
             let lag = async {
                 sleep(KEEPER_PATIENCE).await;
                 pool.straggler(members, |it| it == *member && members.len() > 1).await
             };
             if let Either::Left((outcome, _)) =
-                select(pin!(replace(pool, *member, cell, &copy[index], new)), pin!(lag)).await
+                select(pin!(replace(pool, *member, cell, &copy[index], &new)), pin!(lag)).await
             {
                 return outcome;
             }
@@ -164,7 +166,10 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, Poo
             let (cell, latest) = free[random_below(free.len() as u64) as usize];
             let serial = latest.serial().successor();
             let new = BoardCell::occupied(Beat { serial, ..Beat::default() }, report);
-            if copies.replace_first(pool, &mut members, (cell, (cell - start) as usize), &new).await? {
+            if copies
+                .replace_first(pool, &mut members, (cell, (cell - start) as usize), |_| new.clone())
+                .await?
+            {
                 return Ok(Some(Occupant { cell, generation: serial.generation }));
             }
             hooks::probe("control: lost the race for a cell");
@@ -185,22 +190,39 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, Poo
     Ok(None)
 }
 
-/// Frees the cells that do not beat for `span`. That is the planner's job, but a board that crashes have
-/// filled with the dead has no room for a planner.
-pub async fn reclaim_silent(pool: &Pool, span: Duration) -> Result<(), PoolError> {
+/// Frees every cell if none beats for `span`, and returns whether it did. Freeing is the planner's job, and any worker
+/// that beats can be one, but a board that crashes have filled with the dead has no room for a planner.
+///
+/// Time counts only while this worker's own writes land, so a pool that stalls evicts nobody.
+pub async fn clear_if_abandoned(pool: &Pool, span: Duration) -> Result<bool, PoolError> {
     let (mut members, cells) = (keepers_to_ask(pool), 0..pool.layout().cells);
     let before = Copies::read(pool, &mut members, cells.clone()).await?;
-    sleep(span).await;
-    let after = Copies::read(pool, &mut members, cells.clone()).await?;
-    let mut reclaims = Vec::new();
-    for (cell, (then, now)) in cells.zip(before.latest().zip(after.latest())) {
-        if then.serial() == now.serial() && !now.is_free() {
-            hooks::probe("control: a joiner freed a cell of a full board");
-            let occupant = Occupant { cell, generation: now.serial().generation };
-            reclaims.extend(members.iter().map(|&member| reclaim(pool, member, occupant)));
+    let wait = span + before.latest().map(|cell| cell.beat().grace).max().unwrap_or_default();
+    for _ in 0..wait.div_duration_f64(IDLE_BEAT).ceil() as u32 {
+        sleep(IDLE_BEAT).await;
+        // It changes nothing, and waits for the disk as a beat does.
+        let rewrite = Copies::read(pool, &mut members, 0..1).await?;
+        let is_still = rewrite.latest().zip(before.latest()).all(|(now, then)| now.serial() == then.serial());
+        if !is_still || !rewrite.replace_first(pool, &mut members, (0, 0), BoardCell::clone).await? {
+            return Ok(false);
         }
     }
-    join_all(reclaims).await.into_iter().collect()
+    let after = Copies::read(pool, &mut members, cells.clone()).await?;
+    if !after.latest().map(BoardCell::serial).eq(before.latest().map(BoardCell::serial)) {
+        return Ok(false);
+    }
+    hooks::probe("control: a joiner cleared a full board");
+    let mut swaps = Vec::new();
+    for (member, copy) in &after.copies {
+        for ((cell, old), latest) in cells.clone().zip(copy).zip(after.latest()).filter(|it| !it.1.is_free())
+        {
+            let vacated = BoardCell::vacated(latest.serial().generation);
+            swaps.push(async move { replace(pool, *member, cell, old, &vacated).await });
+        }
+    }
+    // One keeper's word frees a cell, so a hung one is not waited for.
+    timeout(KEEPER_PATIENCE, join_all(swaps)).await;
+    Ok(true)
 }
 
 #[cfg(test)]
@@ -249,7 +271,7 @@ mod tests {
     fn a_board_full_of_the_dead_is_emptied_by_a_joiner() {
         with_pool(async |pool, _| {
             while claim(&pool, &report()).await.unwrap().is_some() {}
-            reclaim_silent(&pool, Duration::ZERO).await.unwrap();
+            assert!(clear_if_abandoned(&pool, IDLE_BEAT).await.unwrap());
             assert!(claim(&pool, &report()).await.unwrap().is_some());
         });
     }

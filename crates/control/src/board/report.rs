@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tenure_pool::PartitionId;
 
+use crate::reach::Reach;
 use crate::worker::{Identity, State};
 
 /// The most entries in each of a report's short lists.
@@ -83,8 +84,8 @@ pub struct Report {
     /// How late its beats have been.
     pub lateness_ms: u16,
     pub effort: Effort,
-    /// Unused.
-    pub spare: bool,
+    /// Its node gave up the planner's post because it did not plan, and has not planned since.
+    pub has_failed_to_plan: bool,
     /// `(slot, requests a second)` from this worker's own clients, busiest first.
     pub busy_slots: Vec<(u16, u32)>,
     pub disputes: Vec<Dispute>,
@@ -92,6 +93,9 @@ pub struct Report {
     pub other_rate: Rate,
     /// Busiest first. A cell takes as many as fit.
     pub busiest: Vec<(PartitionId, Rate)>,
+    /// The seats of some partition that it owns are out of its reach.
+    pub lacks_seats: bool,
+    pub reach: Reach,
 }
 
 impl Report {
@@ -105,16 +109,19 @@ impl Report {
             bytes_per_move: 0,
             lateness_ms: 0,
             effort: Effort::default(),
-            spare: false,
+            has_failed_to_plan: false,
             busy_slots: Vec::new(),
             disputes: Vec::new(),
             other_rate: Rate::default(),
             busiest: Vec::new(),
+            lacks_seats: false,
+            reach: Reach::default(),
         }
     }
 
+    /// Release 0.3.0 stored nothing after `busiest`. Zeros stand for those fields.
     pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
-        postcard::from_bytes(bytes).ok()
+        postcard::from_bytes(&[bytes, &[0; 3]].concat()).ok()
     }
 
     pub(crate) fn sum_of_rates(&self) -> f32 {
@@ -125,7 +132,7 @@ impl Report {
 
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
-        const OTHER_FIELDS_BYTES: usize = 64;
+        const OTHER_FIELDS_BYTES: usize = 76;
         (most_bytes - OTHER_FIELDS_BYTES - self.identity.address.len()) / 3
     }
 
@@ -135,8 +142,8 @@ impl Report {
             return bytes;
         }
         let mut shorter = self.clone();
-        if shorter.busiest.is_empty() {
-            shorter.disputes.pop().expect("the other fields are bounded");
+        if shorter.busiest.is_empty() && shorter.disputes.pop().is_none() {
+            shorter.busy_slots.pop().expect("the other fields are bounded");
         }
         // An entry takes two bytes or more.
         shorter.busiest.truncate(self.busiest.len().saturating_sub((bytes.len() - most_bytes).div_ceil(2)));
@@ -160,8 +167,17 @@ pub(crate) mod tests {
             busy_slots: vec![(16383, u32::MAX); LIST_LIMIT],
             disputes: vec![Dispute { partitions: 16383..16384, is_here: true }; LIST_LIMIT],
             busiest: vec![(16383, Rate(200)); 100],
+            reach: Reach::largest(),
             ..Report::new(Identity { node: NodeId(u128::MAX), address, thread: u16::MAX, threads: u16::MAX })
         }
+    }
+
+    #[test]
+    fn a_report_of_release_0_3_0_opens() {
+        // Node 7 at "a", its only thread; active, with 5 partitions and nothing else to say.
+        let report = Report::decode(&[7, 1, b'a', 0, 1, 1, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+        let identity = Identity { node: NodeId(7), address: "a".into(), thread: 0, threads: 1 };
+        assert_eq!(report, Report { state: State::Active, partitions: 5, ..Report::new(identity) });
     }
 
     #[test]

@@ -10,6 +10,7 @@ use crate::worker::{CellId, State, Worker};
 enum Role {
     Absent,
     Receiver(Bin),
+    /// Hands over all that it has: it is leaving, or unreachable.
     Leaver,
     /// Keeps what it has, but is given nothing: it is joining, or excluded.
     Bystander,
@@ -32,7 +33,7 @@ impl Fleet {
                     fleet.receivers.push(cell);
                     Role::Receiver(fleet.receivers.len() - 1)
                 }
-                State::Leaving => Role::Leaver,
+                State::Leaving | State::Unreachable => Role::Leaver,
                 _ => Role::Bystander,
             });
             fleet.alive += 1;

@@ -95,6 +95,7 @@ impl Membership {
         }
         let (entry, state) = (self.entries.get_mut(&cell).expect("it was found or made"), report.state);
         (entry.beat, entry.heard_at) = (beat, self.time);
+        self.has_changed |= entry.report.as_ref().is_some_and(|last| last.reach != report.reach);
         // The first sight of an inherited worker's cell shows its last beat, not a new one.
         if entry.report.replace(report).is_some() || entry.worker.is_alive() {
             self.has_changed |= entry.set_state(state);
@@ -113,6 +114,11 @@ impl Membership {
         }
         self.has_changed |= !std::mem::replace(&mut self.has_been_read, true);
         self.has_changed
+    }
+
+    /// It advances whenever the board shows a new beat of the planner's own worker.
+    pub fn time(&self) -> Duration {
+        self.time
     }
 
     pub fn has_been_read(&self) -> bool {
@@ -173,6 +179,16 @@ impl Membership {
         alive.filter_map(|(&cell, entry)| Some((cell, entry.report.as_ref()?)))
     }
 
+    pub fn has_requests(&self, cell: CellId) -> bool {
+        self.entries.get(&cell).is_some_and(|entry| entry.beat.is_busy)
+    }
+
+    /// Whether the worker lives, and says that it reaches the seats of all that it owns.
+    pub fn reaches_its_seats(&self, cell: CellId) -> bool {
+        let entry = self.entries.get(&cell).filter(|entry| entry.worker.is_alive());
+        entry.and_then(|entry| entry.report.as_ref()).is_some_and(|report| !report.lacks_seats)
+    }
+
     pub fn disputes(&self) -> impl Iterator<Item = (CellId, &Dispute)> {
         self.reports().flat_map(|(cell, report)| report.disputes.iter().map(move |dispute| (cell, dispute)))
     }
@@ -198,7 +214,7 @@ mod tests {
         for ms in times_ms {
             for &cell in cells {
                 let Worker { occupant, identity, state } = worker(cell, State::Active);
-                let serial = Serial { generation: occupant.generation, count: ms as u32 + 1 };
+                let serial = Serial { generation: occupant.generation, count: ms + 1 };
                 let copy = BoardCell::occupied(
                     Beat { serial, ..Beat::default() },
                     &Report { state, ..Report::new(identity) },

@@ -1,7 +1,7 @@
 //! The planner: one thread of the elected worker's node, which turns the board and the seats into plans. It balances,
 //! names relays and publishes the map. It takes nothing from anyone.
 //!
-//! Its [`membership`] says who is there, and its [`survey`] who really owns what. The [`assignments`] keep a goal for each
+//! Its [`membership`] says who is there, [`reachability`] who can have clients, and its [`survey`] who really owns what. The [`assignments`] keep a goal for each
 //! partition, which [`balance`] revises, and turns goals into [`moves`] as fast as the [`pace`] allows. The
 //! [`publisher`] copies each plan to the keepers. A new planner needs nothing from the last but the plan.
 
@@ -15,87 +15,126 @@ mod membership;
 mod moves;
 mod pace;
 mod publisher;
+mod reachability;
 mod relays;
 mod seniority;
 mod strain;
 mod survey;
 mod term;
 mod traffic;
+mod vitals;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures_util::future::select;
 use tenure_host::{Mailbox, Postbox, Signal, sleep};
-use tenure_pool::{Pool, PoolError};
+use tenure_pool::{Health, Layout, Pool};
+use tenure_verbs::Secrets;
 
 use crate::plan::Election;
 use crate::plan::log::PlanLog;
 use crate::rotation::{RETRY_DELAY, Rotation};
 use term::{TICK, Term};
+pub use vitals::Vitals;
+
+/// An election that one of the node's workers has won, and how that worker finds the pool.
+#[derive(Clone)]
+struct Summons {
+    election: Election,
+    layout: Layout,
+    addresses: Vec<Arc<str>>,
+}
 
 enum Order {
-    Summon(Election),
+    Summon(Summons),
     Stop,
 }
 
 /// A node's planning thread, ready to be sent there. It sleeps until one of the node's workers is elected.
 #[derive(Default)]
-pub struct PlannerThread(Mailbox<Order>);
+pub struct PlannerThread {
+    orders: Mailbox<Order>,
+    vitals: Vitals,
+}
 
 #[derive(Clone)]
-pub struct PlannerHandle(Postbox<Order>);
+pub struct PlannerHandle {
+    orders: Postbox<Order>,
+    pub(crate) vitals: Vitals,
+}
 
 impl PlannerHandle {
-    pub(crate) fn summon(&self, election: Election) {
-        self.0.send([Order::Summon(election)]);
+    /// The addresses that the node was started with may all have gone since, or have passed to another pool.
+    pub(crate) fn summon(&self, election: Election, pool: &Pool) {
+        let (up, down): (Vec<_>, _) =
+            pool.members().into_iter().partition(|&it| pool.health(it) != Health::Down);
+        let addresses = if up.is_empty() { down } else { up }.into_iter().filter_map(|it| pool.address(it));
+        self.orders.send([Order::Summon(Summons {
+            election,
+            layout: *pool.layout(),
+            addresses: addresses.collect(),
+        })]);
     }
 
     pub fn stop(&self) {
-        self.0.send([Order::Stop]);
+        self.orders.send([Order::Stop]);
     }
 }
 
 impl PlannerThread {
     pub fn handle(&self) -> PlannerHandle {
-        PlannerHandle(self.0.postbox())
+        PlannerHandle { orders: self.orders.postbox(), vitals: self.vitals.clone() }
     }
 
-    /// Returns after [`PlannerHandle::stop`].
-    pub async fn run(self, open_pool: impl AsyncFn() -> Result<Pool, PoolError>) {
-        let (won, summoned) = (Cell::new(None), Signal::default());
+    /// Returns after [`PlannerHandle::stop`]. `opened` is given the thread's own handle on the pool, once it needs one.
+    pub async fn run(self, secrets: &Secrets, opened: impl FnOnce(Pool)) {
+        let (latest, summoned) = (RefCell::new(None::<Summons>), Signal::default());
+        let is_past = |election| latest.borrow().as_ref().is_some_and(|latest| latest.election > election);
+        let next_after = async |election| {
+            summoned.until(|| is_past(election)).await;
+            latest.borrow().clone().expect("it was waited for")
+        };
         let read_orders = async {
             let mut orders = Vec::new();
             loop {
-                self.0.receive(&mut orders).await;
+                self.orders.receive(&mut orders).await;
                 for order in orders.drain(..) {
-                    let Order::Summon(election) = order else { return };
-                    won.set(won.get().max(Some(election)));
-                    summoned.notify();
+                    let Order::Summon(summons) = order else { return };
+                    if !is_past(summons.election) {
+                        latest.replace(Some(summons));
+                        summoned.notify();
+                    }
                 }
             }
         };
         let serve = async {
-            summoned.until(|| won.get().is_some()).await;
+            let (mut served, mut complaint) = (Election::default(), String::new());
             let pool = loop {
-                match open_pool().await {
+                let Summons { layout, addresses, .. } = next_after(served).await;
+                match Pool::open_again(&addresses, secrets, layout).await {
                     Ok(pool) => break pool,
-                    Err(error) => tracing::warn!(%error, "the planner cannot open the pool"),
+                    Err(error) if std::mem::replace(&mut complaint, error.to_string()) != complaint => {
+                        tracing::warn!(%error, "the planner cannot open the pool");
+                    }
+                    Err(_) => {}
                 }
-                sleep(5 * RETRY_DELAY).await;
+                sleep(RETRY_DELAY).await;
             };
+            opened(pool.clone());
             let log = Rc::new(PlanLog::new(pool.clone()));
             loop {
-                summoned.until(|| won.get().is_some()).await;
-                serve_term(&pool, &log, won.take().unwrap_or_default()).await;
+                served = next_after(served).await.election;
+                serve_term(&pool, &log, served, &self.vitals).await;
             }
         };
         select(pin!(read_orders), pin!(serve)).await;
     }
 }
 
-async fn serve_term(pool: &Pool, log: &Rc<PlanLog>, election: Election) {
+async fn serve_term(pool: &Pool, log: &Rc<PlanLog>, election: Election, vitals: &Vitals) {
     let mut keepers = Rotation::new(pool.clone());
     while log.view().plan.version.election() < election {
         for _ in pool.board_members() {
@@ -105,7 +144,7 @@ async fn serve_term(pool: &Pool, log: &Rc<PlanLog>, election: Election) {
         select(pin!(log.changed.notified()), sleep(TICK)).await;
     }
     if log.view().plan.version.election() == election {
-        Term::new(pool.clone(), log.clone()).serve().await;
+        Term::new(pool.clone(), log.clone()).serve(vitals).await;
         tracing::info!(term = election.0, "no longer the planner");
     }
 }

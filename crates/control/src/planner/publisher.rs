@@ -1,5 +1,6 @@
 //! Keeps each keeper's plan log level with the planner's plan.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -20,11 +21,17 @@ pub struct Publisher {
     log: Rc<PlanLog>,
     /// A task ends when its entry is dropped.
     served: BTreeMap<MemberId, Rc<Election>>,
+    was_level: Rc<Cell<bool>>,
 }
 
 impl Publisher {
     pub fn new(pool: Pool, log: Rc<PlanLog>) -> Publisher {
-        Publisher { pool, log, served: BTreeMap::new() }
+        Publisher { pool, log, served: BTreeMap::new(), was_level: Rc::default() }
+    }
+
+    /// Whether some keeper has been found to have the plan since the last call. Each is asked at least every [`QUIET`].
+    pub fn take_success(&self) -> bool {
+        self.was_level.take()
     }
 
     pub fn serve_all(&mut self) {
@@ -33,20 +40,23 @@ impl Publisher {
         for keeper in keepers {
             self.served.entry(keeper).or_insert_with(|| {
                 let election = Rc::new(self.log.view().plan.version.election());
-                spawn(serve(self.log.clone(), keeper, Rc::downgrade(&election)));
+                spawn(serve(self.log.clone(), keeper, Rc::downgrade(&election), self.was_level.clone()));
                 election
             });
         }
     }
 }
 
-async fn serve(log: Rc<PlanLog>, keeper: MemberId, term: Weak<Election>) {
+async fn serve(log: Rc<PlanLog>, keeper: MemberId, term: Weak<Election>, was_level: Rc<Cell<bool>>) {
     let mut is_quiet = false;
     while let Some(election) = term.upgrade().map(|election| *election) {
         let version = log.view().plan.version;
         let newer = log.changed.until(|| log.view().plan.version != version);
         is_quiet = match publish(&log, keeper, election, is_quiet).await {
-            Ok(true) => timeout(QUIET, newer).await.is_none(),
+            Ok(true) => {
+                was_level.set(true);
+                timeout(QUIET, newer).await.is_none()
+            }
             Ok(false) => false,
             Err(_) => {
                 sleep(RETRY_DELAY).await;

@@ -3,7 +3,7 @@
 //! A hot slot's owner is relieved of its other partitions. Relays come only if it is strained even so: they add a round
 //! trip, and on a pipelined connection they put every other key behind the slot's writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
@@ -132,7 +132,9 @@ impl HotSlots {
             hot.note_strain(is_strained, now);
             let Some(wanted) = hot.relays_wanted(mean, now) else { continue };
             let before = hot.relays.clone();
-            hot.resize(wanted, owner, &mut loads, now);
+            let cut_off =
+                reports.clone().filter(|(_, it)| owner.is_some_and(|owner| it.reach.may_miss(owner)));
+            hot.resize(wanted, owner, &cut_off.map(|(_, it)| it.identity.node).collect(), &mut loads, now);
             if hot.relays != before {
                 let (rate, relays) = (rate as u64, hot.relays.len());
                 tracing::info!(slot, rate, relays, "a hot slot's relays changed");
@@ -224,11 +226,13 @@ impl HotSlot {
         &mut self,
         wanted: usize,
         owner: Option<NodeId>,
+        cut_from_owner: &BTreeSet<NodeId>,
         loads: &mut BTreeMap<NodeId, f64>,
         now: Instant,
     ) {
         let small = loads.len() <= SMALL_FLEET;
-        let may_relay = |node: &NodeId| small || Some(*node) != owner;
+        let may_relay =
+            |node: &NodeId| if Some(*node) == owner { small } else { !cut_from_owner.contains(node) };
         self.relays.retain(|node| loads.contains_key(node) && may_relay(node));
         if 2 * wanted > self.relays.len() {
             self.hot_at = now;

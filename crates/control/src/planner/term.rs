@@ -16,10 +16,12 @@ use super::machines;
 use super::membership::Membership;
 use super::pace::Pace;
 use super::publisher::Publisher;
+use super::reachability::Reachability;
 use super::relays::HotSlots;
 use super::seniority::Seniority;
 use super::strain::Strain;
 use super::survey::{Finding, Survey};
+use super::vitals::Vitals;
 use crate::board::{self, JOINING_WINDOW};
 use crate::plan::log::PlanLog;
 use crate::plan::{Election, Plan, Version, Workers};
@@ -60,6 +62,7 @@ pub struct Term {
     strain: Strain,
     counts_pool_work: bool,
     exclusions: Exclusions,
+    reachability: Reachability,
     fleet: Fleet,
     fleet_changed_at: Instant,
     gathering_since: Instant,
@@ -88,6 +91,7 @@ impl Term {
             strain: Strain::default(),
             counts_pool_work: plan.counts_pool_work,
             exclusions: Exclusions::default(),
+            reachability: Reachability::new(&plan.workers),
             fleet: Fleet::default(),
             fleet_changed_at: now(),
             gathering_since: now(),
@@ -100,8 +104,8 @@ impl Term {
         }
     }
 
-    pub async fn serve(mut self) {
-        let (news, mut next_tick) = (self.news.clone(), now());
+    pub async fn serve(mut self, vitals: &Vitals) {
+        let (news, mut next_tick, mut heard_to) = (self.news.clone(), now(), Duration::ZERO);
         while self.log.view().plan.version.election() == self.election
             && !self.membership.borrow().has_left(self.host)
         {
@@ -114,8 +118,22 @@ impl Term {
             if self.membership.borrow().has_been_read() {
                 self.plan();
             }
+            let time = self.membership.borrow().time();
+            if time > heard_to && self.publisher.take_success() && !self.is_blinder_than_owners() {
+                heard_to = time;
+                vitals.note_round();
+            }
             select(pin!(news), sleep(next_tick - now())).await;
         }
+    }
+
+    /// No partition moves while its seats are out of the planner's reach. If its owner reaches them, another would do better.
+    fn is_blinder_than_owners(&self) -> bool {
+        let (membership, partitions) =
+            (self.membership.borrow(), 0..self.pool.layout().partitions as PartitionId);
+        let mut owners =
+            partitions.filter(|&at| !self.survey.reaches(at)).filter_map(|at| self.assignments.owner(at));
+        !self.survey.reaches_all() && owners.any(|cell| membership.reaches_its_seats(cell))
     }
 
     fn read(&mut self) {
@@ -209,7 +227,9 @@ impl Term {
         if self.survey.reaches_all() {
             membership.evict_unless(|cell| named[cell as usize]);
         }
-        let workers = membership.workers(|cell| named[cell as usize]);
+        let mut workers = membership.workers(|cell| named[cell as usize]);
+        let reports = membership.reports().map(|(cell, report)| (report, membership.has_requests(cell)));
+        self.reachability.review(&mut workers, reports, |cell| named[cell as usize], now());
         self.exclusions.review(membership.reports().map(|(_, report)| report), now());
         let mut fleet = Fleet::new(&workers, |worker| self.exclusions.has(worker.identity.node));
         if fleet.receivers().is_empty() {

@@ -46,6 +46,9 @@ pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeI
     let mut places = BTreeMap::<_, Vec<usize>>::new();
     ring.iter().enumerate().for_each(|(place, it)| places.entry(node_of(it.1)).or_default().push(place));
     let mine = ring.iter().position(|&(_, cell)| cell == me).expect("it was added");
+    // What it took would have to be handed on again, so it lets every other heir go first.
+    let is_unreachable = plan.workers.get(&me).is_some_and(|worker| worker.state == State::Unreachable);
+    let handicap = if is_unreachable { 2 * HEIRS } else { 0 };
     let lot = plan.placements.len().div_ceil(ring.len() * HEIRS);
 
     let mut watched_ranges = Vec::new();
@@ -66,7 +69,7 @@ pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeI
                 partitions: start..end,
                 seats,
                 owner,
-                distance,
+                distance: distance + handicap,
                 sharers,
                 lot,
             });

@@ -35,7 +35,7 @@ fn heir(cell: CellId) -> Heir {
 struct Rig {
     watch: Watch,
     now: Instant,
-    count: u32,
+    count: u64,
     /// Whom each seat names for every partition, if not the planned owner.
     named: BTreeMap<u16, Option<CellId>>,
     /// `(member, cell)` whose beats have stopped, or carry marks.

@@ -15,6 +15,7 @@ use tenure_verbs::Secrets;
 use crate::holder::{Loads, Shelf};
 
 pub const PARTITIONS: u16 = 64;
+const HOT_SLOT: u16 = 0;
 const POLL: Duration = Duration::from_millis(20);
 
 pub enum Order {
@@ -25,6 +26,10 @@ pub enum Order {
     Suspect(usize),
     /// Makes every turn long, from now on.
     FallBehind,
+    /// Its clients make [`HOT_SLOT`] hot.
+    Flood,
+    /// Whether it reaches that worker.
+    Reach(usize, bool),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -33,6 +38,7 @@ pub struct Status {
     /// The partitions that this worker's view gives it, with no transfer under way.
     pub routed_here: Vec<u16>,
     pub workers_listed: usize,
+    pub relays: Vec<usize>,
     pub cell: Option<u32>,
     pub stats: Stats,
 }
@@ -192,7 +198,7 @@ async fn run(
     let identity = Identity { node, address: format!("worker-{number}:7000"), thread: 0, threads: 1 };
     let planner = PlannerThread::default();
     let control = Control::start(pool, leases, shelf.clone(), identity, planner.handle()).unwrap();
-    spawn(planner.run(async move || Pool::open(&addresses, &Secrets::none()).await));
+    spawn(async { planner.run(&Secrets::none(), drop).await });
     let mut batch = Vec::new();
     loop {
         timeout(POLL, orders.receive(&mut batch)).await;
@@ -213,6 +219,13 @@ async fn run(
                         tenure_host::next_turn().await;
                     }
                 }),
+                Order::Flood => *shelf.slot_requests.borrow_mut() = vec![(HOT_SLOT, 10_000)],
+                Order::Reach(other, true) => {
+                    _ = shelf.out_of_reach.borrow_mut().remove(&NodeId(other as u128))
+                }
+                Order::Reach(other, false) => {
+                    _ = shelf.out_of_reach.borrow_mut().insert(NodeId(other as u128))
+                }
                 Order::Suspect(other) => {
                     control.note_break(NodeId(other as u128));
                     control.suspect(NodeId(other as u128));
@@ -227,6 +240,7 @@ async fn run(
             held: shelf.held(),
             routed_here: (0..PARTITIONS).filter(is_mine).collect(),
             workers_listed: view.workers().count(),
+            relays: view.relays(HOT_SLOT).iter().map(|node| node.0 as usize).collect(),
             cell: control.cell(),
             stats: control.stats(),
         };

@@ -1,14 +1,15 @@
 //! A holder of real partitions that serves no requests, and whose load the test dictates.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tenure_control::Holder;
+use tenure_control::{Holder, NodeId};
 use tenure_host::{Instant, now};
 use tenure_partition::{Error, Partition, Site};
+use tenure_pool::Pool;
 
 /// Requests and pool work a second, by partition.
 pub type Loads = Arc<Mutex<BTreeMap<u16, [u32; 2]>>>;
@@ -21,11 +22,14 @@ pub struct Shelf {
     site: Rc<Site>,
     loads: Loads,
     held: Rc<RefCell<BTreeMap<u16, Holding>>>,
+    /// What its clients send between one tick and the next.
+    pub slot_requests: Rc<RefCell<Vec<(u16, u32)>>>,
+    pub out_of_reach: Rc<RefCell<BTreeSet<NodeId>>>,
 }
 
 impl Shelf {
     pub fn new(site: Rc<Site>, loads: Loads) -> Shelf {
-        Shelf { site, loads, held: Rc::default() }
+        Shelf { site, loads, held: Rc::default(), slot_requests: Rc::default(), out_of_reach: Rc::default() }
     }
 
     fn counts(&self, id: u16) -> [u64; 2] {
@@ -64,7 +68,11 @@ impl Holder for Shelf {
     }
 
     fn take_slot_requests(&self) -> Vec<(u16, u32)> {
-        Vec::new()
+        self.slot_requests.borrow().clone()
+    }
+
+    async fn greet(&self, _: &Pool, node: NodeId, _: &str) -> Result<(), String> {
+        if self.out_of_reach.borrow().contains(&node) { Err("the link is cut".into()) } else { Ok(()) }
     }
 
     fn let_go(&self, id: u16) {

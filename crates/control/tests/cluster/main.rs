@@ -3,7 +3,10 @@
 mod harness;
 mod holder;
 
-use harness::{Cluster, Order, PARTITIONS, is_whole};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harness::{Cluster, Order, PARTITIONS, Status, is_whole};
 
 #[test]
 fn a_fleet_grows_and_shrinks_by_handover() {
@@ -129,4 +132,27 @@ fn a_lone_survivor_takes_all_that_it_reaches_with_no_keeper_and_no_planner() {
     });
     cluster.memory[..3].iter_mut().for_each(|node| node.restart());
     cluster.wait_until_balanced();
+}
+
+#[test]
+fn a_relay_that_is_cut_from_the_owner_is_none_until_it_reaches_it_again() {
+    let cluster = Cluster::start(2, 6);
+    let owner_in = |statuses: &BTreeMap<usize, Status>| (0..6).find(|it| statuses[it].held.contains(&0));
+    let owner = owner_in(&cluster.wait_until_balanced()).unwrap();
+    cluster.tell(owner, Order::FallBehind);
+    cluster.tell(owner, Order::Flood);
+    // It is not one of the owner's witnesses.
+    let relay = (owner + 1) % 6;
+    let is_relay = |statuses: &BTreeMap<usize, Status>| statuses[&relay].relays.contains(&relay);
+    let statuses = cluster.wait_for("it to be a relay", is_relay);
+    assert_eq!(owner_in(&statuses), Some(owner));
+    cluster.tell(relay, Order::Reach(owner, false));
+    cluster.wait_for("it to be dropped", |statuses| !is_relay(statuses));
+    for _ in 0..100 {
+        std::thread::sleep(Duration::from_millis(20));
+        let statuses = cluster.statuses();
+        assert!(!is_relay(&statuses) && !statuses[&relay].relays.is_empty(), "{statuses:#?}");
+    }
+    cluster.tell(relay, Order::Reach(owner, true));
+    cluster.wait_for("it to be a relay again", is_relay);
 }

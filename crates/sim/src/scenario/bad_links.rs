@@ -14,9 +14,9 @@ use super::setup::Theme;
 use crate::workload::{Client, Habits};
 use crate::world::{BadLink, MachineId};
 
-const SPAN: Duration = Duration::from_secs(25);
+pub const SPAN: Duration = Duration::from_secs(25);
 /// Long enough for the fleet to be balanced.
-const PRELUDE: Duration = Duration::from_secs(2);
+pub const PRELUDE: Duration = Duration::from_secs(2);
 const KEEPERS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(50);
 /// What a client learns from a node that is cut off: its notice, or only that the connection was closed.
@@ -143,7 +143,7 @@ impl Cluster {
     }
 
     /// The memory nodes in order, and the compute nodes from any one on.
-    fn machines(&self) -> (Vec<MachineId>, Vec<MachineId>) {
+    pub fn machines(&self) -> (Vec<MachineId>, Vec<MachineId>) {
         let mut fleet = Vec::from_iter(self.compute_nodes().iter().map(|node| node.process.machine));
         fleet.rotate_left(self.world.dice.below(self.setup.compute_nodes));
         (self.memory_nodes().iter().map(|member| member.machine).collect(), fleet)
@@ -222,12 +222,12 @@ impl Cluster {
         }
     }
 
-    fn watched_groups(&self) -> Vec<usize> {
+    pub fn watched_groups(&self) -> Vec<usize> {
         self.one_in_each_partition(0..self.setup.busy_groups)
     }
 
     /// Each partition has a cluster client of its own.
-    async fn keeps_serving(&self, groups: Vec<usize>) -> Result<(), String> {
+    pub async fn keeps_serving(&self, groups: Vec<usize>) -> Result<(), String> {
         let client = || {
             let trusts_only_maps = self.world.dice.one_in(2);
             Client::new(

@@ -1,5 +1,6 @@
 //! One run, from `init` to the last check.
 
+mod ailing_fleet;
 mod bad_links;
 mod bad_node;
 mod cluster;
@@ -177,6 +178,9 @@ impl Cluster {
             Theme::Lossy => self.serves_while_packets_are_lost().await?,
             Theme::Split | Theme::SharedHome => self.serves_while_split().await?,
             Theme::LoneHome => self.serves_while_a_side_has_no_keeper().await?,
+            Theme::Unreachable => self.serves_while_a_node_is_unreachable().await?,
+            Theme::StuckPlanner => self.plans_while_the_planner_cannot().await?,
+            Theme::FullBoard => self.evicts_nobody_from_a_full_board().await?,
             Theme::BadNode => self.serves_without_the_bad_node().await?,
             Theme::NodesInTurn => self.serves_while_nodes_fail_in_turn().await?,
             Theme::Losses => self.repairs_losses_in_turn().await?,

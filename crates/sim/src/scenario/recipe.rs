@@ -61,6 +61,12 @@ pub enum Recipe {
     SharedHome,
     /// The network splits up to four ways for 25 s, and one side has compute nodes but no keeper
     LoneHome,
+    /// For 25 s a node takes no connections, or two are cut from each other, and all keys must be served
+    Unreachable,
+    /// The planner beats and cannot plan, and nodes must still join and leave
+    StuckPlanner,
+    /// The pool stalls again and again while a node waits for a cell, and nobody may be evicted
+    FullBoard,
     /// Two copies: one memory node goes back to old disks again and again, while others restart and owners die
     Rollbacks,
     /// Two copies: one memory node fails in every way, and at last for good, while compute nodes fail too
@@ -227,6 +233,19 @@ impl Recipe {
             Recipe::LoneHome => {
                 Recipe::Split.apply(setup);
                 (setup.theme, setup.members) = (Theme::LoneHome, 4 + setup.members % 2);
+            }
+            Recipe::Unreachable => {
+                Recipe::Flapping.apply(setup);
+                setup.theme = Theme::Unreachable;
+            }
+            Recipe::StuckPlanner => {
+                Recipe::Flapping.apply(setup);
+                setup.theme = Theme::StuckPlanner;
+            }
+            Recipe::FullBoard => {
+                Recipe::Flapping.apply(setup);
+                (setup.theme, setup.most_threads) = (Theme::FullBoard, 1);
+                setup.pool.cells = Some(setup.compute_nodes as u32);
             }
             Recipe::Rollbacks => {
                 let others = [KillMemory, KillCompute, PauseAtStep, DelayRootSwap, DelayVerb, CutOneWay];

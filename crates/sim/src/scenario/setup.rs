@@ -36,6 +36,12 @@ pub enum Theme {
     SharedHome,
     /// A split that leaves one side without a keeper.
     LoneHome,
+    /// A compute node takes no connections, in place of the other faults.
+    Unreachable,
+    /// The planner beats and cannot plan, likewise.
+    StuckPlanner,
+    /// The pool stalls while a node waits for a cell, likewise.
+    FullBoard,
     /// Only one memory node has faults, and its last is for good.
     BadNode,
     /// Each memory node fails in turn, in place of the other faults.

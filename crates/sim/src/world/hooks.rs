@@ -69,9 +69,9 @@ impl Observer for Watcher {
         self.0.hooks.sabotage.as_deref().is_some_and(|rules| rules.split('+').any(|broken| broken == rule))
     }
 
-    /// The count of log segments wraps unnoticed, so every run can cross its limit.
+    /// These counts pass 32 bits unnoticed, so every run can take them there.
     fn is_near_limit(&self, counter: &'static str) -> bool {
-        counter == "log segments"
+        ["log segments", "beats"].contains(&counter)
     }
 }
 

@@ -23,6 +23,7 @@ use super::{Death, Due, Effect, MachineId, Step, World};
 pub type PipeId = usize;
 
 const LONGEST_SPIKE_NS: u64 = 40_000_000;
+const UNTIL_THE_CALM: Duration = Duration::from_secs(1000);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
@@ -100,6 +101,8 @@ struct State {
     /// By the lesser machine, and then the greater.
     bad_links: BTreeMap<(MachineId, MachineId), BadLink>,
     unpowered: BTreeSet<MachineId>,
+    /// The machines that take no connections, and whether each refuses them.
+    hidden: BTreeMap<MachineId, bool>,
 }
 
 pub struct Network {
@@ -134,6 +137,13 @@ impl Network {
             .for_each(|pipe| pipe.hold(world, span));
     }
 
+    /// Until the calm, connections to the machine are refused or go silent, old ones too. Those that it makes work.
+    pub fn hide(&self, world: &World, machine: MachineId, refuses: bool) {
+        let mut state = self.state.borrow_mut();
+        state.hidden.insert(machine, refuses);
+        (0..state.pipes.len()).step_by(2).for_each(|id| state.block_if_hidden(world, id));
+    }
+
     /// A machine without power neither accepts nor refuses what is sent to it.
     pub fn set_power(&self, world: &World, machine: MachineId, on: bool) {
         let mut state = self.state.borrow_mut();
@@ -148,6 +158,7 @@ impl Network {
         let mut state = self.state.borrow_mut();
         state.cuts.clear();
         state.bad_links.clear();
+        state.hidden.clear();
         state.pipes.iter_mut().for_each(|pipe| pipe.held_until = 0);
         state.retry_deliveries(world);
     }
@@ -188,6 +199,7 @@ impl Network {
         let id = state.pipes.len();
         state.pipes.extend([Pipe::new(from, to, None), Pipe::new(to, from, Some(own))]);
         state.send(world, id, Packet::Open(address.to_owned()));
+        state.block_if_hidden(world, id);
         Ok(id)
     }
 
@@ -358,6 +370,14 @@ impl State {
                 pipe.reset |= matches!(packet, Packet::Reset);
                 pipe.tell_reader(world, Event::HungUp);
             }
+        }
+    }
+
+    fn block_if_hidden(&mut self, world: &World, id: PipeId) {
+        match self.hidden.get(&self.pipes[id].to) {
+            Some(true) => self.strand(world, id, UNTIL_THE_CALM),
+            Some(false) => [id, id ^ 1].into_iter().for_each(|id| self.pipes[id].hold(world, UNTIL_THE_CALM)),
+            None => {}
         }
     }
 

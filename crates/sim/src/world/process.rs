@@ -117,6 +117,11 @@ impl Process {
         self.threads.borrow().iter().for_each(|&id| world.thread(id).freeze(world, span));
     }
 
+    /// In a compute node, that is the one that plans.
+    pub fn freeze_last_thread(&self, world: &World, span: Duration) {
+        self.threads.borrow().last().into_iter().for_each(|&id| world.thread(id).freeze(world, span));
+    }
+
     /// Freezes it as a virtual machine is frozen: none of its clocks counts the pause.
     pub fn suspend(&self, world: &World, span: Duration) {
         self.stop_clock(world, span);

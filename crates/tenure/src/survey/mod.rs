@@ -1,6 +1,7 @@
 //! A cluster as seen from outside, for `status` and `top`. Looking changes nothing.
 
 mod counters;
+mod fleet;
 mod text;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,8 @@ pub struct Survey {
     compute_nodes: Vec<ComputeNode>,
     hot_slots: Vec<HotSlot>,
     hot_keys: Vec<HotKey>,
+    /// No compute node plans, or one cannot be reached. Any of these makes `ok` false.
+    fleet_warnings: Vec<String>,
     /// Why nothing is known of the compute nodes, if so.
     board_error: Option<String>,
 }
@@ -146,6 +149,7 @@ impl Surveyor {
             compute_nodes: Vec::new(),
             hot_slots: Vec::new(),
             hot_keys: Vec::new(),
+            fleet_warnings: Vec::new(),
             board_error: None,
         };
         match Board::watch(pool).await {
@@ -176,7 +180,9 @@ impl Survey {
         self.compute_nodes = view.nodes().iter().map(describe).collect();
         self.compute_nodes.sort_by(|left, right| left.address.cmp(&right.address));
         self.hot_slots = board.hot_slots(pool);
+        self.fleet_warnings = fleet::warnings(board);
         self.ok = self.partitions.served == self.partitions.total
+            && self.fleet_warnings.is_empty()
             && self.partitions.short_of_seats + self.partitions.unchecked == 0
             && self.memory_nodes.iter().all(|node| node.error.is_none());
     }
@@ -239,6 +245,7 @@ impl Board {
             () if !node.alive => "dead",
             () if reports.is_empty() => "silent",
             () if any_is(State::Leaving) => "leaving",
+            () if any_is(State::Unreachable) => "unreachable",
             () if any_is(State::Joining) => "joining",
             () => "active",
         };

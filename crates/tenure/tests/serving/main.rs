@@ -3,6 +3,7 @@
 mod access;
 mod costly;
 mod cut_off;
+mod fleet_health;
 mod forwarding;
 mod given_up;
 mod hot_keys;
