@@ -80,6 +80,11 @@ pub trait Host {
     fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize>;
     fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize>;
     fn close(&self, socket: SocketId);
+    /// Whether the peer has said within the stream that it sends no more, as TLS can. No event tells of that.
+    /// With `look_ahead`, it looks at some of what has not been read yet.
+    fn has_said_goodbye(&self, _socket: SocketId, _look_ahead: bool) -> bool {
+        false
+    }
     /// `None` if the connection has failed, or the host has no ports.
     fn ends(&self, _socket: SocketId) -> Option<Ends> {
         None

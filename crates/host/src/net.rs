@@ -130,7 +130,11 @@ impl Stream {
 
     /// Whether the peer is known to have stopped sending, even if not all it sent has been read.
     pub fn has_hung_up(&self) -> bool {
-        self.0.readiness(|readiness| readiness.hung_up)
+        self.0.readiness(|readiness| {
+            // Only while a read is due anyway, which finds what the host has taken from the socket.
+            let look_ahead = !readiness.directions[READ].blocked;
+            readiness.hung_up || self.0.host.has_said_goodbye(self.0.id, look_ahead)
+        })
     }
 
     /// See [`Host::acknowledge`].
@@ -153,7 +157,9 @@ impl Stream {
         let count = self.0.attempt(READ, || self.0.host.read(self.0.id, buffer))?;
         // A short read drained the socket; asking again would cost a system call a request.
         if count.is_some_and(|count| count > 0 && count < spare) {
-            self.0.readiness(|readiness| readiness.directions[READ].blocked = !readiness.hung_up);
+            let has_ended = self.0.host.has_said_goodbye(self.0.id, false);
+            self.0
+                .readiness(|readiness| readiness.directions[READ].blocked = !readiness.hung_up && !has_ended);
         }
         Ok(count)
     }

@@ -105,6 +105,9 @@ impl tenure_host::os::Layer for Layer {
             return;
         };
         if let Some(open) = self.open.borrow_mut().get_mut(&socket) {
+            if matches!(event, Event::HungUp(_)) {
+                open.session.note_hang_up();
+            }
             return open.session.flush(self.raw(socket));
         }
         self.lingering.borrow_mut().retain_mut(|closed| {
@@ -181,6 +184,15 @@ impl Host for Layer {
             return self.end_long_lingers(crowded);
         }
         self.os.close(socket);
+    }
+
+    fn has_said_goodbye(&self, socket: SocketId, look_ahead: bool) -> bool {
+        self.open.borrow_mut().get_mut(&socket).is_some_and(|open| {
+            if look_ahead {
+                open.session.look_ahead(self.raw(socket), &mut self.scratch.borrow_mut());
+            }
+            open.session.has_ended()
+        })
     }
 
     fn now(&self) -> Instant {

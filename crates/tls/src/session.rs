@@ -8,12 +8,24 @@ use tenure_host::{Host, SocketId, TLS_REQUIRED};
 
 use crate::explain::explain;
 
+/// How far behind what has been read a goodbye is still noticed.
+const LOOK_AHEAD_BYTES: usize = 32 << 10;
+/// For a reader with no more room than this, no more is taken from the socket at a time. It may not be back for long.
+const SHORT_READ_BYTES: usize = 4 << 10;
+
 pub struct Session {
     connection: Connection,
     /// Received, and not yet decrypted because the reader's buffer was full.
     backlog: Vec<u8>,
     /// Accepted, and nothing has been received yet.
     awaits_hello: bool,
+    has_hung_up: bool,
+    /// The peer has sent `close_notify`. Some then keep the socket open until they get one.
+    has_said_goodbye: bool,
+    /// Decrypted in a search for that, and not yet read.
+    ahead: BytesMut,
+    /// What the search met instead.
+    read_error: Option<io::Error>,
     /// A socket reports an error once, and it may be to a flush that nobody waits for.
     send_error: Option<io::Error>,
 }
@@ -40,11 +52,24 @@ impl Session {
     pub fn new(connection: impl Into<Connection>) -> Session {
         let connection = connection.into();
         let awaits_hello = matches!(connection, Connection::Server(_));
-        Session { connection, backlog: Vec::new(), awaits_hello, send_error: None }
+        Session {
+            connection,
+            backlog: Vec::new(),
+            awaits_hello,
+            has_hung_up: false,
+            has_said_goodbye: false,
+            ahead: BytesMut::new(),
+            read_error: None,
+            send_error: None,
+        }
     }
 
     pub fn is_handshaking(&self) -> bool {
         self.connection.is_handshaking()
+    }
+
+    pub fn note_hang_up(&mut self) {
+        self.has_hung_up = true;
     }
 
     /// Whether all that was written has gone to the socket, or never will.
@@ -52,11 +77,45 @@ impl Session {
         !self.connection.wants_write() || self.send_error.is_some()
     }
 
-    /// As [`Host::read`], so it leaves room in `plain` only if the socket is drained.
+    /// Whether nothing follows what has been received, although not all of that may have been read.
+    pub fn has_ended(&self) -> bool {
+        self.has_said_goodbye || self.read_error.is_some()
+    }
+
+    pub fn look_ahead(&mut self, raw: Raw<'_>, scratch: &mut BytesMut) {
+        if self.has_ended() || self.is_handshaking() || self.ahead.len() == LOOK_AHEAD_BYTES {
+            return;
+        }
+        let mut more = BytesMut::with_capacity(LOOK_AHEAD_BYTES - self.ahead.len());
+        let outcome = self.receive(raw, scratch, &mut more);
+        self.read_error = outcome.err().filter(|error| error.kind() != ErrorKind::WouldBlock);
+        self.ahead.extend_from_slice(&more);
+    }
+
+    /// As [`Host::read`], so it leaves room in `plain` only if the socket is drained or the stream has ended.
     pub fn read(&mut self, raw: Raw<'_>, scratch: &mut BytesMut, plain: &mut BytesMut) -> io::Result<usize> {
+        if self.ahead.is_empty() {
+            return self.read_error.take().map_or_else(|| self.receive(raw, scratch, plain), Err);
+        }
+        let before = plain.len();
+        plain.extend_from_slice(&self.ahead.split_to(self.ahead.len().min(plain.capacity() - before)));
+        if self.ahead.is_empty() {
+            self.ahead = BytesMut::new();
+            if self.read_error.is_none() {
+                let outcome = self.receive(raw, scratch, plain);
+                self.read_error = outcome.err().filter(|error| error.kind() != ErrorKind::WouldBlock);
+            }
+        }
+        Ok(plain.len() - before)
+    }
+
+    fn receive(&mut self, raw: Raw<'_>, scratch: &mut BytesMut, plain: &mut BytesMut) -> io::Result<usize> {
         let (before, backlog) = (plain.len(), std::mem::take(&mut self.backlog));
         self.decrypt(raw, &backlog, plain)?;
-        while plain.len() < plain.capacity() {
+        let mut short = (plain.capacity() - plain.len() <= SHORT_READ_BYTES)
+            .then(|| BytesMut::with_capacity(SHORT_READ_BYTES));
+        let scratch = short.as_mut().unwrap_or(scratch);
+        while plain.len() < plain.capacity() && !self.has_said_goodbye {
             scratch.clear();
             match raw.0.read(raw.1, scratch) {
                 Ok(0) | Err(_) if plain.len() > before => break,
@@ -64,7 +123,12 @@ impl Session {
                 Ok(0) => return self.send_error.take().map_or(Ok(0), Err),
                 received => received?,
             };
+            // An answer costs a signature, and a client that sends no more cannot finish the handshake.
+            let is_abandoned = self.awaits_hello && self.has_hung_up;
             self.refuse_plain_client(raw, scratch)?;
+            if is_abandoned {
+                return Err(ErrorKind::ConnectionAborted.into());
+            }
             self.decrypt(raw, scratch, plain)?;
             if scratch.len() < scratch.capacity() && plain.len() > before {
                 break;
@@ -121,7 +185,7 @@ impl Session {
             let processed = self.connection.process_new_packets();
             // The handshake's next step, or the alert that says why there is none.
             self.flush(raw);
-            processed.map_err(|error| explain(&error))?;
+            self.has_said_goodbye = processed.map_err(|error| explain(&error))?.peer_has_closed();
         }
     }
 

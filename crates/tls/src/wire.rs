@@ -19,6 +19,13 @@ impl<Socket: Read + Write> Wire<Socket> {
         Ok(Wire { socket, tls: trust.map(|trust| trust.dial(address).map(Box::new)).transpose()? })
     }
 
+    /// Sends `close_notify`, and leaves the socket open.
+    #[cfg(feature = "testing")]
+    pub fn say_goodbye(&mut self) -> io::Result<()> {
+        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
+        self.flush()
+    }
+
     /// If so, a short read does not show that the socket is drained.
     pub fn is_encrypted(&self) -> bool {
         self.tls.is_some()

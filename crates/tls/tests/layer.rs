@@ -1,8 +1,8 @@
 //! The layer keeps the host's promises about sockets.
 
 use std::fs;
-use std::io::{IoSlice, Read, Write};
-use std::net::TcpStream;
+use std::io::{Cursor, IoSlice, Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::thread;
 use std::time::Duration;
 
@@ -74,6 +74,51 @@ fn a_client_that_is_turned_away_before_its_handshake_hears_why() {
         join_all((0..20).map(async |_| read_to_end(&Stream::connect(&address).unwrap(), 100).await)).await
     });
     assert_eq!(notices, [b"busy"; 20]);
+}
+
+#[test]
+fn a_caller_that_has_hung_up_gets_no_handshake() {
+    let answer = run(async |listener, address, trust| {
+        let mut wire = Wire::new(Cursor::new(Vec::new()), &address, Some(&trust)).unwrap();
+        wire.read_exact(&mut [0]).unwrap_err();
+        let mut caller = TcpStream::connect(&address).unwrap();
+        caller.write_all(wire.socket.get_ref()).and_then(|()| caller.shutdown(Shutdown::Write)).unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        while !stream.has_hung_up() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        stream.read(&mut BytesMut::with_capacity(1)).await.unwrap_err();
+        drop(stream);
+        caller.read(&mut [0]).unwrap()
+    });
+    assert_eq!(answer, 0);
+}
+
+#[test]
+fn a_goodbye_is_a_hang_up_before_it_is_read_and_the_end_when_it_is() {
+    for (length, room, looks_ahead) in [(0, 100, false), (10, 100, false), (10, 100, true), (20_000, 7, true)]
+    {
+        let received = run(async move |listener, address, trust| {
+            let client = thread::spawn(move || {
+                let mut wire =
+                    Wire::new(TcpStream::connect(&address).unwrap(), &address, Some(&trust)).unwrap();
+                wire.write_all(b"?").and_then(|()| wire.flush()).unwrap();
+                wire.read_exact(&mut [0]).unwrap();
+                wire.write_all(&pattern(length)).and_then(|()| wire.say_goodbye()).unwrap();
+                wire
+            });
+            let (stream, _) = listener.accept().await.unwrap();
+            stream.read(&mut BytesMut::with_capacity(1)).await.unwrap();
+            assert!(!stream.has_hung_up());
+            stream.write_all(b"!").await.unwrap();
+            while !client.is_finished() || looks_ahead && !stream.has_hung_up() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let _still_open = client.join().unwrap();
+            read_to_end(&stream, room).await
+        });
+        assert!(received == pattern(length));
+    }
 }
 
 #[test]
