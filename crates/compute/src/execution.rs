@@ -1,20 +1,26 @@
 //! Running an operation in this worker's own store.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
-use tenure_host::spawn;
+use tenure_host::{spawn, timeout};
 use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, Reply};
-use tenure_store::{BUDGET_BYTES, Keys, Outcome, Refusal, ScanError, prefetch};
+use tenure_store::{BUDGET_BYTES, Keys, Length, Outcome, Refusal, ScanError, prefetch};
 
+use crate::flight::{Charge, ReplyCharge};
 use crate::operation::{Operation, Origin};
 use crate::replies::settle;
 use crate::work::{Answer, Listing, Progress, Work};
 use crate::worker::{Submitted, Worker};
 
 const LONG_REPLY_BYTES: usize = 8 << 20;
+const LONGEST_SCAN_BYTES: usize = 2 << 20;
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+const NO_ROOM_FOR_PAGE: Bytes =
+    Bytes::from_static(b"-TRYAGAIN the node holds too many replies; nothing was changed\r\n");
 
 /// Runs on this worker's own partitions.
 #[inline]
@@ -26,6 +32,16 @@ pub fn run_here(worker: &Rc<Worker>, operation: Box<Operation>) {
     };
     let worker = worker.clone();
     spawn(async move {
+        let most_bytes = match listing {
+            Listing::Count => 0,
+            Listing::Scan { count, .. } => {
+                LONGEST_SCAN_BYTES.min(count as usize * worker.store.limits().key_bytes)
+            }
+            Listing::Snapshot { .. } => worker.max_value_bytes,
+        };
+        let Some(_room) = room_for_page(&worker, most_bytes).await else {
+            return settle(&worker, operation, Answer::Refused(NO_ROOM_FOR_PAGE));
+        };
         let answer = match run_listing(&worker, operation.partition, listing).await {
             Ok(reply) => Answer::Reply(reply),
             Err(ScanError::NotOwner) => Answer::Returned,
@@ -79,8 +95,8 @@ impl tenure_store::Operation for Submitted {
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
+        self.forget_reply();
         let operation = &mut *self.operation;
-        (operation.reply, operation.has_succeeded, operation.long_value) = (None, false, None);
         let progress = keys.resume();
         let Some(worker) =
             self.worker.upgrade().filter(|worker| !worker.lanes.is_closed(operation.partition))
@@ -91,7 +107,7 @@ impl tenure_store::Operation for Submitted {
             worker.lanes.close(operation.partition);
             return keys.undo();
         }
-        // A connection that was closed for holding too much must not have more encoded for it.
+        // Nothing more is encoded for a connection or a channel that has been closed.
         let reply = if is_abandoned(operation) && operation.work.access() == Access::Read {
             Bytes::new()
         } else if let Some((STRING, value)) = keys.share()
@@ -112,7 +128,19 @@ impl tenure_store::Operation for Submitted {
                 Some(progress) => suspend(keys, progress, reply.into()),
             }
         };
+        let bytes = reply.len() + operation.long_value.as_ref().map_or(0, |value| value.len());
+        operation.reply_charge = worker.clients.flight.replies.charge(bytes);
         (operation.has_succeeded, operation.reply) = (!reply.starts_with(b"-"), Some(reply));
+    }
+
+    fn reply_bytes(&self) -> usize {
+        self.operation.reply_charge.as_ref().map_or(0, ReplyCharge::bytes)
+    }
+
+    #[inline]
+    fn forget_reply(&mut self) {
+        let Operation { reply, has_succeeded, long_value, reply_charge, .. } = &mut *self.operation;
+        (*reply, *has_succeeded, *long_value, *reply_charge) = (None, false, None, None);
     }
 
     #[inline]
@@ -120,7 +148,7 @@ impl tenure_store::Operation for Submitted {
         let Some(worker) = self.worker.upgrade() else { return };
         let reply = self.operation.reply.take();
         if !matches!(outcome, Outcome::Done) {
-            (self.operation.has_succeeded, self.operation.long_value) = (false, None);
+            self.forget_reply();
         }
         let answer = match outcome {
             Outcome::Done => reply.map_or(Answer::Returned, Answer::Reply),
@@ -133,7 +161,11 @@ impl tenure_store::Operation for Submitted {
 }
 
 fn is_abandoned(operation: &Operation) -> bool {
-    matches!(&operation.origin, Origin::Client(connection, _) if connection.is_closed())
+    match &operation.origin {
+        Origin::Client(connection, _) => connection.is_closed(),
+        Origin::Remote(requester) => requester.is_gone(),
+        Origin::Task(_) => false,
+    }
 }
 
 fn is_a_clients_get(operation: &Operation) -> bool {
@@ -166,6 +198,18 @@ fn suspend(keys: &mut Keys<'_>, mut progress: Box<Progress>, reply: BytesMut) ->
 fn answer_to(worker: &Worker, refusal: &Refusal) -> Answer {
     let reply = worker.encode_error(refusal);
     if matches!(refusal, Refusal::Busy(_)) { Answer::Refused(reply) } else { Answer::Reply(reply) }
+}
+
+/// A listing is no job of the store, so it waits here as a job would there. `None` if that took too long.
+async fn room_for_page(worker: &Worker, bytes: usize) -> Option<Charge> {
+    let wait = async {
+        let (room, outlet) = (worker.clients.flight.pages.reserve(bytes).await, worker.store.outlet());
+        if let Some(length) = Length::of(bytes).filter(|&length| outlet.is_shut(length)) {
+            outlet.opening(length).await;
+        }
+        room
+    };
+    timeout(PAGE_PATIENCE, wait).await
 }
 
 async fn run_listing(worker: &Worker, partition: PartitionId, listing: Listing) -> Result<Bytes, ScanError> {

@@ -16,13 +16,14 @@
 //! | `replies` | Puts the reply in its connection's or its channel's queue, which the layer that owns the socket empties |
 //! | `worker` | One thread's state, for all the layers above |
 //! | `operation`, `channel`, `client`, `shared` | The parts of that state |
-//! | `work`, `heat`, `latency`, `config` | Plain data |
+//! | `flight`, `work`, `heat`, `latency`, `config` | Plain data |
 
 mod channel;
 mod client;
 mod commands;
 mod config;
 mod execution;
+mod flight;
 mod forward;
 mod heat;
 mod latency;

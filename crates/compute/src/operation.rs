@@ -13,6 +13,7 @@ use crate::channel;
 use crate::channel::Requester;
 use crate::channel::fence::Permit;
 use crate::client::{Connection, Ticket};
+use crate::flight::{Charge, ReplyCharge};
 use crate::latency::Timing;
 use crate::work::{Answer, Work};
 
@@ -57,6 +58,9 @@ pub struct Operation {
     pub has_succeeded: bool,
     /// The content of the bulk string that `reply` only begins.
     pub long_value: Option<Box<Bytes>>,
+    /// For its request, on the worker that read that from a socket. It outlasts the connection.
+    pub charge: Option<Charge>,
+    pub reply_charge: Option<ReplyCharge>,
 }
 
 impl Operation {
@@ -85,6 +89,8 @@ impl Operation {
             reply: None,
             has_succeeded: false,
             long_value: None,
+            charge: None,
+            reply_charge: None,
         })
     }
 

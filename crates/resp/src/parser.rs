@@ -78,6 +78,14 @@ enum State {
     Dropping { bytes: usize, left: usize },
 }
 
+/// The size of a request of which only a part has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    pub least_bytes: usize,
+    /// If the remaining arguments are like those so far.
+    pub likely_bytes: usize,
+}
+
 /// One connection's parser.
 #[derive(Default)]
 pub struct Parser {
@@ -93,6 +101,21 @@ impl Parser {
 
     pub fn set_limits(&mut self, limits: Limits) {
         self.limits = limits;
+    }
+
+    /// For the `input` in which [`Parser::parse`] has just found no whole request.
+    pub fn outlook(&self, input: &[u8]) -> Outlook {
+        let State::Arguments { offset, left } = self.state else {
+            return Outlook { least_bytes: input.len(), likely_bytes: input.len() };
+        };
+        let least_bytes =
+            bulk_bounds(input, offset).ok().flatten().map_or(0, |(_, end)| end + 2).max(input.len());
+        let begun = self.spans.len() + 1;
+        let likely_bytes = least_bytes + least_bytes / begun * (left - 1);
+        Outlook {
+            least_bytes,
+            likely_bytes: likely_bytes.min(self.limits.request_bytes as usize).max(least_bytes),
+        }
     }
 
     /// Takes the next whole request off the front of `input`. Between calls, bytes may only be appended to

@@ -153,11 +153,11 @@ impl<O: Operation> Run<O> {
     }
 
     async fn await_room(&self, bytes: usize) {
-        let shared = &self.ownership.shared;
+        let (shared, serial) = (&self.ownership.shared, self.with_job(|job| job.serial));
         if self.is_lengthy.get() {
-            self.permit.replace(Some(shared.permits.cover(bytes).await));
+            self.permit.replace(Some(shared.permits.cover(bytes, serial).await));
         }
-        self.charge.replace(Some(shared.rooms.cover(bytes).await));
+        self.charge.replace(Some(shared.rooms.cover(bytes, serial).await));
     }
 
     /// Waits behind other costly jobs. While they make progress, that is not waiting for the pool, and must not have

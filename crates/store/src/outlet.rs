@@ -45,7 +45,7 @@ impl Outlet {
         }
     }
 
-    pub(crate) fn is_shut(&self, length: Length) -> bool {
+    pub fn is_shut(&self, length: Length) -> bool {
         self.0[length as usize].is_shut.get()
     }
 
@@ -56,7 +56,7 @@ impl Outlet {
             || hooks::provoke("store: find the outlet shut")
     }
 
-    pub(crate) fn opening(&self, length: Length) -> impl Future<Output = ()> {
+    pub fn opening(&self, length: Length) -> impl Future<Output = ()> {
         self.0[length as usize].opened.notified()
     }
 }

@@ -12,26 +12,33 @@ use std::rc::Rc;
 
 use tenure_host::Signal;
 
-use crate::meter::BUDGET_BYTES;
+use crate::meter::{BUDGET_BYTES, CHEAP_BYTES};
 
+/// For jobs that need room only because the [outlet](crate::outlet) is shut.
+const SMALL_BYTES: usize = 8 << 20;
 const SHARED_BYTES: usize = 48 << 20;
 /// Enough to read and rewrite the largest value.
 const MIDDLING_BYTES: usize = 16 << 20;
 
 pub(crate) struct Rooms {
+    small: Rc<Room>,
     shared: Rc<Room>,
     large: Rc<Room>,
 }
 
 impl Default for Rooms {
     fn default() -> Rooms {
-        Rooms { shared: Room::new(SHARED_BYTES), large: Room::new(BUDGET_BYTES) }
+        Rooms {
+            small: Room::new(SMALL_BYTES),
+            shared: Room::new(SHARED_BYTES),
+            large: Room::new(BUDGET_BYTES),
+        }
     }
 }
 
 impl Rooms {
     pub fn permits() -> Rooms {
-        Rooms { shared: Room::new(SHARED_BYTES - MIDDLING_BYTES), large: Room::new(BUDGET_BYTES) }
+        Rooms { shared: Room::new(SHARED_BYTES - MIDDLING_BYTES), ..Rooms::default() }
     }
 
     /// Makes `charge` cover `bytes`, if that needs no wait.
@@ -50,11 +57,11 @@ impl Rooms {
         true
     }
 
-    /// First come, first served.
-    pub async fn cover(&self, bytes: usize) -> Charge {
+    /// The job with the lowest `serial` goes first. A client's later replies would otherwise pile up behind an earlier one.
+    pub async fn cover(&self, bytes: usize, serial: u64) -> Charge {
         let (room, bytes) = self.fitting(bytes);
         room.arrivals.update(|count| count + 1);
-        let place = Place { room, number: room.arrivals.get() };
+        let place = Place { room, number: (serial, room.arrivals.get()) };
         let changed = Rc::new(Signal::default());
         room.waiting.borrow_mut().insert(place.number, changed.clone());
         let is_first = || room.waiting.borrow().keys().next() == Some(&place.number);
@@ -65,6 +72,7 @@ impl Rooms {
     /// With some to spare, so that a job that grows seldom has to ask again.
     fn fitting(&self, bytes: usize) -> (&Rc<Room>, usize) {
         match bytes {
+            _ if bytes <= CHEAP_BYTES => (&self.small, bytes + bytes / 2),
             ..=MIDDLING_BYTES => (&self.shared, (bytes + bytes / 2).min(MIDDLING_BYTES)),
             _ => (&self.large, BUDGET_BYTES),
         }
@@ -74,7 +82,7 @@ impl Rooms {
 #[derive(Default)]
 struct Room {
     free: Cell<usize>,
-    waiting: RefCell<BTreeMap<u64, Rc<Signal>>>,
+    waiting: RefCell<BTreeMap<(u64, u64), Rc<Signal>>>,
     arrivals: Cell<u64>,
 }
 
@@ -96,7 +104,7 @@ impl Room {
 /// Whether its job goes on or gives up, the next one looks for room.
 struct Place<'a> {
     room: &'a Room,
-    number: u64,
+    number: (u64, u64),
 }
 
 impl Drop for Place<'_> {
@@ -150,11 +158,15 @@ mod tests {
         assert!(!rooms.try_cover(&mut None, MIDDLING_BYTES + 1));
         assert!(middling.iter_mut().all(|charge| rooms.try_cover(charge, MIDDLING_BYTES)));
 
-        let mut waiter = pin!(rooms.cover(MIDDLING_BYTES));
+        let mut waiter = pin!(rooms.cover(MIDDLING_BYTES, 0));
         assert!(waiter.as_mut().now_or_never().is_none());
         middling[0].as_mut().unwrap().shrink_to(1);
-        assert!(!rooms.try_cover(&mut None, 1) && waiter.as_mut().now_or_never().is_none());
+        assert!(
+            !rooms.try_cover(&mut None, 1 << 20)
+                && rooms.try_cover(&mut None, 1)
+                && waiter.as_mut().now_or_never().is_none()
+        );
         middling[0] = None;
-        assert!(waiter.now_or_never().is_some() && rooms.try_cover(&mut None, 1));
+        assert!(waiter.now_or_never().is_some() && rooms.try_cover(&mut None, 1 << 20));
     }
 }

@@ -5,6 +5,7 @@ pub mod message;
 pub mod questions;
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
@@ -15,6 +16,7 @@ use tenure_pool::PartitionId;
 use self::fence::{Caller, Permit};
 use self::message::Message;
 use self::questions::{Asked, Questions};
+use crate::flight::{Replies, ReplyCharge};
 use crate::work::Answer;
 
 /// What waits for one answer.
@@ -29,6 +31,8 @@ pub struct Channel<O> {
     outgoing: RefCell<Vec<Message>>,
     /// The size of the replies in `outgoing`.
     outgoing_bytes: Cell<usize>,
+    /// For the longer replies that have not been written to another node, each with its order's id, oldest first.
+    unwritten: RefCell<VecDeque<(u32, ReplyCharge)>>,
     /// Notified when `outgoing` gains its first message, and when it is taken.
     pub activity: Signal,
     pub pending: RefCell<Slab<Pending<O>>>,
@@ -40,6 +44,8 @@ pub struct Channel<O> {
     /// The dialled node's count of arrivals, as it last told it here.
     pub arrivals: Cell<u64>,
     answers_received: Cell<u64>,
+    /// This end has stopped reading, so the other's silence means nothing.
+    pub is_held_up: Cell<bool>,
     /// Since when the other end has owed answers and given none, as of the last check.
     pub quiet_since: Cell<Option<Instant>>,
     closed: Cell<bool>,
@@ -71,15 +77,26 @@ impl<O> Requester<O> {
         })
     }
 
+    pub fn is_gone(&self) -> bool {
+        self.channel.upgrade().is_none_or(|channel| !channel.is_open())
+    }
+
     pub fn tell_arrivals(&self, arrivals: u64) {
         self.channel.upgrade().inspect(|channel| channel.tell_arrivals(arrivals));
     }
 
     #[inline]
-    pub fn answer(&self, partition: PartitionId, answer: Answer) {
+    pub fn answer(&self, partition: PartitionId, answer: Answer, replies: &Rc<Replies>) {
         let Some(channel) = self.channel.upgrade().filter(|channel| channel.is_open()) else { return };
         match &answer {
-            Answer::Reply(reply) => channel.outgoing_bytes.set(channel.outgoing_bytes.get() + reply.len()),
+            Answer::Reply(reply) => {
+                channel.outgoing_bytes.update(|bytes| bytes + reply.len());
+                if !self.is_sibling
+                    && let Some(charge) = replies.charge(reply.len())
+                {
+                    channel.unwritten.borrow_mut().push_back((self.id, charge));
+                }
+            }
             _ => drop(channel.shut_out.borrow_mut().insert(partition, self.generation)),
         }
         channel.push(Message::Answer { id: self.id, answer });
@@ -95,6 +112,7 @@ impl<O> Channel<O> {
         Channel {
             outgoing: RefCell::default(),
             outgoing_bytes: Cell::new(0),
+            unwritten: RefCell::default(),
             activity: Signal::default(),
             pending: RefCell::default(),
             questions: RefCell::default(),
@@ -102,6 +120,7 @@ impl<O> Channel<O> {
             caller: RefCell::default(),
             arrivals: Cell::new(0),
             answers_received: Cell::new(0),
+            is_held_up: Cell::new(false),
             quiet_since: Cell::new(None),
             closed: Cell::new(false),
             to_sibling: false,
@@ -165,6 +184,14 @@ impl<O> Channel<O> {
         self.activity.notify();
     }
 
+    /// An id is not used again before its answer has been written.
+    #[inline]
+    pub fn note_written(&self, message: Message) {
+        if let Message::Answer { id, .. } = message {
+            self.unwritten.borrow_mut().pop_front_if(|(first, _)| *first == id);
+        }
+    }
+
     /// What waited for the answer that has come.
     #[inline]
     pub fn take_answered(&self, id: u32) -> Option<Pending<O>> {
@@ -176,6 +203,7 @@ impl<O> Channel<O> {
     pub fn close(&self) -> Slab<Pending<O>> {
         self.closed.set(true);
         self.outgoing.take();
+        self.unwritten.take();
         self.questions.take();
         self.pending.take()
     }

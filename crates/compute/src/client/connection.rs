@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
@@ -16,9 +17,11 @@ use super::burst::Burst;
 use super::input::Input;
 use super::lateness::Lateness;
 use super::output::{Output, Ticket};
+use super::pacing::Pacing;
 use super::refusals::Refusals;
 use super::retirement::{Retirement, Stage};
 use super::session::{Role, Session};
+use crate::flight::{Flight, Size};
 use crate::latency::Timing;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +60,9 @@ pub struct Connection {
     pub burst: Burst,
     pub retirement: Retirement,
     pub backlog: Backlog,
+    pub pacing: Pacing,
+    /// Its worker's.
+    flight: Rc<Flight>,
     /// No request is taken until every earlier one has been answered.
     barrier: Cell<bool>,
     /// The request that waits at the barrier.
@@ -74,7 +80,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: u64, stream: Stream, address: IpAddr, port: Port) -> Connection {
+    pub fn new(id: u64, stream: Stream, address: IpAddr, port: Port, flight: Rc<Flight>) -> Connection {
         let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
         Connection {
             id,
@@ -99,6 +105,8 @@ impl Connection {
             burst: Burst::default(),
             retirement: Retirement::default(),
             backlog: Backlog::default(),
+            pacing: Pacing::default(),
+            flight,
             barrier: Cell::new(false),
             parked: Cell::new(None),
             ending: Cell::new(false),
@@ -185,10 +193,9 @@ impl Connection {
 
     /// Whether some request has come, in whole or in part, and has not been taken.
     pub fn has_untaken_input(&self) -> bool {
-        let parked = self.parked.take();
-        let is_parked = parked.is_some();
-        self.parked.set(parked);
-        is_parked || self.input.borrow().bytes() > 0 || !self.takes_requests() && self.is_readable()
+        self.parked_bytes() > 0
+            || self.input.borrow().bytes() > 0
+            || !self.takes_requests() && self.is_readable()
     }
 
     /// A burst may end here.
@@ -221,13 +228,34 @@ impl Connection {
         buffers + self.session.borrow().bytes() + self.refusals.borrow().bytes()
     }
 
+    /// What closing it would free. Requests that have been taken are charged to their operations.
+    pub fn buffered_bytes(&self) -> usize {
+        let output = self.output.borrow();
+        self.bytes() - output.bytes() + output.reply_bytes() + self.parked_bytes()
+    }
+
+    pub fn parked_bytes(&self) -> usize {
+        let parked = self.parked.take();
+        let bytes = parked.as_ref().map_or(0, |call| call.request().frame().len());
+        self.parked.set(parked);
+        bytes
+    }
+
     #[inline]
     pub fn takes_requests(&self) -> bool {
         let output = self.output.borrow();
         if output.is_empty() {
             self.barrier.set(false);
         }
-        !self.ending.get() && !self.barrier.get() && !self.lateness.is_waiting.get() && output.has_room()
+        // When the worker has too many requests, or expects too much of them, each connection gets one at a time.
+        let Flight { requests, replies, .. } = &*self.flight;
+        let is_crowded = || {
+            requests.is_full(Size::Tiny)
+                || requests.is_full(Size::Middling)
+                || replies.expects_many() && output.expected_bytes() > 0
+        };
+        let is_held = self.ending.get() || self.barrier.get() || self.lateness.is_waiting.get();
+        !is_held && output.has_room() && (!is_crowded() || !output.awaits_answers())
     }
 
     /// `is_waking`: the client may have hung up behind what it sent.
@@ -271,7 +299,7 @@ impl Connection {
             .is_some_and(|stream| poll(stream, &Context::from_waker(&waker)).is_ready())
     }
 
-    pub fn read(&self, arena: &mut Arena) -> io::Result<()> {
+    pub fn read(&self, arena: &mut Arena, most_bytes: Option<usize>) -> io::Result<()> {
         let received = || self.input.borrow().received_bytes();
         let is_whole = self.input.borrow().bytes() == 0 && !self.lateness.is_waiting.get();
         let (before, is_alone) = (received(), is_whole && !self.owes_replies());
@@ -279,9 +307,10 @@ impl Connection {
             // What comes now is another pipeline.
             self.refusals.borrow_mut().take_failed_watch();
         }
-        self.with_stream(|stream| match self.takes_requests() {
-            true => self.input.borrow_mut().read_from(stream, arena),
-            false => self.input.borrow_mut().read_ahead_from(stream),
+        self.with_stream(|stream| match (self.takes_requests(), most_bytes) {
+            (true, None) => self.input.borrow_mut().read_from(stream, arena),
+            (true, Some(most_bytes)) => self.input.borrow_mut().read_some_from(stream, most_bytes),
+            (false, _) => self.input.borrow_mut().read_ahead_from(stream),
         })?;
         if received() > before {
             self.burst.note_read(before, is_alone, is_whole, !self.is_readable());
@@ -318,6 +347,8 @@ impl Connection {
         self.input.take();
         self.output.take();
         self.session.take();
+        self.parked.take();
+        self.pacing.pass.take();
         self.refusals.take();
         self.waker.borrow().wake_by_ref();
         self.stream.take()

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::BytesMut;
 use tenure_host::Stream;
-use tenure_resp::{Limits, ParseError, Parser, Request};
+use tenure_resp::{Limits, Outlook, ParseError, Parser, Request};
 
 use super::arena::{Arena, CHUNK_BYTES};
 
@@ -73,7 +73,7 @@ impl Input {
     pub fn read_ahead_from(&mut self, stream: &Stream) -> io::Result<()> {
         // The buffer may wait for long, and must not pin the arena.
         if self.ahead.is_empty() && self.buffer.len() <= CHUNK_BYTES {
-            self.buffer = BytesMut::from(&self.buffer[..]);
+            self.compact();
         }
         let unfilled = self.ahead.pop_back_if(|piece| piece.len() < piece.capacity());
         let mut piece = unfilled.unwrap_or_else(|| BytesMut::with_capacity(CHUNK_BYTES));
@@ -100,16 +100,41 @@ impl Input {
             self.buffer = arena.cut();
             outcome
         };
-        let count = outcome?;
+        self.note_read(outcome?);
+        Ok(())
+    }
+
+    /// As [`Input::read_from`], for no more than `most_bytes`.
+    pub fn read_some_from(&mut self, stream: &Stream, most_bytes: usize) -> io::Result<()> {
+        self.let_go_of_arena();
+        // Growth follows what has arrived, never what was declared.
+        let most_bytes = most_bytes.min(self.buffer.len().max(CHUNK_BYTES));
+        self.buffer.reserve(most_bytes);
+        drop(self.buffer.split_off(self.buffer.len() + most_bytes));
+        let count = stream.try_read(&mut self.buffer)?;
+        self.note_read(count);
+        Ok(())
+    }
+
+    fn note_read(&mut self, count: Option<usize>) {
         self.received_bytes += count.unwrap_or(0) as u64;
         self.ended = count == Some(0);
-        Ok(())
+    }
+
+    /// What has arrived of the next request, and what is known of its size.
+    pub fn outlook(&self) -> (usize, Outlook) {
+        (self.buffer.len(), self.parser.outlook(&self.buffer))
+    }
+
+    /// Lets go of the memory of the request before, which the start of the next one shares.
+    pub fn compact(&mut self) {
+        self.buffer = BytesMut::from(&self.buffer[..]);
     }
 
     /// Before waiting on the client, which may take for ever.
     pub fn let_go_of_arena(&mut self) {
         if self.buffer.len() <= CARRIED_BYTES {
-            self.buffer = BytesMut::from(&self.buffer[..]);
+            self.compact();
         }
     }
 }

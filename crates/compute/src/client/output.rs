@@ -18,6 +18,7 @@ const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UNSIZED_REPLIES: usize = 192;
 /// Until replies show otherwise, they are expected to be large.
 const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
+const LONG_ESTIMATE_BYTES: usize = 8 << 10;
 /// A socket whose reader keeps up would take any amount, however long that held up the turn.
 const BYTES_PER_WRITE: usize = 2 << 20;
 const PIECES_PER_WRITE: usize = 256;
@@ -75,6 +76,8 @@ pub struct Output {
     unsized_replies: usize,
     /// Unanswered requests and unsent replies.
     bytes: usize,
+    /// The requests among those.
+    request_bytes: usize,
     /// The largest recent reply, fading.
     estimate_bytes: usize,
     /// Replies before this ticket have been copied out of the arena.
@@ -93,6 +96,7 @@ impl Default for Output {
             burst_ends: VecDeque::new(),
             unsized_replies: 0,
             bytes: 0,
+            request_bytes: 0,
             estimate_bytes: FIRST_ESTIMATE_BYTES,
             copied_until: 0,
             socket_is_full: false,
@@ -108,6 +112,26 @@ impl Output {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.bytes - self.request_bytes
+    }
+
+    #[inline]
+    pub fn ready_bytes(&self) -> usize {
+        self.ready_bytes
+    }
+
+    /// Of the awaited replies, if those are likely to be long.
+    #[inline]
+    pub fn expected_bytes(&self) -> usize {
+        if self.estimate_bytes < LONG_ESTIMATE_BYTES { 0 } else { self.unsized_replies * self.estimate_bytes }
+    }
+
+    #[inline]
+    pub fn awaits_answers(&self) -> bool {
+        self.ready_until < self.next_ticket()
     }
 
     pub fn sent_bytes(&self) -> u64 {
@@ -147,6 +171,7 @@ impl Output {
         self.places.push_back(Place::Waiting { request_bytes, is_unsized });
         self.unsized_replies += usize::from(is_unsized);
         self.bytes += request_bytes;
+        self.request_bytes += request_bytes;
         self.next_ticket() - 1
     }
 
@@ -163,6 +188,7 @@ impl Output {
         match std::mem::replace(&mut self.places[(ticket - self.first) as usize], Place::Ready(reply)) {
             Place::Waiting { request_bytes, is_unsized } => {
                 self.bytes -= request_bytes;
+                self.request_bytes -= request_bytes;
                 self.unsized_replies -= usize::from(is_unsized);
             }
             Place::Ready(_) => unreachable!("a request is answered once"),

@@ -12,6 +12,7 @@ use super::{
     watch,
 };
 use crate::client::{Connection, Role};
+use crate::flight::OPERATION_BYTES;
 use crate::latency::Timing;
 use crate::worker::Worker;
 use crate::{forward, replies};
@@ -157,12 +158,15 @@ fn defer(
     if connection.owes_replies() {
         return connection.park(call);
     }
-    let ticket = connection.reserve(call.request().frame().len(), true);
+    let request_bytes = call.request().frame().len();
+    let ticket = connection.reserve(request_bytes, true);
+    let charge = worker.clients.flight.requests.take(request_bytes + OPERATION_BYTES);
     connection.raise_barrier();
     let (worker, connection) = (worker.clone(), connection.clone());
     spawn(async move {
         let (Ok(reply) | Err(reply)) = command(&worker, &connection, &call).await;
         note_latency(&worker, &connection, &call, &reply);
+        drop(charge);
         replies::answer(&worker, &connection, ticket, reply);
     });
 }

@@ -10,6 +10,7 @@ use tenure_host::{hooks, random_below};
 use super::cluster::host_and_port;
 use super::common::Replied;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
+use crate::flight::OPERATION_BYTES;
 use crate::operation::Origin;
 use crate::replies::refuse;
 use crate::work::{Question, Work};
@@ -38,7 +39,8 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         connection.session_id
     };
     let access = work.access();
-    let ticket = connection.reserve(request_bytes + work.bookkeeping_bytes(), access != Access::Overwrite);
+    let request_bytes = request_bytes + work.bookkeeping_bytes();
+    let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
     if let Some(refusal) = refusal(worker, connection, slot, ticket, &work) {
         let reply = refuse(worker, connection, slot, ticket, &work, refusal);
         return replies::answer(worker, connection, ticket, reply);
@@ -53,6 +55,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     let protocol = connection.session.borrow().protocol;
     let origin = Origin::Client(connection.clone(), ticket);
     let mut operation = worker.operation(origin, work, protocol, slot, session);
+    operation.charge = Some(worker.clients.flight.requests.take(request_bytes + OPERATION_BYTES));
     operation.may_share = may_share;
     operation.timing = connection.latest.get();
     routing::submit(worker, operation);

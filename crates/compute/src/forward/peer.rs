@@ -11,11 +11,13 @@ use futures_util::future::select;
 use tenure_control::NodeId;
 use tenure_host::{Stream, hooks, next_turn, now, sleep, timeout};
 use tenure_resp::Request;
+use tenure_store::Length;
 
 use super::failure::Failure;
 use super::handshake::Callee;
 use super::receive::{close, receive};
 use super::{cut_off, handshake, wire};
+use crate::flight::{Charge, Flight, OPERATION_BYTES};
 use crate::operation::Channel;
 use crate::worker::Worker;
 
@@ -26,6 +28,8 @@ const SILENCE_CHECK: Duration = Duration::from_millis(50);
 const REDIAL_AFTER_BREAK: Duration = Duration::from_millis(20);
 const REDIAL_AFTER_WRONG_NODE: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
+/// An answer waits for room for no longer, so that its sender does not give this node up.
+const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 64 << 10;
 const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
 /// No more orders are read while this much waits to be sent.
@@ -110,6 +114,7 @@ async fn send(worker: &Worker, channel: &Channel, stream: &Stream) -> Result<Nev
                 write(stream, &mut output).await?;
                 write_in_pieces(stream, rest).await?;
             }
+            channel.note_written(message);
         }
         write(stream, &mut output).await?;
     }
@@ -137,16 +142,22 @@ async fn write_in_pieces(stream: &Stream, bytes: &[u8]) -> Result<(), Failure> {
 
 async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
     let (mut input, mut since_yield, time_slice) = (BytesMut::new(), 0, &worker.channels.receiving);
+    let mut room = None;
     loop {
         if input.capacity() - input.len() < wire::ROOM_TO_READ_BYTES {
             input.reserve(READ_BYTES);
         }
         since_yield += stream.read(&mut input).await?;
-        while let Some(message) = wire::decode(&mut input)? {
+        while let Some(head) = wire::peek(&input) {
+            if room.is_none() {
+                room = Some(make_room(worker, channel, head).await);
+            }
+            let Some(message) = wire::decode(&mut input)? else { break };
             if time_slice.seems_over() {
                 time_slice.next().await;
             }
-            receive(worker, channel, message);
+            receive(worker, channel, message, Some(head.bytes));
+            room = None;
             channel.activity.until(|| channel.outgoing_bytes() < BACKLOG_BYTES).await;
         }
         if since_yield >= READ_BYTES {
@@ -154,6 +165,33 @@ async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Re
             next_turn().await;
         }
     }
+}
+
+/// Before a message is read on. See [`crate::flight`].
+async fn make_room(worker: &Worker, channel: &Channel, head: wire::Head) -> Option<Charge> {
+    let Flight { orders, answers, replies, .. } = &*worker.clients.flight;
+    if head.is_order {
+        let bytes = head.bytes + OPERATION_BYTES;
+        return Some(match orders.try_reserve(bytes) {
+            Some(room) => room,
+            None => orders.reserve(bytes).await,
+        });
+    }
+    let length = Length::of(head.bytes)?;
+    let is_welcome = || !replies.congestion().holds_back(length);
+    if is_welcome()
+        && let Some(room) = answers.try_reserve(head.bytes)
+    {
+        return Some(room);
+    }
+    let wait = async {
+        replies.congestion_changed.until(is_welcome).await;
+        answers.reserve(head.bytes).await
+    };
+    channel.is_held_up.set(true);
+    let room = timeout(ANSWERS_PATIENCE, wait).await;
+    channel.is_held_up.set(false);
+    room
 }
 
 async fn notice_silence(worker: &Worker, channel: &Channel, node: NodeId) -> Result<Never, Failure> {
@@ -164,7 +202,8 @@ async fn notice_silence(worker: &Worker, channel: &Channel, node: NodeId) -> Res
         channel.quiet_since.update(|since| since.or(Some(now())));
         sleep(SILENCE_CHECK).await;
         // Counted in checks, so that this worker's own pause is not held against the other node.
-        silence = if channel.answers_received() == before { silence + SILENCE_CHECK } else { Duration::ZERO };
+        let is_silent = channel.answers_received() == before && !channel.is_held_up.get();
+        silence = if is_silent { silence + SILENCE_CHECK } else { Duration::ZERO };
         channel.quiet_since.update(|since| since.filter(|_| !silence.is_zero()));
         let is_alive = worker.placement.view().node(node).is_some_and(|node| node.alive);
         if channel.given_up.get() || silence >= if is_alive { SILENCE_PATIENCE } else { SILENCE_CHECK } {

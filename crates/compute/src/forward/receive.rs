@@ -8,18 +8,22 @@ use tenure_host::hooks;
 use super::cut_off;
 use crate::channel::message::{Message, Order};
 use crate::channel::{Pending, Requester};
+use crate::flight::OPERATION_BYTES;
 use crate::operation::{Channel, Origin};
 use crate::replies::settle;
 use crate::routing;
 use crate::work::Answer;
 use crate::worker::Worker;
 
-pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message) {
+/// `wire_bytes`: its length, if it came from another node.
+pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wire_bytes: Option<usize>) {
     match message {
         Message::Order(Order { id, generation, slot, session, protocol, work, permit }) => {
             let origin = Origin::Remote(Requester::new(channel, id, generation));
             let mut operation = worker.operation(origin, work, protocol, slot, session);
             operation.permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
+            let overhead = OPERATION_BYTES + operation.work.bookkeeping_bytes();
+            operation.charge = wire_bytes.map(|bytes| worker.clients.flight.orders.take(bytes + overhead));
             routing::submit(worker, operation);
         }
         Message::Opening { worker: caller, number } => {

@@ -179,6 +179,18 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
     }
 }
 
+/// The message at the front of `input`, once it has begun to arrive.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub bytes: usize,
+    pub is_order: bool,
+}
+
+#[inline]
+pub fn peek(mut input: &[u8]) -> Option<Head> {
+    Some(Head { bytes: input.try_get_u32_le().ok()? as usize, is_order: input.try_get_u8().ok()? < REPLACED })
+}
+
 /// Takes the next whole message off the front of `input`.
 pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
     let Ok(length) = (&input[..]).try_get_u32_le().map(|length| length as usize) else { return Ok(None) };

@@ -13,6 +13,7 @@ use super::address_conflicts;
 use super::holder::StoreHolder;
 use crate::channel::message::Message;
 use crate::client::Clients;
+use crate::flight::Flight;
 use crate::heat::Heat;
 use crate::latency::Latencies;
 use crate::shared::Shared;
@@ -53,7 +54,7 @@ pub fn start_worker(
         started: now(),
         leaving: Cell::new(false),
         cut_off_until: Cell::default(),
-        clients: Clients::new(config.client_buffer_bytes),
+        clients: Clients::new(config.client_buffer_bytes, Flight::new(store.outlet(), config.threads)),
         placement: Placement::new(control.view(), partitions),
         lanes: Lanes::new(partitions),
         channels: Channels::new(threads),
@@ -94,7 +95,7 @@ async fn read_inbox(worker: Rc<Worker>, mailbox: Mailbox<ThreadMessage>) {
             }
             match item {
                 ThreadMessage::Forwarded { from, message } => {
-                    forward::receive(&worker, worker.channels.sibling(from), message)
+                    forward::receive(&worker, worker.channels.sibling(from), message, None)
                 }
                 ThreadMessage::Run(callback) => callback(&worker),
             }

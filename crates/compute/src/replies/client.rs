@@ -8,6 +8,9 @@ use tenure_resp::Reply;
 use crate::client::{Connection, Encoded, Ticket};
 use crate::worker::Worker;
 
+/// A slow client that holds this much is closed before any that keeps up.
+const HOARD_BYTES: usize = 64 << 10;
+
 /// Gives the reply that `ticket` reserved a place for.
 #[inline]
 pub fn answer(worker: &Worker, connection: &Rc<Connection>, ticket: Ticket, reply: Bytes) {
@@ -50,19 +53,30 @@ pub fn answer_now(worker: &Worker, connection: &Rc<Connection>, reply: Bytes) {
 #[inline]
 pub fn charge(worker: &Worker, connection: &Connection, bytes: usize) {
     let clients = &worker.clients;
-    clients.bytes.set(clients.bytes.get() + bytes - connection.charged.replace(bytes));
-    if clients.bytes.get() > clients.most_bytes {
+    clients.buffered_bytes.update(|all| all + bytes - connection.charged.replace(bytes));
+    clients.note_replies(connection);
+    if clients.buffered_bytes.get() > most_buffered_bytes(worker) {
         shed(worker);
     }
+}
+
+/// Closing a connection frees only its buffers. So they always have a part of the limit.
+#[inline]
+fn most_buffered_bytes(worker: &Worker) -> usize {
+    let clients = &worker.clients;
+    clients.most_bytes.saturating_sub(clients.flight.bytes()).max(clients.most_bytes / 2)
 }
 
 #[cold]
 fn shed(worker: &Worker) {
     let clients = &worker.clients;
     let mut connections = clients.all();
-    connections.sort_by_key(|connection| connection.charged.get());
+    connections.sort_by_key(|connection| {
+        let (bytes, pacing) = (connection.charged.get(), &connection.pacing);
+        (bytes >= HOARD_BYTES && (pacing.reading.is_slow() || pacing.sending.is_slow()), bytes)
+    });
     // Going well below the limit makes the sort rare.
-    while clients.bytes.get() > clients.most_bytes / 8 * 7
+    while clients.buffered_bytes.get() > most_buffered_bytes(worker) / 8 * 7
         && let Some(largest) = connections.pop()
     {
         let bytes = largest.charged.get();

@@ -51,7 +51,9 @@ fn can_be_read_again(operation: &Operation) -> bool {
 
 /// Gives the final answer to whoever waits for it.
 #[inline]
-pub fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
+pub fn conclude(worker: &Worker, mut operation: Box<Operation>, answer: Answer) {
+    // Wherever the reply goes now is charged for it.
+    operation.reply_charge = None;
     if let (Origin::Client(connection, _), Answer::Reply(reply) | Answer::Refused(reply)) =
         (&operation.origin, &answer)
     {
@@ -79,7 +81,7 @@ pub fn conclude(worker: &Worker, operation: Box<Operation>, answer: Answer) {
             if matches!(answer, Answer::Returned) {
                 requester.tell_arrivals(worker.node.fences.arrivals());
             }
-            requester.answer(operation.partition, answer)
+            requester.answer(operation.partition, answer, &worker.clients.flight.replies)
         }
         (Origin::Task(awaited), answer) => {
             awaited.answer.set(Some(answer));

@@ -45,7 +45,8 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
             worker.node.clients.fetch_add(1, Ordering::Relaxed);
             worker.counters.connections.add();
             let id = worker.counters.connections.get() * worker.node.config.threads as u64;
-            let connection = Connection::new(id + u64::from(worker.thread), stream, address, port);
+            let flight = worker.clients.flight.clone();
+            let connection = Connection::new(id + u64::from(worker.thread), stream, address, port, flight);
             spawn(pass_on_events(worker.clone(), Rc::new(connection)));
         }
         next_turn().await;

@@ -1,7 +1,8 @@
 //! The tasks that serve client connections.
 //!
-//! Two tasks do the work for all of a worker's connections: one visits those that have something to read, in
-//! rotation, and one writes at the end of each turn. A connection's own task only passes on its socket's
+//! Three tasks do the work for all of a worker's connections: one visits those that have something to read, in
+//! rotation, one does so for new ones, and one writes at the end of each turn.
+//! A connection's own task only passes on its socket's
 //! events. So a turn's length is bounded however many clients are busy, and none of them can starve another.
 
 mod accepting;
@@ -9,6 +10,7 @@ mod anonymous;
 mod backlog;
 mod late;
 mod overflow;
+mod pacing;
 mod reading;
 mod retiring;
 mod waking;
@@ -25,8 +27,12 @@ pub use overflow::turn_away;
 pub use retiring::retire_all;
 
 pub fn start(worker: &Rc<Worker>) {
-    spawn(reading::read_requests(worker.clone()));
+    for rotation in 0..worker.clients.rotations.len() {
+        spawn(reading::read_requests(worker.clone(), rotation));
+    }
     spawn(writing::write_replies(worker.clone()));
+    spawn(pacing::find_slow_clients(worker.clone()));
+    spawn(pacing::tell_siblings_of_congestion(worker.clone()));
     spawn(waking::judge_pauses(worker.clone()));
     if !worker.node.config.passwords.is_empty() {
         spawn(anonymous::close_overdue(worker.clone()));

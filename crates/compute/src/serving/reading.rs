@@ -4,9 +4,11 @@ use std::rc::Rc;
 
 use tenure_host::{TimeSlice, hooks, next_turn};
 
+use super::pacing::{self, Reading};
 use super::{backlog, late, retiring};
 use crate::client::Connection;
 use crate::commands;
+use crate::flight::OPERATION_BYTES;
 use crate::replies::charge;
 use crate::worker::Worker;
 
@@ -15,13 +17,13 @@ const REQUESTS_PER_VISIT: usize = 128;
 const REQUESTS_PER_TURN: usize = 128;
 /// Moving this many bytes costs about as much as a request does.
 const BYTES_PER_REQUEST: usize = 4 << 10;
-pub async fn read_requests(worker: Rc<Worker>) {
-    let clients = &worker.clients;
+pub async fn read_requests(worker: Rc<Worker>, rotation: usize) {
+    let (clients, rotation) = (&worker.clients, &worker.clients.rotations[rotation]);
     let (mut effort, time_slice) = (0, TimeSlice::default());
     loop {
-        let next = clients.to_visit.borrow_mut().pop_front();
+        let next = rotation.to_visit.borrow_mut().pop_front();
         let Some(connection) = next else {
-            clients.visit_wanted.notified().await;
+            rotation.visit_wanted.notified().await;
             continue;
         };
         if time_slice.is_over() {
@@ -29,15 +31,16 @@ pub async fn read_requests(worker: Rc<Worker>) {
         }
         clients.pauses.refresh_events().await;
         connection.awaits_visit.set(false);
-        let before = connection.charged.get();
+        let before = clients.bytes();
         let requests = worker.store.together(|| visit(&worker, &connection, &time_slice));
         if requests > 0 {
             connection.output.borrow_mut().end_burst();
         }
         backlog::check(&worker, &connection);
         retiring::attend(&worker, &connection);
-        charge(&worker, &connection, connection.bytes());
-        effort += requests.max(1) + connection.charged.get().saturating_sub(before) / BYTES_PER_REQUEST;
+        charge(&worker, &connection, connection.buffered_bytes());
+        effort += requests.max(1)
+            + clients.bytes().saturating_sub(before + requests * OPERATION_BYTES) / BYTES_PER_REQUEST;
         if effort >= REQUESTS_PER_TURN {
             effort = 0;
             next_turn().await;
@@ -49,22 +52,25 @@ pub async fn read_requests(worker: Rc<Worker>) {
 /// when there is a reason. Returns how many it took.
 fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
     let clients = &worker.clients;
-    if connection.has_hung_up() && clients.pauses.has_just_woken() {
+    if clients.pauses.has_just_woken() && connection.has_hung_up() {
         hooks::probe("compute: dropped the requests of a client that gave up during a pause");
         clients.close(connection);
         return 0;
     }
     let (mut taken, mut has_read) = (0, false);
     while taken < REQUESTS_PER_VISIT {
+        let mut most_bytes = None;
         if connection.takes_requests() {
             if let Some(call) = connection.parked.take() {
                 commands::run(worker, connection, *call);
+                pacing::end_request(connection);
                 continue;
             }
             if let Some(request) = connection.next_request().transpose() {
                 if !request.as_ref().is_ok_and(|request| late::holds(worker, connection, request)) {
                     commands::dispatch(worker, connection, request);
                 }
+                pacing::end_request(connection);
                 taken += 1;
                 if time_slice.seems_over() {
                     break;
@@ -78,6 +84,13 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
                 clients.end(connection);
                 return taken;
             }
+            if connection.is_readable() {
+                match pacing::how_to_read(worker, connection) {
+                    Reading::Freely => {}
+                    Reading::AtMost(bytes) => most_bytes = Some(bytes),
+                    Reading::Later => return taken,
+                }
+            }
         } else {
             connection.paused.set(true);
             let seeks_hang_up =
@@ -87,13 +100,13 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
             }
         }
         if !connection.is_readable() {
-            connection.input.borrow_mut().let_go_of_arena();
+            pacing::rest(connection);
             return taken;
         }
         if std::mem::replace(&mut has_read, true) {
             break;
         }
-        if connection.read(&mut clients.arena.borrow_mut()).is_err() {
+        if connection.read(&mut clients.arena.borrow_mut(), most_bytes).is_err() {
             clients.close(connection);
             return taken;
         }

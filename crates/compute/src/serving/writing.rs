@@ -73,7 +73,7 @@ fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
         return;
     }
     backlog::check(worker, connection);
-    charge(worker, connection, connection.bytes());
+    charge(worker, connection, connection.buffered_bytes());
     let output = connection.output.borrow();
     let can_go_on = || !output.socket_is_full() || connection.is_writable() || output.has_more_to_copy();
     if output.has_ready_bytes() && can_go_on() {

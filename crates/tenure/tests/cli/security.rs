@@ -1,18 +1,19 @@
 //! TLS, and changing every credential of a cluster that is in use.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{Cursor, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, ClientOptions, Config, Fleet, Reply};
 use tenure_resp::write_request;
-use tenure_tls::Trust;
 use tenure_tls::testing::Authority;
+use tenure_tls::{Trust, Wire};
 
 use crate::load::Load;
 use crate::support::{BINARY, Tenure, eventually, fails, file, fleet, memory_line, port, succeeds};
@@ -121,6 +122,37 @@ fn clients_peers_the_pool_and_the_tools_all_speak_tls() {
     let password = cluster.flags(&[("password-file", "password")]);
     fails(&format!("backup {archive}2 --cluster {seed} {password}"), "requires TLS; give --tls-ca");
     eventually("a warning", || cluster.logs().concat().contains("the client does not use TLS").then_some(()));
+}
+
+#[test]
+fn an_open_connection_does_not_wait_behind_handshakes() {
+    const CALLERS: usize = 4000;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let mut cluster = Secured::start();
+    let address = cluster.fleet.address(Compute(0)).unwrap();
+    let mut wire = Wire::new(Cursor::new(Vec::new()), "127.0.0.1:1", cluster.client.trust.as_ref()).unwrap();
+    wire.read_exact(&mut [0]).unwrap_err();
+    let (hello, socket) = (wire.socket.into_inner(), TcpStream::connect(address).unwrap());
+    let mut client = Wire::new(socket, &address.to_string(), cluster.client.trust.as_ref()).unwrap();
+    client.write_all(b"AUTH swordfish\r\n").and_then(|()| client.flush()).unwrap();
+    client.read_exact(&mut [0; 5]).unwrap();
+    let callers = Vec::from_iter((0..CALLERS).map(|_| TcpStream::connect(address).unwrap()));
+    callers.iter().for_each(|caller| caller.set_nonblocking(true).unwrap());
+    // It is accepted after them.
+    Client::connect_with(address, &cluster.client).unwrap().call(&["PING"]).unwrap();
+
+    cluster.fleet.freeze(Compute(0)).unwrap();
+    callers.iter().for_each(|mut caller| caller.write_all(&hello).unwrap());
+    client.write_all(b"PING\r\n").and_then(|()| client.flush()).unwrap();
+    cluster.fleet.thaw(Compute(0)).unwrap();
+    client.read_exact(&mut [0; 7]).unwrap();
+    cluster.fleet.freeze(Compute(0)).unwrap();
+    let is_answered = |caller: &&TcpStream| caller.peek(&mut [0]).is_ok();
+    let answered = callers.iter().filter(is_answered).count();
+    assert!(answered < CALLERS / 2, "{answered} handshakes went first");
+    cluster.fleet.thaw(Compute(0)).unwrap();
+    eventually("every handshake is answered", || callers.iter().all(|it| is_answered(&it)).then_some(()));
 }
 
 #[test]

@@ -1,3 +1,5 @@
+mod flight;
+
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;

@@ -1,0 +1,155 @@
+//! Clients that ask for far more than a node may hold are made to wait, and are all served.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::thread;
+use std::time::Duration;
+
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use crate::support::*;
+
+/// What the manifests leave beside the cache.
+const MOST_MIB: u64 = 384;
+
+fn start(threads: usize) -> Cluster {
+    Cluster::start_with(|config| {
+        (config.compute_nodes, config.threads, config.cache_bytes) = (1, threads, 16 << 20);
+    })
+}
+
+fn assert_stayed_small(cluster: &mut Cluster) {
+    for node in cluster.fleet.running().into_iter().filter(|node| node.is_compute()) {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.fleet.pid(node).unwrap()));
+        let status = status.unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        let peak_mib = peak.unwrap().trim().parse::<u64>().unwrap() >> 10;
+        assert!(peak_mib < MOST_MIB, "{node} took {peak_mib} MiB");
+        let mut wire = Wire::connect(cluster.fleet.address(node).unwrap());
+        eventually("nothing is charged", || wire.counter("client_buffer_bytes") < 16 << 10);
+    }
+}
+
+fn keys_of(cluster: &Cluster, node: usize, count: usize) -> Vec<String> {
+    let mut wire = cluster.connect(node);
+    let keys = (0..).map(|key: u32| key.to_string());
+    keys.filter(|key| wire.named_for(key) == Some(cluster.address(node))).take(count).collect()
+}
+
+/// A pool that a flood keeps busy may refuse some.
+fn is_served(reply: &Value, expected: &Value) -> bool {
+    assert!(reply == expected || error_code(reply) == Some("TRYAGAIN"), "{:?}", error_code(reply));
+    reply == expected
+}
+
+fn set(address: SocketAddr, key: &str, value: &str) {
+    eventually("it is set", || is_served(&Wire::connect(address).call(&format!("SET {key} {value}")), &ok()));
+}
+
+/// Each client sends its `requests` at once, and none may be closed.
+fn flood(clients: Vec<(Wire, &[u8])>, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
+    let served: usize = thread::scope(|scope| {
+        let threads = Vec::from_iter(clients.into_iter().map(|(mut wire, requests)| {
+            scope.spawn(move || {
+                wire.stream.write_all(requests).unwrap();
+                (0..replies).filter(|_| is_served(&wire.receive().unwrap(), expected)).count()
+            })
+        }));
+        meanwhile();
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    assert!(served > 0);
+}
+
+#[test]
+fn forwarded_replies_wait_for_their_readers() {
+    let mut cluster = start(1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    let (keys, value) = (keys_of(&cluster, 0, 5), "x".repeat(4_000_000));
+    keys[..4].iter().for_each(|key| set(port, key, &value));
+    let requests = Vec::from_iter(keys[..4].iter().map(|key| encode(&vec![format!("GET {key}"); 16])));
+    let clients = (0..40).map(|client| (Wire::connect(port), &requests[client % 4][..])).collect();
+    flood(clients, 16, &bulk(value), || set(port, &keys[4], "small"));
+    assert_stayed_small(&mut cluster);
+}
+
+#[test]
+fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
+    let mut cluster = start(1);
+    let ports = [(); 2].map(|()| cluster.add_with_port("--any-key-listen").1);
+    let value = "x".repeat(4_000_000);
+    let requests = [2, 1].map(|owner| encode(&[format!("SET {} {value}", keys_of(&cluster, owner, 1)[0])]));
+    let clients =
+        (0..300).map(|client| (Wire::connect(ports[client % 2]), &requests[client % 2][..])).collect();
+    flood(clients, 1, &ok(), || ports.iter().for_each(|&port| set(port, "small", "small")));
+    assert_stayed_small(&mut cluster);
+}
+
+fn stall(cluster: &mut Cluster, meanwhile: impl FnOnce()) {
+    let memory: Vec<NodeId> = cluster.fleet.ids().filter(|node| !node.is_compute()).collect();
+    memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
+    meanwhile();
+    thread::sleep(Duration::from_secs(1));
+    memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
+}
+
+#[test]
+fn the_requests_of_closed_connections_stay_charged() {
+    let mut cluster = start(1);
+    let (address, mut observer) = (cluster.address(0), cluster.connect(0));
+    // The unread reply makes each close a reset.
+    let requests = encode(&["PING".to_owned(), format!("SET key {}", "x".repeat(1_000_000))]);
+    thread::scope(|scope| {
+        stall(&mut cluster, || {
+            for _ in 0..200 {
+                scope.spawn(|| {
+                    for _ in 0..4 {
+                        let mut wire = Wire::connect(address);
+                        wire.stream.write_all(&requests).unwrap();
+                        thread::sleep(Duration::from_millis(150));
+                    }
+                });
+            }
+            assert_eq!(observer.call("PING"), status("PONG"));
+        });
+    });
+    assert_stayed_small(&mut cluster);
+}
+
+#[test]
+fn replies_of_every_size_wait_while_the_pool_confirms_none() {
+    for (bytes, clients, threads) in [(1_000_000, 30, 1), (100_000, 300, 1), (1_000_000, 30, 2)] {
+        let (mut cluster, value) = (start(threads), "x".repeat(bytes));
+        set(cluster.address(0), "key", &value);
+        let (value, requests) = (bulk(value), encode(&["GET key"; 32]));
+        let mut wires = Vec::from_iter((0..clients).map(|_| cluster.connect(0)));
+        wires.iter_mut().for_each(|wire| assert!(wire.call("GET key") == value));
+        // Short replies widen a connection's window.
+        wires.iter_mut().for_each(|wire| drop(wire.pipeline(&["EXISTS key"; 32]).unwrap()));
+        stall(&mut cluster, || wires.iter_mut().for_each(|wire| wire.stream.write_all(&requests).unwrap()));
+        flood(wires.into_iter().map(|wire| (wire, &[][..])).collect(), 32, &value, || ());
+        assert_stayed_small(&mut cluster);
+    }
+}
+
+#[test]
+fn clients_that_stop_halfway_keep_no_large_request_waiting() {
+    let mut cluster = start(1);
+    let value = "x".repeat(4_000_000);
+    set(cluster.address(0), "key", &value);
+    let (write, reads) = (encode(&[format!("SET key {value}")]), encode(&["GET key"; 8]));
+    let mut idlers = Vec::from_iter((0..44).map(|_| cluster.connect(0)));
+    for (number, idler) in idlers.iter_mut().enumerate() {
+        idler.stream.write_all(if number < 4 { &reads } else { &write[..100_000] }).unwrap();
+    }
+    let mut wire = cluster.connect(0);
+    eventually("they hold more than is waited for", || wire.counter("client_buffer_bytes") > 100 << 20);
+    set(cluster.address(0), "other", &value);
+    assert!(wire.call("GET other") == bulk(value));
+    // They were only slow.
+    idlers[43].stream.write_all(&write[100_000..]).unwrap();
+    assert_eq!(idlers[43].receive().unwrap(), ok());
+    drop(idlers);
+    assert_stayed_small(&mut cluster);
+}
