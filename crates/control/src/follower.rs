@@ -211,6 +211,9 @@ impl Voter {
                 {
                     hooks::probe("control: lost an election");
                 } else if plan.planner.is_some() {
+                    if vacancy == Vacancy::Silent {
+                        hooks::probe("control: a silent planner was replaced");
+                    }
                     let last = log.view().planner().map(|worker| worker.identity.address.clone());
                     tracing::info!(term = plan.version.term, last, cause = ?vacancy, "elected planner");
                 } else {

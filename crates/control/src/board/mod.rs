@@ -197,6 +197,7 @@ pub async fn claim(pool: &Pool, report: &Report) -> Result<Option<Occupant>, Poo
 pub async fn clear_if_abandoned(pool: &Pool, span: Duration) -> Result<bool, PoolError> {
     let (mut members, cells) = (keepers_to_ask(pool), 0..pool.layout().cells);
     let before = Copies::read(pool, &mut members, cells.clone()).await?;
+    hooks::probe("control: a joiner began to watch a full board");
     let wait = span + before.latest().map(|cell| cell.beat().grace).max().unwrap_or_default();
     for _ in 0..wait.div_duration_f64(IDLE_BEAT).ceil() as u32 {
         sleep(IDLE_BEAT).await;

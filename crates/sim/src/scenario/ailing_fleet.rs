@@ -15,6 +15,7 @@ const FOR_GOOD: Duration = Duration::from_secs(1000);
 /// For a new planner to be elected, and then to do as it should.
 const PLANNING_DEADLINE: Duration = Duration::from_secs(10);
 const LOOK: Duration = Duration::from_millis(100);
+const WATCH: &str = "control: a joiner began to watch a full board";
 const VERDICT: &str = "control: a node was found unreachable";
 
 fn is_on(machine: MachineId, identity: &Identity) -> bool {
@@ -109,16 +110,26 @@ impl Cluster {
         }
     }
 
-    /// A node waits for a cell while all disks, or all memory nodes, stall again and again.
+    /// A node waits for a cell while all disks, or all memory nodes, stall again and again, each time just after it has
+    /// read the board.
     pub async fn evicts_nobody_from_a_full_board(&self) -> Result<(), String> {
         let (world, dice) = (&self.world, &self.world.dice);
         sleep(PRELUDE).await;
-        let evictions = || world.hooks.probes().get("control: evicted from the board").copied();
+        let count = |probe| world.hooks.probes().get(probe).copied();
+        // Meanwhile every count of beats has passed 32 bits.
+        if count("control: a silent planner was replaced").is_some() {
+            return Err("a planner was taken for silent before any fault".into());
+        }
+        let evictions = || count("control: evicted from the board");
         let (before, waiter) = (evictions(), self.new_machine());
         self.unlisted.set(Some(waiter));
         self.start_compute_node(Some(waiter));
         for _ in 0..6 {
             sleep(dice.millis(0..=2000)).await;
+            let watches = count(WATCH);
+            while count(WATCH) == watches {
+                sleep(Duration::from_millis(5)).await;
+            }
             let (span, stalls_disks) = (dice.millis(1500..=4000), dice.one_in(2));
             for node in self.memory_nodes() {
                 match stalls_disks {
@@ -131,7 +142,9 @@ impl Cluster {
         sleep(SERVICE_DEADLINE).await;
         let waiters = self.compute_nodes().into_iter().filter(|node| node.process.machine == waiter);
         waiters.for_each(|node| node.process.kill(world, Death::Kill));
-        if evictions() == before {
+        if count("control: a planner resigned").is_some() {
+            Err("a planner resigned, though nothing was wrong with it".into())
+        } else if evictions() == before {
             Ok(())
         } else {
             Err("a live worker lost its cell to one that waited".into())
