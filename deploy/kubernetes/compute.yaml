@@ -20,8 +20,8 @@ spec:
       labels: {app: tenure-compute}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7200"}
     spec:
-      # The preStop hook and the longest leave. A leave usually takes much less.
-      terminationGracePeriodSeconds: 95
+      # It serves each partition until another node has it. A leave usually takes seconds.
+      terminationGracePeriodSeconds: 300
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
@@ -45,8 +45,8 @@ spec:
             - {name: metrics, containerPort: 7200}
           # No CPU limit: throttling is a freeze, and a node that is frozen for 500 ms is taken over.
           resources:
-            requests: {cpu: "1", memory: 640Mi}
-            limits: {memory: 640Mi}
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi}
           # The Service stops sending new clients here before the node begins to leave.
           lifecycle: {preStop: {exec: {command: [sleep, "5"]}}}
           readinessProbe: {httpGet: {path: /ready, port: metrics}, periodSeconds: 2}

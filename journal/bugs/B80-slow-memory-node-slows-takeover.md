@@ -1,11 +1,12 @@
-Status: open. It still showed in one run on `fc0a153`.
-
-# B80: a memory node that is slightly slow makes a takeover last over 5 s
+# B80: a memory node that is slightly slow made a takeover last over 5 s
 
 - **Found by** reading the rules of takeover against their code, and then killing owners on 0.3.0.
-- **Showed as** waits of 7.5 to 7.7 s in 6 kills of 6 (3 runs), with one node of three at `--delay 30ms`, after an `MSET` of 16 MB. With only small values and no recent write
-  (`--idle`): 5.3 s in 1 kill of 6. With no delay, or with 100 ms: under 0.1 s, 6 of 6. At 50 ms, with smaller writes or idle, the worst of 18 kills was 4.8 s.
-- **Cause.** The heir walks both copies of the open run, a round trip a segment (`partition/src/log/replay.rs`, `walk`). `log/settle.rs` (`on_each`) stops waiting for a copy only if its node
-  lags, which takes 60 ms (`pool/src/health.rs`, `LEAST_LAG`). 250 segments at 30 ms are 7.5 s. `cycle/urgency.rs` allows a tail of four times the index's segments.
-- **Suggested fix.** Take the chain's links from the quicker copy, and read the slower copy's footers in parallel.
-- **Test.** `tests/known-bugs/run BINARY B80` (`slow_node_slows_takeover`).
+- **Showed as** waits of 7.5 to 7.7 s in 6 kills of 6, with one node of three at `--delay 30ms`, after an `MSET` of 16 MB. At 100 ms the node was avoided, and the wait was under 0.1 s.
+- **Cause.** The heir walked both copies of the open run, a round trip a segment, and stopped waiting for one only if its node lagged, which takes 60 ms.
+- **Fix.** The walks share the segments that they have found closed, and the slower reads up to 256 of those footers at once. A footer counts only if it is valid, and the
+  copy's own links lead to it. Anything else is read again in order, since a segment that was read before its predecessor may have been filled since.
+- **Options.** A lower threshold for lagging would move the problem, and cut runs for nothing.
+- **Afterwards** the six kills waited 0.08 to 0.35 s.
+- **What is left.** If every copy in reach is slow, the chain still costs a round trip a segment. Only a change of format would help. A run that has been ended is read from
+  either copy, at up to 15 ms a segment.
+- **Test.** `audit::slow_takeovers::a_copy_that_is_too_slow_to_walk_and_too_quick_to_avoid_delays_no_heir`, whose key waits 12.7 s on 0.3.0.

@@ -19,8 +19,10 @@ use crate::succession::timing::{BEAT, LONGEST};
 use crate::view::View;
 use crate::worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, State};
 
-/// A leaver that has handed nothing over for this long releases what it has, and after as long again, goes.
-const STALLED_DRAIN: Duration = Duration::from_secs(5);
+/// A leaver goes with partitions in hand once it has for this long neither served any nor got rid of one.
+const USELESS_STAY: Duration = Duration::from_secs(10);
+/// How often one that is still handing over says so.
+const SLOW_LEAVE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the advertised address is {0} bytes long, and the limit is {MAX_ADDRESS_BYTES}")]
@@ -135,29 +137,32 @@ impl Control {
         nodes.get(random_below(nodes.len().max(1) as u64) as usize).map(|&node| node.clone())
     }
 
-    /// Hands every partition over, or releases them if nobody is staying, and frees the cell. It gives up on
-    /// partitions whose seats stay out of reach; they are taken over later.
+    /// Hands every partition over, or releases them if nobody is staying, and frees the cell. While anyone stays it
+    /// takes as long as that needs, for a leaver that serves is better than no owner. It gives up only on partitions
+    /// that it cannot serve or release; they are taken over later.
     pub async fn leave(&self) {
         let shared = &self.shared;
         shared.announce(State::Leaving);
         // From now on the mover starts to acquire nothing, so what it counts next can only fall.
         sleep(BEAT).await;
-        let (mut least, mut progressed_at) = (usize::MAX, now());
+        let (mut least, mut useful_at, mut warned_at) = (usize::MAX, now(), now());
         loop {
             sleep(BEAT).await;
             let (view, unfinished) = (shared.log.view(), shared.unfinished.get());
-            if unfinished < least {
-                (least, progressed_at) = (unfinished, now());
-            }
             let someone_stays =
                 view.workers().any(|worker| matches!(worker.state, State::Active | State::Joining));
             let me = shared.me_in(&view).map(|worker| worker.occupant.cell);
+            shared.releasing.set(me.is_some() && !someone_stays);
             // Clients are sent on by this plan, so it should name the new owners before the worker goes.
             let named = me.is_some() && view.plan.placements().any(|(_, placement)| placement.owner == me);
             if unfinished == 0 && (!named || shared.releasing.get()) {
                 break;
             }
-            if progressed_at.elapsed() > 2 * STALLED_DRAIN {
+            let is_serving = shared.is_serving.get() && !self.has_fallen_silent();
+            if unfinished < least || someone_stays && is_serving {
+                (least, useful_at) = (least.min(unfinished), now());
+            }
+            if useful_at.elapsed() > USELESS_STAY {
                 hooks::probe("control: left with partitions in hand");
                 tracing::warn!(
                     partitions = unfinished,
@@ -165,8 +170,12 @@ impl Control {
                 );
                 break;
             }
-            if (me.is_some() && !someone_stays) || progressed_at.elapsed() > STALLED_DRAIN {
-                shared.releasing.set(true);
+            if warned_at.elapsed() > SLOW_LEAVE {
+                warned_at = now();
+                tracing::warn!(
+                    partitions = unfinished,
+                    "still serving partitions until another node has them; a second signal stops this one at once"
+                );
             }
         }
         shared.heartbeat.retire().await;

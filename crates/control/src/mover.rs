@@ -16,8 +16,13 @@ use crate::succession::{Action, Cause, Local};
 use crate::view::View;
 use crate::worker::{CellId, State};
 
-/// How long each side of a move waits for the other before it looks at the plan again.
+/// How long a giver waits for an offer before it looks at the plan again.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long an offer stands while the plan wants it. One that is withdrawn just as it is accepted costs a takeover, and
+/// the next attempt reads everything again, so it outlasts a giver that is busy or has a checkpoint to end.
+const OFFER_LIFE: Duration = Duration::from_secs(5);
+/// A giver may accept it for this long after the plan has changed.
+const LATE_GIVER: Duration = PATIENCE.saturating_mul(2);
 /// The pause before the same move is tried again, and the most that failures stretch it to.
 const RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_millis(400);
@@ -127,12 +132,20 @@ impl<H: Holder> Mover<H> {
         shared
             .unfinished
             .set(held.len() + attempts.values().filter(|attempt| attempt.ended.is_none()).count());
+        shared.is_serving.set(is_leaving && held.len() > self.holder.stuck().len());
         self.is_content.set(attempts.is_empty() && !is_leaving);
     }
 
     /// Once the giver is overdue, this worker may be the only heir that there is.
     fn can_receive(&self, partition: PartitionId) -> bool {
         !self.shared.with_watch(|watch| watch.is_overdue(partition, now()))
+    }
+
+    /// The plan may name this worker as the owner before it has seen so itself.
+    fn is_planned_here(&self, partition: PartitionId) -> bool {
+        let duties = self.duties.borrow();
+        let duty = duties.binary_search_by_key(&partition, |duty| duty.0).map(|index| duties[index].1);
+        matches!(duty, Ok(Duty::Receive | Duty::Hold))
     }
 
     /// A takeover reads what the trial does, and over links as bad as the owner's it would stop the keys for seconds.
@@ -216,10 +229,12 @@ impl<H: Holder> Mover<H> {
                 tracing::info!(partition, epoch, from_cell, from, took_ms, ?cause, "took over a partition");
             }
             Duty::Receive => {
-                let bytes = holder
-                    .receive(partition, PATIENCE, || self.can_receive(partition))
-                    .await
-                    .map_err(text)?;
+                let planned_at = Cell::new(now());
+                let is_wanted = || {
+                    planned_at.update(|then| if self.is_planned_here(partition) { now() } else { then });
+                    planned_at.get().elapsed() < LATE_GIVER && self.can_receive(partition)
+                };
+                let bytes = holder.receive(partition, OFFER_LIFE, is_wanted).await.map_err(text)?;
                 let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
                 let mean = &mut shared.heartbeat.report.borrow_mut().bytes_per_move;
                 *mean = if *mean == 0 { bytes } else { *mean - *mean / 8 + bytes / 8 };

@@ -46,6 +46,8 @@ pub struct Shared {
     pub releasing: Cell<bool>,
     /// Partitions held and changes of hands under way, when the mover last looked.
     pub unfinished: Cell<usize>,
+    /// Leaving, and able to serve some partition, when the mover last looked.
+    pub is_serving: Cell<bool>,
     pub stats: Cell<Stats>,
 }
 
@@ -67,6 +69,7 @@ impl Shared {
             has_news: Cell::default(),
             releasing: Cell::default(),
             unfinished: Cell::default(),
+            is_serving: Cell::default(),
             stats: Cell::default(),
         }
     }

@@ -132,6 +132,12 @@ impl Fleet {
         self.node_mut(id)?.process.thaw().with_context(|| format!("cannot thaw {id}"))
     }
 
+    /// Like [`Self::restart`], with more flags from now on.
+    pub fn restart_with(&mut self, id: NodeId, flags: &[&str]) -> Result<()> {
+        self.node_mut(id)?.arguments.extend(flags.iter().map(ToString::to_string));
+        self.restart(id)
+    }
+
     /// Kills the node if it is alive, starts it again on the same port, and returns at once.
     pub fn restart(&mut self, id: NodeId) -> Result<()> {
         self.kill(id)?;

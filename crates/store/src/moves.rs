@@ -50,6 +50,10 @@ impl<O: Operation> Store<O> {
         shared.clock.learn().await;
         let offering =
             shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
+        // A late offer would displace that of the worker which has been chosen since.
+        if !is_wanted() {
+            return Err(Error::TimedOut("its index to load").into());
+        }
         let (ownership, bytes_read) = (self.expect(id)?, offering.bytes_read());
         self.welcome(&ownership, offering.receive(now() + patience, is_wanted).await)?;
         Ok(bytes_read as u64)
@@ -132,6 +136,7 @@ impl<O: Operation> Store<O> {
         let deadline = now() + SETTLING_PATIENCE;
         // The keys go on being served until the running cycle has ended.
         ownership.cycles_barred.set(true);
+        ownership.progressed.notify();
         let is_between_cycles = ownership.reaches(deadline, || !ownership.cycling.get()).await;
         ownership.cycles_barred.set(false);
         if !is_between_cycles {

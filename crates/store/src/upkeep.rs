@@ -1,8 +1,10 @@
 //! Periodic duties: time limits on waiting jobs, noticing lost partitions, and scheduling checkpoint cycles.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use tenure_host::{next_tick, now, spawn, timeout};
 use tenure_partition::{Error, Urgency};
 
@@ -125,7 +127,11 @@ impl<O: Operation> Ownership<O> {
         running.update(|running| running + 1);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
-            if let Err(error) = partition.check_copies().await {
+            // A check may take long, and the next owner makes its own.
+            let is_wanted_elsewhere = ownership.progressed.until(|| ownership.cycles_barred.get());
+            if let Either::Left((Err(error), _)) =
+                select(pin!(partition.check_copies()), pin!(is_wanted_elsewhere)).await
+            {
                 tracing::debug!(partition = ownership.id, "a check of copies was put off: {error}");
             }
             ownership.cycling.set(false);

@@ -18,17 +18,16 @@ use super::{address_conflicts, http, leaving};
 use crate::client::Port;
 use crate::serving;
 use crate::shared::Shared;
-use crate::worker::{Postboxes, ThreadMessage, Worker};
+use crate::worker::{Postboxes, ThreadMessage};
 
 /// A start is usually quick, so early clients wait this long in the listener's queue before they hear of it.
 const START_PATIENCE: Duration = Duration::from_secs(1);
-/// After this, partitions that could not be handed over are left to be taken over.
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(20);
+/// A handover takes as long as it needs. One that ends within this long puts off nothing that follows it.
+const USUAL_HAND_OVER: Duration = Duration::from_secs(20);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
-/// Whatever stops a node should allow it this long.
-pub const LONGEST_LEAVE: Duration = HAND_OVER_PATIENCE
-    .saturating_add(leaving::LONGEST_LINGER)
-    .saturating_add(DRAIN_PATIENCE.saturating_mul(2));
+/// Whatever stops a node should allow it this long, and as much again as a slow handover may need.
+pub const LONGEST_LEAVE: Duration =
+    USUAL_HAND_OVER.saturating_add(leaving::LONGEST_LINGER).saturating_add(DRAIN_PATIENCE.saturating_mul(2));
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +64,7 @@ impl WorkerTask {
         }
 
         let Some(pool) = open_pool(&node, &listeners[0].0, &leave).await? else {
+            node.still_handing_over.fetch_sub(1, Ordering::SeqCst);
             node.still_needed.fetch_sub(1, Ordering::SeqCst);
             node.still_draining.fetch_sub(1, Ordering::SeqCst);
             node.planner.stop();
@@ -80,11 +80,16 @@ impl WorkerTask {
 
         let accepting =
             listeners.into_iter().map(|(listener, port)| serving::accept(&worker, listener, port));
-        let began = Cell::new(now());
+        let closes_by = Cell::new(now());
         let until_unneeded = async {
             leave.receive(&mut Vec::new()).await;
-            began.set(now());
-            hand_over_and_linger(&worker).await;
+            let began = now();
+            worker.leaving.set(true);
+            worker.control.leave().await;
+            // Maps name the node, so what this thread's clients need begins when the last thread has handed over.
+            wait_for_all_threads(&node.still_handing_over).await;
+            closes_by.set(now().max(began + USUAL_HAND_OVER) + leaving::LONGEST_LINGER);
+            leaving::linger(&worker, began).await;
             wait_for_all_threads(&node.still_needed).await;
         };
         let (accepting, until_unneeded) = (futures_util::future::join_all(accepting), pin!(until_unneeded));
@@ -94,7 +99,7 @@ impl WorkerTask {
             return Err(error.into());
         }
 
-        serving::retire_all(&worker, began.get() + (LONGEST_LEAVE - 2 * DRAIN_PATIENCE)).await;
+        serving::retire_all(&worker, closes_by.get()).await;
         timeout(DRAIN_PATIENCE, poll_until(|| worker.clients.count() == 0)).await;
         timeout(DRAIN_PATIENCE, worker.pool.note_now()).await;
         wait_for_all_threads(&node.still_draining).await;
@@ -136,15 +141,6 @@ async fn open_pool(node: &Shared, listener: &Listener, leave: &Mailbox<()>) -> R
         Either::Left((pool, _)) => Ok(Some(pool?)),
         Either::Right(_) => Ok(None),
     }
-}
-
-async fn hand_over_and_linger(worker: &Worker) {
-    let began = now();
-    worker.leaving.set(true);
-    if timeout(HAND_OVER_PATIENCE, worker.control.leave()).await.is_none() {
-        tracing::warn!(partitions = worker.store.held().len(), "leaving without handing everything over");
-    }
-    leaving::linger(worker, began).await;
 }
 
 /// Waits until every thread has come this far.

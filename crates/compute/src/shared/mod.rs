@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     pub handle: Handle,
     has_successor: AtomicBool,
     /// Threads that have not yet reached each stage of leaving.
+    pub still_handing_over: AtomicUsize,
     pub still_needed: AtomicUsize,
     pub still_draining: AtomicUsize,
 }
@@ -58,6 +59,7 @@ impl Shared {
             clients: AtomicUsize::new(0),
             login_delays: LoginDelays::default(),
             slow_log: SlowLog::default(),
+            still_handing_over: AtomicUsize::new(config.threads),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),
             config,

@@ -59,6 +59,13 @@ pub struct Plan {
     pub is_pool_on_one_machine: bool,
 }
 
+impl Placement {
+    /// The worker that is to take an unowned partition.
+    pub fn appointee(self) -> Option<CellId> {
+        self.target.filter(|_| self.owner.is_none())
+    }
+}
+
 impl Plan {
     pub fn empty(partitions: usize) -> Plan {
         Plan {
@@ -77,11 +84,12 @@ impl Plan {
         self.placements[usize::from(partition)]
     }
 
-    /// The runs of partitions that have one owner.
+    /// The runs of partitions that have one owner. An unowned one counts as its target's.
     pub fn owners(&self) -> impl Iterator<Item = (Range<PartitionId>, Option<CellId>)> {
-        self.placements.chunk_by(|one, other| one.owner == other.owner).scan(0, |end, run| {
+        let owner = |placement: &Placement| placement.owner.or(placement.target);
+        self.placements.chunk_by(move |one, other| owner(one) == owner(other)).scan(0, move |end, run| {
             let first = std::mem::replace(end, *end + run.len() as PartitionId);
-            Some((first..*end, run[0].owner))
+            Some((first..*end, owner(&run[0])))
         })
     }
 

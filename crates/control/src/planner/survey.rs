@@ -11,7 +11,7 @@ use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{Instant, Signal, now, random_below, sleep, spawn};
 use tenure_partition::{SeatState, read_seats};
-use tenure_pool::{Lane, Members, PartitionId, Pool};
+use tenure_pool::{Lane, MemberId, Members, PartitionId, Pool};
 
 use super::line::is_within;
 use crate::plan::Placement;
@@ -25,6 +25,8 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// How long one seat has to answer before the next is asked too, and how long they all have.
 const HEDGE: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// While a majority of them answer other verbs, their links are only full. To ask again would fill them further.
+const PATIENCE_WITH_FULL_LINKS: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {
@@ -125,8 +127,8 @@ async fn read_batch(
     let partitions = Vec::from_iter(batch.iter().map(|&(partition, _)| partition));
     let (count, first) = (seats.len(), random_below(seats.len() as u64) as usize);
     seats.rotate_left(first);
-    let (mut answers, mut refusals, deadline) = (Vec::<Vec<Option<SeatState>>>::new(), 0, now() + PATIENCE);
-    let (mut unasked, mut reads) = (seats.into_iter(), FuturesUnordered::new());
+    let (mut answers, mut refusals, began) = (Vec::<Vec<Option<SeatState>>>::new(), 0, now());
+    let (mut unasked, mut reads) = (seats.iter().copied(), FuturesUnordered::new());
     loop {
         let find = |(index, &(_, expected)): (usize, &(PartitionId, Placement))| {
             let states = || answers.iter().map(|answer| answer[index]);
@@ -151,10 +153,13 @@ async fn read_batch(
         if !is_complete {
             reads.extend(unasked.next().map(|member| read_seats(pool, member, &partitions, Lane::Control)));
         }
+        let is_heard = |&&member: &&MemberId| is_within(PATIENCE, pool.answered_at(member), now());
+        let is_queued = answers.len() < majority && seats.iter().filter(is_heard).count() >= majority;
+        let deadline = began + if is_queued { PATIENCE_WITH_FULL_LINKS } else { PATIENCE };
         if is_complete || reads.is_empty() || now() >= deadline {
             return (found, answers.len());
         }
-        let patience = if unasked.len() > 0 { HEDGE } else { deadline - now() };
+        let patience = if unasked.len() > 0 { HEDGE } else { PATIENCE.min(deadline - now()) };
         match select(pin!(reads.next()), sleep(patience)).await {
             Either::Left((Some(Ok(answer)), _)) => answers.push(answer),
             Either::Left((Some(Err(error)), _)) => refusals += usize::from(error.is_permanent()),

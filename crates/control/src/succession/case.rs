@@ -7,6 +7,7 @@ use tenure_partition::SeatState;
 use tenure_pool::{MemberId, Members};
 
 use super::timing::{BEAT, LONGEST, OUT_OF_REACH};
+use crate::plan::Placement;
 use crate::worker::CellId;
 
 #[derive(Clone, Copy)]
@@ -46,6 +47,8 @@ pub struct Finding {
 pub struct Case {
     pub seats: Vec<Seat>,
     pub planned: Option<CellId>,
+    /// The worker that the plan gives it to, if it has no owner.
+    pub appointee: Option<CellId>,
     pub opened_at: Instant,
     pub doubted_at: Instant,
     /// Since when it has been this worker's turn. Only later readings count, for another heir may have been quicker.
@@ -55,21 +58,28 @@ pub struct Case {
     /// A seat names this worker, which does not serve it.
     pub is_marked: bool,
     pub finding: Finding,
+    /// This worker is taking or giving it, so its seats are about to change.
+    pub is_changing: bool,
+    /// When a client last wanted it.
+    pub wanted_at: Option<Instant>,
     pub failures: u32,
     pub retry_at: Instant,
 }
 
 impl Case {
-    pub fn new(seats: &Members, planned: Option<CellId>, now: Instant) -> Case {
+    pub fn new(seats: &Members, placement: Placement, now: Instant) -> Case {
         Case {
             seats: seats.iter().map(|&member| Seat { member, reading: None }).collect(),
-            planned,
+            planned: placement.owner,
+            appointee: placement.appointee(),
             opened_at: now,
             doubted_at: now,
             due_since: None,
             is_settled: false,
             is_marked: false,
             finding: Finding::default(),
+            is_changing: false,
+            wanted_at: None,
             failures: 0,
             retry_at: now,
         }
@@ -96,11 +106,18 @@ impl Case {
         self.seats.iter().filter_map(|seat| Some(seat.reading?.state?.epoch)).max().unwrap_or(0)
     }
 
-    pub fn wants_reading(&self, member: MemberId, now: Instant) -> bool {
-        let life: Duration = if self.is_settled { LONGEST } else { OUT_OF_REACH };
-        let is_stale =
-            |reading: Reading| now - reading.asked_at > life || Some(reading.asked_at) < self.due_since;
-        now >= self.retry_at
+    /// The holder of a settled case is watched by its beats, so unless a client asks, a reading lasts for `idle_life`.
+    pub fn wants_reading(&self, member: MemberId, idle_life: Duration, now: Instant) -> bool {
+        let is_stale = |Reading { asked_at, .. }| {
+            let life = match self.is_settled {
+                false => OUT_OF_REACH,
+                true if self.wanted_at > Some(asked_at) => LONGEST,
+                true => idle_life,
+            };
+            now - asked_at > life || Some(asked_at) < self.due_since
+        };
+        !self.is_changing
+            && now >= self.retry_at
             && self.seats.iter().any(|it| it.member == member && it.reading.is_none_or(is_stale))
     }
 }

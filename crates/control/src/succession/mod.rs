@@ -39,6 +39,8 @@ use timing::{BEAT, HASTE, IDLE_BEAT, LONGEST};
 
 /// Clients' requests raise no more doubts while this many are unsettled.
 const MOST_DOUBTS: usize = 16;
+/// About this many settled cases that no client asks about are read again in [`LONGEST`], however many there are.
+const IDLE_READINGS: usize = 64;
 /// Each watched range whose owner is not heard brings this many more into view, so the order runs through every worker.
 const REACH: usize = 3;
 
@@ -153,13 +155,13 @@ impl Watch {
         self.own_seats = seating.members_of(own.map(|(partition, _)| partition));
         let is_reseated = !Rc::ptr_eq(&seating, &self.seating);
         self.cases.retain(|&at, case| !is_reseated && case.planned == plan.placement(at).owner);
+        self.cases.iter_mut().for_each(|(&at, case)| case.appointee = plan.placement(at).appointee());
         (self.me, self.plan, self.seating) = (me, view, seating);
     }
 
     /// This worker's store disagrees with the plan.
     pub fn handle_discrepancy(&mut self, partition: PartitionId, now: Instant) {
-        let open =
-            || Case::new(self.seating.around(partition).1, self.plan.plan.placement(partition).owner, now);
+        let open = || Case::new(self.seating.around(partition).1, self.plan.plan.placement(partition), now);
         self.cases.entry(partition).or_insert_with(open).doubted_at = now;
     }
 
@@ -171,6 +173,7 @@ impl Watch {
         }
         self.unsettled += usize::from(is_news);
         self.handle_discrepancy(partition, now);
+        self.cases.get_mut(&partition).expect("it was just opened").wanted_at = Some(now);
         is_news
     }
 
@@ -235,7 +238,11 @@ impl Watch {
 
     /// The partitions whose seats on `member` should be read.
     pub fn poll_readings(&self, member: MemberId, now: Instant) -> impl Iterator<Item = PartitionId> {
-        self.cases.iter().filter(move |(_, case)| case.wants_reading(member, now)).map(|(&at, _)| at)
+        let idle_life = LONGEST * self.cases.len().div_ceil(IDLE_READINGS) as u32;
+        self.cases
+            .iter()
+            .filter(move |(_, case)| case.wants_reading(member, idle_life, now))
+            .map(|(&at, _)| at)
     }
 
     /// The time until the next tick, for a worker that has no work of its own.
@@ -263,15 +270,12 @@ impl Watch {
         cases.retain(|&partition, case| {
             let nearest = in_view.range(..=partition).next_back().map(|(_, &watched_range)| watched_range);
             let rank = match nearest.filter(|watched_range| watched_range.partitions.contains(&partition)) {
-                _ if case.planned.is_none()
-                    && self.plan.plan.placement(partition).target == Some(self.me.cell) =>
-                {
-                    0
-                }
+                _ if case.appointee == Some(self.me.cell) => 0,
                 Some(watched_range) => watched_range.rank(partition),
                 None => HEIRS as u32,
             };
             let local = local(partition);
+            case.is_changing = local == Local::Changing;
             let action = match local {
                 Local::Changing => {
                     case.forget_readings();
@@ -304,8 +308,8 @@ impl Watch {
                     .heard_beats
                     .overdue(member, cell, watched_range.partitions.clone(), now)
                     .map(|it| it.by),
-                // The planner should have placed it by then.
-                None => (now - self.unowned_since?).checked_sub(LONGEST),
+                // A new planner, which waits for the fleet to gather, should have placed it by then.
+                None => (now - self.unowned_since?).checked_sub(2 * LONGEST),
             };
             let is_overdue =
                 |by| watched_range.seats.iter().filter(|&&it| overdue(it) >= Some(by)).count() >= majority;
@@ -346,7 +350,14 @@ impl Watch {
         let (me, majority, planned) = (self.me.cell, self.seating.majority, case.planned);
         let overdue = |seat: &Seat| match seat.names(planned) {
             _ if self.heard_beats.count([seat.member], |post| post.takes_beats(now)) == 0 => None,
-            None => Some(Overdue { by: now - case.opened_at, is_marked: false }),
+            None => match case.appointee.filter(|&cell| cell != me) {
+                None => Some(Overdue { by: now - case.opened_at, is_marked: false }),
+                // Two that take at once may split the seats, and to mend that revokes all that one of them has.
+                Some(cell) => self.heard_beats.overdue(seat.member, cell, at..at + 1, now).or_else(|| {
+                    let by = (case.wanted_at? - case.opened_at).checked_sub(LONGEST)?;
+                    Some(Overdue { by, is_marked: false })
+                }),
+            },
             Some(cell) if cell == me => Some(Overdue { by: Duration::MAX, is_marked: false }),
             Some(cell) => self.heard_beats.overdue(seat.member, cell, at..at + 1, now),
         };
@@ -397,10 +408,9 @@ impl Watch {
         let of_watched_ranges = self.watched_ranges[..self.reach]
             .iter()
             .flat_map(|it| it.seats.iter().map(|&member| (member, it.owner)));
-        let of_cases = self
-            .cases
-            .values()
-            .flat_map(|it| it.seats.iter().map(|seat| (seat.member, seat.names(it.planned))));
+        let of_cases = self.cases.values().flat_map(|it| {
+            it.seats.iter().map(|seat| (seat.member, seat.names(it.planned).or(it.appointee)))
+        });
         for (member, cell) in of_watched_ranges.chain(of_cases) {
             wards.entry(member).or_default().extend(cell.filter(|&cell| cell != self.me.cell));
         }

@@ -20,6 +20,7 @@ pub const HEIRS: usize = 8;
 pub struct WatchedRange {
     pub partitions: Range<PartitionId>,
     pub seats: Members,
+    /// Or the worker that the plan gives them to, if they have none. While that beats, it is left to take them.
     pub owner: Option<CellId>,
     /// How many heirs stand between it and this worker.
     pub distance: usize,

@@ -5,7 +5,7 @@ use tenure_pool::LeaseId;
 use super::timing::{OUT_OF_REACH, SILENCE};
 use super::*;
 use crate::board::cell::{Marks, Serial};
-use crate::plan::Plan;
+use crate::plan::{Placement, Plan};
 use crate::worker::State;
 use crate::worker::tests::worker;
 
@@ -44,6 +44,7 @@ struct Rig {
     /// Where the heir's own beats do not land.
     cut: BTreeSet<u16>,
     taken: BTreeMap<PartitionId, Cause>,
+    seats_read: usize,
 }
 
 impl Rig {
@@ -52,7 +53,7 @@ impl Rig {
         let (plan, now) = (Rc::new(View::new(fleet(workers, PARTITIONS))), Instant(1 << 40));
         let watch = Watch::new(heir(1), plan, seating(seats, PARTITIONS), now);
         let (named, still, marked, cut, taken) = Default::default();
-        let mut rig = Rig { watch, now, count: 0, named, still, marked, cut, taken };
+        let mut rig = Rig { watch, now, count: 0, named, still, marked, cut, taken, seats_read: 0 };
         rig.run(BEAT * 3);
         rig
     }
@@ -88,6 +89,7 @@ impl Rig {
         self.review();
         for member in members {
             for at in Vec::from_iter(self.watch.poll_readings(member, self.now)) {
+                self.seats_read += 1;
                 let planned = self.watch.plan.plan.placement(at).owner;
                 let named = self.named.get(&member.0).copied().unwrap_or(planned);
                 let holder = if self.taken.contains_key(&at) { Some(1) } else { named };
@@ -117,6 +119,13 @@ impl Rig {
             self.tick(Duration::ZERO);
         }
         (!self.taken.is_empty()).then_some(self.now - began)
+    }
+
+    /// The plan gives everything to worker 0, and has not heard that it has taken any.
+    fn appoint(&mut self) {
+        let mut plan = fleet(2, PARTITIONS);
+        plan.placements.fill(Placement { owner: None, target: Some(0) });
+        self.watch.handle_plan(heir(1), Rc::new(View::new(plan)), self.watch.seating.clone(), self.now);
     }
 
     fn silence(&mut self, cell: CellId, members: &[u16]) {
@@ -274,4 +283,44 @@ fn a_member_where_a_rival_has_the_cell_is_in_reach_and_convicts_nobody() {
     }
     assert_eq!(Vec::from_iter(rig.watch.members_out_of_reach(rig.now)), [MemberId(0)]);
     assert!(rig.taken.is_empty());
+}
+
+#[test]
+fn unowned_partitions_are_left_to_their_appointee_unless_it_is_silent_or_keeps_a_client_waiting() {
+    let mut rig = Rig::new(&ALL, 2);
+    rig.appoint();
+    assert_eq!((rig.wait(), rig.seats_read), (None, 0));
+
+    let began = rig.now;
+    while rig.taken.is_empty() && rig.now - began < 2 * LONGEST {
+        rig.watch.handle_doubt(7, rig.now);
+        rig.tick(Duration::ZERO);
+    }
+    assert!(rig.now - began > LONGEST && rig.taken.keys().eq([&7]));
+
+    rig.silence(0, &ALL);
+    rig.run(LONGEST);
+    assert_eq!(rig.taken.len(), PARTITIONS.into());
+}
+
+#[test]
+fn seats_that_a_stale_plan_is_wrong_about_are_reread_at_a_bounded_rate() {
+    let mut rig = Rig::new(&ALL, 3);
+    rig.silence(0, &ALL);
+    rig.named.extend(ALL.map(|member| (member, Some(2))));
+    rig.run(LONGEST);
+    rig.seats_read = 0;
+    rig.run(20 * LONGEST);
+    assert!(rig.watch.findings().count() > 300);
+    assert!((1..=20 * IDLE_READINGS * ALL.len()).contains(&rig.seats_read), "{}", rig.seats_read);
+}
+
+#[test]
+fn the_seats_of_a_partition_that_is_changing_hands_here_are_not_read() {
+    let Rig { mut watch, now, .. } = Rig::new(&ALL, 2);
+    watch.handle_doubt(0, now);
+    watch.poll_actions(|_| Local::Changing, now);
+    assert_eq!(watch.poll_readings(MemberId(0), now).count(), 0);
+    watch.poll_actions(|_| Local::Absent, now);
+    assert_eq!(watch.poll_readings(MemberId(0), now).count(), 1);
 }

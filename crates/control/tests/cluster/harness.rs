@@ -28,6 +28,8 @@ pub enum Order {
     FallBehind,
     /// Its clients make [`HOT_SLOT`] hot.
     Flood,
+    /// It is this long before it offers to take any partition.
+    Dawdle(Duration),
     /// Whether it reaches that worker.
     Reach(usize, bool),
 }
@@ -219,6 +221,7 @@ async fn run(
                         tenure_host::next_turn().await;
                     }
                 }),
+                Order::Dawdle(span) => shelf.receives_from.set(tenure_host::now() + span),
                 Order::Flood => *shelf.slot_requests.borrow_mut() = vec![(HOT_SLOT, 10_000)],
                 Order::Reach(other, true) => {
                     _ = shelf.out_of_reach.borrow_mut().remove(&NodeId(other as u128))

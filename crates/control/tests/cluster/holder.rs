@@ -1,13 +1,13 @@
 //! A holder of real partitions that serves no requests, and whose load the test dictates.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tenure_control::{Holder, NodeId};
-use tenure_host::{Instant, now};
+use tenure_host::{Instant, now, sleep_until};
 use tenure_partition::{Error, Partition, Site};
 use tenure_pool::Pool;
 
@@ -25,11 +25,20 @@ pub struct Shelf {
     /// What its clients send between one tick and the next.
     pub slot_requests: Rc<RefCell<Vec<(u16, u32)>>>,
     pub out_of_reach: Rc<RefCell<BTreeSet<NodeId>>>,
+    /// It offers to take nothing before then.
+    pub receives_from: Rc<Cell<Instant>>,
 }
 
 impl Shelf {
     pub fn new(site: Rc<Site>, loads: Loads) -> Shelf {
-        Shelf { site, loads, held: Rc::default(), slot_requests: Rc::default(), out_of_reach: Rc::default() }
+        Shelf {
+            site,
+            loads,
+            held: Rc::default(),
+            slot_requests: Rc::default(),
+            out_of_reach: Rc::default(),
+            receives_from: Rc::default(),
+        }
     }
 
     fn counts(&self, id: u16) -> [u64; 2] {
@@ -90,6 +99,7 @@ impl Holder for Shelf {
     }
 
     async fn receive(&self, id: u16, patience: Duration, is_wanted: impl Fn() -> bool) -> Result<u64, Error> {
+        sleep_until(self.receives_from.get()).await;
         let offering = self.site.prepare_offer(id, |bytes| bytes).await?;
         let bytes = offering.bytes_read() as u64;
         let partition = offering.receive(now() + patience, is_wanted).await?;

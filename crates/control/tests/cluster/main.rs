@@ -22,6 +22,16 @@ fn a_fleet_grows_and_shrinks_by_handover() {
 }
 
 #[test]
+fn a_leaver_keeps_each_partition_until_a_slow_receiver_has_it() {
+    let mut cluster = Cluster::start(2, 2);
+    let before = cluster.wait_until_balanced();
+    cluster.tell(1, Order::Dawdle(std::time::Duration::from_secs(11)));
+    cluster.remove([0], || Order::Leave);
+    let moves = cluster.wait_until_balanced()[&1].stats.moves_in - before[&1].stats.moves_in;
+    assert!(moves >= before[&0].held.len() as u64, "only {moves} were handed over");
+}
+
+#[test]
 fn a_dead_workers_partitions_are_shared_and_its_cell_is_reused() {
     let mut cluster = Cluster::start(3, 4);
     let victim = (cluster.planner() + 1) % 4;

@@ -110,8 +110,12 @@ impl Partition {
         let pool = &self.segments().pool;
         let members: Vec<_> = self.unchecked_members().collect();
         let in_use = Vec::from_iter(self.members_in_use());
-        // Cycles wait for a check, and puts for cycles.
-        let straggler = pin!(pool.straggler(&in_use, |member| members.contains(&member)));
+        // Cycles wait for a check, and puts for cycles. But checks can themselves make a member lag, and if they gave up
+        // whenever it did, none would ever end.
+        let is_in_the_way = |member| self.urgency().is_due() || pool.is_out_of_service(member);
+        let straggler = pin!(pool.straggler(&in_use, |member| members.contains(&member)
+            && pool.health(member) != Health::Sound
+            && is_in_the_way(member)));
         let outcome = match select(pin!(self.check_members(&members)), straggler).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((member, _)) => Err(pool.why_unsound(member).into()),

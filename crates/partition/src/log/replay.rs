@@ -1,7 +1,11 @@
 //! Reading a log that another worker wrote.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
+use futures_util::future::try_join_all;
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
@@ -17,6 +21,10 @@ use crate::segments::{Checked, Segments};
 
 /// Holds the footer of a segment of 1 KB records.
 const FOOTER_GUESS: usize = 2048;
+const FOOTERS_AT_ONCE: usize = 256;
+
+/// The segments of an open run that end in a link on some copy, by their places in the chain.
+pub(super) type Closed = Rc<RefCell<BTreeMap<usize, Segment>>>;
 
 /// The log from the replay point, as far as it has been read.
 #[derive(Clone)]
@@ -142,17 +150,49 @@ impl Replay {
         segments: &Segments,
         member: MemberId,
         is_resumed: bool,
+        closed: &Closed,
     ) -> Result<Ending, Error> {
         // A segment that was open a moment ago most likely still is.
         let mut expects_footer = !is_resumed;
         loop {
-            let Some(copy) = self.position.segment.copy_on(member) else { return Ok(Ending::Invalid) };
+            if self.catch_up(segments, member, closed).await? {
+                continue;
+            }
+            let (place, segment) = (self.chain.links.len(), self.position.segment);
+            let Some(copy) = segment.copy_on(member) else { return Ok(Ending::Invalid) };
             let stretch = self.read_stretch(segments, copy, None, expects_footer).await?;
             match self.take(stretch) {
                 Ending::Link(_) => expects_footer = true,
                 ending => return Ok(ending),
             }
+            closed.borrow_mut().insert(place, segment);
         }
+    }
+
+    /// Reads at once the footers that the other copy is known to have, or a slower copy would cost its round trip for
+    /// each. One counts only if this copy's own links lead to it. True if any did.
+    async fn catch_up(
+        &mut self,
+        segments: &Segments,
+        member: MemberId,
+        closed: &Closed,
+    ) -> Result<bool, Error> {
+        let first = self.chain.links.len();
+        let ahead = Vec::from_iter(
+            (first..).map_while(|place| closed.borrow().get(&place).copied()).take(FOOTERS_AT_ONCE),
+        );
+        let read = async |&segment: &Segment| {
+            let start =
+                if segment == self.position.segment { self.position.offset as usize } else { HEADER_BYTES };
+            let Some(copy) = segment.copy_on(member) else { return Ok(None) };
+            self.read_footer(segments, segment, copy, start).await
+        };
+        let footers = try_join_all(ahead.iter().map(read)).await?;
+        for (segment, footer) in ahead.into_iter().zip(footers) {
+            let Some(stretch) = footer.filter(|_| segment == self.position.segment) else { break };
+            self.take(stretch);
+        }
+        Ok(self.chain.links.len() > first)
     }
 
     pub fn broken_off(&self) -> Error {
@@ -170,13 +210,13 @@ impl Replay {
         limit: Option<usize>,
         expects_footer: bool,
     ) -> Result<Stretch, Error> {
+        let (segment, from) = (self.position.segment, self.position.offset as usize);
         if limit.is_none()
             && expects_footer
-            && let Some(stretch) = self.read_footer(segments, copy).await?
+            && let Some(stretch) = self.read_footer(segments, segment, copy, from).await?
         {
             return Ok(stretch);
         }
-        let (segment, from) = (self.position.segment, self.position.offset as usize);
         let length = limit.unwrap_or(segments.geometry.segment_bytes).saturating_sub(from);
         let bytes = segments.read_copy(copy, segment.at(from, length), Lane::Bulk).await?;
         let place = |offset| Place::new(self.partition, segment, offset);
@@ -206,10 +246,15 @@ impl Replay {
         Ok(stretch)
     }
 
-    /// `None` if this copy of the segment does not end in one.
-    async fn read_footer(&self, segments: &Segments, copy: SegmentCopy) -> Result<Option<Stretch>, Error> {
-        let (size, segment) = (segments.geometry.segment_bytes, self.position.segment);
-        let start = self.position.offset as usize;
+    /// For the records from `start` on. `None` if this copy of the segment does not end in one.
+    async fn read_footer(
+        &self,
+        segments: &Segments,
+        segment: Segment,
+        copy: SegmentCopy,
+        start: usize,
+    ) -> Result<Option<Stretch>, Error> {
+        let size = segments.geometry.segment_bytes;
         let mut from = (size - FOOTER_GUESS).max(start);
         let mut bytes = segments.read_copy(copy, segment.at(from, size), Lane::Bulk).await?;
         let Some(hint) = Footer::hint(&bytes).filter(|hint| (start..size).contains(hint)) else {

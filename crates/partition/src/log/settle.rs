@@ -18,7 +18,7 @@ use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
 use super::LoneBatches;
-use super::replay::{Ending, Replay};
+use super::replay::{Closed, Ending, Replay};
 use crate::Error;
 use crate::format::place::{Location, Place};
 use crate::format::record::Marker;
@@ -35,6 +35,8 @@ pub(crate) struct Walk {
     /// `None` until it has been read.
     ending: Option<Ending>,
     pub is_restamped: bool,
+    /// Shared with the walk of the other copy.
+    closed: Closed,
 }
 
 pub(crate) struct Settled {
@@ -49,8 +51,15 @@ pub(crate) struct Settled {
 impl Walk {
     /// From `replay`, which stands where the open run is to be read from.
     pub fn begin(replay: &Replay, run: &Run) -> Vec<Walk> {
-        let walk =
-            |(member, boot)| Walk { member, boot, replay: replay.clone(), ending: None, is_restamped: false };
+        let closed = Closed::default();
+        let walk = |(member, boot)| Walk {
+            member,
+            boot,
+            replay: replay.clone(),
+            ending: None,
+            is_restamped: false,
+            closed: closed.clone(),
+        };
         run.start.members().into_iter().zip(run.boots).map(walk).collect()
     }
 
@@ -74,7 +83,7 @@ impl Walk {
         self.ending = Some(match segments.pool.is_lost(self.member) {
             // C13: a lost copy counts as untrusted, read and empty.
             true => Ending::Invalid,
-            false => self.replay.walk(segments, self.member, is_resumed).await?,
+            false => self.replay.walk(segments, self.member, is_resumed, &self.closed).await?,
         });
         Ok(())
     }
@@ -186,6 +195,7 @@ pub(crate) async fn settle(
 ) -> Result<Settled, Error> {
     let mut walks = Walk::begin(replay, run);
     for walk in read {
+        walks.iter_mut().for_each(|fresh| fresh.closed = walk.closed.clone());
         // What was read of a copy that has restarted since may be gone.
         let is_current = segments.pool.boot(walk.member) == Some(walk.boot);
         walks

@@ -24,6 +24,7 @@ mod relays;
 mod repairs;
 mod restarts;
 mod sizes;
+mod slow_takeovers;
 mod sparing;
 mod stale_reads;
 mod trial;

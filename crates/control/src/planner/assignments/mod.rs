@@ -12,7 +12,7 @@ use tenure_pool::PartitionId;
 use super::balance::{Balancer, Spot};
 use super::fleet::Fleet;
 use super::line::{Line, is_within};
-use super::moves::Moves;
+use super::moves::{Moves, STUCK};
 use super::pace::Pace;
 use super::strain::common_scale;
 use super::traffic::{IDLE_LOAD, Traffic};
@@ -22,8 +22,6 @@ use crate::worker::CellId;
 
 /// A new owner's measure of a partition's load is not believed for this long.
 const UNMEASURED: Duration = Duration::from_millis(800);
-/// A move is withdrawn after this long. Its seats are watched for as long again.
-const STUCK: Duration = Duration::from_secs(3);
 /// After a takeover others are likely, and goals that were set before they had ended would move partitions twice.
 const TAKEOVERS: Duration = Duration::from_millis(500);
 /// How often the seats of an orphan, or of a partition that a bystander disputes, are read.
@@ -58,7 +56,7 @@ impl Assignments {
         });
         Assignments {
             lines: lines.collect(),
-            moves: Moves::new(),
+            moves: Moves::default(),
             traffic: Traffic::default(),
             taken_over_at: None,
             revise_at: Some(now),
@@ -126,8 +124,8 @@ impl Assignments {
         if is_surprise {
             self.taken_over_at = line.placement.owner.and(owner).map(|_| now).or(self.taken_over_at);
             line.goal = None;
-        } else if line.placement.owner.is_some() {
-            self.moves.note_arrival(line, now);
+        } else if let (Some(_), Some(receiver), Some(then)) = (line.placement.owner, owner, line.ordered_at) {
+            self.moves.congestion.note_arrival(receiver, now - then);
         }
         line.placement = Placement { owner, target: None };
         (line.arrived_at, line.ordered_at) = (Some(now), None);
@@ -233,7 +231,7 @@ impl Assignments {
             let Placement { owner, target } = line.placement;
             match target {
                 Some(to) if !can_receive(&to) || owner.is_some() && line.is_orphan(fleet) => {}
-                Some(_) if line.ordered_within(STUCK, now) => continue,
+                Some(_) if line.ordered_within(self.moves.congestion.patience(), now) => continue,
                 Some(_) if !is_reachable(partition) && owner.is_none() => continue,
                 Some(to) => too_slow.extend(is_reachable(partition).then_some(to)),
                 None => continue,
@@ -241,6 +239,9 @@ impl Assignments {
             hooks::probe("control: a move was withdrawn");
             line.order(None, now);
             line.goal = None;
+        }
+        if !too_slow.is_empty() {
+            self.moves.congestion.note_time_out(too_slow.iter().copied());
         }
         too_slow
     }

@@ -120,14 +120,32 @@ fn a_move_is_withdrawn_when_either_end_dies_or_it_takes_too_long() {
 }
 
 #[test]
+fn a_leaver_is_emptied_even_if_every_move_takes_far_longer_than_usual() {
+    let (mut rig, mut since) = (Rig::new(8), BTreeMap::new());
+    let mut states = [Active; 8];
+    states[0] = Leaving;
+    for _ in 0..2000 {
+        let orders = rig.plan(&states);
+        since.retain(|order, _| orders.contains(order));
+        for order in orders {
+            if rig.now - *since.entry(order).or_insert(rig.now) > 4 * STUCK {
+                rig.assignments.note_owner(order.0, Some(order.2), rig.now);
+            }
+        }
+    }
+    assert!(!rig.assignments.owners(8)[0]);
+}
+
+#[test]
 fn slow_moves_are_not_joined_by_more() {
     let mut rig = Rig::new(1);
     for _ in 0..25 {
         assert!(rig.plan(&[Active, Active]).len() <= WINDOW.start);
     }
-    let (before, (partition, ..)) = (rig.assignments.moves.fleet_window, rig.plan(&[Active, Active])[0]);
+    let (before, (partition, ..)) =
+        (rig.assignments.moves.congestion.fleet_window(0), rig.plan(&[Active, Active])[0]);
     rig.assignments.note_owner(partition, Some(1), rig.now);
-    assert!(rig.assignments.moves.fleet_window < before);
+    assert!(rig.assignments.moves.congestion.fleet_window(0) < before);
 }
 
 #[test]
