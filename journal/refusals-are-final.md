@@ -37,7 +37,7 @@ A third was a `TRYAGAIN` that lay in a pool until after its outage, and made go-
 redis-py sends a whole pipeline again if any of it is unanswered. It writes in pieces of 6 KB, and with threads the gap between two pieces can be longer than that between two
 pipelines. So "the input is empty and all is answered" is not the end of a burst. A client that waits for its replies cannot begin another, though, so the node withholds them
 until the client has been quiet for 100 ms. That is a guess about timing, but no order rests on it: at worst a sender that stalls for longer loses its connection
-in mid-pipeline, with all that ran answered. It cannot be longer, because the manual's tunings time out at 200 ms.
+in mid-pipeline, with all that ran answered. It cannot simply be longer, because the manual's tunings time out at 200 ms. [B22](bugs/B22-leave-applies-twice.md) says how a long burst gets more.
 
 ## Costs
 

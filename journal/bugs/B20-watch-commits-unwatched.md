@@ -6,9 +6,11 @@
 - **Cause.** These libraries send `MULTI … EXEC` on whichever connection is the slot's by then, a new one included, and do not tell the application. That node never saw the `WATCH`.
 - **Fix.** Their `WATCH` is refused, with an error that names `SET … IFEQ` and scripts. redis-py, node-redis and go-redis report the lost connection, and keep `WATCH`.
 - **A wrong first fix** forgot the refused `WATCH`, so a program that sent it in a pipeline and overlooked the error committed unwatched, with no fault at all. The next `EXEC` now fails too.
-- **Costs.** Programs that watch through those libraries must change. A library that does not name itself, such as ioredis with `disableClientInfo`, is not recognised.
-- **Still open.** Three more set-ups drop a watch with no sign that a node can see: redis-py with `health_check_interval`, and node-redis with `cluster.multi()` after a node's `watch`, or with `WATCH` through
-  `sendCommand`. Their safe uses give the same name. So does a program that overlooks the refusal, if its node then restarts. redis-rs's `ConnectionManager` in RESP3 did too, and is now refused.
+- **More set-ups** were found later, and are refused too. node-redis's cluster client routes `cluster.multi()` anew, and forgets a `WATCH` from `sendCommand`; its safe use looks the same, so it may not watch on the cluster port at all.
+  ioredis with no name is known by the `info` that it sends at once. redis-py with `health_check_interval` is known by a `PING` before its greeting. redis-rs's `ConnectionManager` in RESP3 is known by name.
+- **Costs.** Programs that watch through those libraries must change, also those that used node-redis's node clients safely.
+- **Still open,** since they give no sign: redis-py with `health_check_interval` **and a password**, which then greets first; ioredis with both `disableClientInfo` and `enableReadyCheck: false`; node-redis's plain client with `WATCH` through
+  `sendCommand`, by its source; and a program that overlooks the refusal, if its node then restarts. `tests/known-bugs/run BINARY B20` shows the first two.
 - **Test.** `tests/clients/check_watches.py`: six libraries on both ports, through a restart, a join and a kill. On 0.3.0 it reports eight lost updates.
   It replaces a check of ioredis through a join, which passed only while its map stayed old.
 
@@ -22,3 +24,7 @@ The bytes that the new owner gets are those of a plain transaction, on a connect
 | Record each open watch in the pool, by slot and client address | One address has many clients, so others' plain transactions would fail. A watch has no time limit, so the record of one whose node died could never go. Each `WATCH` would be a write, and fail in a full pool. |
 | Give them a map that never changes | A reconnection drops the watch too. |
 | Send them to the any-key port | It was believed safe, because a freeze gave an error. A restart behind the same address loses the update. |
+| Refuse `WATCH` unless a library is known to be safe | redis-py with a health check has a safe library's name, and every hand-written client would lose `WATCH`. |
+| Close a connection whose first request after its greeting is `PING`, then `MULTI` | redis-py would raise an error only if it had watched, and else retry. But `ping()` and then a pipeline is common, and a client with no retries would fail. |
+
+No rule within one node can work: a program that calls `ping()` and then commits a plain transaction sends the same bytes as one whose watch was dropped. Only the record in the pool could, at the costs above. It has not been built.

@@ -4,7 +4,10 @@
 - **Showed as** 192 `INCR`s applied twice, with no error.
 - **Cause.** The leaver stopped taking requests wherever it was, and redis-py sent the whole pipeline again.
 - **Fix.** It [withholds replies until the client is quiet](../refusals-are-final.md#closing-between-bursts), and then answers and closes.
-- **Cost.** A leave takes 0.1 s longer, or up to 10 s for a client that never stops. A sender that stalls for over 100 ms in mid-pipeline can still be cut there.
+- **Cost.** A leave takes 0.1 s longer, or up to 10 s for a client that never stops. A client with long pipelines can take 3 s more.
+- **A sender that stalled for over 100 ms** in mid-pipeline was still cut there. After a burst of 2 KiB or more, a leaver now wants 3 s of quiet, and other closes 1 s. That is free if no reply is owed. redis-py, which sends
+  a pipeline in pieces that end between requests, times each reply by itself: it gets one of the withheld replies every 100 ms, and so can neither time out nor finish.
+- **Not covered:** a longer stall, or one that outlasts the withheld replies; and a stall of over 100 ms, exactly between two requests, by another library that is owed replies. Those may time a whole pipeline, and would send it again if made to wait.
 - **Elsewhere.** Connections that are closed after a refusal or a pause go the same way. A node that is cut off, or out of buffers, still closes at once.
-- **Tests.** `serving::given_up::a_leaver_closes_only_between_a_clients_pipelines`.
+- **Tests.** `serving::given_up::a_leaver_closes_only_between_a_clients_pipelines` and `bursts::a_leaver_waits_for_a_sender_that_stalls_within_a_long_pipeline`.
 - **A wrong guess** was that an empty input with everything answered marks the end of a pipeline.

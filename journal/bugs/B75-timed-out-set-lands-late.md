@@ -1,11 +1,10 @@
-Status: open. It still showed in one run on `fc0a153`.
+# B75: with the manual's go-redis tuning, half a second of packet loss undid an acknowledged SET
 
-# B75: with the manual's go-redis tuning, half a second of packet loss undoes an acknowledged SET
-
-- **Found by** running go-redis 9.17.2 through short cuts of one node's port on 0.3.0. It was not tried on a Valkey cluster.
-- **Showed as** `SET k 1` is OK, `SET k 2` is OK, `GET` gives 2, and later 1: 12 rounds of 12, in 2 runs, with no error. The control passed.
-  The manual warns of resends, but its own tuning causes this one, and its remedy does not name a plain `SET`.
-- **Cause.** The library times out, closes, and resends. The kernel retransmits the first copy with its FIN, and the node runs it: `compute/src/serving/reading.rs` drops the requests
-  of a client that has hung up only after a pause. B1 is the same fault in `import`.
-- **Suggested fix.** Add `SO_LINGER` 0 to the tuning's dialer (untested). Or drop writes that arrive with the hang-up, at the cost of clients that half-close.
-- **Test.** `tests/known-bugs/run BINARY B75` (`go_tuned_set_lands_late`).
+- **Found by** running go-redis 9.17.2 through short cuts of one node's port.
+- **Showed as** `SET k 1` is OK, `SET k 2` is OK, `GET` gives 2, and later 1: 12 rounds of 12, with no error.
+- **Cause.** The library times out, closes, and resends. Its kernel retransmits the first copy, with the hang-up, and the node ran it. Only after a pause did a node drop the requests of a client that had hung up.
+- **Fix.** [A write that follows a silence must show that its client is still there](../late-writes.md) (`serving/late.rs`).
+- **Cost.** See the decision: such a write waits 0.5 ms, or 3 ms if it is long.
+- **Elsewhere.** The first copy can also be held up between two nodes. The owner returns writes that follow a silence on their channel, and their sender drops those whose clients have gone (`channel/silence.rs`).
+- **Tests.** `serving::given_up::late`: all three.
+- **A mistake in the first version** hid a write that was waiting in this way from the judgement after a pause. B3's test caught it.

@@ -1,9 +1,8 @@
-Status: open. It showed in 3 runs of 3 on `ffdd02a`, and not on 0.3.0 (2 runs), so it is a regression. It still showed in 3 of 3 on `229d74a`, one of them with the script here.
+# B94: after a leave, blocking redis-rs reported "unexpected end of file"
 
-# B94: after a leave, blocking redis-rs reports "unexpected end of file"
-
-- **Found by** running redis-rs, with its defaults, through a join and a leave, as a test of the fixes for order and resent writes.
-- **Steps.** Start one compute node. Four blocking cluster clients send `INCR`s over 64 hash tags. After 2.5 s a second node joins, and 2.5 s later it gets `SIGTERM`.
-- **Showed as** 2 to 4 commands failing after the leave. No count was wrong. With no join or leave there was no error.
-- **Cause.** Not traced. It is probably the close that follows a `MOVED` to the node itself, on a connection that once redirected a write (`client/refusals.rs`).
-- **Test.** `tests/known-bugs/run BINARY B94` (`rs_sync_eof_after_leave`).
+- **Found by** running redis-rs, with its defaults, through a join and a leave, as a test of the fixes for order and resent writes. It was a regression.
+- **Showed as** 2 to 4 commands failing after the leave. No count was wrong.
+- **Cause.** A slot that has come back is `MOVED` to the node itself, and [the connection is closed](../refusals-are-final.md). redis-rs answers `MOVED` by asking for the map on the connections that it has, and reports a failure of that.
+- **Fix.** Its request gets no reply. The node answers all before it, takes nothing after it, and closes. redis-rs then connects anew and sends it again. None of a pipeline has run, because its slot is barred from the first request.
+- **Not built:** `TRYAGAIN`, after which it sleeps for over a second; and closing its connections as soon as the slot is back, which races with the leaver's redirect.
+- **Test.** `serving::refusals::a_slot_that_has_come_back_is_not_served_behind_its_redirect`.

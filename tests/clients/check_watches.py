@@ -24,12 +24,19 @@ from cluster import (
 from redis.crc import key_slot
 from traffic import Send, through_driver
 
+# "checking" is redis-py with a health check, which its cluster client ignores. "unnamed" is ioredis that gives no name.
 DRIVERS = {
-    "redis-py": [sys.executable, "tests/clients/watch.py"],
+    "redis-py": [sys.executable, "tests/clients/watch.py", "0"],
+    "checking": [sys.executable, "tests/clients/watch.py", "2"],
     "redis-rs": ["target/redis-rs/debug/redis-rs-watch"],
     "go-redis": ["target/go-redis/watch"],
-} | {name: ["node", "tests/clients/node/watch.js", name] for name in ("ioredis", "node-redis", "GLIDE")}
-REFUSED = {("redis-rs", "cluster"), *itertools.product(("ioredis", "GLIDE"), ("cluster", "single"))}
+} | {name: ["node", "tests/clients/node/watch.js", name] for name in ("ioredis", "unnamed", "node-redis", "GLIDE")}
+REFUSED = {
+    ("redis-rs", "cluster"),
+    ("node-redis", "cluster"),
+    ("checking", "single"),
+    *itertools.product(("ioredis", "unnamed", "GLIDE"), ("cluster", "single")),
+}
 # For libraries to notice a closed connection, and to open another.
 RECONNECTION_SECONDS = 3
 NUMBERS = itertools.count()

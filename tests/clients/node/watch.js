@@ -10,11 +10,12 @@ const [host, port] = address.split(":");
 
 // Each watches the key, and returns what commits.
 const libraries = {
-  async ioredis(key) {
-    const client = (isCluster ? new Cluster([url]) : new Redis(url)).on("error", ignore);
+  async ioredis(key, redisOptions = {}) {
+    const client = (isCluster ? new Cluster([url], { redisOptions }) : new Redis(url, redisOptions)).on("error", ignore);
     await client.watch(key);
     return () => client.multi().set(key, "mine").exec();
   },
+  unnamed: (key) => libraries.ioredis(key, { disableClientInfo: true }),
   async GLIDE(key) {
     Logger.init("off");
     const options = { addresses: [{ host, port: Number(port) }], requestTimeout: 5000 };

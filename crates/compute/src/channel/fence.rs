@@ -62,7 +62,12 @@ impl Fences {
 
     /// Once the former owner is fenced, and before anything is executed here.
     pub fn note_arrival(&self, partition: PartitionId) {
-        self.arrived[usize::from(partition)].fetch_max(self.arrivals.fetch_add(1, SeqCst) + 1, SeqCst);
+        self.arrived[usize::from(partition)].fetch_max(self.raise_count(), SeqCst);
+    }
+
+    /// Returns a count that no sender has heard yet.
+    pub fn raise_count(&self) -> u64 {
+        self.arrivals.fetch_add(1, SeqCst) + 1
     }
 
     pub fn arrivals(&self) -> u64 {

@@ -3,6 +3,7 @@
 pub mod fence;
 pub mod message;
 pub mod questions;
+pub mod silence;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use tenure_pool::PartitionId;
 use self::fence::{Caller, Permit};
 use self::message::Message;
 use self::questions::{Asked, Questions};
+use self::silence::Silence;
 use crate::flight::{Replies, ReplyCharge};
 use crate::work::Answer;
 
@@ -43,6 +45,7 @@ pub struct Channel<O> {
     pub caller: RefCell<Option<Caller>>,
     /// The dialled node's count of arrivals, as it last told it here.
     pub arrivals: Cell<u64>,
+    pub silence: Silence,
     answers_received: Cell<u64>,
     /// This end has stopped reading, so the other's silence means nothing.
     pub is_held_up: Cell<bool>,
@@ -119,6 +122,7 @@ impl<O> Channel<O> {
             shut_out: RefCell::default(),
             caller: RefCell::default(),
             arrivals: Cell::new(0),
+            silence: Silence::default(),
             answers_received: Cell::new(0),
             is_held_up: Cell::new(false),
             quiet_since: Cell::new(None),

@@ -191,6 +191,12 @@ impl Connection {
         }
     }
 
+    /// Takes no more requests, and is closed once its client can have read its replies.
+    pub fn cut_short(&self) {
+        self.ending.set(true);
+        self.retirement.stage.set(Stage::Lingering);
+    }
+
     /// Whether some request has come, in whole or in part, and has not been taken.
     pub fn has_untaken_input(&self) -> bool {
         self.parked_bytes() > 0

@@ -21,4 +21,4 @@ pub use output::{Encoded, Ticket};
 pub use pacing::Pace;
 pub use refusals::{BEHIND_A_REFUSAL, EVERY_SLOT};
 pub use retirement::Stage;
-pub use session::{Pending, Role, Session};
+pub use session::{Habit, Pending, Role, Session};

@@ -24,6 +24,15 @@ pub enum Role {
     Admin,
 }
 
+/// What a library's first requests show of how it is set up.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Habit {
+    #[default]
+    Unknown,
+    ChecksHealth,
+    ChecksReadiness,
+}
+
 #[derive(Default)]
 pub struct Session {
     pub role: Role,
@@ -32,6 +41,7 @@ pub struct Session {
     pub name: String,
     pub library: String,
     pub library_version: String,
+    pub habit: Habit,
     /// Wants to be told where the slots went when the node leaves. See `node::leaving`.
     pub awaits_announcement: bool,
 }
@@ -62,7 +72,7 @@ impl Session {
         self.is_library(&["go-redis", "redis-py", "valkey-py"])
     }
 
-    fn is_library(&self, names: &[&str]) -> bool {
+    pub fn is_library(&self, names: &[&str]) -> bool {
         names
             .iter()
             .any(|name| self.library.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name)))
@@ -70,6 +80,10 @@ impl Session {
 
     pub fn is_in_transaction(&self) -> bool {
         self.transaction.is_open() || self.watched_slot().is_some()
+    }
+
+    pub fn is_redis_py(&self) -> bool {
+        self.is_library(&["redis-py", "valkey-py"])
     }
 
     pub fn is_node_redis(&self) -> bool {

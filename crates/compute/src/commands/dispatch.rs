@@ -70,6 +70,9 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         worker.counters.denied_commands.add();
         return replies::answer_now(worker, connection, refusal);
     }
+    if matches!(command, Ping | Info) {
+        watch::note_habit(connection, request);
+    }
     let reply = match command {
         Asking | Echo | Ping | ReadMode | Select => {
             encode(worker, connection, |reply| server::answer_stateless(command, request, reply))

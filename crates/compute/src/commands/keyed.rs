@@ -79,6 +79,14 @@ pub fn refusal(
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
         Some(earlier) if !refusals.is_past(slot) && !earlier.starts_with(b"-MOVED") => Some(earlier),
         _ if redirection.is_some() => redirection,
+        // After `MOVED`, redis-rs would ask for the map here, and report the close. It sends again what is unanswered.
+        Some(_)
+            if refusals.has_only_redirected(slot)
+                && connection.session.borrow().is_library(&["redis-rs"]) =>
+        {
+            connection.cut_short();
+            Some(Bytes::new())
+        }
         // The slot has come back. Some cluster clients take `TRYAGAIN` for an error, but all connect anew.
         Some(_) if refusals.has_only_redirected(slot) => {
             connection.retirement.want();

@@ -8,32 +8,53 @@
 //! a transaction that was never watched, so they may not watch.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::Call;
-use tenure_resp::Protocol;
+use tenure_resp::{Protocol, Request};
 
 use super::common::{OK, Replied};
 use super::keyed;
-use crate::client::{Connection, Port};
+use crate::client::{Connection, Habit, Port};
 use crate::replies::refuse;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{VERSION_BYTES, Work};
 use crate::worker::Worker;
 
 pub const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
-    b"-ERR this client library drops a WATCH unnoticed when a node leaves or fails, and would lose updates; \
+    b"-ERR this client library, as it is set up, drops a WATCH unnoticed when a node leaves or fails, and would lose updates; \
       use SET with IFEQ, or a script (EVAL)\r\n",
 );
 
-/// By the start of the name that it gave in `CLIENT SETINFO`. redis-rs reconnects unnoticed as a cluster client, and
-/// in RESP3.
+/// redis-rs reconnects unnoticed as a cluster client, and in RESP3. node-redis's cluster client routes a transaction
+/// anew, and redis-py's health check reconnects. ioredis may give no name.
 pub fn drops_watches(connection: &Connection) -> bool {
-    let session = connection.session.borrow();
-    let library = session.library.to_ascii_lowercase();
-    ["ioredis", "iovalkey", "glide"].iter().any(|name| library.starts_with(name))
-        || (library.starts_with("redis-rs")
-            && (connection.port == Port::Cluster || session.protocol == Protocol::Resp3))
+    let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
+    session.is_library(&["ioredis", "iovalkey", "glide"])
+        || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
+        || session.is_node_redis() && is_cluster
+        || session.is_redis_py() && session.habit == Habit::ChecksHealth
+        || session.library.is_empty() && session.habit == Habit::ChecksReadiness
+}
+
+/// For a `PING` or an `INFO` that has just been read. These are a library's own if they come where no program's could.
+pub fn note_habit(connection: &Connection, request: &Request) {
+    /// ioredis sends no more before its check, and sends that at once.
+    const GREETINGS: u64 = 6;
+    const AT_ONCE: Duration = Duration::from_secs(1);
+    let earlier = connection.output.borrow().next_ticket();
+    let habit = match (request.argument(0), request.argument_count()) {
+        (b"PING", 1) if earlier == 0 => Habit::ChecksHealth,
+        (b"info", 1) if earlier <= GREETINGS && connection.opened.elapsed() < AT_ONCE => {
+            Habit::ChecksReadiness
+        }
+        _ => return,
+    };
+    let session = &mut connection.session.borrow_mut();
+    if session.habit == Habit::Unknown {
+        session.habit = habit;
+    }
 }
 
 pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {

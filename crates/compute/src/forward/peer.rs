@@ -148,6 +148,7 @@ async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Re
             input.reserve(READ_BYTES);
         }
         since_yield += stream.read(&mut input).await?;
+        channel.silence.note_bytes();
         while let Some(head) = wire::peek(&input) {
             if room.is_none() {
                 room = Some(make_room(worker, channel, head).await);

@@ -21,7 +21,8 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
         Message::Order(Order { id, generation, slot, session, protocol, work, permit }) => {
             let origin = Origin::Remote(Requester::new(channel, id, generation));
             let mut operation = worker.operation(origin, work, protocol, slot, session);
-            operation.permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
+            let permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
+            operation.permit = permit.map(|permit| channel.silence.vet(permit, &worker.node.fences));
             let overhead = OPERATION_BYTES + operation.work.bookkeeping_bytes();
             operation.charge = wire_bytes.map(|bytes| worker.clients.flight.orders.take(bytes + overhead));
             routing::submit(worker, operation);

@@ -12,11 +12,10 @@ use tenure_commands::{Access, Call, ServerCommand};
 use tenure_host::{latest_reading, now, sleep, spawn};
 use tenure_resp::Request;
 
+use crate::channel::silence::SILENCE;
 use crate::client::Connection;
 use crate::worker::Worker;
 
-/// Under TCP's shortest time to retransmit, and the shortest time-out that the manual allows.
-pub const SILENCE: Duration = Duration::from_millis(150);
 /// A hang-up can be behind megabytes of requests.
 const AFTERMATH: Duration = Duration::from_secs(1);
 /// TCP sends a hang-up in the segment of the last bytes if they leave room, and a proxy passes it on at once...

@@ -62,7 +62,9 @@ async fn retire(worker: Rc<Worker>, connection: Rc<Connection>) {
     }
     if let Stage::Wanted(patience) = retirement.stage.get() {
         let is_quiet = await_end_of_burst(&worker, &connection, patience).await;
-        end(&worker, &connection, is_quiet).await;
+        end(&worker, &connection, is_quiet && retirement.stage.get() != Stage::Lingering).await;
+    } else if retirement.stage.get() == Stage::Lingering {
+        end(&worker, &connection, false).await;
     }
     retirement.stage.set(Stage::Kept);
     retirement.is_attended.set(false);
@@ -98,8 +100,7 @@ async fn await_end_of_burst(worker: &Worker, connection: &Rc<Connection>, patien
 
 /// Whether the client can be left for another spell of quiet. One that times each reply by itself gets one for that.
 fn buy_time(connection: &Connection) -> bool {
-    let times_each_reply =
-        ["redis-py", "valkey-py"].iter().any(|name| connection.session.borrow().library.starts_with(name));
+    let times_each_reply = connection.session.borrow().is_redis_py();
     !connection.owes_replies() || times_each_reply && connection.write_one_of_several().unwrap_or(false)
 }
 

@@ -74,8 +74,8 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     let (mut wires, mut key) = (Vec::new(), String::new());
     eventually("a key is redirected", || {
         key = keys.next().unwrap();
-        wires = Vec::from([0; 4].map(|node| cluster.connect(node)));
-        for (wire, library) in wires[1..].iter_mut().zip(["node-redis", "ioredis", "go-redis"]) {
+        wires = Vec::from([0; 5].map(|node| cluster.connect(node)));
+        for (wire, library) in wires[1..].iter_mut().zip(["node-redis", "ioredis", "go-redis", "redis-rs"]) {
             assert_eq!(wire.call(&format!("CLIENT SETINFO LIB-NAME {library}")), ok());
         }
         wires.iter_mut().all(|wire| moved_to(&wire.call(&format!("SET {key} 1"))).is_some())
@@ -92,4 +92,9 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     // That library keeps no order across a redirect, and would report a closed connection as an error.
     assert_eq!(wires[1].call(&second), ok());
     assert!(wires[3].is_closed(), "go-redis would spend its tries on a pool of such connections");
+    // After a redirect, this one would ask for the map on the connection that is being closed.
+    send(&mut wires[4], &["PING", &format!("SET {key} 3")]);
+    assert_eq!(wires[4].receive().unwrap(), status("PONG"));
+    assert!(wires[4].is_closed());
+    assert_eq!(cluster.connect(0).call(&format!("GET {key}")), bulk("2"));
 }

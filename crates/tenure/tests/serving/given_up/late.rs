@@ -2,9 +2,11 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
+use super::{for_each_key, gateway};
 use crate::support::*;
 
 #[test]
@@ -56,4 +58,27 @@ fn a_write_after_a_silence_waits_for_a_hang_up_that_comes_separately() {
         prompt += usize::from(is_prompt);
     }
     assert!(prompt > 0, "the machine is too busy for this test");
+}
+
+#[test]
+fn a_write_that_was_held_up_between_nodes_does_not_run_once_its_client_has_gone() {
+    let (cluster, port, link) = gateway();
+    let (mut wire, mut direct) = (Wire::connect(port), cluster.connect(2));
+    assert_eq!(for_each_key(&mut wire, "SET k# first"), vec![ok(); 256]);
+    *link.stalls_at.lock().unwrap() = Some(b"delayed");
+    let delayed = Vec::from_iter((0..256).map(|key| format!("SET k{key} delayed")));
+    wire.stream.write_all(&encode(&delayed)).unwrap();
+    eventually("the link stalls", || link.stalled.load(SeqCst) > 0);
+    *link.stalls_at.lock().unwrap() = None;
+    thread::sleep(Duration::from_millis(200));
+    wire.stream.shutdown(Shutdown::Write).unwrap();
+    let acknowledged = for_each_key(&mut direct, "SET k# new");
+    assert!(acknowledged.contains(&ok()));
+
+    link.deliveries.fetch_add(1, SeqCst);
+    while wire.receive().is_ok() {}
+    let values = for_each_key(&mut Wire::connect(port), "GET k#");
+    for (reply, value) in acknowledged.into_iter().zip(values) {
+        assert!(reply != ok() || value == bulk("new"), "it went back to {value:?}");
+    }
 }

@@ -1,0 +1,31 @@
+# Writes that arrive after their client has given up
+
+A client that times out sends its write again, and goes on. If the first copy arrives after that, an old value comes back. RESP has no request id and no time stamp,
+so a node has two signs: whatever held the bytes up also silenced their connection, and the client's hang-up is behind them.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Advise `SO_LINGER` 0 | Few libraries offer it, and it recalls nothing from a proxy or a paused node. |
+| Ask the kernel how old the bytes are | It knows only when they arrived. A retransmission has a new time stamp. |
+| Send a byte, which a closed socket answers with a reset | RESP2 has none that a client ignores. Some firewalls turn urgent data into plain data. |
+| Refuse every write that comes with a hang-up | It ends `nc -N`, and misses a hang-up that is a moment behind. |
+| Make every write wait for a hang-up | Busy connections would pay, though they cannot be late. |
+| **After 150 ms of silence, the first write waits, and a hang-up within a second bars all writes** | Built. |
+
+The others were weighed on paper. TCP retransmits after 200 ms at the soonest, so any loss that outlasts a time-out is such a silence.
+
+Linux puts the hang-up in the segment that it retransmits, if there is room, and a proxy passes it on at once. So a short burst waits 0.5 ms. After a full segment the sender waits
+for an acknowledgement. The node sends one at once, and reads ahead in spells of 3 ms for as long as each brings a segment, 50 ms at most.
+
+Between nodes there is a proof, and no wait. A write that follows a silence on its channel is returned with a new number, and only orders that quote that number are executed.
+
+## Costs
+
+- The first write after 150 ms of quiet takes 0.5 ms longer, or 3 ms if 1,200 bytes came with it, or up to 50 ms if its client goes on sending fast. Reads and busy connections pay nothing.
+- The first forwarded write after 150 ms of quiet on its channel is sent twice.
+- A client that is quiet, writes, and closes without waiting for the reply gets `TRYAGAIN`, or never hears of it.
+
+## What is left
+
+No node can tell these from a client that is still waiting: a hang-up that is later than the wait or never comes; a link that delays everything evenly, with no silence;
+and a connection's first request, if the connection is itself made late. A library that waits for the reply to a greeting cannot meet the last.
