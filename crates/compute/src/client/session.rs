@@ -72,6 +72,12 @@ impl Session {
         self.is_library(&["go-redis", "redis-py", "valkey-py"])
     }
 
+    /// These scan the owner of the first slot that is left, and then take all that node's slots for done, whatever it
+    /// listed. So their maps give slot 0 to the lister, and any node serves them that slot.
+    pub fn scans_from_first_slot(&self) -> bool {
+        self.is_library(&["glide"])
+    }
+
     pub fn is_library(&self, names: &[&str]) -> bool {
         names
             .iter()

@@ -154,6 +154,7 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
             let stays = work.is_keyless()
                 || is_watching(connection, work)
                 || is_scanning(connection)
+                || slot == 0 && connection.session.borrow().scans_from_first_slot()
                 || worker.owes_announcement(connection)
                 || connection.burst.keeps(slot);
             (!stays).then(|| moved(worker, slot, &address))
