@@ -10,6 +10,8 @@
   With two seats on the move, an heir that lacks the first may find none where the directory wants them, so for such partitions a failed search, and `accept-loss`, look at every member.
 - **Elsewhere.** The first test of the fix failed: all three keepers were on the lost host too, so no compute node could join. That held for any pool whose first three nodes share a host.
   Keepers are now the first three that are apart. A pool of one copy keeps the first three, since they hold its witnesses' notes.
+- **A regression**, found by running this bug's script again. Heirs watch the seats that the directory wants. With two of those still empty, they took the partition for unowned and deposed each other for ever,
+  and no owner lasted long enough to move a seat. An owner now puts its promise on every wanted seat at once, where it gives no vote. Test: `compute_nodes_leave_each_other_alone_while_two_seats_have_yet_to_move`.
 - **Costs.** A pool that has grown to new hosts or zones moves seats once after the upgrade.
 - **Tests**, in `cli::copies`. `a_pool_that_has_gained_a_third_zone_survives_either_of_the_first` fails without the fix, and `a_pool_that_has_grown_from_one_host_survives_that_host` without the keepers' part.
   `seats_that_no_owner_has_moved_yet_are_found_without_the_one_that_stays` guards against what the fix could have broken.

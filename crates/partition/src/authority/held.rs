@@ -20,7 +20,7 @@ use crate::format::root::{LogPosition, Rank, Root, Run, SeatName};
 use crate::format::seat::Bid;
 use crate::segments::Segments;
 
-/// One of the seats that the root names, or that a move still needs.
+/// One of the seats that the root names, or that a move needs or will need.
 pub(super) struct Place {
     pub name: SeatName,
     /// `None` unless this worker's promise is known to stand there.
@@ -81,7 +81,7 @@ impl Authority {
             changed: Signal::default(),
         });
         let names = root.seats.iter().chain(held.iter().map(|held| held.sighting.name));
-        names.for_each(|name| authority.add_place(name));
+        names.chain(authority.wanted_seats()).for_each(|name| authority.add_place(name));
         held.into_iter().for_each(|held| authority.record(held.sighting.name, Some(held)));
         authority
     }

@@ -47,7 +47,10 @@ impl Authority {
             return;
         };
         let next = self.next_move(&root);
-        self.incoming.set(next.map(|(_, new)| new));
+        let incoming = next.map(|(_, new)| new);
+        if self.incoming.replace(incoming) != incoming {
+            self.changed.notify();
+        }
         let is_primed = |new| {
             self.held(new).is_some_and(|held| self.is_primed(&held.sighting) && !held.lease.has_ended())
         };
@@ -89,20 +92,28 @@ impl Authority {
         let mut going = root.seats.iter().filter(is_outdated).chain(root.seats.iter().filter(is_stray));
         let old = going.find(can_go)?;
         let is_new = |new: &SeatName| {
-            !new.is_lost(pool)
-                && root.seats.iter().all(|kept| kept.member != new.member || kept == old && *new != old)
+            root.seats.iter().all(|kept| kept.member != new.member || kept == old && *new != old)
         };
-        let new = wanted.iter().map(|&member| SeatName::present(pool, member)).filter(is_new);
+        let new = self.wanted_seats().filter(is_new);
         Some((old, new.min_by_key(|new| pool.health(new.member) != Health::Sound)?))
     }
 
-    /// Those that the root names, their forerunners, and the seat that is being primed.
+    /// Heirs and the planner watch these, so the owner's promise must stand there even before they have a vote.
+    pub(super) fn wanted_seats(&self) -> impl Iterator<Item = SeatName> {
+        let pool = self.pool();
+        pool.seats(self.id)
+            .into_iter()
+            .map(|member| SeatName::present(pool, member))
+            .filter(|it| !it.is_lost(pool))
+    }
+
+    /// Those that the root names, their forerunners, and those that the directory wants.
     fn keep_needed_places(self: &Rc<Self>) {
         let root = self.root();
         let held = root.seats.iter().filter_map(|name| self.held(name));
         let forerunners = held.flat_map(|held| held.sighting.forerunners(self.pool(), &root));
         let forerunners = forerunners.filter(|_| !hooks::sabotaged("C13.dropped"));
-        let needed = Vec::from_iter(root.seats.iter().chain(forerunners).chain(self.incoming.get()));
+        let needed = Vec::from_iter(root.seats.iter().chain(forerunners).chain(self.wanted_seats()));
         let is_needed = |place: &Place| needed.contains(&place.name);
         if !self.places.borrow().iter().all(is_needed) {
             self.places.borrow_mut().retain(is_needed);

@@ -255,6 +255,20 @@ fn seats_that_no_owner_has_moved_yet_are_found_without_the_one_that_stays() {
 }
 
 #[test]
+fn compute_nodes_leave_each_other_alone_while_two_seats_have_yet_to_move() {
+    let (mut site, other) = (Site::new(&[1; 3], 32, ""), port());
+    site.write(0..100);
+    site.compute = None;
+    for host in 2..5 {
+        succeeds(&site.start_another(host, ""));
+    }
+    site.restart_compute();
+    let _other = Tenure::start(&site.line(&format!("compute --listen {} --threads 1", other.address)));
+    site.await_status("ok");
+    site.read(0..100);
+}
+
+#[test]
 fn a_second_host_that_could_not_hold_a_copy_of_everything_is_refused() {
     let mut site = Site::new(&[1; 3], 16, "");
     site.write(0..3600);
