@@ -15,9 +15,10 @@
 - **Options.** A limit just under the supervisor's would keep "exits within 90 s". But at that moment a leaver can only do what a kill does, and with no
   supervisor it would fail requests for nothing. Taking leavers in turn is not needed once waiting is harmless.
 - **Costs.** A leave has no upper bound. One whose partitions nobody can take stays until a second signal, and says so every 20 s. The units and manifests now allow 300 s.
-- **Afterwards** 22 nodes of 24 left a slow pool with no failure, in 4 runs of 4. On full links the six left in 12 s, and 3 runs of the first 6 had no failure, with waits of up to 2.5 s.
-- **Still open.** The other three had 36, 80 and 98 failed requests, with waits of up to 6.3 s. Other clusters shared their cores, and their cause was not traced. That load
-  also failed once before any node had left. `tests/known-bugs/run BINARY B49` shows it now and then.
+- **Afterwards** 22 nodes of 24 left a slow pool with no failure, in 4 runs of 4. On full links the six left in 12 to over 20 s, and 4 runs of 8 had no failure, with waits of up to 2.5 s.
+- **Still open.** The other four had 36 to 98 failed requests, with waits of up to 6.3 s, on cores that other clusters shared. The one whose logs were kept had no takeover or release.
+  Six writes got "timed out waiting for memory nodes that keep answering", and 42 requests met a closed connection. The same load gave the same two errors once before any node had left,
+  so the suspect is appends that are cut again and again while full links make each node lag in turn. `tests/known-bugs/run BINARY B49` shows it now and then.
 - **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it`, `a_leaver_is_emptied_even_if_every_move_takes_far_longer_than_usual` and `congestion::tests` in `tenure-control`.
 
 ## A check that never ended
