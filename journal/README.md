@@ -48,6 +48,7 @@ Read these first, in order.
 
 | File | Decides |
 |---|---|
+| [bytes-in-flight](bytes-in-flight.md) | What bounds the memory of requests and replies, and who waits at the limit |
 | [cache](cache.md) | Which values to keep, and how to divide the budget |
 | [overwriting-cold-keys](overwriting-cold-keys.md) | Whether a write reads the old record first |
 | [reads-and-pending-writes](reads-and-pending-writes.md) | Whether a read waits for other clients' writes |

@@ -22,10 +22,21 @@ A node's only bound on requests and replies was to close the connections that he
 
 ## What remains
 
-Replies that finish out of order wait in their connection's buffers, and nothing can be held back for them without risk of deadlock. If they reach the limit, the largest connections are closed as before.
+Replies that finish out of order wait in their connection's buffers, and nothing can be held back for them without risk of deadlock. If they reach the limit, the largest connections are closed as before:
+7 to 11 of 60 clients that each read eight 4 MB values of different keys through the any-key port.
 A forwarder that freezes with 48 MiB of replies unsent holds up the owner's long replies until its channel is given up, after at most 4 s.
 
 ## Measured
 
 Peak resident memory of the largest node, with little cache, on a busy machine. No memory limit was set.
 
+| Load | Before, MiB | After, MiB |
+|---|---|---|
+| B42: 100 clients read 4 MB values through another node | 2,738 | 142 to 148 |
+| B42: one client sends 192 `MGET`s of 64 MB, and hangs up | 2,170 | 123 to 207 |
+| B43: 200 clients write 4 MB values | 2,010, with most closed | 125 to 140, with none closed |
+| B44: 100 clients read 1 MB values while the pool stalls | 286 here, and up to 2,700 elsewhere | 79 to 82 |
+| 3,000 clients write 500 KB each | | 121 |
+| 60 clients read 4 MB values, at 120 MB/s in all | | 270 |
+
+The manual's 768 MiB a thread is the sum of the limits, with a margin. No load here reached several limits at once. Throughput was not measured.

@@ -1,6 +1,6 @@
 //! Clients that ask for far more than a node may hold are made to wait, and are all served.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
@@ -27,6 +27,7 @@ fn assert_stayed_small(cluster: &mut Cluster) {
         let peak_mib = peak.unwrap().trim().parse::<u64>().unwrap() >> 10;
         assert!(peak_mib < MOST_MIB, "{node} took {peak_mib} MiB");
         let mut wire = Wire::connect(cluster.fleet.address(node).unwrap());
+        assert_eq!(wire.counter("evicted_clients"), 0);
         eventually("nothing is charged", || wire.counter("client_buffer_bytes") < 16 << 10);
     }
 }
@@ -47,19 +48,28 @@ fn set(address: SocketAddr, key: &str, value: &str) {
     eventually("it is set", || is_served(&Wire::connect(address).call(&format!("SET {key} {value}")), &ok()));
 }
 
-/// Each client sends its `requests` at once, and none may be closed.
-fn flood(clients: Vec<(Wire, &[u8])>, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
-    let served: usize = thread::scope(|scope| {
+/// Each client sends its requests at once. Returns how many were served. A node that has lost a partition in a stall
+/// ends its connections, so an end is no failure here. Ending one for its buffers is: see `assert_stayed_small`.
+fn flood(clients: Vec<(Wire, &[u8])>, replies: usize, expected: &Value, meanwhile: impl FnOnce()) -> usize {
+    thread::scope(|scope| {
         let threads = Vec::from_iter(clients.into_iter().map(|(mut wire, requests)| {
             scope.spawn(move || {
-                wire.stream.write_all(requests).unwrap();
-                (0..replies).filter(|_| is_served(&wire.receive().unwrap(), expected)).count()
+                let replies = if wire.stream.write_all(requests).is_ok() { replies } else { 0 };
+                let receive = |_| match wire.receive() {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => panic!("no reply came"),
+                    reply => reply.ok(),
+                };
+                (0..replies).map_while(receive).filter(|reply| is_served(reply, expected)).count()
             })
         }));
         meanwhile();
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()
-    });
-    assert!(served > 0);
+    })
+}
+
+/// On a new connection, for the same reason.
+fn counter(address: SocketAddr, name: &str) -> u64 {
+    Wire::connect(address).counter(name)
 }
 
 #[test]
@@ -70,7 +80,7 @@ fn forwarded_replies_wait_for_their_readers() {
     keys[..4].iter().for_each(|key| set(port, key, &value));
     let requests = Vec::from_iter(keys[..4].iter().map(|key| encode(&vec![format!("GET {key}"); 16])));
     let clients = (0..40).map(|client| (Wire::connect(port), &requests[client % 4][..])).collect();
-    flood(clients, 16, &bulk(value), || set(port, &keys[4], "small"));
+    assert!(flood(clients, 16, &bulk(value), || set(port, &keys[4], "small")) > 0);
     assert_stayed_small(&mut cluster);
 }
 
@@ -82,7 +92,24 @@ fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
     let requests = [2, 1].map(|owner| encode(&[format!("SET {} {value}", keys_of(&cluster, owner, 1)[0])]));
     let clients =
         (0..300).map(|client| (Wire::connect(ports[client % 2]), &requests[client % 2][..])).collect();
-    flood(clients, 1, &ok(), || ports.iter().for_each(|&port| set(port, "small", "small")));
+    assert!(flood(clients, 1, &ok(), || ports.iter().for_each(|&port| set(port, "small", "small"))) > 0);
+    assert_stayed_small(&mut cluster);
+}
+
+#[test]
+fn large_writes_stay_in_their_sockets_while_the_pool_takes_none() {
+    let mut cluster = start(1);
+    let (request, address) = (encode(&[format!("SET key {}", "x".repeat(4_000_000))]), cluster.address(0));
+    let clients = (0..100).map(|_| (cluster.connect(0), &request[..])).collect();
+    flood(clients, 1, &ok(), || {
+        stall(&mut cluster, || {
+            for _ in 0..15 {
+                thread::sleep(Duration::from_millis(50));
+                assert!(counter(address, "client_buffer_bytes") < 160 << 20);
+            }
+        });
+    });
+    set(address, "key", &"y".repeat(4_000_000));
     assert_stayed_small(&mut cluster);
 }
 
@@ -96,22 +123,20 @@ fn stall(cluster: &mut Cluster, meanwhile: impl FnOnce()) {
 
 #[test]
 fn the_requests_of_closed_connections_stay_charged() {
+    const BYTES: u64 = 1_000_000;
     let mut cluster = start(1);
-    let (address, mut observer) = (cluster.address(0), cluster.connect(0));
-    // The unread reply makes each close a reset.
-    let requests = encode(&["PING".to_owned(), format!("SET key {}", "x".repeat(1_000_000))]);
-    thread::scope(|scope| {
-        stall(&mut cluster, || {
-            for _ in 0..200 {
-                scope.spawn(|| {
-                    for _ in 0..4 {
-                        let mut wire = Wire::connect(address);
-                        wire.stream.write_all(&requests).unwrap();
-                        thread::sleep(Duration::from_millis(150));
-                    }
-                });
-            }
-            assert_eq!(observer.call("PING"), status("PONG"));
+    let address = cluster.address(0);
+    // The unread reply makes the close a reset.
+    let requests = encode(&["PING".to_owned(), format!("SET key {}", "x".repeat(BYTES as usize))]);
+    stall(&mut cluster, || {
+        // A request is refused after 2 s, so one try may be too slow.
+        eventually("a request is charged after its connection has gone", || {
+            let mut wire = Wire::connect(address);
+            drop(wire.stream.write_all(&requests));
+            thread::sleep(Duration::from_millis(200));
+            drop(wire);
+            eventually("it has gone", || counter(address, "connected_clients") == 1);
+            counter(address, "client_buffer_bytes") >= BYTES
         });
     });
     assert_stayed_small(&mut cluster);
@@ -129,6 +154,7 @@ fn replies_of_every_size_wait_while_the_pool_confirms_none() {
         wires.iter_mut().for_each(|wire| drop(wire.pipeline(&["EXISTS key"; 32]).unwrap()));
         stall(&mut cluster, || wires.iter_mut().for_each(|wire| wire.stream.write_all(&requests).unwrap()));
         flood(wires.into_iter().map(|wire| (wire, &[][..])).collect(), 32, &value, || ());
+        eventually("it is read again", || is_served(&cluster.connect(0).call("GET key"), &value));
         assert_stayed_small(&mut cluster);
     }
 }
