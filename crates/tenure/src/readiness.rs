@@ -6,10 +6,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use tenure_control::inspect;
 use tenure_host::{now, sleep};
 use tenure_memory::Config;
-use tenure_pool::Pool;
+use tenure_pool::{Lane, Pool};
 use tenure_tls::{Tls, Trust};
 
 use crate::flags::with_pool;
@@ -33,9 +34,14 @@ pub fn hold_back(config: &Config, trust: Option<Trust>) -> Result<()> {
     Ok(())
 }
 
-/// Until the pool could spare any one memory node, or has no compute node whose clients a stop would harm.
+/// Until the pool could spare any one memory node, or is seen to have no compute node whose clients a stop would harm.
 async fn await_service(pool: Pool) -> Result<()> {
-    let beats = async || inspect(&pool).await.map(|overview| overview.beats).unwrap_or_default();
+    // Its own board alone shows no beats if it is the one that is cut off.
+    let beats = async || {
+        let keepers = pool.board_members();
+        try_join_all(keepers.iter().map(|&keeper| pool.link(keeper, Lane::Control))).await.ok()?;
+        Some(inspect(&pool).await.ok()?.beats)
+    };
     loop {
         let began = now();
         if tenure_partition::survey(&pool).await.is_whole() {
@@ -43,7 +49,7 @@ async fn await_service(pool: Pool) -> Result<()> {
         }
         let (pause, before) = (LEAST_PAUSE.max(began.elapsed() * PAUSE_FACTOR), beats().await);
         sleep(pause).await;
-        if beats().await == before {
+        if before.is_some() && beats().await == before {
             return Ok(());
         }
     }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::net::IpAddr;
 
 use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
@@ -22,7 +21,7 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
         return worker.encode_error("ERR This instance has cluster support disabled");
     }
     let protocol = connection.session.borrow().protocol;
-    let map = |form| encoded_map(worker, form, protocol, connection.address);
+    let map = |form| encoded_map(worker, form, protocol, connection);
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
         // It scans the nodes in this order, and silently skips one that has gone before its turn.
@@ -40,10 +39,18 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
     }
 }
 
-fn encoded_map(worker: &Worker, form: Form, protocol: Protocol, client: IpAddr) -> Bytes {
-    let view = worker.placement.view();
+fn encoded_map(worker: &Worker, form: Form, protocol: Protocol, connection: &Connection) -> Bytes {
+    let (view, client) = (worker.placement.view(), connection.address);
     let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
-    let relays = view.hot_slots().filter_map(relay).collect();
+    let mut relays = BTreeMap::from_iter(view.hot_slots().filter_map(relay));
+    if connection.session.borrow().scans_from_first_slot() {
+        let owns = |lister, partition| {
+            view.route(partition).is_some_and(|route| route.owner.identity.node == lister)
+        };
+        let lister = view.lister().filter(|&lister| (0..view.partitions() as u16).any(|it| owns(lister, it)));
+        relays.extend(lister.map(|lister| (0, lister)));
+    }
+    let relays = relays.into_iter().collect();
     let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
     worker.maps.get_or_encode(key, |key| {
         let mut ranges = ranges(worker, &view, &key.relays);
@@ -72,7 +79,7 @@ pub fn is_in_map(worker: &Worker) -> bool {
 
 /// The `SMIGRATED` push of a node that has no slots left. It gives every slot, because the client's map may be of any age.
 pub fn announcement(worker: &Worker, connection: &Connection) -> Bytes {
-    let moves = encoded_map(worker, Form::Moves, Protocol::Resp3, connection.address);
+    let moves = encoded_map(worker, Form::Moves, Protocol::Resp3, connection);
     worker.encode(Protocol::Resp3, |reply| {
         reply.raw(b">3\r\n");
         reply.status("SMIGRATED");

@@ -107,13 +107,22 @@ impl Authority {
             .filter(|it| !it.is_lost(pool))
     }
 
-    /// Those that the root names, their forerunners, and those that the directory wants.
-    fn keep_needed_places(self: &Rc<Self>) {
+    /// Whether the seat needs only this worker's promise so far.
+    pub(super) fn awaits_its_turn(&self, name: SeatName) -> bool {
+        self.wanted_seats().any(|wanted| wanted == name) && !self.forerunners().contains(&name)
+    }
+
+    /// Of the seats that the root names.
+    fn forerunners(&self) -> Vec<SeatName> {
         let root = self.root();
         let held = root.seats.iter().filter_map(|name| self.held(name));
-        let forerunners = held.flat_map(|held| held.sighting.forerunners(self.pool(), &root));
-        let forerunners = forerunners.filter(|_| !hooks::sabotaged("C13.dropped"));
-        let needed = Vec::from_iter(root.seats.iter().chain(forerunners).chain(self.wanted_seats()));
+        held.flat_map(|held| held.sighting.forerunners(self.pool(), &root)).collect()
+    }
+
+    /// Those that the root names, their forerunners, and those that the directory wants.
+    fn keep_needed_places(self: &Rc<Self>) {
+        let forerunners = self.forerunners().into_iter().filter(|_| !hooks::sabotaged("C13.dropped"));
+        let needed = Vec::from_iter(self.root().seats.iter().chain(forerunners).chain(self.wanted_seats()));
         let is_needed = |place: &Place| needed.contains(&place.name);
         if !self.places.borrow().iter().all(is_needed) {
             self.places.borrow_mut().retain(is_needed);

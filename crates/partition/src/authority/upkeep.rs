@@ -79,8 +79,10 @@ impl Authority {
             };
             let (is_named, is_incoming) =
                 (self.root().seats.contains(name), self.incoming.get() == Some(name));
-            let follows =
-                if is_named { old.is_trusted() } else { !is_incoming && old.shares_two_seats(&self.root()) };
+            let follows = match is_named {
+                true => old.is_trusted(),
+                false => !is_incoming && old.shares_two_seats(&self.root()) && !self.awaits_its_turn(name),
+            };
             let new = if follows {
                 Seat { promise, root: self.own_root().or(old.seat.root), ..old.seat }
             } else if old.seat.promise != promise || !is_named && (!is_incoming || self.is_primed(&old)) {

@@ -23,6 +23,15 @@ fn await_readiness(address: SocketAddr) {
     eventually("readiness", || is_ready(address).ok().filter(|&is_ready| is_ready));
 }
 
+#[track_caller]
+fn assert_stays_unready(address: SocketAddr) {
+    eventually("the node to start", || is_ready(address).ok());
+    for _ in 0..30 {
+        assert!(!is_ready(address).unwrap());
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
 fn status(pool: &str) -> Value {
     let mut tool = Tenure::start_with(&format!("status --json {pool}"), |tool| {
         tool.stderr(Stdio::null());
@@ -36,7 +45,7 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     let (directory, ports) = (TempDir::new().unwrap(), [(); 6].map(|()| port()));
     let [first, second, third, elsewhere, probe, seed] = ports.each_ref().map(|port| port.address);
     let line = |address, name: &str| memory_line(address, &directory.path().join(name));
-    let _others = [Tenure::start(&line(first, "first")), Tenure::start(&line(second, "second"))];
+    let others = [Tenure::start(&line(first, "first")), Tenure::start(&line(second, "second"))];
     let start_third =
         |address| Tenure::start(&format!("{} --metrics-listen {probe}", line(address, "third")));
     let node = start_third(third);
@@ -49,19 +58,20 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     // As when its name still leads to its former address.
     drop(node);
     let node = start_third(elsewhere);
-    eventually("the node to start", || is_ready(probe).ok());
-    for _ in 0..30 {
-        assert!(!is_ready(probe).unwrap());
-        thread::sleep(Duration::from_millis(100));
-    }
+    assert_stays_unready(probe);
     succeeds(&format!("move-memory --address {elsewhere} {pool}"));
     await_readiness(probe);
     assert_eq!(status(&pool)["safe_to_stop_a_memory_node"], true);
 
     // With no compute node there is nobody to wait for.
     drop((compute, node));
-    let _node = start_third(elsewhere);
+    let node = start_third(elsewhere);
     await_readiness(probe);
+
+    // But it cannot know that while it reaches no other.
+    drop((node, others));
+    let _node = start_third(elsewhere);
+    assert_stays_unready(probe);
 }
 
 #[test]

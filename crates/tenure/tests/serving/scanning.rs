@@ -220,6 +220,28 @@ fn a_library_that_skips_departed_nodes_is_sent_to_the_lister_first() {
 }
 
 #[test]
+fn a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there() {
+    let (mut cluster, _) = filled();
+    let first_key = (0..).map(|key: u32| key.to_string()).find(|key| key_slot(key.as_bytes()) == 0).unwrap();
+    let connect = |address| {
+        let mut wire = Wire::connect(address);
+        wire.call("CLIENT SETINFO LIB-NAME GlideJS");
+        wire
+    };
+    // The lister may have the first slot anyway, so it changes several times.
+    for _ in 0..5 {
+        let survivor = *kill_chief_lister(&mut cluster).first().unwrap();
+        cluster.fleet.add_compute().unwrap();
+        eventually("the joiner has slots", || mapped_by(survivor).len() == 3);
+        let first = connect(survivor).call("CLUSTER SLOTS").as_array().unwrap()[0].clone();
+        let port = first.as_array().unwrap()[2].as_array().unwrap()[1].as_integer().unwrap() as u16;
+        let mut wire = connect(mapped_by(survivor).into_iter().find(|node| node.port() == port).unwrap());
+        assert_eq!(insist(&mut wire, &format!("EXISTS {first_key}")), Value::Integer(0));
+        assert_eq!(finish(&mut wire, "SCAN", "0", "COUNT 10000"), names());
+    }
+}
+
+#[test]
 fn scans_that_begin_together_share_their_reads_of_the_pool() {
     const SCANS: u64 = 400;
     let cluster = Cluster::start_with(|config| {

@@ -73,7 +73,7 @@ pub async fn split_in_a_move(cluster: &Rc<Cluster>) -> Outcome {
     sleep(TICK).await;
     owner.cut_from(&[1, 2]);
     owner.tend().await?;
-    of_old.cut_from(&[0, 3]);
+    of_old.cut_from(&[0]);
     of_new.cut_from(&[1, 2]);
     sleep(TICK).await;
     of_old.take_over().await?;
