@@ -50,6 +50,10 @@ impl Member {
             Health::Sound
         }
     }
+
+    pub fn is_silent(&self) -> bool {
+        !self.is_lost() && self.admitted.is_silent([Lane::Request as usize, Lane::Bulk as usize])
+    }
 }
 
 impl Pool {
@@ -66,6 +70,11 @@ impl Pool {
             Health::Lagging => member.syncing_since.get().is_some_and(|since| since.elapsed() >= STALL),
             Health::Down => true,
         })
+    }
+
+    /// Whether the member has owed requests an answer or a link for half a second, and sent not even a heartbeat.
+    pub fn is_silent(&self, member: MemberId) -> bool {
+        self.member(member).is_ok_and(|member| member.is_silent())
     }
 
     /// Tests each of `members` against the next, in the background.

@@ -187,10 +187,9 @@ impl Pool {
         self.member(member).ok()?.last_answer()
     }
 
-    /// Whether some member has owed requests an answer or a link for half a second, and sent not even a heartbeat.
+    /// Whether some member [is silent](Self::is_silent).
     pub fn has_silent_link(&self) -> bool {
-        let lanes = [Lane::Request as usize, Lane::Bulk as usize];
-        self.0.members.borrow().values().any(|member| !member.is_lost() && member.admitted.is_silent(lanes))
+        self.0.members.borrow().values().any(|member| member.is_silent())
     }
 
     /// Why too few of the partition's seats are in reach, if they are.

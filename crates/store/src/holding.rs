@@ -73,8 +73,8 @@ impl<O: Operation> Ownership<O> {
         });
     }
 
-    /// Whether it has for a moment been unable to serve. Load can make jobs wait too, so waiting counts only if the
-    /// worker `has_silent_link`.
+    /// Whether it has for a moment been unable to serve, for want of a memory node that an heir might reach. Load can
+    /// make jobs wait too, so waiting counts only if the worker `has_silent_link`.
     pub fn is_stuck(&self, has_silent_link: bool) -> bool {
         let queues = self.queues.borrow();
         let jobs = queues
@@ -85,9 +85,10 @@ impl<O: Operation> Ownership<O> {
             .chain(queues.lines.jobs())
             .chain(queues.unconfirmed.jobs.front());
         let is_old = |tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER;
-        matches!(queues.obstacle, Some(Error::Pool(_)))
-            || is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some())
-            || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old)
+        let is_held_up = matches!(queues.obstacle, Some(Error::Pool(_)))
+            || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old);
+        is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some())
+            || is_held_up && self.fenced().is_none_or(|partition| partition.needs_unheard_member())
     }
 
     /// How long until the batch in flight would be refused, were it still unsent.

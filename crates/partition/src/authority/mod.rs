@@ -14,6 +14,7 @@ mod mending;
 mod moving;
 mod quorum;
 mod recovery;
+mod reliance;
 mod takeover;
 mod upkeep;
 mod witnesses;

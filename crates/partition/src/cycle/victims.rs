@@ -17,7 +17,7 @@ const RELAXED_FREE_SHARE: f32 = 0.12;
 /// With this share free, any garbage is. It is above the share at which puts are held back, so that they do not
 /// wait for a cleaner that is still passing victims over.
 const DESPERATE_FREE_SHARE: f32 = 0.03;
-/// With less free, victims that have a copy out of reach are cleaned onto another pair.
+/// With more free, victims that have a copy out of reach wait, even while puts are short of room elsewhere.
 const LOW_FREE_SHARE: f32 = 0.05;
 const LEAST_LIVE_BAR: f32 = 0.04;
 const MOST_LIVE_BAR: f32 = 0.93;
@@ -190,7 +190,8 @@ impl Partition {
         // C11: a failure alone copies nothing. Nor may a cycle wait for a node that lags, or puts would too.
         let is_ailing = pair.iter().any(|&member| pool.health(member) != Health::Sound);
         if is_ailing && !hooks::sabotaged("C11.waits") {
-            if free >= LOW_FREE_SHARE && !starved {
+            space.note_spared();
+            if !space.may_relocate() || free >= LOW_FREE_SHARE && !starved {
                 return None;
             }
             hooks::probe("cycle: space was too low to wait for a copy");

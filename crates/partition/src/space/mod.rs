@@ -10,6 +10,7 @@ mod claim;
 mod demand;
 mod free;
 mod headers;
+mod outage;
 mod pairs;
 mod reserve;
 mod shares;
@@ -32,6 +33,7 @@ pub(crate) use self::claim::{Claimant, Claimed};
 pub(crate) use self::demand::Demand;
 pub(crate) use self::headers::all_headers;
 pub use self::headers::used_segments;
+use self::outage::Outage;
 pub(crate) use self::reserve::quota;
 use self::survey::Knowledge;
 pub(crate) use self::throttle::Purpose;
@@ -52,6 +54,7 @@ pub(crate) struct Space {
     fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
     balance: Balance,
     throttle: Throttle,
+    outage: Outage,
     full: Cell<bool>,
     /// From when cleaning leaves no room for copies in different zones, until some is seen again.
     are_zones_full: Cell<bool>,
@@ -67,11 +70,13 @@ impl Space {
             fenced: RefCell::default(),
             balance: Balance::default(),
             throttle: Throttle::default(),
+            outage: Outage::default(),
             full: Cell::new(false),
             are_zones_full: Cell::new(false),
             unreached: RefCell::default(),
         });
         spawn(survey::patrol(Rc::downgrade(&space)));
+        spawn(outage::watch(Rc::downgrade(&space)));
         space
     }
 

@@ -182,6 +182,12 @@ impl Space {
         })
     }
 
+    /// Whether new writes could go to these alone, if they had room.
+    pub fn has_pair_among(&self, members: impl Iterator<Item = MemberId>) -> bool {
+        let active = Vec::from_iter(members.filter(|&member| self.segments.pool.is_active(member)));
+        self.pair_among(&active).is_some()
+    }
+
     fn pair_if(&self, members: &[MemberId], may_share: impl Fn(Sharing) -> bool) -> Option<Members> {
         let pool = &self.segments.pool;
         if self.copies() == 1 {
@@ -211,7 +217,16 @@ impl Space {
     }
 
     pub(super) fn is_usable(&self, member: MemberId) -> bool {
-        self.segments.pool.is_active(member) && self.segments.pool.health(member) != Health::Down
+        self.segments.pool.is_active(member) && !self.is_away(member)
+    }
+
+    /// One that only lags may have room that is worth a wait. One that is silent as well has none to give.
+    fn is_away(&self, member: MemberId) -> bool {
+        match self.segments.pool.health(member) {
+            Health::Sound => false,
+            Health::Lagging => self.segments.pool.is_silent(member),
+            Health::Down => true,
+        }
     }
 
     #[inline]
@@ -235,8 +250,8 @@ impl Space {
             members.iter().map(|&member| (pool.health(member), !pool.is_active(member))).max()
         };
         let mut others = self.allowed_members(partition);
-        let is_down = members.iter().any(|&member| pool.health(member) == Health::Down);
-        others.retain(|&member| is_down || !self.is_starved(member));
+        let is_away = members.iter().any(|&member| self.is_away(member));
+        others.retain(|&member| is_away || !self.is_starved(member));
         self.pair_among(&others).is_some_and(|pair| worst(&pair) < worst(members))
     }
 

@@ -248,7 +248,7 @@ fn random_coprime(modulus: u64) -> u64 {
 }
 
 pub(super) struct Sample {
-    free: u32,
+    pub free: u32,
     reserved: Vec<u32>,
 }
 

@@ -23,6 +23,10 @@ const MOST_CREDIT: usize = 128;
 const STALE_GAIN: Duration = Duration::from_millis(300);
 /// Puts this near their deadline take a segment from any memory node.
 const LAST_RESORT: Duration = Duration::from_millis(700);
+/// Writes that still wait this near their deadline would be refused, unless values leave a member that is away.
+const LAST_CHANCE: Duration = Duration::from_millis(300);
+/// So would those in a [`Shortage`] this long. Moving values comes before sharing a zone, and before [`HOPELESS`].
+const PRESSING: Duration = Duration::from_millis(650);
 /// The pool is called full when a [`Shortage`] has lasted this long. Until then another worker's cleaning may end it.
 const HOPELESS: Duration = Duration::from_millis(900);
 /// After one has lasted this long, segments may go to far memory nodes for [`FAR_CLAIMS`]. It is well below
@@ -64,6 +68,10 @@ pub(super) struct Throttle {
 impl Throttle {
     fn shortage(&self) -> Option<Shortage> {
         self.shortage.get().filter(|shortage| shortage.last_met.elapsed() < STALE_SHORTAGE)
+    }
+
+    pub fn forget_shortage(&self) {
+        self.shortage.set(None);
     }
 
     fn is_hopeless(&self) -> bool {
@@ -108,6 +116,9 @@ impl Space {
     /// A batch of puts has `gained` some of the segments that it `wanted`. Fails if it should give up.
     pub fn note_claim(&self, wanted: usize, gained: usize) -> Result<(), Error> {
         self.throttle.note_claim(wanted, gained);
+        if self.throttle.shortage().is_some_and(|shortage| shortage.began.elapsed() >= PRESSING) {
+            self.note_pressure();
+        }
         if self.throttle.shortage().is_some_and(|shortage| self.note_fruitless_wait(shortage.began.elapsed()))
         {
             return Ok(());
@@ -124,7 +135,14 @@ impl Space {
         self.throttle.lasted_at.get().is_some_and(|then| then.elapsed() < FAR_CLAIMS)
     }
 
-    fn cleaning_pays(&self) -> bool {
+    /// A write has had to wait for room.
+    fn note_wait(&self, deadline: Instant) {
+        if deadline < now() + LAST_CHANCE {
+            self.note_pressure();
+        }
+    }
+
+    pub(super) fn cleaning_pays(&self) -> bool {
         self.throttle.gained_at.get().is_some_and(|then| then.elapsed() < STALE_GAIN)
     }
 
@@ -187,6 +205,7 @@ impl Space {
             {
                 return Ok(claimed);
             }
+            self.note_wait(deadline);
             if now() >= deadline {
                 return Err(Error::NO_ROOM);
             }
@@ -228,6 +247,7 @@ impl Space {
                 Some(_) => _ = timeout(RETRY_PAUSE, throttle.gained.notified()).await,
                 None => turn = timeout(deadline - now(), throttle.queue.lock()).await,
             }
+            self.note_wait(deadline);
         }
         Err(Error::NO_ROOM)
     }

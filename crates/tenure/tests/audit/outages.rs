@@ -1,5 +1,7 @@
 //! With two copies, one memory node at a time fails under load. No wait is excused.
 
+mod crowded;
+
 use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
