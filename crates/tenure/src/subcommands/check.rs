@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use tenure_partition::{Report, SpaceReport};
 
+use super::patience::insist_on_answers;
 use crate::flags::PoolArgs;
 use crate::table::table;
 
@@ -19,9 +20,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (report, copies) = args
-        .pool
-        .with_pool(async |pool| Ok((tenure_partition::check(&pool).await?, pool.layout().copies)))?;
+    let (report, copies) = args.pool.with_pool(async |pool| {
+        insist_on_answers(&pool, pool.members()).await?;
+        Ok((tenure_partition::check(&pool).await?, pool.layout().copies))
+    })?;
     let text = if args.json { serde_json::to_string_pretty(&report)? } else { describe(&report, copies) };
     let written = writeln!(io::stdout(), "{}", text.trim_end());
     ensure!(report.problems.is_empty(), "the pool has {} problems", report.problems.len());

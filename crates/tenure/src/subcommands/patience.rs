@@ -1,12 +1,15 @@
-//! Waiting for memory nodes that are still starting.
+//! Waiting for memory nodes that are still starting, and not for those that hang.
 
 use std::fmt::Display;
 use std::time::Duration;
 
-use tenure_host::{now, sleep};
+use anyhow::ensure;
+use futures_util::future::try_join_all;
+use tenure_host::{now, sleep, timeout};
 use tenure_pool::{AdminError, Lane, MemberId, Pool};
 
 const RETRY: Duration = Duration::from_millis(100);
+const SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Patience {
@@ -45,4 +48,19 @@ impl Patience {
             }
         }
     }
+}
+
+/// Fails if one of `members` is up but its disk hangs in reads, for which a command would wait for ever.
+pub async fn insist_on_answers(
+    pool: &Pool,
+    members: impl IntoIterator<Item = MemberId>,
+) -> anyhow::Result<()> {
+    let probe = async |member| {
+        let Err(error) = tenure_partition::used_segments(pool, member).await else { return Ok(()) };
+        // One that is down or refused fails a read, or has failed to link.
+        let has_ended = timeout(SILENCE, pool.read(member, Lane::Bulk, 0, 1)).await.is_some();
+        ensure!(has_ended || pool.failure(member).is_some(), "{error}. Stop that node, and run this again");
+        Ok(())
+    };
+    try_join_all(members.into_iter().map(probe)).await.map(drop)
 }

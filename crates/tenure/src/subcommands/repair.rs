@@ -13,7 +13,7 @@ use tenure_partition::{
 };
 use tenure_pool::{Lane, MemberId, Pool};
 
-use super::patience::Patience;
+use super::patience::{Patience, insist_on_answers};
 use crate::flags::{self, PoolArgs};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,6 +42,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     args.pool.with_pool(async move |pool| {
+        if !args.watch {
+            let lost = args.lost.as_ref().map(|name| find_member(&pool, name)).transpose()?;
+            insist_on_answers(&pool, pool.members().into_iter().filter(|&member| Some(member) != lost))
+                .await?;
+        }
         if let Some(name) = &args.drain {
             start_draining(&pool, find_member(&pool, name)?).await?;
         } else if let Some(name) = &args.lost {
@@ -97,6 +102,9 @@ async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience:
                  run `tenure add-memory --address {address}` and then `tenure repair --drain {member}`"
             ),
         }
+    }
+    if let Some(address) = address {
+        tenure_partition::insist_on_room_at(pool, address).await?;
     }
     match declare_lost(pool, member, address).await? {
         true => say(format_args!("Memory node {member} has a new disk.")),

@@ -275,6 +275,9 @@ fn a_second_host_that_could_not_hold_a_copy_of_everything_is_refused() {
     let mut refused = Tenure::start(&site.start_another(2, ""));
     assert!(!refused.wait().success());
     let advised = refused.output().split_once("--size of ").unwrap().1.split(' ').next().unwrap().parse();
+    site.stop(&[2]);
+    fails(&site.line(&format!("repair --lost 2 --address {}", site.memory[3].address)), "second host");
+    site.start(2);
     site.memory.pop();
     site.mebibytes = advised.unwrap();
     succeeds(&site.start_another(2, ""));

@@ -75,7 +75,7 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
 }
 
 #[test]
-fn status_reports_a_memory_node_whose_disk_hangs_in_reads() {
+fn tools_name_a_memory_node_whose_disk_hangs_in_reads() {
     let (directory, ports) = (TempDir::new().unwrap(), [(); 4].map(|()| port()));
     let [first, second, third, seed] = ports.each_ref().map(|port| port.address);
     let line = |address: SocketAddr| memory_line(address, &directory.path().join(address.to_string()));
@@ -107,4 +107,7 @@ fn status_reports_a_memory_node_whose_disk_hangs_in_reads() {
     });
     assert!(nodes[2]["error"].to_string().contains("does not answer reads"), "{nodes}");
     assert_eq!([&nodes[0]["state"], &nodes[1]["state"]], ["up"; 2]);
+    for mut tool in ["check", "repair"].map(|name| Tenure::start(&format!("{name} {pool}"))) {
+        assert!(!tool.wait().success() && tool.output().contains("does not answer reads"));
+    }
 }
