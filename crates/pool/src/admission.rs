@@ -13,12 +13,12 @@ use crate::{Lane, Pool, PoolError, Refusal};
 impl Pool {
     pub(crate) async fn connect_and_admit(self, member: Rc<Member>, lane: Lane) -> Result<Link, PoolError> {
         let outcome = async {
-            let seen = member.seen();
+            let (seen, address) = (member.seen(), member.address());
             let link = self.connect(&member, member.admitted.last(lane as usize)).await?;
             let greeting = link.greeting();
             let has_shrunk = seen.is_some_and(|seen| seen.count > greeting.synced_count);
             if member.boot.get() != Some(greeting.boot) || has_shrunk {
-                self.admit(&member, &link).await?;
+                self.admit(&member, &link, &address).await?;
             }
             Ok(link)
         }
@@ -41,9 +41,10 @@ impl Pool {
         member: &Member,
         previous: Option<Link>,
     ) -> Result<Link, PoolError> {
+        let address = member.address();
         let link = self.connect(member, previous).await?;
         self.check_superblock(member, &link).await?;
-        Ok(link)
+        member.insist_on_address(&address).map(|()| link)
     }
 
     async fn connect(&self, member: &Member, previous: Option<Link>) -> Result<Link, PoolError> {
@@ -59,7 +60,7 @@ impl Pool {
         if member.only_boot.get().is_some_and(|boot| boot != link.greeting().boot) {
             return Err(member.unreachable("it has restarted during the migration"));
         }
-        Ok(link)
+        member.insist_on_address(&address).map(|()| link)
     }
 
     pub(crate) async fn check_superblock(&self, member: &Member, link: &Link) -> Result<(), PoolError> {
@@ -86,7 +87,7 @@ impl Pool {
         Ok(())
     }
 
-    async fn admit(&self, member: &Rc<Member>, link: &Link) -> Result<(), PoolError> {
+    async fn admit(&self, member: &Rc<Member>, link: &Link, address: &str) -> Result<(), PoolError> {
         let (notes, seconded) = join(self.gather_notes(member, link), self.have_seconded(member, link)).await;
         let entry_and_pages =
             try_join(self.read_own_entry(member, link), self.layout().read_seat_index(link));
@@ -97,6 +98,8 @@ impl Pool {
             let own_entry = self
                 .identify(member, link, Entry::decode(&own_entry))
                 .map_err(|refusal| member.refused(refusal))?;
+            // What a twin has done must not be held against the disk that the directory names.
+            member.insist_on_address(address)?;
             // Links to an earlier boot close first, so that nothing more is learnt through them (C2).
             member.doubt();
             self.check_history(member, link, own_entry.incarnation, notes).await?;
@@ -105,6 +108,7 @@ impl Pool {
             }
         }
         seconded?;
+        member.insist_on_address(address)?;
         let needs_no_index = member.excused.get() || self.0.takes_any_format.get();
         let pages = pages.or_else(|| needs_no_index.then(|| member.seat_pages.take()));
         member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);

@@ -31,7 +31,7 @@ impl Pool {
         }
         if entry.address != known.address {
             tracing::info!(member = %id, address = entry.address, "a memory node has moved");
-            member.address.replace(entry.address.as_str().into());
+            member.relocate(&entry.address);
         }
         self.0.placement.take();
         if entry.incarnation != known.incarnation || entry.stage == Stage::Lost {

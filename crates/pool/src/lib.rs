@@ -5,6 +5,7 @@
 //! [`Pool::swap`] settles a CAS of unknown outcome (S3).
 
 mod admission;
+mod alias;
 mod departure;
 mod directory;
 mod disk;

@@ -65,6 +65,19 @@ impl Member {
         self.address.borrow().clone()
     }
 
+    /// Looks for it at `address` from now on. A copy of its disk may still answer at the earlier one.
+    pub fn relocate(&self, address: &str) {
+        if *self.address.replace(address.into()) != *address {
+            self.doubt();
+            self.side.for_each(Link::close);
+        }
+    }
+
+    /// For a link that took time to make.
+    pub fn insist_on_address(&self, address: &str) -> Result<(), PoolError> {
+        if *self.address() == *address { Ok(()) } else { Err(self.unreachable("it has just moved")) }
+    }
+
     #[inline]
     pub fn is_lost(&self) -> bool {
         self.entry.borrow().stage == Stage::Lost

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use tenure_host::timeout;
 use tenure_verbs::{Link, LinkLost};
 
+use crate::alias::Listed;
 use crate::disk::Disk;
 use crate::init::prepare;
 use crate::member::Member;
@@ -54,16 +55,30 @@ pub async fn add_member<Failure: Display>(
     Ok(id)
 }
 
-/// Records that the member which answers at `address` is to be found there from now on.
+/// Records that the member which answers at `address` is to be found there from now on, and only there.
 pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminError> {
     let disk = Disk::require(address, &pool.0.secrets).await?;
     let superblock = disk.superblock().ok().filter(|superblock| superblock.layout == *pool.layout());
     let foreign =
         || AdminError::Invalid(format!("the memory node at {address} is not a member of this pool"));
     let member = pool.member(superblock.ok_or_else(foreign)?.member)?;
-    member.address.replace(address.into());
-    pool.link(member.id, Lane::Request).await?;
     pool.refresh_directory().await;
+    if timeout(PATIENCE, pool.compare_with_listed(&member, &disk.link)).await == Some(Listed::Twin) {
+        return Err(AdminError::Invalid(format!(
+            "memory node {} still runs at {}, so the disk at {address} is a copy that may lack writes; nothing was \
+             changed. Stop both, copy the files again, and start only the new one",
+            member.id,
+            member.entry.borrow().address
+        )));
+    }
+    member.relocate(address);
+    pool.link(member.id, Lane::Request).await?;
+    // S15: the disk that is left behind lacks this boot, so even a worker that has not heard of the move refuses it.
+    if pool.needs_witnesses() && timeout(PATIENCE, pool.note_alone()).await != Some(true) {
+        tracing::warn!("not every keeper has noted the move; run this again once memory nodes 0 to 2 are up");
+    }
+    // It may have missed the moves of others.
+    copy_directory(pool, &disk).await?;
     let entry = member.entry.borrow().clone();
     announce(pool, &disk, member.id, revised(entry, &disk)).await?;
     Ok(member.id)

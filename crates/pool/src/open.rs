@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{sleep, spawn, timeout};
 use tenure_verbs::{ConnectError, Secrets};
@@ -57,7 +58,7 @@ impl Pool {
         if members(&found).next().is_none() {
             return Err(explain_absence(addresses, &found));
         }
-        Ok(Pool::latest_of(&found, layout, secrets).await?.started(addresses, &found))
+        Ok(Pool::latest_of(&found, layout, secrets).await?.started(addresses, &found).await)
     }
 
     async fn try_open(
@@ -92,16 +93,21 @@ impl Pool {
             }
         }
         pool.0.belief.is_for_serving.set(is_for_serving);
-        Ok(pool.started(addresses, &found))
+        Ok(pool.started(addresses, &found).await)
     }
 
-    fn started(self, addresses: &[impl AsRef<str>], found: &[Answer]) -> Pool {
-        for (address, disk) in addresses.iter().map(AsRef::as_ref).zip(found) {
-            let listed = self.0.members.borrow().values().any(|member| *member.address() == *address);
-            if !disk.as_ref().is_ok_and(|disk| self.prefer_address(disk)) && !listed {
+    async fn started(self, addresses: &[impl AsRef<str>], found: &[Answer]) -> Pool {
+        let consider = async |(address, disk): (&str, &Answer)| {
+            let is_listed = self.directory().values().any(|entry| entry.address == address);
+            let is_known = match disk {
+                Ok(disk) => self.consider_address(disk).await,
+                Err(_) => false,
+            };
+            if !is_known && !is_listed {
                 spawn(identify_straggler(self.downgrade(), address.to_owned()));
             }
-        }
+        };
+        join_all(addresses.iter().map(AsRef::as_ref).zip(found).map(consider)).await;
         spawn(follow_directory(self.downgrade()));
         self.start_witnessing();
         self
@@ -114,7 +120,7 @@ impl Pool {
         let layout = own.max_by_key(|other| other.copies).unwrap_or(layout);
         let pool = Pool::new(layout, secrets);
         let own = members(found).filter(|(_, other)| other.layout == layout);
-        futures_util::future::join_all(own.map(|(disk, _)| pool.read_directory(&disk.link))).await;
+        join_all(own.map(|(disk, _)| pool.read_directory(&disk.link))).await;
         if let Some(missing) = (0..layout.ring as u16).find(|&id| pool.member(MemberId(id)).is_err()) {
             return Err(PoolError::NotReady(
                 format!("no directory entry for memory node {missing} can be read").into(),
@@ -149,16 +155,6 @@ impl Pool {
         all.into_iter()
             .filter(|address| found.iter().flatten().all(|disk| disk.address != *address))
             .collect()
-    }
-
-    /// An address that this worker was given is known to work from here, which the directory's may not. The disk
-    /// there may have been replaced, and be running still.
-    fn prefer_address(&self, disk: &Disk) -> bool {
-        let superblock = disk.superblock_of_any_format().ok().map(|(superblock, _)| superblock);
-        let superblock = superblock.filter(|superblock| superblock.layout.pool_id == self.layout().pool_id);
-        let member = superblock.and_then(|superblock| self.member(superblock.member).ok());
-        let member = member.filter(|member| member.entry.borrow().disk == disk.identity());
-        member.map(|member| member.address.replace(disk.address.as_str().into())).is_some()
     }
 }
 
@@ -213,7 +209,9 @@ async fn identify_straggler(weak: WeakPool, address: String) {
     loop {
         sleep(STRAGGLER_RETRY).await;
         let Some(pool) = weak.upgrade() else { return };
-        if Disk::find(&address, &pool.0.secrets).await.is_ok_and(|disk| pool.prefer_address(&disk)) {
+        if let Ok(disk) = Disk::find(&address, &pool.0.secrets).await
+            && pool.consider_address(&disk).await
+        {
             return;
         }
     }

@@ -51,7 +51,7 @@ impl Pool {
         self.note(&seen).await
     }
 
-    /// The same when no worker is running, so that a new run's note can shut out no witness.
+    /// The same without probation: no worker is running, or an operator has chosen the new run.
     pub(crate) async fn note_alone(&self) -> bool {
         self.0.members.borrow().values().for_each(|member| member.witness.probation_began.set(None));
         let (seen, keepers) = (self.witnessed(), self.keepers());

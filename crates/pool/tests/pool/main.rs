@@ -4,6 +4,7 @@ mod changes;
 mod init;
 mod leases;
 mod membership;
+mod moves;
 mod old_disks;
 mod support;
 mod swaps;

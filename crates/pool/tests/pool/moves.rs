@@ -1,0 +1,98 @@
+//! A memory node whose files have been copied, so that it can run twice.
+
+use tenure_memory::testing::TestNode;
+use tenure_pool::{AdminError, MemberId, Options, Pool, Refusal, init, set_address};
+use tenure_verbs::Secrets;
+
+use crate::support::{
+    addresses, copy_disk, eventually, format, open, options, replace_disk, run, start, verdict, word, write,
+};
+
+const MOVED: MemberId = MemberId(1);
+
+/// Three members, and a fourth node that runs on a copy of one's disk.
+struct Twins {
+    nodes: Vec<TestNode>,
+    copy: TestNode,
+}
+
+impl Twins {
+    /// The original is stopped.
+    async fn start(copies: u32) -> Twins {
+        let (mut nodes, mut copy) = (start(3), start(1).remove(0));
+        init(&addresses(&nodes), &Secrets::none(), &Options { copies, ..options() }, format).await.unwrap();
+        replace_disk(&mut copy, &copy_disk(&mut nodes[1]));
+        nodes[1].stop();
+        Twins { nodes, copy }
+    }
+
+    async fn open_by_copy(&self) -> Pool {
+        let addresses = [&self.nodes[0], &self.copy, &self.nodes[2]].map(TestNode::address);
+        Pool::open(&addresses, &Secrets::none()).await.unwrap()
+    }
+
+    async fn move_to_copy(&self) -> Result<MemberId, AdminError> {
+        set_address(&self.open_by_copy().await, self.copy.address()).await
+    }
+}
+
+#[test]
+fn the_disk_that_a_move_left_behind_is_not_used_by_a_worker_that_is_given_its_address() {
+    run(async {
+        for copies in [1, 2] {
+            let mut twins = Twins::start(copies).await;
+            twins.move_to_copy().await.unwrap();
+            twins.nodes[1].restart();
+            let written = write(&open(&twins.nodes).await, MOVED).await;
+            assert_eq!(word(&twins.open_by_copy().await, MOVED).await, Ok(written));
+
+            twins.copy.stop();
+            assert!(word(&open(&twins.nodes).await, MOVED).await.is_err());
+        }
+    });
+}
+
+#[test]
+fn a_worker_that_reached_the_disk_left_behind_before_it_heard_of_the_move_leaves_it() {
+    run(async {
+        for copies in [1, 2] {
+            let mut twins = Twins::start(copies).await;
+            let running = open(&twins.nodes).await;
+            twins.move_to_copy().await.unwrap();
+            twins.nodes[1].restart();
+            let has_heard = || running.address(MOVED).as_deref() == Some(twins.copy.address());
+            let is_refused = verdict(&running, MOVED).await == Some(Refusal::OldCopy);
+            assert!(copies == 2 || is_refused || has_heard());
+
+            let written = write(&twins.open_by_copy().await, MOVED).await;
+            eventually(async || has_heard().then_some(())).await;
+            assert_eq!(eventually(async || word(&running, MOVED).await.ok()).await, written);
+        }
+    });
+}
+
+#[test]
+fn of_a_disk_that_runs_twice_only_the_one_in_the_directory_is_used_and_it_cannot_be_moved() {
+    run(async {
+        for copies in [1, 2] {
+            let mut twins = Twins::start(copies).await;
+            twins.nodes[1].restart();
+            let written = write(&twins.open_by_copy().await, MOVED).await;
+            assert_eq!(word(&open(&twins.nodes).await, MOVED).await, Ok(written.clone()));
+            assert!(twins.move_to_copy().await.unwrap_err().to_string().contains("still runs"));
+            assert_eq!(word(&open(&twins.nodes).await, MOVED).await, Ok(written));
+        }
+    });
+}
+
+#[test]
+fn with_two_copies_a_worker_leaves_a_copy_once_the_original_is_back() {
+    run(async {
+        let mut twins = Twins::start(2).await;
+        let running = twins.open_by_copy().await;
+        write(&running, MOVED).await;
+        twins.nodes[1].restart();
+        let written = write(&open(&twins.nodes).await, MOVED).await;
+        eventually(async || word(&running, MOVED).await.ok().filter(|word| *word == written)).await;
+    });
+}
