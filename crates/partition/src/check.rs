@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tenure_host::now;
@@ -72,6 +72,14 @@ pub struct Report {
     /// Each partition, with each memory node that holds a segment which it reaches.
     #[serde(skip)]
     pub placements: BTreeSet<(PartitionId, u16)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Depth {
+    /// Every record, in each copy.
+    Whole,
+    /// The last record of each segment, in either copy. An old disk has a prefix of the truth, so that shows what it lacks.
+    Ends,
 }
 
 struct Verified {
@@ -162,7 +170,7 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     let mut holders = Holders::default();
     let partitions = (0..pool.layout().partitions).map(|id| id as PartitionId);
     let mut checks = stream::iter(partitions)
-        .map(async |id| (id, verify_live(pool, id).await))
+        .map(async |id| (id, verify_live(pool, id, Depth::Whole).await))
         .buffered(PARTITIONS_AT_ONCE);
     while let Some((id, outcome)) = checks.next().await {
         match outcome {
@@ -213,20 +221,27 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
     Ok(report)
 }
 
-async fn verify_live(pool: &Pool, id: PartitionId) -> Result<Verified, Error> {
+/// Fails if one of the partitions needs something that only old disks are left to hold, and they lack it.
+pub(crate) async fn check_ends(pool: &Pool, partitions: &[PartitionId]) -> Result<(), (PartitionId, Error)> {
+    let verify = async |&id| verify_live(pool, id, Depth::Ends).await.map(drop).map_err(|error| (id, error));
+    stream::iter(partitions).map(verify).buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await
+}
+
+async fn verify_live(pool: &Pool, id: PartitionId, depth: Depth) -> Result<Verified, Error> {
     let (mut suspects, mut seemed_bad) = (Vec::new(), None);
     let began = now();
     for _ in (0..).take_while(|&attempts| attempts < ATTEMPTS || began.elapsed() < PATIENCE) {
         let segments = &Segments::new(pool.clone());
         let (root, mut invalid) = (read_root(pool, id).await?.0, None);
-        match verify(segments, id, root, &mut invalid).await {
+        match verify(segments, id, root, depth, &mut invalid).await {
             // A later checkpoint still points at the record, so it had not been freed when it was first read.
             damage if invalid.is_some_and(|location| suspects.contains(&location)) => return damage,
             Err(Error::Damaged { .. }) if !read_root(pool, id).await?.0.has_checkpoint_of(&root) => {
                 suspects.extend(invalid)
             }
             // A copy that is being written or freed looks bad, but not twice with a look at the root between.
-            Ok(mut verified) if !verified.bad_copies.is_empty() => match &seemed_bad {
+            Ok(mut verified) if depth == Depth::Whole && !verified.bad_copies.is_empty() => match &seemed_bad
+            {
                 None => seemed_bad = Some(verified.bad_copies),
                 Some(earlier) => {
                     verified.bad_copies.retain(|copy| earlier.contains(copy));
@@ -244,19 +259,21 @@ async fn verify(
     segments: &Segments,
     id: PartitionId,
     root: Root,
+    depth: Depth,
     invalid: &mut Option<Location>,
 ) -> Result<Verified, Error> {
-    if segments.pool.layout().copies > 1 {
-        verify_once(segments, id, root, invalid).await?;
+    if depth == Depth::Whole && segments.pool.layout().copies > 1 {
+        verify_once(segments, id, root, depth, invalid).await?;
         segments.prefers_second_copies.set(true);
     }
-    verify_once(segments, id, root, invalid).await
+    verify_once(segments, id, root, depth, invalid).await
 }
 
 async fn verify_once(
     segments: &Segments,
     id: PartitionId,
     root: Root,
+    depth: Depth,
     invalid: &mut Option<Location>,
 ) -> Result<Verified, Error> {
     let recovery = Recovery::read_ahead(segments, id, root).await?;
@@ -264,7 +281,7 @@ async fn verify_once(
     verify_headers(segments, &recovery, &replay).await?;
     let entries = verify_pages(segments, &recovery).await?;
     let logged = Inherited::new(replay.committed());
-    verify_records(segments, &recovery, &entries, (&replay, &logged), invalid).await?;
+    verify_records(segments, &recovery, &entries, (&replay, &logged), depth, invalid).await?;
     // A copy of the open run ends in a marker, however far behind it is.
     let broken = recovery.walks.iter().filter(|walk| walk.marker().is_none());
     let broken = broken.map(|walk| (walk.replay.position.segment, walk.member));
@@ -322,6 +339,7 @@ async fn verify_records(
     recovery: &Recovery,
     entries: &[Entry],
     (replay, logged): (&Replay, &Inherited),
+    depth: Depth,
     invalid: &mut Option<Location>,
 ) -> Result<(), Error> {
     let &Recovery { id, ref checkpoint, .. } = recovery;
@@ -336,6 +354,10 @@ async fn verify_records(
     // A copy may yet be sent a batch that is in flight, so what its reads find is kept apart.
     let unsaved = BTreeSet::from_iter(recovery.walks.iter().flat_map(Walk::unsaved));
     let in_flight = Vec::from_iter(records.extract_if(.., |(location, ..)| unsaved.contains(location)));
+    if depth == Depth::Ends {
+        let by_segment = records.chunk_by(|(one, ..), (other, ..)| one.segment == other.segment);
+        records = by_segment.filter_map(<[_]>::last).copied().collect();
+    }
     let apart = Segments::new(segments.pool.clone());
     let saved = records.chunks(READS_AT_ONCE).map(|records| (segments, records));
     for (segments, records) in saved.chain(in_flight.chunks(READS_AT_ONCE).map(|records| (&apart, records))) {
@@ -355,7 +377,7 @@ async fn verify_records(
         }
     }
     match checkpoint.manifest.keys {
-        counted if counted == keys => Ok(()),
+        counted if counted == keys || depth == Depth::Ends => Ok(()),
         counted => Err(Error::damaged(id, format_args!("it counts {counted} keys but has {keys}"))),
     }
 }

@@ -4,8 +4,9 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool};
 
-use super::{RepairError, survey};
+use super::{RepairError, Wholeness, survey};
 use crate::authority::{Recovery, read_root};
+use crate::check::check_ends;
 use crate::index::Inherited;
 use crate::segments::Segments;
 use crate::{Error, check, format_member, room};
@@ -67,22 +68,31 @@ fn insist_on_two_copies(pool: &Pool) -> Result<(), RepairError> {
     if pool.layout().copies == 1 { Err(RepairError::OneCopy) } else { Ok(()) }
 }
 
-/// Fails unless every key can do without the member. Where the seats leave a doubt, everything is read without it.
+/// Fails unless every key can do without the member.
 async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
-    let Some(&partition) = survey(pool).await.other_losses.get(&member) else { return Ok(()) };
+    let (found, rest) = (survey(pool).await, pool.without(member).map_err(AdminError::from)?);
+    let Err((partition, cause)) = try_without(&rest, member, found).await else { return Ok(()) };
+    tracing::info!("without memory node {member}: {cause}");
+    let is_down = |&other: &MemberId| pool.failure(other).is_some_and(|failure| !failure.is_permanent());
+    let down = pool.members().into_iter().filter(|&other| other != member).find(is_down);
+    Err(RepairError::OtherLoss { member, partition, down })
+}
+
+/// Where the seats hint at another loss, everything is read. Where no owner has checked the copies since a memory node
+/// last restarted or went away, their ends are.
+async fn try_without(rest: &Pool, member: MemberId, found: Wholeness) -> Result<(), (PartitionId, String)> {
+    let Some(&partition) = found.other_losses.get(&member) else {
+        let unchecked = found.unchecked_on.get(&member).map_or(&[][..], Vec::as_slice);
+        return check_ends(rest, unchecked).await.map_err(|(id, error)| (id, error.to_string()));
+    };
     tracing::info!(
         "partition {partition} may have another loss, so all data is read without memory node {member}"
     );
-    let cause = match check(&pool.without(member).map_err(AdminError::from)?).await {
+    let cause = match check(rest).await {
         Ok(report) => report.problems.into_iter().next(),
         Err(error) => Some(error.to_string()),
     };
-    let is_down = |&other: &MemberId| pool.failure(other).is_some_and(|failure| !failure.is_permanent());
-    let down = pool.members().into_iter().filter(|&other| other != member).find(is_down);
-    cause.map_or(Ok(()), |cause| {
-        tracing::info!("without memory node {member}: {cause}");
-        Err(RepairError::OtherLoss { member, partition, down })
-    })
+    cause.map_or(Ok(()), |cause| Err((partition, cause)))
 }
 
 async fn insist_on_room(pool: &Pool, member: MemberId) -> Result<(), RepairError> {

@@ -40,6 +40,9 @@ pub struct Wholeness {
     /// For each member, a partition there that may lack a seat or a copy elsewhere too.
     #[serde(skip)]
     pub other_losses: BTreeMap<MemberId, PartitionId>,
+    /// For each member, the unchecked partitions that use it. Their other copies may be on an old disk.
+    #[serde(skip)]
+    pub(super) unchecked_on: BTreeMap<MemberId, Vec<PartitionId>>,
     /// Those whose present disk has yet to be given all that a lost one held.
     #[serde(skip)]
     pub being_refilled: BTreeSet<MemberId>,
@@ -70,7 +73,8 @@ impl Wholeness {
             u64::from(root.check.colocated_segments) * u64::from(pool.layout().segment_bytes);
         self.shares_a_host |= root.check.shares_a_host;
         *self.readings.entry(root.check.reading).or_default() += 1;
-        self.unchecked += u32::from(!root.check.is_current(|member| boots.get(&member).copied(), pool));
+        let is_checked = root.check.is_current(|member| boots.get(&member).copied(), pool);
+        self.unchecked += u32::from(!is_checked);
         let used = BTreeSet::from_iter(root.seats.members().into_iter().chain(root.check.members()));
         let lacks = |member| {
             root.check.lack == Lack::On(member)
@@ -85,6 +89,9 @@ impl Wholeness {
         };
         for &member in &used {
             self.members_in_use.insert(member);
+            if !is_checked {
+                self.unchecked_on.entry(member).or_default().push(id);
+            }
             self.pairs_in_use.extend(used.range(..member).map(|&lower| [lower, member]));
             if has_loss_apart_from(pool, &root, member)
                 || used.iter().any(|other| *other != member && is_in_doubt(other))

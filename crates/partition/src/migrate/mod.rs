@@ -10,7 +10,9 @@ mod seating;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
-use tenure_pool::{AdminError, Layout, MemberId, Migration, MigrationOptions, PartitionId, Phase, Pool};
+use tenure_pool::{
+    AdminError, Lane, Layout, MemberId, Migration, MigrationOptions, PartitionId, Phase, Pool,
+};
 use tenure_verbs::Secrets;
 
 use crate::segments::Segments;
@@ -49,7 +51,11 @@ pub async fn migrate(
                 migration.retire_owners().await?;
                 migration.finish().await?;
             }
-            Phase::Finishing => migration.finish().await?,
+            Phase::Finishing => {
+                migration.while_all_are_up(catch_up(&migration, &segments)).await?;
+                migration.retire_owners().await?;
+                migration.finish().await?;
+            }
             Phase::Finished => return Ok(Migrated { layout: *pool.layout(), has_changed }),
         }
         has_changed = true;
@@ -69,10 +75,32 @@ pub async fn migrate_laggard(pool: &Pool, member: MemberId, accepts_loss: bool) 
     let segments = Segments::new(migration.pool.clone());
     let give_empty_seats = async {
         room::make_table(&migration, &segments, member).await?;
-        for_each_partition(&migration, async |id| seating::unseat(&migration.pool, id, member).await).await
+        forget_lone_roots(&migration, member).await
     };
     migration.while_all_are_up(give_empty_seats).await?;
     migration.finish_laggard().await.map(|()| true)
+}
+
+/// Gives seats to the unfinished members that are on snapshots from before they had any. The pool may have been in use
+/// since, so these get no roots: each is then an old disk like any other. It changes no member that lacks only the last step.
+async fn catch_up(migration: &Migration, segments: &Segments) -> Result<(), AdminError> {
+    let pool = &migration.pool;
+    for member in migration.unfinished() {
+        pool.link(member, Lane::Bulk).await?;
+        if pool.seat_pages(member).is_empty() {
+            room::make_table(migration, segments, member).await?;
+        }
+        if pool.layout().copies > 1 {
+            forget_lone_roots(migration, member).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn forget_lone_roots(migration: &Migration, member: MemberId) -> Result<(), AdminError> {
+    for_each_partition(migration, async |id| seating::unseat(&migration.pool, id, member).await)
+        .await
+        .map(drop)
 }
 
 async fn give_seats(migration: &Migration, segments: &Segments) -> Result<(), AdminError> {

@@ -55,7 +55,7 @@ pub enum Phase {
     /// Nothing has been changed.
     Proposed,
     Raised,
-    /// Some members may be in use again.
+    /// Some members may be in use again. The others may be on snapshots from any earlier step.
     Finishing,
     Finished,
 }
@@ -117,6 +117,11 @@ impl Migration {
                 insist_on_latest_disks(&old, &members, origin).await?;
             }
             let pool = new_pool(&old, layout, phase, &zones_of(addresses, &members, options)?, options)?;
+            if phase == Phase::Finishing {
+                // Such a disk may be a snapshot. It is judged like any other once it is finished, and can be mended only then.
+                let mut raised = members.iter().filter(|(_, found)| found.origin.is_raised);
+                raised.try_for_each(|(&id, _)| pool.member(id).map(|member| member.excused.set(true)))?;
+            }
             return Ok(Migration { phase, pool, origin, old, members });
         }
     }
@@ -141,6 +146,15 @@ impl Migration {
     /// Those that take part. The others are refused as lost.
     pub fn members(&self) -> Vec<MemberId> {
         self.members.keys().copied().collect()
+    }
+
+    /// Those that are raised, and not yet finished.
+    pub fn unfinished(&self) -> Vec<MemberId> {
+        self.raised().map(|(&id, _)| id).collect()
+    }
+
+    fn raised(&self) -> impl Iterator<Item = (&MemberId, &Found)> {
+        self.members.iter().filter(|(_, found)| found.origin.is_raised)
     }
 
     /// The format that the pool is migrated from, unless that is the present one.

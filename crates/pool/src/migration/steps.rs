@@ -89,13 +89,11 @@ impl Migration {
 
     /// Once every partition has its seats: ends all that earlier owners relied on.
     pub async fn retire_owners(&self) -> Result<(), AdminError> {
-        let restamp = async |found: &Found| found.disk.restamp_leases_and_board(self.pool.layout()).await;
-        try_join_all(self.members.values().map(restamp)).await?;
+        let layout = self.pool.layout();
+        try_join_all(self.raised().map(|(_, found)| found.disk.restamp_leases_and_board(layout))).await?;
         // The earlier formats' leases were timed, by clocks that may run 2% off.
         sleep(self.origin.lease.mul_f64(1.05)).await;
-        try_join_all(self.members.iter().map(|(&id, found)| self.write_seat_index(id, &found.disk)))
-            .await
-            .map(drop)
+        try_join_all(self.raised().map(|(&id, found)| self.write_seat_index(id, &found.disk))).await.map(drop)
     }
 
     async fn write_seat_index(&self, member: MemberId, disk: &Disk) -> Result<(), AdminError> {
@@ -114,6 +112,6 @@ impl Migration {
     pub async fn finish(&self) -> Result<(), AdminError> {
         let finish =
             async |found: &Found| found.disk.cas(0, found.disk.record(), found.superblock.encode()).await;
-        try_join_all(self.members.values().filter(|found| found.origin.is_raised).map(finish)).await.map(drop)
+        try_join_all(self.raised().map(|(_, found)| finish(found))).await.map(drop)
     }
 }

@@ -7,6 +7,7 @@ mod deployment;
 mod descriptors;
 mod dev;
 mod flags;
+mod giving_up;
 mod load;
 mod migration_faults;
 mod migrations;

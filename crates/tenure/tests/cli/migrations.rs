@@ -1,8 +1,10 @@
 //! `tenure migrate`.
 
+use std::fs;
 use std::future::poll_fn;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::process::Command;
 use std::task::Poll;
 use std::thread;
 use std::time::Duration;
@@ -256,4 +258,47 @@ fn a_disk_of_an_earlier_format_is_repaired() {
     pool.nodes[0].stop();
     pool.serve();
     pool.nodes.clear();
+}
+
+/// A grown pool is migrated to `copies`, by way of `prior`. Member 0 then comes back on a snapshot from just after it was
+/// raised.
+fn with_snapshot_from_mid_migration(prior: Option<u32>, copies: u32) -> Grown {
+    let mut pool = Grown::start(&latest_grown());
+    prior.inspect(|&copies| assert!(pool.migrate(copies, usize::MAX)));
+    let (first, secrets) = ([pool.addresses().remove(0)], Secrets::default());
+    for wakings in (1..).step_by(2) {
+        assert!(!pool.migrate(copies, wakings));
+        let (first, secrets) = (first.clone(), secrets.clone());
+        let refusal = block_on(async move { Pool::open_now(&first, &secrets).await.err() }).unwrap();
+        if refusal.is_some_and(|refusal| refusal.to_string().contains("has not finished")) {
+            break;
+        }
+    }
+    let [disk, snapshot] = ["memory-0", "snapshot"].map(|name| pool.directory.path().join(name));
+    pool.nodes[0].stop();
+    assert!(Command::new("cp").arg("-r").args([&disk, &snapshot]).status().unwrap().success());
+    pool.nodes[0].restart();
+    assert!(pool.migrate(copies, usize::MAX));
+    pool.nodes[0].stop();
+    fs::remove_dir_all(&disk).and_then(|()| fs::rename(snapshot, disk)).unwrap();
+    pool.nodes[0].restart();
+    pool
+}
+
+#[test]
+fn a_snapshot_from_the_start_of_a_migration_loses_nothing_though_no_repair_has_run() {
+    for prior in [None, Some(1)] {
+        let pool = with_snapshot_from_mid_migration(prior, 2);
+        succeeds(&format!("migrate {}", pool.flag()));
+        let _compute = pool.serve();
+        succeeds(&format!("repair {}", pool.flag()));
+        assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
+    }
+}
+
+#[test]
+fn with_one_copy_the_loss_of_what_such_a_snapshot_lacks_can_be_accepted() {
+    let pool = with_snapshot_from_mid_migration(None, 1);
+    succeeds(&format!("accept-loss --member 0 {}", pool.flag()));
+    assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
 }
