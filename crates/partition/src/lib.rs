@@ -49,7 +49,7 @@ pub use expiry::Review;
 pub use geometry::{KeyHash, Limits};
 pub use index::{Clue, Footprint, Found, Listed, MOST_KEYS, Nominee, PinnedPage, QuickLookup};
 pub use log::{Key, Write};
-pub use migrate::{Migrated, migrate, migrate_laggard};
+pub use migrate::{Migrated, copy_indices, migrate, migrate_laggard};
 pub use partition::{Partition, Site, Value};
 pub use prepare::{format_member, found_member};
 pub use salvage::{accept_loss, lacks_data};

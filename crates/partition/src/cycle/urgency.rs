@@ -63,7 +63,8 @@ impl Partition {
             let turn = f32::from(self.id.reverse_bits()) / f32::from(u16::MAX) / 8.0;
             return Urgency(tail.0.max(REPAIR.0 + turn));
         }
-        if tail.is_due() || hooks::provoke("cycle: early") {
+        let awaits_index = self.segments().pool.layout().copies > 1 && self.authority.root().has_lone_index();
+        if tail.is_due() || awaits_index || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
         let (space, usual) = (&self.site.space, self.usual_members());

@@ -3,6 +3,7 @@
 //! Segments, records, footers and manifests stay as they are. Each member is given a table of seats, and each
 //! partition a root whose log has been fenced and closed. `repair` makes the second copies afterwards.
 
+mod indices;
 mod old_root;
 mod room;
 mod seating;
@@ -15,6 +16,7 @@ use tenure_pool::{
 };
 use tenure_verbs::Secrets;
 
+pub use self::indices::copy_indices;
 use crate::segments::Segments;
 use crate::{Error, survey};
 

@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use tenure_partition::{Migrated, migrate};
-use tenure_pool::MigrationOptions;
+use tenure_partition::{Migrated, copy_indices, migrate};
+use tenure_pool::{MigrationOptions, Pool};
 
 use super::patience::Patience;
 use crate::flags::PoolArgs;
@@ -27,7 +27,12 @@ pub fn run(args: Args) -> Result<()> {
     let options = MigrationOptions { copies: args.copies, zones: args.zones, ..MigrationOptions::default() };
     let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
     let Migrated { layout, has_changed } = tls.block_on(async move {
-        args.patience.retry(async || migrate(&addresses, &secrets, &options).await).await
+        let migrated = args.patience.retry(async || migrate(&addresses, &secrets, &options).await).await?;
+        if let failures @ [first, ..] = &copy_indices(&Pool::open_now(&addresses, &secrets).await?).await[..]
+        {
+            tracing::warn!("{} indices are left for the compute nodes to copy: {first}", failures.len());
+        }
+        anyhow::Ok(migrated)
     })??;
     let outcome = if has_changed { "Migrated the pool" } else { "The pool needs no migration" };
     let advice = match (layout.copies, has_changed) {

@@ -1,5 +1,6 @@
 //! `tenure migrate`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::future::poll_fn;
 use std::path::{Path, PathBuf};
@@ -301,4 +302,34 @@ fn with_one_copy_the_loss_of_what_such_a_snapshot_lacks_can_be_accepted() {
     let pool = with_snapshot_from_mid_migration(None, 1);
     succeeds(&format!("accept-loss --member 0 {}", pool.flag()));
     assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
+}
+
+/// The grown pool's latest checkpoints are all on one of its added members.
+#[test]
+fn between_migration_and_repair_a_lost_disk_takes_only_the_values_that_it_held() {
+    let mut lost_before = BTreeSet::new();
+    for lost in [0, 3, 4] {
+        let (mut pool, empty, port) = (Grown::start(&latest_grown()), TempDir::new().unwrap(), port());
+        succeeds(&format!("migrate {}", pool.flag()));
+        pool.nodes[lost].config.dir = empty.path().into();
+        pool.nodes[lost].restart();
+        let address = pool.nodes[lost].address();
+        let mut accept =
+            Tenure::start(&format!("accept-loss --member {lost} --address {address} {}", pool.flag()));
+        assert!(accept.wait().success() || accept.output().contains("no loss to accept"));
+
+        let _compute =
+            Tenure::start(&format!("compute --listen {} --threads 1 {}", port.address, pool.flag()));
+        let expected = fs::read_to_string(pool.directory.path().join("expected")).unwrap();
+        let strings = expected.lines().filter_map(|line| line.strip_prefix("GET ")?.split_once('\t'));
+        let (kept, gone): (Vec<_>, Vec<_>) =
+            strings.partition(|&(key, value)| call(port.address, &["GET", key]) == Reply::Bulk(value.into()));
+        println!("without member {lost}: {} keys are kept, and {} gone", kept.len(), gone.len());
+        assert!(kept.len() > gone.len());
+        // A value that fits in a segment lies on one member.
+        for (key, _) in gone.into_iter().filter(|(_, value)| value.len() < 1000) {
+            assert!(lost_before.insert(key.to_owned()), "{key} goes with member {lost}, and with another");
+        }
+        pool.nodes.clear();
+    }
 }
