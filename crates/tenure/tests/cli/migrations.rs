@@ -326,10 +326,10 @@ fn between_migration_and_repair_a_lost_disk_takes_only_the_values_that_it_held()
             strings.partition(|&(key, value)| call(port.address, &["GET", key]) == Reply::Bulk(value.into()));
         println!("without member {lost}: {} keys are kept, and {} gone", kept.len(), gone.len());
         assert!(kept.len() > gone.len());
-        // A value that fits in a segment lies on one member.
-        for (key, _) in gone.into_iter().filter(|(_, value)| value.len() < 1000) {
-            assert!(lost_before.insert(key.to_owned()), "{key} goes with member {lost}, and with another");
-        }
+        let gone = BTreeSet::from_iter(gone.into_iter().map(|(key, _)| key.to_owned()));
+        // A value lies on two members only if it was split where its log went on to another, once for each partition.
+        assert!(gone.intersection(&lost_before).count() <= 8, "{:?}", gone.intersection(&lost_before));
+        lost_before.extend(gone);
         pool.nodes.clear();
     }
 }
