@@ -19,6 +19,8 @@ use crate::{AdminError, Lane, MemberId, Pool, PoolError};
 
 /// A disk may hang for good.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+const WITHOUT_A_NUMBER: &str = "A machine can be replaced without a new number, by `tenure move-memory` or `tenure \
+                                repair --lost N --address NEW`. To grow further, restore a backup into a new pool";
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
 pub async fn add_member<Failure: Display>(
@@ -85,6 +87,15 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
 }
 
 impl Pool {
+    /// Once no more than an eighth of the numbers for members are left.
+    pub fn shortage_of_numbers(&self) -> Option<String> {
+        let limit = self.layout().member_limit;
+        let left = limit - self.0.members.borrow().len() as u32;
+        (left <= limit / 8).then(|| {
+            format!("only {left} more memory nodes can ever be added, whichever leave. {WITHOUT_A_NUMBER}")
+        })
+    }
+
     /// Of the memory node at `address`, which need not be a member.
     pub async fn segment_count_at(&self, address: &str) -> Result<u32, AdminError> {
         Ok(self.layout().segments_in(Disk::require(address, &self.0.secrets).await?.size()))
@@ -122,7 +133,10 @@ fn propose_joining(pool: &Pool, disk: &Disk, zone: Option<&str>) -> Result<Optio
     if !disk.is_blank() {
         Err(disk.holds_data())
     } else if u32::from(id.0) >= limit {
-        Err(AdminError::Invalid(format!("this pool can have at most {limit} memory nodes")))
+        Err(AdminError::Invalid(format!(
+            "this pool has used all its {limit} numbers for memory nodes, and those that have left keep theirs; nothing \
+             was changed. {WITHOUT_A_NUMBER}"
+        )))
     } else {
         Ok(Some((id, disk.first_entry(Stage::Joining, zone))))
     }

@@ -4,15 +4,19 @@
 //! whole index afresh, on a pair, and folds the log into it. A lost disk then costs only the values that it held.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use tenure_host::{now, sleep};
 use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::authority::read_root;
 use crate::format::root::Root;
+use crate::segments::RETRY_PAUSE;
 use crate::{Error, Site};
 
 const AT_ONCE: usize = 8;
+const FREEING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Root {
     /// Whether its checkpoint or the start of its log has one copy.
@@ -33,10 +37,17 @@ pub async fn copy_indices(pool: &Pool) -> Vec<Error> {
     let site = Site::new(pool.clone(), leases);
     let partitions = stream::iter(0..pool.layout().partitions as PartitionId);
     let outcomes = partitions.map(|id| copy_index(&site, id)).buffer_unordered(AT_ONCE);
-    outcomes
-        .filter_map(async |outcome| outcome.err().filter(|error| *error != Error::Deposed))
-        .collect()
-        .await
+    let failures =
+        outcomes.filter_map(async |outcome| outcome.err().filter(|error| *error != Error::Deposed));
+    let failures = failures.collect().await;
+
+    // S9: an exit would strand the segments that are being freed. Each free holds the space until it ends.
+    let (space, deadline) = (Rc::downgrade(&site.space), now() + FREEING_PATIENCE);
+    drop(site);
+    while space.strong_count() > 0 && now() < deadline {
+        sleep(RETRY_PAUSE).await;
+    }
+    failures
 }
 
 async fn copy_index(site: &Rc<Site>, id: PartitionId) -> Result<(), Error> {

@@ -69,3 +69,17 @@ fn running_workers_follow_a_member_to_its_new_address() {
         assert_eq!(word(&open(&nodes).await, moved).await.unwrap(), written);
     });
 }
+
+#[test]
+fn a_pool_that_runs_out_of_numbers_says_so_beforehand_and_says_what_to_do() {
+    run(async {
+        let (nodes, added) = (initialised(6).await, start(3));
+        let pool = open(&nodes).await;
+        assert_eq!(pool.shortage_of_numbers(), None);
+        add_member(&pool, added[0].address(), None, format).await.unwrap();
+        assert!(pool.shortage_of_numbers().unwrap().contains("only 1 more"));
+        add_member(&pool, added[1].address(), None, format).await.unwrap();
+        let refusal = add_member(&pool, added[2].address(), None, format).await.unwrap_err();
+        assert!(refusal.to_string().contains("move-memory"), "{refusal}");
+    });
+}

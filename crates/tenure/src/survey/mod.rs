@@ -44,6 +44,8 @@ pub struct Survey {
     safe_to_stop_a_memory_node: bool,
     /// Why the way that the pool lies on its hosts allows no stop, if so.
     host_warning: Option<String>,
+    /// Few more memory nodes can be added.
+    member_warning: Option<String>,
     /// The pairs of memory nodes that some partition uses both of. Any other two can be lost together.
     memory_pairs_in_use: usize,
     format_version: u32,
@@ -136,6 +138,7 @@ impl Surveyor {
                 && wholeness.is_whole()
                 && host_warning.is_none(),
             host_warning,
+            member_warning: pool.shortage_of_numbers(),
             memory_pairs_in_use: wholeness.pairs_in_use.len(),
             format_version: pool.layout().format_version(),
             partitions: Partitions {

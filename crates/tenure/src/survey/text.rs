@@ -46,6 +46,7 @@ impl Display for Survey {
         let errors = self.memory_nodes.iter().filter_map(|node| node.error.as_ref());
         errors
             .chain(&self.host_warning)
+            .chain(&self.member_warning)
             .chain(&self.fleet_warnings)
             .chain(&self.board_error)
             .try_for_each(|error| writeln!(formatter, "! {error}"))?;

@@ -311,6 +311,7 @@ fn between_migration_and_repair_a_lost_disk_takes_only_the_values_that_it_held()
     for lost in [0, 3, 4] {
         let (mut pool, empty, port) = (Grown::start(&latest_grown()), TempDir::new().unwrap(), port());
         succeeds(&format!("migrate {}", pool.flag()));
+        assert_eq!(pool.contents().matches("stranded: 0").count(), pool.nodes.len());
         pool.nodes[lost].config.dir = empty.path().into();
         pool.nodes[lost].restart();
         let address = pool.nodes[lost].address();
