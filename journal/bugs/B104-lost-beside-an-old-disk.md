@@ -1,13 +1,22 @@
-Status: open. It showed in 4 runs of 4 on `8dd6fd5`.
+# B104: `repair --lost` gave up the only good disk, though a read would have shown that
 
-# B104: `repair --lost` gives up the only good disk, though a read would show that
+**Found by** combining the operator's commands with snapshots of disks, on real processes.
 
-- **Found by** combining the operator's commands with snapshots of disks, on real processes.
-- **Steps.** Cut a cluster's power. Start one memory node on a snapshot, and leave a second down. Run `repair --lost` for the second, as the manual advises for keys that wait. Then bring it back.
-- **Showed as** the declaration passing, and a quarter of the keys or more being "damaged". In one run 166 more were stale, also after the disk had been taken back with `accept-loss`.
-  With compute nodes that lived through it, the command is refused. Without the command, no key is lost.
-- **Promise.** "A disk is given up only if every partition can do without it" (C13). An old disk beside a lost one is outside the four promises.
-- **Cause.** In `copies/survey.rs`, a member is in doubt only if its seat does not name it. One that has restarted, and whose copies nobody has checked, is not, so `refuse_other_losses` reads nothing.
-- **Suggested fix.** Read everything without the member whenever a partner has restarted since its copies were checked. That finds a missing manifest or segment.
-  It cannot find a lost tail of the log ([K6](K06-rollbacks-that-nobody-saw.md)): with 40 later writes, 21 were stale and `check` passed. So also name the restarted node in a warning.
-- **Test.** `tests/known-bugs/run BINARY B104` (`lost_beside_an_old_disk`).
+**How it showed.** After a power cut one memory node came back on a snapshot, and a second was late. `repair --lost` of the second passed its guard, and a quarter of the keys or more were damaged.
+
+**Cause.** The guard read nothing unless a root or a seat hinted at another loss. A node that had restarted, and that no owner had checked since, left no hint.
+
+**Fix.** A recorded check counts only in the boots in which it was made. For each partition that uses the member and has no such check, the command does the owner's check itself, without the member: it reads the index, the
+log, and the last record in each segment. Drains and replacements pass the same guard.
+
+| Option | Why not |
+|---|---|
+| Only if a partner's seat is untrusted | A partner may hold copies and no seat, or be trusted again before its copies are checked. |
+| Read every record | A root has one hash for all its boots, so with the member down no check is ever current. Every declaration would read the whole pool. |
+| Refuse whenever a partner has restarted | A disk that really dies in a power cut could then never be given up. |
+
+**What is left.** A snapshot that lacks only the tail of an open log looks like a disk that lost power then ([K6](K06-rollbacks-that-nobody-saw.md)). The manual says to bring the missing node back in that case.
+
+**Cost.** Declaring a loss now first reads the indices and logs of the partitions that use the node, and one record and header for each of their segments.
+
+**Tests.** `crates/tenure/tests/cli/giving_up.rs`: one is refused, and one with an honest restart is not.

@@ -27,3 +27,16 @@ table, and `accept-loss` looks there for a root that it cannot find.
 
 **What "its own keys" means.** Until `repair`, a partition's root, manifest and pages have one copy too, and take with them the values that they point to elsewhere. In that full pool, losing a founder left
 1,134 to 1,177 keys, against about 1,285 had it been lost just after the migration. Losing the added member that had taken every latest checkpoint left none, during the migration or after it.
+
+## The indices are copied at once
+
+That last loss is now limited to the time that `migrate` runs. It ends by taking each unowned partition for one cycle, which writes the whole index on a pair and folds the log into it. An owner does the same for any
+partition that it finds with an index of one copy, so pools that 0.3.0 migrated, or whose `migrate` was interrupted, get it too.
+
+Of that pool's 1,879 keys, losing a founder with 541 KiB of values now takes 592, and losing the added members takes 256 and none. `between_migration_and_repair_a_lost_disk_takes_only_the_values_that_it_held` checks that
+no two disks take the same keys, but for values that are split between them. The first version exited while segments were being freed, and stranded one; it now waits for them.
+
+**Cost.** The outage grows by one cycle for each partition, eight at a time. That cycle may also clean, as any does.
+
+**Still open:** a disk that is lost before then takes the indices that it held, as it would have before the migration began. Rebuilding an index from the surviving segments was not built: only the lost manifest says which
+records are live and in what order, and cleaning drops tombstones, so it would bring back deleted keys and old values. `tests/known-bugs/run BINARY B16` shows it.
