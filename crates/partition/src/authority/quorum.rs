@@ -169,7 +169,7 @@ pub(super) fn named_by(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Members {
 }
 
 /// Visits `members` at once, and any others that a root on them names, until those visited are enough to choose.
-/// The visits that are unfinished then are dropped.
+/// Without a trusted majority that takes all of `members`. The visits that are unfinished then are dropped.
 pub(crate) async fn gather<Visited: AsRef<Sighting>>(
     pool: &Pool,
     id: PartitionId,
@@ -177,6 +177,7 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
     visit: impl AsyncFn(MemberId) -> Result<Visited, Error>,
 ) -> Result<(Root, Vec<Visited>), Error> {
     let visit = async |member| (member, visit(member).await);
+    let given = members.len();
     let mut visits: FuturesUnordered<_> = members.iter().map(|&member| visit(member)).collect();
     let (mut visited, mut failures, mut answered) = (Vec::new(), Vec::new(), Members::new());
     while members.iter().any(|member| !answered.contains(member)) {
@@ -193,7 +194,16 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
             Ok(seat) => visited.push(seat),
             Err(failure) => failures.push(failure),
         }
-        if let Some(root) = choose(pool, &visited) {
+        // C3: one host may once have had all three seats, and have gone back to then. The others know better.
+        let is_seen = |&member: &MemberId| {
+            pool.is_lost(member) || visited.iter().any(|seat| seat.as_ref().name.member == member)
+        };
+        let is_final = |root: &Root| {
+            let is_trusted = |&name: &SeatName| standing(pool, root, &visited, name) == Standing::Trusted;
+            root.seats.iter().filter(is_trusted).count() >= pool.majority()
+                || members[..given].iter().all(is_seen)
+        };
+        if let Some(root) = choose(pool, &visited).filter(is_final) {
             return Ok((root, visited));
         }
         for member in named_by(pool, &visited) {

@@ -4,6 +4,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::Range;
+use std::process::Command;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
@@ -32,6 +33,8 @@ struct Memory {
 struct Site {
     memory: Vec<Memory>,
     mebibytes: u64,
+    /// Of the memory nodes that start next.
+    delay_ms: u64,
     compute: Option<Tenure>,
     port: Port,
 }
@@ -42,7 +45,7 @@ fn value_of(key: usize) -> String {
 
 impl Site {
     fn new(hosts: &[u8], mebibytes: u64, init_flags: &str) -> Site {
-        let mut site = Site { memory: Vec::new(), mebibytes, compute: None, port: port() };
+        let mut site = Site { memory: Vec::new(), mebibytes, delay_ms: 0, compute: None, port: port() };
         for (member, &host) in hosts.iter().enumerate() {
             let (port, directory) = (port(), TempDir::new().unwrap());
             site.memory.push(Memory { process: None, address: port.address, directory, _port: port });
@@ -63,7 +66,7 @@ impl Site {
         let (address, directory) = (node.address, node.directory.path().display());
         node.process = None;
         let line = format!("memory --listen {address} --dir {directory} --size {size}MiB --allow-volatile");
-        node.process = Some(Tenure::start(&line));
+        node.process = Some(Tenure::start(&format!("{line} --delay {}ms", self.delay_ms)));
         eventually("a memory node to listen", || TcpStream::connect(address).ok());
     }
 
@@ -228,6 +231,37 @@ fn a_pool_that_has_grown_from_one_host_survives_that_host() {
     }
     succeeds(&site.line("repair"));
     site.read_without(&[0, 1, 2], 0..500);
+}
+
+#[test]
+fn a_first_host_that_goes_back_to_before_the_pool_grew_is_not_believed() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..100);
+    site.compute = None;
+    site.stop(&[0, 1, 2]);
+    let snapshots = [0, 1, 2].map(|member| {
+        let (snapshot, disk) = (TempDir::new().unwrap(), site.memory[member].directory.path().join("disk"));
+        assert!(Command::new("cp").arg("-a").arg(disk).arg(snapshot.path()).status().unwrap().success());
+        site.start(member);
+        snapshot
+    });
+    site.restart_compute();
+    // So that the first host answers first.
+    site.delay_ms = 5;
+    for host in 2..4 {
+        succeeds(&site.start_another(host, ""));
+    }
+    succeeds(&site.line("repair"));
+    site.write(100..200);
+    site.await_status(SAFE);
+    (site.compute, site.delay_ms) = (None, 0);
+    site.stop(&[0, 1, 2]);
+    for (member, snapshot) in snapshots.into_iter().enumerate() {
+        site.memory[member].directory = snapshot;
+        site.start(member);
+    }
+    site.restart_compute();
+    site.read(0..200);
 }
 
 #[test]
