@@ -28,6 +28,10 @@ impl Group {
         [earliest].into_iter().chain(turning_points).map(|now_ms| {
             let mut group = self.clone();
             let answer = group.run(request, now_ms);
+            // A deadline that has passed already deletes at once, whatever the clock shows later.
+            if request.commands().iter().any(Command::names_lock) {
+                group.lock.take_if(|lock| lock.1 <= now_ms);
+            }
             (group, answer)
         })
     }

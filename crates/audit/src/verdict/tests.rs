@@ -136,6 +136,17 @@ fn a_key_may_vanish_within_a_transaction_only_if_its_deadline_can_have_passed() 
 }
 
 #[test]
+fn a_lock_can_be_gone_before_a_shorter_one_only_if_it_can_have_been_past_its_deadline_when_set() {
+    let lock = |holder, until_unix_ms| Lock { holder: piece(holder), until_unix_ms, if_absent: true };
+    for (set_at, is_right) in [(990, true), (800, false)] {
+        let first = operation(0, set_at..set_at + 1, Request::Single(lock(1, 1050)), OK);
+        let taken = Outcome::Answered(Answer::List(vec![Answer::Ok, Answer::Text(vec![piece(2)])]));
+        let second = operation(0, 1000..1001, Request::Transaction(vec![lock(2, 1010), GetLock]), taken);
+        assert_eq!(passes(vec![first, second]), is_right);
+    }
+}
+
+#[test]
 fn a_changed_deadline_replaces_the_old_one() {
     for (change, is_kept) in [(Persist, true), (SetDeadline(3000), true), (SetDeadline(1500), false)] {
         for (read, is_right) in [(saw(1), is_kept), (NIL, !is_kept)] {

@@ -40,7 +40,8 @@ fn flags_come_from_the_environment_unless_given() {
 fn bench_ignores_the_variables_that_are_set_for_nodes_but_not_such_flags() {
     let directory = TempDir::new().unwrap();
     let (mut fleet, password) = (fleet(directory.path()), file(&directory, "password", "swordfish"));
-    let (line, given) = ("bench --keys 1000 --duration 1s --rate 500", fleet.compute_addresses()[0]);
+    let (results, given) = (directory.path().join("results"), fleet.compute_addresses()[0]);
+    let line = format!("bench --keys 1000 --duration 1s --rate 500 --out {}", results.display());
     let mut bench =
         Tenure::start_with(&format!("{line} --address {given}"), |it| _ = it.env("TENURE_CACHE", "256MiB"));
     assert!(bench.wait().success());
