@@ -75,7 +75,6 @@ Seen, and not traced:
 - `check` exits 1 under load with nothing wrong. [One cause](check-gives-up-under-load.md) is fixed.
 - go-redis's `TxPipelined` got one `MOVED` and one EOF at leaves, and default redis-py's transactions got `TryAgainError` after a freeze. Neither was repeated.
 - In `order_chaos`, which stalls a link between compute nodes for 6 s, 92 requests waited over 5 s, and 379 in a later run.
-- Once, with the damage of [B92](B92-repair-leaves-invalid-headers.md), `repair` had not ended after 20 s. It usually takes about one.
 
 To try, with clients:
 
@@ -107,3 +106,37 @@ With `import` and `restore`:
 - The first connection to a source may evict one value of over 1 MiB before the count of evictions is first read, and `CONFIG RESETSTAT` hides that count.
 - The map's watcher may store a stale map.
 - The copy without `O_TMPFILE` was not run.
+
+## After the second round of fixes
+
+Seen, and not traced:
+
+- Reads got `UNKNOWN` five times in `sweeps`, with no write in doubt for their key. `can_be_read_again` looks at the connection's last write of any slot.
+- With syncs of 150 ms and one memory node paused, hundreds of `SET`s got `TRYAGAIN` in a nearly empty pool (2 runs of 2).
+- Two runs of `storm` on full pools had waits of 5.4 to 8.9 s, under overlapping faults on a busy machine.
+- In a full pool with a node down, `FLUSHALL` needed three tries, and blamed the node rather than space.
+- After a freeze of 2 s, default redis-py's transactions raise `TryAgainError` (3 runs of 3).
+- On a healthy, loaded cluster, `status` was twice not ok because of `partitions.unchecked`.
+- With one memory node 300 ms away, `repair` fails and blames compute nodes or space (2 runs). At 500 ms a second compute node got slots only after 40 to 50 s.
+- Two or three writes got `UNKNOWN` around drains, in one run of two.
+- With one copy, `check` named the same member again after `accept-loss` had exited 0, beside a paused rival (6 rounds of 7).
+- A leave under 60 heavy scripts closed five connections with a script unanswered. After a stall of 2 s under heavy writes, a `SET` of 300 KB waited 5.5 s.
+- A memory node that restarts on an empty directory passes `/ready` at once, and so does one whose pool has a `host_warning`.
+- `SCRIPT` with a wrong subcommand is queued in `MULTI`, where Valkey refuses it. `EVAL_RO` runs a `#!lua` script without `no-writes` until its first write.
+
+By the code:
+
+- A giver waits 1 s for a running cycle, so a very large, busy partition may never be handed over.
+- `has_untaken_input` ignores a connection that awaits a pass, so a leaver may take it for idle.
+
+Not tried: wrong clocks and scans in splits under the new checkers; Jedis and Lettuce; `accept-loss` after real losses where seats have left their first host; tools under TLS; slow uploaders and relays at the limits of memory.
+
+What held:
+
+| Load | Counts |
+|---|---|
+| `storm`, with old and empty disks, blackouts, relays and full pools | 10 runs, 2.63 million requests, all linearizable |
+| `sweeps` | 9 runs, 754,633 answers, 192 faults |
+| `library_styles` | About 600,000 replies of five libraries through joins and leaves |
+| `operators`, `steps` | 52 random steps and 335,000 requests; 4 runs of growing and losing hosts, with 317,000 |
+| `long_scripts`, `limits` | 319 scripts through faults; 20 runs at the limits, with a peak of 588 MiB |
