@@ -58,7 +58,7 @@ impl Space {
         self.outage.pressed_at.set(Some(now()));
     }
 
-    fn has_ailing_member(&self) -> bool {
+    pub(super) fn has_ailing_member(&self) -> bool {
         let pool = &self.segments.pool;
         pool.members().into_iter().any(|member| pool.health(member) != Health::Sound)
     }

@@ -29,6 +29,8 @@ const LAST_CHANCE: Duration = Duration::from_millis(300);
 const PRESSING: Duration = Duration::from_millis(650);
 /// The pool is called full when a [`Shortage`] has lasted this long. Until then another worker's cleaning may end it.
 const HOPELESS: Duration = Duration::from_millis(900);
+/// While a member is away, cycles queue for the reserve or wait to learn of its silence, so cleaning has longer pauses.
+const HOPELESS_IN_OUTAGE: Duration = Duration::from_millis(1800);
 /// After one has lasted this long, segments may go to far memory nodes for [`FAR_CLAIMS`]. It is well below
 /// [`HOPELESS`], so that they are tried before the pool is called full.
 const LASTING: Duration = Duration::from_millis(300);
@@ -74,8 +76,9 @@ impl Throttle {
         self.shortage.set(None);
     }
 
-    fn is_hopeless(&self) -> bool {
-        self.shortage().is_some_and(|shortage| shortage.began.elapsed() >= HOPELESS)
+    fn is_hopeless(&self, is_outage: bool) -> bool {
+        let patience = if is_outage { HOPELESS_IN_OUTAGE } else { HOPELESS };
+        self.shortage().is_some_and(|shortage| shortage.began.elapsed() >= patience)
     }
 
     /// For a batch that is waiting.
@@ -123,7 +126,7 @@ impl Space {
         {
             return Ok(());
         }
-        if gained == 0 && self.throttle.is_hopeless() && self.is_any_starved() {
+        if gained == 0 && self.throttle.is_hopeless(self.has_ailing_member()) && self.is_any_starved() {
             hooks::probe("space: the pool was full");
             self.full.set(true);
             return Err(Error::Full);
