@@ -109,10 +109,16 @@ def main() -> None:
             cluster.order("add", "started")
             wait_until("the new node has slots", lambda: cluster.has_slots(COMPUTE_NODES))
 
+        def leave() -> None:
+            """Unlike a join, it is sure to move the watched slots. The node stays while they are watched."""
+            cluster.order("remove 3", "is leaving")
+            wait_until("the leaver has no slots", lambda: not cluster.has_slots(3))
+
         wait_until("every node has slots", lambda: all(map(cluster.has_slots, range(COMPUTE_NODES))))
         faults = check_plain_use(cluster, watchers)
         faults += check_rival(cluster, watchers, "a restart", 1, restart)
         faults += check_rival(cluster, watchers, "a join", 3, join)
+        faults += check_rival(cluster, watchers, "a leave", 3, leave)
         faults += check_rival(cluster, watchers, "a kill", 2, lambda: cluster.order("kill 2", "killed"))
         assert not faults, "\n".join(faults)
 

@@ -15,6 +15,8 @@ for step, key in map(str.split, sys.stdin):
             transaction = client.pipeline(transaction=True)
             transaction.watch(key)
         else:
+            if key.endswith(tuple("02468")):
+                transaction.get(key)  # A redirected read would take the transaction with it.
             transaction.multi()
             transaction.set(key, "mine").execute()
         print("watching" if step == "watch" else "committed", flush=True)

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use tenure_host::sleep;
+use tenure_host::{sleep, timeout};
 use tenure_memory::testing::TestNode;
 use tenure_pool::{AdminError, CELL_BYTES, Lane, Layout, MemberId, Options, Pool, PoolError, init};
 use tenure_verbs::Secrets;
@@ -157,6 +157,26 @@ fn opening_waits_for_init_and_not_for_every_member() {
         assert!(!error.is_permanent() && error.to_string().contains(nodes[0].address()));
         nodes[0].restart();
         eventually(async || word(&pool, MemberId(0)).await.ok()).await;
+    });
+}
+
+#[test]
+fn without_one_of_two_members_running_workers_and_operators_go_on_and_a_new_worker_waits() {
+    run(async {
+        let mut nodes = initialised(2).await;
+        let (running, all) = (open(&nodes).await, addresses(&nodes));
+        write(&running, MemberId(1)).await;
+        nodes[0].stop();
+        for pool in [running, Pool::open_now(&all, &Secrets::none()).await.unwrap()] {
+            write(&pool, MemberId(1)).await;
+            let error = word(&pool, MemberId(0)).await.unwrap_err();
+            assert!(!error.is_permanent() && error.to_string().contains(nodes[0].address()));
+        }
+        let secrets = Secrets::none();
+        let mut opening = Box::pin(Pool::open(&all, &secrets));
+        assert!(timeout(Duration::from_millis(500), &mut opening).await.is_none());
+        nodes[0].restart();
+        write(&opening.await.unwrap(), MemberId(0)).await;
     });
 }
 

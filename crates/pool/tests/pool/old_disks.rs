@@ -1,7 +1,10 @@
 //! S15.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tempfile::TempDir;
+use tenure_host::timeout;
 use tenure_pool::{AdminError, Lane, Leases, MemberId, Pool, Refusal, accept_loss};
 
 use crate::support::{
@@ -91,6 +94,24 @@ fn an_old_copy_admitted_while_its_witness_was_down_is_refused_later() {
         assert_eq!(verdict(&newcomer, VICTIM).await, None);
         nodes[0].restart();
         assert_eq!(eventually(async || verdict(&newcomer, VICTIM).await).await, Refusal::OldCopy);
+    });
+}
+
+#[test]
+fn of_two_members_an_old_copy_is_not_used_while_its_witness_is_down_and_is_then_refused() {
+    run(async {
+        let mut nodes = initialised(2).await;
+        let old = copy_disk(&mut nodes[1]);
+        let witness = open(&nodes).await;
+        write(&witness, VICTIM).await;
+        while !witness.note_now().await {}
+        drop(witness);
+        nodes[0].stop();
+        replace_disk(&mut nodes[1], &old);
+
+        assert!(timeout(Duration::from_millis(500), open(&nodes)).await.is_none());
+        nodes[0].restart();
+        assert_eq!(verdict(&open(&nodes).await, VICTIM).await, Some(Refusal::OldCopy));
     });
 }
 

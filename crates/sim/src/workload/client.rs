@@ -212,6 +212,7 @@ impl Client {
                 refused |= self.heed(action, reply);
             }
             let last = own.into_iter().nth(requests.len() - 1);
+            let ended = last.as_ref().filter(|(reply, _)| has_ended(reply)).map(|&(_, at)| at);
             let (reply, returned) = last.filter(|(reply, _)| !is_unknown(reply)).unzip();
             let text = action.describe(reply.as_ref());
             let group = &workload.groups[action.group];
@@ -235,7 +236,7 @@ impl Client {
                     let (steps, revealed) = (effects.steps, effects.revealed);
                     workload.record(
                         action.group,
-                        Operation { text, steps, revealed, connection, called, returned },
+                        Operation { text, steps, revealed, connection, called, returned, ended },
                     );
                 }
                 Ok(None) => {}
@@ -334,7 +335,11 @@ impl Client {
     }
 }
 
-/// Such a reply says no more than a lost connection would.
+fn has_ended(reply: &Value) -> bool {
+    is_unknown(reply) && matches!(reply, Value::Error(error) if error.ends_with(b"will not be later"))
+}
+
+/// Unless it [`has_ended`], such a reply says no more than a lost connection would.
 fn is_unknown(reply: &Value) -> bool {
     matches!(reply, Value::Error(error) if error.starts_with(b"UNKNOWN "))
 }

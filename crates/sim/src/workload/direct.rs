@@ -73,6 +73,7 @@ impl Workload {
             connection: self.fresh_token(),
             called,
             returned: None,
+            ended: None,
         }
     }
 }

@@ -56,6 +56,8 @@ pub struct Operation {
     pub called: Duration,
     /// `None` if no reply came: it may take effect at any later time, or never.
     pub returned: Option<Duration>,
+    /// When an `UNKNOWN` reply said that it would take effect no later.
+    pub ended: Option<Duration>,
 }
 
 impl std::fmt::Display for Operation {

@@ -180,7 +180,10 @@ impl<'a> Search<'a> {
         };
         let mut previous = FxHashMap::default();
         for operation in history {
-            let revealed = || tokens(operation).filter_map(|token| revealed_by[&token]).min();
+            let revealed = || {
+                let seen = tokens(operation).filter_map(|token| revealed_by[&token]).min()?;
+                Some(operation.ended.map_or(seen, |ended| ended.min(seen)))
+            };
             let Some(returned) = operation.returned.or_else(revealed) else {
                 search.add_ghost(operation);
                 continue;

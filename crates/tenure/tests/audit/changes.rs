@@ -169,15 +169,24 @@ fn no_disk_is_given_up_while_it_is_in_service_or_its_partner_is_down() {
     verify_afresh(&mut trial, &ballast);
 }
 
+fn is_given_up_only_once_the_other_is_back(lost: usize, other: usize, reason: &str) {
+    let (mut trial, ballast) = start(6);
+    [lost, other].into_iter().for_each(|member| trial.fleet.kill(Memory(member)).unwrap());
+    is_refused(&trial, &["repair", "--lost", &lost.to_string(), "--wait", "0s"], reason);
+    trial.fleet.restart(Memory(other)).unwrap();
+    trial.await_listening(Memory(other));
+    trial.repair(&["--lost", &lost.to_string(), "--wait", "0s"]);
+    verify_afresh(&mut trial, &ballast);
+}
+
 #[test]
 fn of_two_nodes_that_are_down_in_a_larger_pool_neither_is_given_up() {
-    let (mut trial, ballast) = start(6);
-    [2, 3].into_iter().for_each(|member| trial.fleet.kill(Memory(member)).unwrap());
-    is_refused(&trial, &["repair", "--lost", "2", "--wait", "0s"], "Memory node 3 is down");
-    trial.fleet.restart(Memory(3)).unwrap();
-    trial.await_listening(Memory(3));
-    trial.repair(&["--lost", "2", "--wait", "0s"]);
-    verify_afresh(&mut trial, &ballast);
+    is_given_up_only_once_the_other_is_back(2, 3, "Memory node 3 is down");
+}
+
+#[test]
+fn of_two_keepers_that_are_down_in_a_larger_pool_neither_is_given_up() {
+    is_given_up_only_once_the_other_is_back(0, 1, "Bring back those that are not (1)");
 }
 
 #[test]

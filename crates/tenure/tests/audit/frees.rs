@@ -30,7 +30,7 @@ struct Writer {
 }
 
 impl Writer {
-    /// Returns how many bytes were stored. The gateway never fails, but hangs up on a write in doubt.
+    /// Returns how many bytes were stored. The gateway never fails, but may hang up after a refusal.
     fn overwrite(&mut self, keys: Range<usize>) -> Option<usize> {
         let mut connection = Connection::open(self.gateway, None, PATIENCE).unwrap();
         let keys: Vec<usize> = keys.collect::<Vec<_>>().sample(&mut rand::rng(), 64).copied().collect();
@@ -66,7 +66,7 @@ impl Writer {
                     bytes += VALUE_BYTES;
                 }
                 // The next read of the key accepts either outcome.
-                Reply::Error(error) if error.starts_with("UNKNOWN ") => return None,
+                Reply::Error(error) if error.starts_with("UNKNOWN ") => {}
                 Reply::Error(error) => assert!(is_retry_hint(&error) || error.starts_with("OOM"), "{error}"),
                 reply => assert_eq!(reply, Reply::Nil),
             }

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{fs, io, thread};
 
 use serde_json::Value;
@@ -19,18 +19,27 @@ struct Name {
     address: SocketAddr,
     /// For the next connections, from last to first. The first stays.
     targets: Arc<Mutex<Vec<SocketAddr>>>,
+    /// Once set, where compute nodes go instead.
+    for_peers: Arc<OnceLock<SocketAddr>>,
+}
+
+fn is_peer(caller: &TcpStream) -> bool {
+    let mut start = [0; 32];
+    caller.peek(&mut start).is_ok() && String::from_utf8_lossy(&start).contains("TENURE.PEER")
 }
 
 impl Name {
     fn new() -> Name {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let name = Name { address: listener.local_addr().unwrap(), targets: Arc::default() };
-        let targets = name.targets.clone();
+        let (targets, for_peers) = Default::default();
+        let name = Name { address: listener.local_addr().unwrap(), targets, for_peers };
+        let (targets, for_peers) = (name.targets.clone(), name.for_peers.clone());
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
+                let exception = for_peers.get().copied().filter(|_| is_peer(&near));
                 let mut targets = targets.lock().unwrap();
                 let target = if targets.len() > 1 { targets.pop() } else { targets.first().copied() };
-                let Some(Ok(far)) = target.map(TcpStream::connect) else { continue };
+                let Some(Ok(far)) = exception.or(target).map(TcpStream::connect) else { continue };
                 let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
                 for (mut from, mut to) in [(near, far), back] {
                     to.set_nodelay(true).unwrap();
@@ -107,8 +116,13 @@ fn a_node_forwards_nothing_to_another_cluster() {
     let flags = ["--any-key-listen", &any_key.address.to_string()];
     let gateway = clusters.ours.add_compute_with(&flags).unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| write_keys(any_key.address, "new"));
+        let writer = scope.spawn(|| write_keys(any_key.address, "new"));
         wait_for_log(&clusters.ours, gateway, "another node has its address");
+        // A witness logs that too, before any write has come.
+        eventually("a write to wait for that node", || {
+            let info = Client::connect(any_key.address).ok()?.fields(&["INFO"]).ok()?;
+            (info["held_requests"] != "0" || writer.is_finished()).then_some(())
+        });
         clusters.ours.kill(clusters.named).unwrap();
     });
     check_keys(any_key.address, "new");
@@ -122,6 +136,8 @@ fn tools_neither_read_nor_write_another_cluster() {
         (clusters.ours.address(Compute(0)).unwrap(), clusters.directories[0].path().join("backup"));
     succeeds(&format!("backup --cluster {seed} {}", file.display()));
     KEYS.for_each(|key| drop(call(seed, &["DEL", &key.to_string()])));
+    // So the node keeps its keys, and only a tool can dial the other cluster.
+    clusters.name.for_peers.set(clusters.ours.address(clusters.named).unwrap()).unwrap();
     clusters.misdirect();
 
     let status: Value =

@@ -161,32 +161,47 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
 fn a_key_that_has_been_waited_for_in_vain_holds_up_no_other_and_its_heir_is_named_only_once_it_serves() {
     const LENGTH: Duration = Duration::from_secs(6);
     let mut takeover = Takeover::prepare(LENGTH);
-    takeover.begin();
-    // The takeover lasts at least half its length from here.
-    let began = Instant::now();
-    let Takeover { ports: [heir, any_key], orphan, kept, .. } = &takeover;
-    let (mut observer, mut refusals) = (Wire::connect(*heir), 0);
-    loop {
-        // One that has been refused the slot would not wait for it in any case.
-        let mut wire = Wire::connect(*any_key);
+    let ([heir, any_key], orphan, kept) = (takeover.ports, takeover.orphan.clone(), takeover.kept.clone());
+    let (mut observer, began, is_refused) = (Wire::connect(heir), Instant::now(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _refused = SetOnDrop(&is_refused);
+        // While the orphan is first waited for, it holds up only its own connection.
+        scope.spawn(|| {
+            while !is_refused.load(Relaxed) {
+                let asked = Instant::now();
+                assert_eq!(observer.call(&format!("GET {kept}")), bulk("0"));
+                assert!(asked.elapsed() < LENGTH / 3, "another connection's key was held up");
+                assert_ne!(observer.named_for(&orphan), Some(heir));
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        takeover.begin();
+    });
+    assert!(began.elapsed() < Duration::from_secs(5), "the first refusal took {:?}", began.elapsed());
+    let (mut lasting, mut refusals) = (Wire::connect(heir), 0);
+    for turn in 0.. {
+        // One that has been refused the slot would not wait for it in any case, so most are new.
+        let mut fresh = Wire::connect([any_key, heir][turn % 2]);
+        let wire = if turn % 3 == 2 { &mut lasting } else { &mut fresh };
         wire.stream.write_all(&encode(&[format!("GET {orphan}"), format!("GET {kept}")])).unwrap();
         // The heir has one thread, so these count its turns, however slow the machine.
+        // Its own probe of a refused slot is held too, so the count alone says nothing.
         let is_held = (0..20).all(|_| {
             thread::sleep(Duration::from_millis(2));
-            observer.counter("held_requests") > 0
+            observer.counter("held_requests") > 0 && rustix::io::ioctl_fionread(&wire.stream).unwrap() == 0
         });
-        let (replies, named) = ([(); 2].map(|()| wire.receive().unwrap()), observer.named_for(orphan));
-        if began.elapsed() >= LENGTH / 3 {
+        let (replies, named) = ([(); 2].map(|()| wire.receive().unwrap()), observer.named_for(&orphan));
+        if began.elapsed() >= LENGTH {
             break;
         }
-        assert!(!is_held, "a request for the orphan held up the one behind it");
-        assert_ne!(named, Some(*heir));
+        assert!(!is_held, "in turn {turn}, a request for the orphan held up the one behind it: {replies:?}");
+        assert_ne!(named, Some(heir));
         assert_eq!(replies[1], bulk("0"));
         refusals += usize::from(error_code(&replies[0]) == Some("TRYAGAIN"));
     }
     assert!(refusals > 0);
     eventually("the heir serves the orphan", || {
-        Wire::connect(*heir).call(&format!("GET {orphan}")) == bulk("0")
+        Wire::connect(heir).call(&format!("GET {orphan}")) == bulk("0")
     });
 }
 

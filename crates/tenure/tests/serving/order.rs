@@ -92,27 +92,46 @@ fn nothing_overtakes_a_refused_write_however_long_the_pipeline() {
     });
 }
 
+/// Writes 64 keys with no pause until the node closes the connection, which must have refused them all.
+fn be_refused_until_closed(port: SocketAddr, prefix: &str) {
+    let (mut wire, value) = (Wire::connect(port), "x".repeat(1000));
+    let mut writes = (0..).map(|key| format!("SET {prefix}{} {value}{key}", key % 64));
+    let mut send = |wire: &mut Wire, count| {
+        wire.stream.write_all(&encode(&writes.by_ref().take(count).collect::<Vec<_>>()))
+    };
+    let is_refusal = |reply: &Value| matches!(error_code(reply), Some("TRYAGAIN" | "MOVED"));
+    send(&mut wire, 8000).unwrap();
+    assert!(is_refusal(&wire.receive().unwrap()));
+    let began = Instant::now();
+    loop {
+        assert!(began.elapsed() < PATIENCE, "the connection is still refused");
+        // Once this fails, the replies end too.
+        _ = send(&mut wire, 100);
+        for _ in 0..100 {
+            match wire.receive() {
+                Err(error) if is_end(&error) => return,
+                reply => assert!(reply.as_ref().is_ok_and(is_refusal), "{reply:?}"),
+            }
+        }
+    }
+}
+
 #[test]
 fn a_client_that_never_pauses_and_never_resends_is_not_refused_for_good() {
     let mut takeover = Takeover::prepare(Duration::from_secs(4));
     takeover.begin();
-    let (mut wire, value) = (Wire::connect(takeover.ports[1]), "x".repeat(1000));
-    let mut writes = (0..).map(|key| format!("SET {}{} {value}{key}", takeover.orphan, key % 64));
-    let mut send = |wire: &mut Wire, count| {
-        _ = wire.stream.write_all(&encode(&writes.by_ref().take(count).collect::<Vec<_>>()));
-    };
-    send(&mut wire, 8000);
-    assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
-    let began = Instant::now();
-    'open: loop {
-        assert!(began.elapsed() < PATIENCE, "the connection is still refused");
-        send(&mut wire, 100);
-        for _ in 0..100 {
-            let Ok(reply) = wire.receive() else { break 'open };
-            assert_eq!(error_code(&reply), Some("TRYAGAIN"));
+    thread::scope(|scope| {
+        for port in takeover.ports {
+            let prefix = format!("{}{port}:", takeover.orphan);
+            scope.spawn(move || {
+                be_refused_until_closed(port, &prefix);
+                let keys = String::from_iter((0..64).map(|key| format!(" {prefix}{key}")));
+                let replies =
+                    Wire::connect(port).pipeline(&[format!("EXISTS{keys}"), format!("SET {prefix}0 1")]);
+                assert_eq!(replies.unwrap(), [Value::Integer(0), ok()], "nothing unanswered may have run");
+            });
         }
-    }
-    assert_eq!(Wire::connect(takeover.ports[0]).call(&format!("SET {} 1", takeover.orphan)), ok());
+    });
 }
 
 /// Sends `SET`s and `GET`s of 1 KiB, and reads nothing until all are sent.

@@ -276,7 +276,12 @@ fn a_cursor_is_good_on_any_node_and_a_foreign_one_is_refused() {
     keys.extend(finish(&mut cluster.connect(2), "SCAN", &cursor, "COUNT 100"));
     keys.sort();
     assert_eq!(keys, names());
-    assert_eq!(error_code(&cluster.connect(0).call(&format!("SCAN {}", 1_u64 << 49))), Some("ERR"));
+    let cursor: u64 = cursor.parse().unwrap();
+    for mut wire in (0..3).map(|node| cluster.connect(node)).chain([any_key]) {
+        for foreign in (46..64).flat_map(|bit| [1 << bit, 1 << bit | cursor]) {
+            assert_eq!(error_code(&wire.call(&format!("SCAN {foreign}"))), Some("ERR"), "{foreign}");
+        }
+    }
 }
 
 #[test]

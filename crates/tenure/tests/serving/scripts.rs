@@ -282,6 +282,6 @@ fn pipelined_scripts_whose_first_steps_are_long_do_not_share_a_turn() {
             longest = longest.max(asked.elapsed());
         }
     });
-    let limit = (began.elapsed() / 5).max(Duration::from_millis(300));
+    let limit = (began.elapsed() / 5).clamp(Duration::from_millis(300), Duration::from_millis(500));
     assert!(longest < limit, "another client waited {longest:?}");
 }

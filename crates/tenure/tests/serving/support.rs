@@ -145,9 +145,13 @@ impl Wire {
     }
 
     pub fn is_closed(&mut self) -> bool {
-        use io::ErrorKind::{ConnectionReset, UnexpectedEof};
-        self.receive().is_err_and(|error| matches!(error.kind(), UnexpectedEof | ConnectionReset))
+        self.receive().is_err_and(|error| is_end(&error))
     }
+}
+
+/// The node closed the connection, as opposed to keeping silent.
+pub fn is_end(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
 }
 
 pub fn encode(commands: &[impl AsRef<str>]) -> BytesMut {

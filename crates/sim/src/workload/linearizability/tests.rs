@@ -8,8 +8,12 @@ fn put(token: Token) -> Step {
     Step::Put(token, None)
 }
 
-/// Each row: connection, call and return in milliseconds (0 for no reply), and a step for each cell.
 fn passes(rows: &[(u64, u64, u64, &[Step])]) -> bool {
+    passes_if_ended(rows, None)
+}
+
+/// Each row: connection, call and return in milliseconds (0 for no reply), and a step for each cell.
+fn passes_if_ended(rows: &[(u64, u64, u64, &[Step])], ended_ms: Option<u64>) -> bool {
     let operation =
         |&(connection, called, returned, steps): &(u64, u64, u64, &[Step])| Operation {
             text: String::new(),
@@ -23,6 +27,7 @@ fn passes(rows: &[(u64, u64, u64, &[Step])]) -> bool {
             connection,
             called: Duration::from_millis(called),
             returned: (returned > 0).then(|| Duration::from_millis(returned)),
+            ended: ended_ms.filter(|_| returned == 0).map(Duration::from_millis),
         };
     check(
         &rows.iter().map(operation).collect::<Vec<_>>(),
@@ -56,6 +61,13 @@ fn an_unanswered_write_happens_at_most_once() {
     assert!(passes(&once));
     assert!(!passes(&[&once[..], &[(2, 6, 7, &[put(2)]), (2, 8, 9, absent)]].concat()));
     assert!(passes(&[(1, 1, 0, &[put(1)]), (2, 2, 3, absent), (2, 4, 5, &[saw(1)])]));
+}
+
+#[test]
+fn a_write_that_is_said_to_have_ended_happens_by_then_or_never() {
+    let rows = [(1, 1, 0, &[put(1)][..]), (2, 4, 5, &[Step::Saw(None)]), (2, 8, 9, &[saw(1)])];
+    assert!(passes_if_ended(&rows, Some(6)) && passes_if_ended(&rows[..2], Some(3)));
+    assert!(!passes_if_ended(&rows, Some(3)));
 }
 
 #[test]

@@ -1,12 +1,16 @@
 //! Clients that ask for far more than a node may hold are made to wait, and are all served.
 
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
+use tenure_control::inspect;
 use tenure_fleet::NodeId;
+use tenure_host::os::block_on;
+use tenure_pool::Pool;
 use tenure_resp::Value;
+use tenure_verbs::Secrets;
 
 use crate::support::*;
 
@@ -14,9 +18,25 @@ use crate::support::*;
 const MOST_MIB: u64 = 384;
 
 fn start(threads: usize) -> Cluster {
-    Cluster::start_with(|config| {
+    let cluster = Cluster::start_with(|config| {
         (config.compute_nodes, config.threads, config.cache_bytes) = (1, threads, 16 << 20);
-    })
+    });
+    await_plan(&cluster);
+    cluster
+}
+
+/// Until the plan shows even shares and no move. A stall makes a node give up what the plan does not yet say it has.
+fn await_plan(cluster: &Cluster) {
+    eventually("the plan has settled", || {
+        let addresses = Vec::from_iter(cluster.fleet.pool().split(',').map(String::from));
+        let read = async move { inspect(&Pool::open(&addresses, &Secrets::none()).await?).await };
+        let view = block_on(read).unwrap().unwrap().view;
+        let routes = Vec::from_iter((0..view.partitions() as u16).filter_map(|at| view.route(at)));
+        let share = |worker| routes.iter().filter(|route| std::ptr::eq(route.owner, worker)).count();
+        view.is_complete()
+            && routes.iter().all(|route| route.target.is_none())
+            && view.workers().all(|worker| share(worker) >= routes.len() / view.workers().count())
+    });
 }
 
 fn assert_stayed_small(cluster: &mut Cluster) {
@@ -48,28 +68,26 @@ fn set(address: SocketAddr, key: &str, value: &str) {
     eventually("it is set", || is_served(&Wire::connect(address).call(&format!("SET {key} {value}")), &ok()));
 }
 
-/// Each client sends its requests at once. Returns how many were served. A node that has lost a partition in a stall
-/// ends its connections, so an end is no failure here. Ending one for its buffers is: see `assert_stayed_small`.
-fn flood(clients: Vec<(Wire, &[u8])>, replies: usize, expected: &Value, meanwhile: impl FnOnce()) -> usize {
-    thread::scope(|scope| {
+/// Each client sends its requests at once. Only one that has been refused may be closed.
+fn flood(clients: Vec<(Wire, &[u8])>, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
+    let served: usize = thread::scope(|scope| {
         let threads = Vec::from_iter(clients.into_iter().map(|(mut wire, requests)| {
             scope.spawn(move || {
-                let replies = if wire.stream.write_all(requests).is_ok() { replies } else { 0 };
-                let receive = |_| match wire.receive() {
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => panic!("no reply came"),
-                    reply => reply.ok(),
-                };
-                (0..replies).map_while(receive).filter(|reply| is_served(reply, expected)).count()
+                wire.stream.write_all(requests).unwrap();
+                let mut served = 0;
+                for answered in 0..replies {
+                    match wire.receive() {
+                        Err(error) if served < answered && is_end(&error) => break,
+                        reply => served += usize::from(is_served(&reply.unwrap(), expected)),
+                    }
+                }
+                served
             })
         }));
         meanwhile();
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()
-    })
-}
-
-/// On a new connection, for the same reason.
-fn counter(address: SocketAddr, name: &str) -> u64 {
-    Wire::connect(address).counter(name)
+    });
+    assert!(served > 0);
 }
 
 #[test]
@@ -80,7 +98,7 @@ fn forwarded_replies_wait_for_their_readers() {
     keys[..4].iter().for_each(|key| set(port, key, &value));
     let requests = Vec::from_iter(keys[..4].iter().map(|key| encode(&vec![format!("GET {key}"); 16])));
     let clients = (0..40).map(|client| (Wire::connect(port), &requests[client % 4][..])).collect();
-    assert!(flood(clients, 16, &bulk(value), || set(port, &keys[4], "small")) > 0);
+    flood(clients, 16, &bulk(value), || set(port, &keys[4], "small"));
     assert_stayed_small(&mut cluster);
 }
 
@@ -88,11 +106,19 @@ fn forwarded_replies_wait_for_their_readers() {
 fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
     let mut cluster = start(1);
     let ports = [(); 2].map(|()| cluster.add_with_port("--any-key-listen").1);
+    await_plan(&cluster);
     let value = "x".repeat(4_000_000);
     let requests = [2, 1].map(|owner| encode(&[format!("SET {} {value}", keys_of(&cluster, owner, 1)[0])]));
-    let clients =
-        (0..300).map(|client| (Wire::connect(ports[client % 2]), &requests[client % 2][..])).collect();
-    assert!(flood(clients, 1, &ok(), || ports.iter().for_each(|&port| set(port, "small", "small"))) > 0);
+    for stalls in [true, false] {
+        let clients =
+            (0..300).map(|client| (Wire::connect(ports[client % 2]), &requests[client % 2][..])).collect();
+        flood(clients, 1, &ok(), || {
+            if stalls {
+                stall(&mut cluster, || ());
+            }
+            ports.iter().for_each(|&port| set(port, "small", "small"));
+        });
+    }
     assert_stayed_small(&mut cluster);
 }
 
@@ -101,11 +127,12 @@ fn large_writes_stay_in_their_sockets_while_the_pool_takes_none() {
     let mut cluster = start(1);
     let (request, address) = (encode(&[format!("SET key {}", "x".repeat(4_000_000))]), cluster.address(0));
     let clients = (0..100).map(|_| (cluster.connect(0), &request[..])).collect();
+    let mut observer = cluster.connect(0);
     flood(clients, 1, &ok(), || {
         stall(&mut cluster, || {
             for _ in 0..15 {
                 thread::sleep(Duration::from_millis(50));
-                assert!(counter(address, "client_buffer_bytes") < 160 << 20);
+                assert!(observer.counter("client_buffer_bytes") < 160 << 20);
             }
         });
     });
@@ -125,18 +152,32 @@ fn stall(cluster: &mut Cluster, meanwhile: impl FnOnce()) {
 fn the_requests_of_closed_connections_stay_charged() {
     const BYTES: u64 = 1_000_000;
     let mut cluster = start(1);
-    let address = cluster.address(0);
+    let (address, mut observer) = (cluster.address(0), cluster.connect(0));
     // The unread reply makes the close a reset.
     let requests = encode(&["PING".to_owned(), format!("SET key {}", "x".repeat(BYTES as usize))]);
     stall(&mut cluster, || {
         // A request is refused after 2 s, so one try may be too slow.
         eventually("a request is charged after its connection has gone", || {
             let mut wire = Wire::connect(address);
-            drop(wire.stream.write_all(&requests));
+            wire.stream.write_all(&requests).unwrap();
             thread::sleep(Duration::from_millis(200));
             drop(wire);
-            eventually("it has gone", || counter(address, "connected_clients") == 1);
-            counter(address, "client_buffer_bytes") >= BYTES
+            eventually("it has gone", || observer.counter("connected_clients") == 1);
+            observer.counter("client_buffer_bytes") >= BYTES
+        });
+    });
+    thread::scope(|scope| {
+        stall(&mut cluster, || {
+            for _ in 0..200 {
+                scope.spawn(|| {
+                    for _ in 0..4 {
+                        let mut wire = Wire::connect(address);
+                        wire.stream.write_all(&requests).unwrap();
+                        thread::sleep(Duration::from_millis(150));
+                    }
+                });
+            }
+            assert_eq!(observer.call("PING"), status("PONG"));
         });
     });
     assert_stayed_small(&mut cluster);
