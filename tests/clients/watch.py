@@ -15,8 +15,9 @@ for step, key in map(str.split, sys.stdin):
             transaction = client.pipeline(transaction=True)
             transaction.watch(key)
         else:
-            if key.endswith(tuple("02468")):
-                transaction.get(key)  # A redirected read would take the transaction with it.
+            # One of the two set-ups reads first, since a redirected read would take the transaction with it.
+            if int(interval):
+                transaction.get(key)
             transaction.multi()
             transaction.set(key, "mine").execute()
         print("watching" if step == "watch" else "committed", flush=True)

@@ -181,6 +181,11 @@ fn a_damaged_root_stays_damaged_until_its_loss_is_accepted() {
     succeeds(&format!("accept-loss --member 0 {}", pool.flag()));
     // Only the second copies are missing now.
     fails(&format!("check {}", pool.flag()), "Every key can be read");
+    let port = port();
+    let _compute = Tenure::start(&format!("compute --listen {} --threads 1 {}", port.address, pool.flag()));
+    call(port.address, &["PING"]);
+    succeeds(&format!("repair {}", pool.flag()));
+    assert!(succeeds(&format!("check {}", pool.flag())).contains("sound"));
 }
 
 #[test]
