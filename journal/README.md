@@ -96,6 +96,7 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
+| [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |
 | [steady-tests](steady-tests.md) | Why tests failed now and then, and how many run at once, on what |
 | [simulation](simulation.md) | How the simulator is built, and every bug that it found |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |

@@ -16,4 +16,4 @@ Clients cannot report, so other nodes stand in for them. [The rule](../docs/cont
 - **A fleet that owns nothing trusts all.** Nodes accept no connection until the map is whole. Waiting for witnesses would give every partition to the first. So a node with a wrong address that starts with the rest has keys for about 2 s.
 
 In the simulator, keys had moved 2.4 s after a silent fault. A client that asks the unreachable node for every second map still waited over 5 s, in 2 runs of under 150:
-it pays a time-out each time, as it does for a frozen node. The recipe therefore leaves that node out of clients' lists, as the lasting faults do.
+it pays a time-out each time, as it does for a frozen node. The recipe therefore leaves a silent node out of clients' lists, as the lasting faults do.

@@ -207,7 +207,8 @@ fn a_library_that_skips_departed_nodes_is_sent_to_the_lister_first() {
     for _ in 0..5 {
         let survivor = *kill_chief_lister(&mut cluster).first().unwrap();
         cluster.fleet.add_compute().unwrap();
-        eventually("the joiner has slots", || mapped_by(survivor).len() == 3);
+        let running = BTreeSet::from_iter(cluster.fleet.compute_addresses());
+        eventually("the map names the joiner, and not the dead node", || mapped_by(survivor) == running);
         let mut wire = Wire::connect(survivor);
         wire.call("CLIENT SETINFO LIB-NAME node-redis");
         eventually("the first node lists every key", || {
@@ -232,7 +233,8 @@ fn a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_t
     for _ in 0..5 {
         let survivor = *kill_chief_lister(&mut cluster).first().unwrap();
         cluster.fleet.add_compute().unwrap();
-        eventually("the joiner has slots", || mapped_by(survivor).len() == 3);
+        let running = BTreeSet::from_iter(cluster.fleet.compute_addresses());
+        eventually("the map names the joiner, and not the dead node", || mapped_by(survivor) == running);
         let first = connect(survivor).call("CLUSTER SLOTS").as_array().unwrap()[0].clone();
         let port = first.as_array().unwrap()[2].as_array().unwrap()[1].as_integer().unwrap() as u16;
         let mut wire = connect(mapped_by(survivor).into_iter().find(|node| node.port() == port).unwrap());

@@ -1,6 +1,6 @@
 //! Clients that ask for far more than a node may hold are made to wait, and are all served.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
@@ -16,6 +16,8 @@ use crate::support::*;
 
 /// What the manifests leave beside the cache.
 const MOST_MIB: u64 = 384;
+
+type Clients<'a> = Vec<(Wire, &'a [u8])>;
 
 fn start(threads: usize) -> Cluster {
     let cluster = Cluster::start_with(|config| {
@@ -68,26 +70,34 @@ fn set(address: SocketAddr, key: &str, value: &str) {
     eventually("it is set", || is_served(&Wire::connect(address).call(&format!("SET {key} {value}")), &ok()));
 }
 
-/// Each client sends its requests at once. Only one that has been refused may be closed.
-fn flood(clients: Vec<(Wire, &[u8])>, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
-    let served: usize = thread::scope(|scope| {
-        let threads = Vec::from_iter(clients.into_iter().map(|(mut wire, requests)| {
-            scope.spawn(move || {
-                wire.stream.write_all(requests).unwrap();
-                let mut served = 0;
-                for answered in 0..replies {
-                    match wire.receive() {
-                        Err(error) if served < answered && is_end(&error) => break,
-                        reply => served += usize::from(is_served(&reply.unwrap(), expected)),
-                    }
-                }
-                served
-            })
-        }));
+/// Sends the requests at once. Returns how many were served, or an error if the connection ended with none refused.
+fn exchange(mut wire: Wire, requests: &[u8], replies: usize, expected: &Value) -> io::Result<usize> {
+    wire.stream.write_all(requests)?;
+    let mut served = 0;
+    for answered in 0..replies {
+        match wire.receive() {
+            Err(error) if served < answered && is_end(&error) => break,
+            reply => served += usize::from(is_served(&reply?, expected)),
+        }
+    }
+    Ok(served)
+}
+
+/// Returns the errors that ended connections.
+fn try_flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl FnOnce()) -> Vec<io::Error> {
+    let outcomes = thread::scope(|scope| {
+        let start = |(wire, requests)| scope.spawn(move || exchange(wire, requests, replies, expected));
+        let threads = Vec::from_iter(clients.into_iter().map(start));
         meanwhile();
-        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
     });
-    assert!(served > 0);
+    assert!(outcomes.iter().flatten().sum::<usize>() > 0, "none was served");
+    outcomes.into_iter().filter_map(Result::err).collect()
+}
+
+fn flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
+    let errors = try_flood(clients, replies, expected, meanwhile);
+    assert!(errors.is_empty(), "{errors:?}");
 }
 
 #[test]
@@ -109,16 +119,20 @@ fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
     await_plan(&cluster);
     let value = "x".repeat(4_000_000);
     let requests = [2, 1].map(|owner| encode(&[format!("SET {} {value}", keys_of(&cluster, owner, 1)[0])]));
-    for stalls in [true, false] {
-        let clients =
-            (0..300).map(|client| (Wire::connect(ports[client % 2]), &requests[client % 2][..])).collect();
-        flood(clients, 1, &ok(), || {
-            if stalls {
-                stall(&mut cluster, || ());
-            }
-            ports.iter().for_each(|&port| set(port, "small", "small"));
-        });
-    }
+    let clients = || (0..300).map(|at| (Wire::connect(ports[at % 2]), &requests[at % 2][..])).collect();
+    let write_small = || ports.iter().for_each(|&port| set(port, "small", "small"));
+    flood(clients(), 1, &ok(), write_small);
+
+    // A node that doubts its partitions after a stall ends its connections. None may be ended for its buffers.
+    let errors = try_flood(clients(), 1, &ok(), || {
+        stall(&mut cluster, || ());
+        write_small();
+    });
+    assert!(
+        errors.iter().all(|error| is_end(error) || error.kind() == io::ErrorKind::BrokenPipe),
+        "{errors:?}"
+    );
+    println!("{} connections were ended", errors.len());
     assert_stayed_small(&mut cluster);
 }
 

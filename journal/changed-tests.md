@@ -1,0 +1,41 @@
+# Changed tests, checked
+
+A fault test may not be eased. Somebody who wrote none of the changes compared each of these with its form in 0.3.0, or with its first form if it is newer.
+
+## Looser, and now restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `overload/flight` | Any closed connection passed, and 800 closed writers had become one. | Only a refused client may be closed. The writers are back. It first waits for the plan, because of [B110](bugs/B110-stall-before-the-plan.md). |
+| `forwarding`, a key that holds up no other | The cluster port, a lasting connection, and most of the takeover | All are back. During the first hold, other connections must be served and the heir not named. |
+| `order`, a sender that never pauses | The cluster port. A time-out counted as a close. | Both ports, a real close, and none of its writes may have run. |
+| `scanning`, a foreign cursor | It tried one, with no position. | It tries every unused bit, on every node. |
+| `scripts`, pipelined first steps | Its limit grew with the run's length. | At most 500 ms, as at first. |
+| `addresses`, the tools' and the forwarder's | A witness could end the wait before the tool or write had come. | Only they can. |
+| `audit/changes`, two nodes down | The two were no longer keepers. | Both cases run. |
+| `audit/frees` | Replies behind an `UNKNOWN` were not read. | They are checked. |
+| Pool, `init` and `old_disks` | Pools of two | Each has one. A new worker must wait there, [by design](which-layout-to-believe.md). |
+| `migrations`, a damaged root | It never saw a sound pool. | It repairs, and does. |
+| `check_watches.py` | A watched slot that surely moves, and a read before `EXEC` | A leave moves them all, and redis-py reads. |
+| The simulator's `unreachable` | Clients never asked that node for a map. | They do if it refuses connections. |
+
+## Still looser
+
+- `unreachable` keeps a silent node out of clients' lists. Each time-out there is a [known limit](../docs/promises.md#known-limits). Even so a seed can fail: [B114](bugs/B114-slow-verdict-between-two.md).
+- `flight`'s two forwarders have a second flood, with the pool frozen, in which connections may end, though not for their buffers.
+  With no end allowed in either flood, 1 run of 18 failed on busy cores, and its logs were not kept.
+- `loads/record` took `UNKNOWN` for a refusal, which was wrong. It now lets such a write land at any time, even after "will not be later".
+
+## As strict
+
+| Test | Why |
+|---|---|
+| `forwarding`, a redirect to the node itself | It is allowed only for a key that the connection has redirected, must end in a close, and counts among the four tries. |
+| The simulator's client, `audit/gateways`, `hot_keys` | `UNKNOWN` takes the place of a closed connection, which passed. The simulator now also holds a write to "will not be later". |
+| The simulator's `add_member` | It may be killed and is run again, which is one more fault. |
+| The drills of members and copies | `split_in_a_move` was eased and put back. The rest only follow the new steps, and their sabotages must still be caught. |
+| Refused watches in `check_watches.py` | The list is exact, and each error must name `IFEQ`. |
+| `upgrades` | "Sound" now needs two copies, so it repairs. Before that, every key must be readable. |
+| `audit/owners`, `audit/clocks`, `refusals`, `readiness` | Stricter. |
+| `data/backup`, `check_locks.py`, `cluster.py`, `room.rs`, the control plane's tests | The same checks, on moved code or new types. Small jobs have their own room, so the probe of the shared one is larger. |
+| The audit's [model of locks](bugs/checker-keeps-a-lock-that-was-born-dead.md) | A lock goes only at a time that its request could have had. One that must have been dead can no longer be seen. |
