@@ -30,6 +30,8 @@ pub enum Origin {
 pub struct Awaited {
     pub answer: Cell<Option<Answer>>,
     pub answered: Signal,
+    /// Whether the command's client has given up on it. Its work is then not sent again.
+    pub is_given_up: Option<Rc<dyn Fn() -> bool>>,
 }
 
 pub type Operations = Vec<Box<Operation>>;

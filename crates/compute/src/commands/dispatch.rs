@@ -106,7 +106,12 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         SlowLog => server::slow_log(worker, connection, request),
         Hot => return defer(worker, connection, call, server::hot),
         DbSize => return defer(worker, connection, call, keyspace::count),
-        FlushAll => return defer(worker, connection, call, keyspace::flush),
+        FlushAll => {
+            let client = connection.clone();
+            return defer(worker, connection, call, async move |worker, _, call| {
+                keyspace::flush(worker, &client, call).await
+            });
+        }
         Scan => return defer_listing(worker, connection, call, keyspace::scan),
         ClusterScan => return defer_listing(worker, connection, call, cluster_scan::scan),
         ScanPartition => return pages::scan_partition(worker, connection, request),

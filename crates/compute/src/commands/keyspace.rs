@@ -15,7 +15,7 @@ use super::keyed::in_order;
 use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
 use crate::client::{Connection, Port};
-use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
+use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless};
 use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
@@ -54,7 +54,7 @@ pub async fn count(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Re
 
 /// `FLUSHALL`: ordinary deletes, so it is durable but not atomic. Every node deletes every key, so it does not matter
 /// which others the client knows.
-pub async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
+pub async fn flush(worker: &Rc<Worker>, connection: &Rc<Connection>, call: &Call) -> Replied {
     let request = call.request();
     if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
         return Err(SYNTAX_ERROR);
@@ -70,13 +70,11 @@ pub async fn flush(worker: &Rc<Worker>, connection: &Connection, call: &Call) ->
 }
 
 /// Returns only when every delete that it began has its answer, or one could land after the client's next write.
-async fn flush_all(worker: &Rc<Worker>, connection: &Connection) -> Replied {
-    let (began, failures) = (now(), RefCell::new(Vec::new()));
-    let may_go_on = || {
-        let is_given_up =
-            connection.is_stale.get() || connection.has_hung_up() && began.elapsed() > HALF_CLOSE;
-        if is_given_up || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) }
-    };
+async fn flush_all(worker: &Rc<Worker>, connection: &Rc<Connection>) -> Replied {
+    let (began, failures, client) = (now(), RefCell::new(Vec::new()), connection.clone());
+    let is_given_up =
+        Rc::new(move || client.is_stale.get() || client.has_hung_up() && began.elapsed() > HALF_CLOSE);
+    let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
     let flush_one = async |partition| {
         let mut next_hash = Some(0);
         while let Some(hash) = next_hash {
@@ -86,7 +84,8 @@ async fn flush_all(worker: &Rc<Worker>, connection: &Connection) -> Replied {
                 may_go_on()?;
                 page.keys.insert(0, Bytes::from_static(b"DEL"));
                 let delete = Call::new(Request::from_arguments(&page.keys)).expect("DEL takes any keys");
-                ask(worker, first_slot(worker, partition), Work::Call(delete)).await?;
+                ask_unless(worker, first_slot(worker, partition), Work::Call(delete), is_given_up.clone())
+                    .await?;
             }
             next_hash = page.next_hash;
         }

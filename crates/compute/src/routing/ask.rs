@@ -14,11 +14,28 @@ use crate::worker::Worker;
 pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
 /// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.
 pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, Bytes> {
-    ask_in(worker, tenure_host::random() as u64, slot, work).await
+    ask_in(worker, tenure_host::random() as u64, slot, work, Awaited::default()).await
 }
 
-async fn ask_in(worker: &Rc<Worker>, session: u64, slot: u16, work: Work) -> Result<Value, Bytes> {
-    let awaited = Rc::new(Awaited::default());
+/// As [`ask`], for a write that must not land once its client has gone on without it.
+pub async fn ask_unless(
+    worker: &Rc<Worker>,
+    slot: u16,
+    work: Work,
+    is_given_up: Rc<dyn Fn() -> bool>,
+) -> Result<Value, Bytes> {
+    let awaited = Awaited { is_given_up: Some(is_given_up), ..Awaited::default() };
+    ask_in(worker, tenure_host::random() as u64, slot, work, awaited).await
+}
+
+async fn ask_in(
+    worker: &Rc<Worker>,
+    session: u64,
+    slot: u16,
+    work: Work,
+    awaited: Awaited,
+) -> Result<Value, Bytes> {
+    let awaited = Rc::new(awaited);
     let answered = awaited.answered.notified();
     let origin = Origin::Task(awaited.clone());
     submit(worker, worker.operation(origin, work, Protocol::Resp2, slot, session));
@@ -36,5 +53,6 @@ async fn ask_in(worker: &Rc<Worker>, session: u64, slot: u16, work: Work) -> Res
 /// `session`. A read may precede those of other sessions.
 pub async fn probe(worker: &Rc<Worker>, session: u64, slot: u16, keys: &[&[u8]]) -> Result<(), Bytes> {
     let exists = Call::new(Request::from_arguments(&[&[&b"EXISTS"[..]], keys].concat()));
-    ask_in(worker, session, slot, Work::Call(exists.expect("EXISTS takes any keys"))).await.map(drop)
+    let work = Work::Call(exists.expect("EXISTS takes any keys"));
+    ask_in(worker, session, slot, work, Awaited::default()).await.map(drop)
 }

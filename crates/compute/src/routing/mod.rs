@@ -7,7 +7,7 @@ mod doubts;
 mod stalls;
 mod submit;
 
-pub use ask::{MALFORMED_REPLY, ask, probe};
+pub use ask::{MALFORMED_REPLY, ask, ask_unless, probe};
 pub use changes::{connect_to_watched_nodes, follow_changes};
 pub use destination::{redirect, relay_for};
 pub use doubts::answer_doubts;

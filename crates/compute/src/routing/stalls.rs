@@ -106,11 +106,14 @@ fn reason_to_give_up(
     }
     let timed_out_at = worker.lanes.with(operation.partition, |lane| lane.timed_out_at);
     let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
+    // An owner returns a write that follows a silence, and the round trip is too short for a client to have given up.
+    let is_fresh = || outlook.is_expected_soon && now < operation.timing.began() + HALF_CLOSE;
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
         Origin::Client(connection, _)
             if connection.is_closed()
-                || connection.has_hung_up() && (!outlook.is_expected_here || held >= HALF_CLOSE) =>
+                || connection.has_hung_up()
+                    && (!outlook.is_expected_here && !is_fresh() || held >= HALF_CLOSE) =>
         {
             connection.is_stale.update(|is_stale| is_stale || held >= HALF_CLOSE);
             return Some(Answer::Refused(explain_wait(worker, operation.partition)));
@@ -143,7 +146,7 @@ fn is_stale(worker: &Worker, operation: &Operation) -> bool {
     operation.writes()
         && match &operation.origin {
             Origin::Client(connection, _) => has_waited || connection.is_stale.get(),
-            Origin::Task(_) => has_waited,
+            Origin::Task(awaited) => has_waited || awaited.is_given_up.as_ref().is_some_and(|it| it()),
             Origin::Remote(_) => false,
         }
 }

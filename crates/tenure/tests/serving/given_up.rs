@@ -81,8 +81,12 @@ impl Link {
         self.callers.lock().unwrap().drain(..).for_each(|near| _ = near.shutdown(Shutdown::Both));
     }
 
-    fn deliver(&self) {
+    fn deliver_and_go_on(&self) {
         self.deliveries.fetch_add(1, SeqCst);
+    }
+
+    fn deliver(&self) {
+        self.deliver_and_go_on();
         eventually("the node has read it all", || self.stalled.load(SeqCst) == 0);
     }
 }
@@ -168,6 +172,39 @@ fn a_flush_that_has_failed_deletes_nothing_that_is_written_afterwards() {
     });
     link.deliver();
     assert_eq!(for_each_key(&mut Wire::connect(port), "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn a_flush_whose_client_has_hung_up_does_not_send_its_deletes_again() {
+    let (cluster, port, link) = gateway();
+    let (mut first, mut other) = (Wire::connect(port), Wire::connect(cluster.address(2)));
+    assert_eq!(for_each_key(&mut first, "SET k# old"), vec![ok(); 256]);
+    *link.stalls_at.lock().unwrap() = Some(b"\r\nDEL\r\n");
+    first.stream.write_all(&encode(&["FLUSHALL"])).unwrap();
+    eventually("its deletes stall", || link.stalled.load(SeqCst) > 0);
+    *link.stalls_at.lock().unwrap() = None;
+    thread::sleep(Duration::from_millis(200));
+    drop(first);
+    let written = for_each_key(&mut other, "SET k# new");
+    assert!(written.contains(&ok()));
+    link.deliver_and_go_on();
+    thread::sleep(Duration::from_millis(300));
+    let values = for_each_key(&mut Wire::connect(port), "GET k#");
+    assert!(written.iter().zip(values).all(|(reply, value)| *reply != ok() || value == bulk("new")));
+}
+
+#[test]
+fn a_client_that_closes_its_half_at_once_has_its_write_forwarded_on_a_quiet_channel() {
+    let (_cluster, port, _link) = gateway();
+    for round in 0..4 {
+        thread::sleep(Duration::from_millis(300));
+        let mut wire = Wire::connect(port);
+        wire.stream
+            .write_all(&encode(&Vec::from_iter((0..32).map(|key| format!("SET k{key} {round}")))))
+            .unwrap();
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        (0..32).for_each(|_| assert_eq!(wire.receive().unwrap(), ok()));
+    }
 }
 
 #[test]
