@@ -1,6 +1,6 @@
 # B118: a write with a half-close is refused, though its connection had no silence
 
-- **Status.** Open. It is a regression.
+- **Status.** The first way is fixed. The second is open.
 - **Found by** sending commands as `nc -N` does, on this release and on 0.3.0.
 - **Shows as** `TRYAGAIN the slot is changing owner` for 10 of 20 `SET`s, on a healthy, quiet cluster's any-key port, and for 72 of a pipeline of 100. Each came at once on a new connection.
   A client that closes without reading loses 10 of 20 with no sign. 0.3.0 applies them all, as does this release with no half-close.
@@ -8,5 +8,6 @@
 - **Cause,** by the code. The owner returns the first write after a silence on its *channel*. The sender holds it, and `reason_to_give_up` (`routing/stalls.rs`) refuses it at once, because the client has hung up and the partition is not expected here.
   Nothing is sent again, so the next write passes as the one that "has come back".
 - **A second way.** `late::holds` measures silence from the last request that was *taken*. If the node itself takes none for 150 ms, as when the pool stalls for 0.2 s, all but the first 1,024 writes of a half-closed pipeline are refused. 0.3.0 applies them.
-- **Suggested fix.** Send a returned write again if it was taken less than `HALF_CLOSE` ago. For the second way, count only time in which the connection was being read, or document it.
-- **Script.** `half_close_is_refused`, with `--quit` and `--stall`.
+- **Fix** of the first way. A returned write is sent again if it was taken under 100 ms ago and its owner is alive, which is sooner than a client may time out.
+- **Test.** `serving::given_up::a_client_that_closes_its_half_at_once_has_its_write_forwarded_on_a_quiet_channel`, which fails without the fix.
+- **Left.** After a stall, a node cannot tell a half-close from a client that timed out. No fix was tried: `half_close_is_refused --stall`.

@@ -140,3 +140,7 @@ What held:
 | `library_styles` | About 600,000 replies of five libraries through joins and leaves |
 | `operators`, `steps` | 52 random steps and 335,000 requests; 4 runs of growing and losing hosts, with 317,000 |
 | `long_scripts`, `limits` | 319 scripts through faults; 20 runs at the limits, with a peak of 588 MiB |
+| `cuts` | 30 rounds of random cuts, all settled after healing; 22 shutdowns of whole fleets |
+
+Seen with `cuts`: two silent cuts within a second gave waits of 5.1 s, and three faults at once twice stopped keys until they healed (`SEED=1`, round 7; `SEED=7 THREADS=2`, round 4).
+Idle TLS nodes used 1.5 to 2% of a core, on a debug build. Tuned redis-py applied an `INCR` twice in five pipelines on a busy disk, probably by its documented resend after a time-out.
