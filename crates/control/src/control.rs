@@ -150,7 +150,7 @@ impl Control {
             sleep(BEAT).await;
             let (view, unfinished) = (shared.log.view(), shared.unfinished.get());
             let someone_stays =
-                view.workers().any(|worker| matches!(worker.state, State::Active | State::Joining));
+                view.workers().any(|worker| worker.is_alive() && worker.state != State::Leaving);
             let me = shared.me_in(&view).map(|worker| worker.occupant.cell);
             shared.releasing.set(me.is_some() && !someone_stays);
             // Clients are sent on by this plan, so it should name the new owners before the worker goes.

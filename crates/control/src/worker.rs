@@ -1,6 +1,7 @@
 //! Who the members of a cluster are.
 
 use std::fmt;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +40,16 @@ pub enum State {
     Leaving,
     /// Unheard on the keepers. It stays in the plan while a seat names it.
     Dead,
-    /// Only in plans: no other node reaches its address. It hands over all that it has, and is the last of heirs.
+    /// Only in plans: no other node reaches its address. While any worker is active, it hands over all that it has, and
+    /// is the last of heirs.
     Unreachable,
+}
+
+impl State {
+    /// The state of those among `workers` that are given partitions. Somebody must own the keys.
+    pub(crate) fn of_receivers<'a>(mut workers: impl Iterator<Item = &'a Rc<Worker>>) -> State {
+        if workers.any(|worker| worker.state == State::Active) { State::Active } else { State::Unreachable }
+    }
 }
 
 /// One occupancy of a cell. Of two that claim a cell, the greater generation has it.

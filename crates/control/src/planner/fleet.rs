@@ -25,11 +25,12 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(workers: &Workers, is_excluded: impl Fn(&Worker) -> bool) -> Fleet {
-        let mut fleet = Fleet::default();
+        let (mut fleet, receiving) = (Fleet::default(), State::of_receivers(workers.values()));
         for (&cell, worker) in workers.iter().filter(|(_, worker)| worker.is_alive()) {
             fleet.roles.resize(cell as usize, Role::Absent);
             fleet.roles.push(match worker.state {
-                State::Active if !is_excluded(worker) => {
+                state if state == receiving && is_excluded(worker) => Role::Bystander,
+                state if state == receiving => {
                     fleet.receivers.push(cell);
                     Role::Receiver(fleet.receivers.len() - 1)
                 }

@@ -1,8 +1,8 @@
 //! Judges which nodes can be reached, by what their [witnesses](crate::reach) report. Pure.
 //!
-//! **A node is given partitions once a witness has reached it. It loses them when none reaches it, and half of them
-//! have failed to.** A verdict rests on nothing that it changes, and stands until the node is reached, so a cut moves
-//! partitions once at most.
+//! **A node is given partitions once a trusted witness has reached it. It loses them when none reaches it, and half of
+//! them have failed to, one of them trusted.** So nodes that reach only each other can neither join nor depose. A verdict
+//! stands until the node is reached, so a cut moves partitions once at most. The plan carries it to the next planner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -40,7 +40,9 @@ struct Record {
 #[derive(Default)]
 struct Evidence {
     is_reached: bool,
-    reaches_another: bool,
+    /// By a trusted node, or by one that is vouched for in turn.
+    is_vouched_for: bool,
+    reaches: Vec<Tag>,
     missed_by: Vec<NodeId>,
     has_requests: bool,
     is_strained: bool,
@@ -82,12 +84,15 @@ impl Reachability {
             .iter_mut()
             .filter(|it| !ring.contains_key(it.0))
             .for_each(|it| it.1.doubted_since = None);
-        let evidence = gather(reports);
+        let mut evidence = gather(reports);
+        let trusted = |this: &Self| Vec::from_iter(ring.keys().copied().filter(|&it| this.is_trusted(it)));
+        vouch(&mut evidence, trusted(self));
+        let is_any_trusted = !trusted(self).is_empty();
         // In a fleet that owns nothing, no node accepts connections yet.
         let is_founding = !workers.iter().any(|(&cell, worker)| worker.is_alive() && owns(cell));
         for (&node, &address) in &ring {
             let witnesses = ring.values().filter(|&&other| other != address).take(WITNESSES).count();
-            let (standing, patience) = self.verdict(node, &evidence, witnesses, is_founding);
+            let (standing, patience) = self.verdict(node, &evidence, witnesses, is_founding, is_any_trusted);
             let record = self.records.entry(node).or_default();
             if standing == record.standing || now - *record.doubted_since.get_or_insert(now) >= patience {
                 announce(record.standing, standing, address);
@@ -95,13 +100,13 @@ impl Reachability {
             }
         }
 
-        // Somebody must own the keys, so the best that there are count as trusted.
+        // If none is trusted, the untried are. The unreachable stay so in the plan even while they must own the keys.
         let may_own = |worker: &Worker| matches!(worker.state, State::Active | State::Unreachable);
         let best = workers.values().filter(|it| may_own(it)).map(|it| self.standing(it.identity.node)).max();
         for worker in workers.values_mut().filter(|worker| may_own(worker)) {
             let state = match self.standing(worker.identity.node) {
-                standing if Some(standing) == best => State::Active,
                 Standing::Unreachable => State::Unreachable,
+                standing if Some(standing) == best => State::Active,
                 _ => State::Joining,
             };
             if state != worker.state {
@@ -120,6 +125,10 @@ impl Reachability {
         self.records.get(&node).map_or(Standing::Untried, |record| record.standing)
     }
 
+    fn is_trusted(&self, node: NodeId) -> bool {
+        self.standing(node) == Standing::Trusted
+    }
+
     /// The standing that the evidence supports, and for how long it must do so.
     fn verdict(
         &self,
@@ -127,29 +136,34 @@ impl Reachability {
         evidence: &BTreeMap<Tag, Evidence>,
         witnesses: usize,
         is_founding: bool,
+        is_any_trusted: bool,
     ) -> (Standing, Duration) {
         let (nothing, standing) = (Evidence::default(), self.standing(node));
         let of = |node: NodeId| evidence.get(&node.into()).unwrap_or(&nothing);
         let own = of(node);
         let is_missed = !own.is_reached && own.missed_by.len() >= witnesses.div_ceil(2).max(1);
-        // A witness that has no contact with any node may itself be the one that is cut off. Then clients decide.
+        // The witness may be the one that is cut off, alone or with others. Then clients decide.
         let is_credible = |&witness: &NodeId| {
             let it = of(witness);
-            it.is_reached
-                || it.reaches_another
-                || it.has_requests && !own.has_requests && self.standing(witness) == Standing::Trusted
+            let has_contact = it.is_reached || !it.reaches.is_empty();
+            self.is_trusted(witness)
+                && match (it.has_requests, own.has_requests) {
+                    (true, false) => true,
+                    (false, true) => own.reaches.contains(&witness.into()),
+                    _ => has_contact,
+                }
         };
+        let is_refused = is_missed || own.missed_by.iter().any(|&witness| self.is_trusted(witness));
+        let has_only_clients = !is_any_trusted && own.has_requests && (own.is_reached || witnesses == 0);
         let confirmed = CONFIRMED + TURNS * own.lateness;
         match standing {
-            Standing::Untried if own.is_reached || is_founding => (Standing::Trusted, Duration::ZERO),
-            Standing::Untried if is_missed => (Standing::Unreachable, confirmed),
+            Standing::Untried if own.is_vouched_for || is_founding => (Standing::Trusted, Duration::ZERO),
+            Standing::Untried if is_refused => (Standing::Unreachable, confirmed),
             // One that is slow because of its clients is evidently reached, and its load would strain the others too.
             Standing::Trusted if is_missed && !own.is_strained && own.missed_by.iter().any(is_credible) => {
                 (Standing::Unreachable, confirmed)
             }
-            Standing::Unreachable if own.is_reached || witnesses == 0 && own.has_requests => {
-                (Standing::Trusted, REDEEMED)
-            }
+            Standing::Unreachable if own.is_vouched_for || has_only_clients => (Standing::Trusted, REDEEMED),
             Standing::Untried if witnesses == 0 => (Standing::Trusted, Duration::ZERO),
             _ => (standing, Duration::ZERO),
         }
@@ -160,7 +174,7 @@ fn gather<'a>(reports: impl Iterator<Item = (&'a Report, bool)>) -> BTreeMap<Tag
     let mut evidence = BTreeMap::<Tag, Evidence>::new();
     for (report, has_requests) in reports {
         let own = evidence.entry(report.identity.node.into()).or_default();
-        own.reaches_another |= !report.reach.reached.is_empty();
+        own.reaches.extend(&report.reach.reached);
         own.has_requests |= has_requests;
         own.is_strained |= report.effort.is_strained() && report.requests_per_second > 0;
         own.lateness = own.lateness.max(Duration::from_millis(report.lateness_ms.into()));
@@ -172,6 +186,18 @@ fn gather<'a>(reports: impl Iterator<Item = (&'a Report, bool)>) -> BTreeMap<Tag
         }
     }
     evidence
+}
+
+/// Trust spreads along the ring, since all the witnesses of a joiner may be joiners.
+fn vouch(evidence: &mut BTreeMap<Tag, Evidence>, trusted: Vec<NodeId>) {
+    let mut vouchers = Vec::from_iter(trusted.into_iter().map(Tag::from));
+    while let Some(voucher) = vouchers.pop() {
+        for tag in evidence.get(&voucher).map(|it| it.reaches.clone()).unwrap_or_default() {
+            if !std::mem::replace(&mut evidence.entry(tag).or_default().is_vouched_for, true) {
+                vouchers.push(tag);
+            }
+        }
+    }
 }
 
 fn announce(before: Standing, after: Standing, address: &str) {
@@ -193,6 +219,7 @@ mod tests {
     use State::{Active, Joining, Unreachable};
 
     use super::*;
+    use crate::planner::fleet::Fleet;
     use crate::reach::Reach;
     use crate::worker::tests::worker;
 
@@ -207,6 +234,10 @@ mod tests {
         fn new(nodes: CellId) -> Rig {
             let published = (0..nodes).map(|cell| (cell, Rc::new(worker(cell, Active)))).collect();
             Rig { reachability: Reachability::new(&published), published, now: Instant(0) }
+        }
+
+        fn receivers(&self) -> Vec<CellId> {
+            Fleet::new(&self.published, |_| false).receivers().to_vec()
         }
 
         /// Every node is a witness of every other. `finds` is `None` while it has no outcome.
@@ -229,7 +260,8 @@ mod tests {
             for _ in 0..ms / 100 {
                 self.now = self.now + Duration::from_millis(100);
                 let mut workers = nodes.iter().map(|&cell| (cell, Rc::new(worker(cell, Active)))).collect();
-                let owns = |cell| self.published.get(&cell).is_some_and(|worker| worker.state == Active);
+                let fleet = Fleet::new(&self.published, |_| false);
+                let owns = |cell| fleet.bin(cell).is_some();
                 self.reachability.review(
                     &mut workers,
                     reports.iter().map(|(it, busy)| (it, *busy)),
@@ -285,7 +317,51 @@ mod tests {
     fn an_unreachable_node_has_keys_only_while_it_is_alone() {
         let mut rig = Rig::new(2);
         rig.after(500, &[0, 1], &[], |_, to| Some(to == 0));
-        assert_eq!(rig.after(9000, &[1], &[], |_, _| None), [Active]);
+        rig.after(9000, &[1], &[], |_, _| None);
+        assert_eq!(rig.receivers(), [1]);
         assert_eq!(rig.after(9000, &[1, 2], &[], |_, _| Some(false)), [Unreachable, Active]);
+        assert_eq!(rig.receivers(), [2]);
+    }
+
+    #[test]
+    fn a_restarted_node_is_preferred_to_those_that_stood_in_whoever_plans() {
+        for (stand_ins, all) in [(&[1][..], &[0, 1][..]), (&[1, 2], &[0, 1, 2])] {
+            let (mut rig, finds) = (Rig::new(1), |from, to| Some(from != 0 && to != 0));
+            rig.after(500, all, &[], finds);
+            rig.after(9000, stand_ins, &[], finds);
+            assert_eq!(rig.receivers(), stand_ins);
+            rig.reachability = Reachability::new(&rig.published);
+            rig.after(9000, &[stand_ins, &[3]].concat(), &[], |from, to| Some(from != 3 && to != 3));
+            assert_eq!(rig.receivers(), [3]);
+        }
+    }
+
+    #[test]
+    fn joiners_that_only_each_other_reach_get_nothing_and_depose_nobody() {
+        for (busy, reach_out) in [(&[][..], false), (&[0], false), (&[0], true)] {
+            let finds = |from, to| Some(from != 0 && (to != 0 || reach_out));
+            let states = Rig::new(1).after(9000, &[0, 1, 2, 3], busy, finds);
+            assert_eq!(states, [Active, Unreachable, Unreachable, Unreachable]);
+        }
+    }
+
+    #[test]
+    fn trust_spreads_through_joiners_at_once() {
+        let finds = |from, to| (from == (to + 1) % 4).then_some(true);
+        assert_eq!(Rig::new(1).after(100, &[0, 1, 2, 3], &[], finds), [Active; 4]);
+    }
+
+    #[test]
+    fn nodes_without_clients_depose_one_that_has_some_only_if_it_reaches_them() {
+        let (mut rig, all) = (Rig::new(3), [0, 1, 2]);
+        assert_eq!(rig.after(9000, &all, &[0], |from, to| Some(from != 0 && to != 0)), [Active; 3]);
+        assert_eq!(rig.after(500, &all, &[0], |_, to| Some(to != 0)), [Unreachable, Active, Active]);
+    }
+
+    #[test]
+    fn clients_redeem_nodes_that_no_trusted_one_is_left_to_reach() {
+        let (mut rig, finds) = (Rig::new(1), |from, to| Some(from != 0 && to != 0));
+        rig.after(500, &[0, 1, 2], &[], finds);
+        assert_eq!(rig.after(9000, &[1, 2], &[1, 2], finds), [Active; 2]);
     }
 }

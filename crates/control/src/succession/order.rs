@@ -49,7 +49,8 @@ pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeI
     let mine = ring.iter().position(|&(_, cell)| cell == me).expect("it was added");
     // What it took would have to be handed on again, so it lets every other heir go first.
     let is_unreachable = plan.workers.get(&me).is_some_and(|worker| worker.state == State::Unreachable);
-    let handicap = if is_unreachable { 2 * HEIRS } else { 0 };
+    let has_betters = State::of_receivers(plan.workers.values()) == State::Active;
+    let handicap = if is_unreachable && has_betters { 2 * HEIRS } else { 0 };
     let lot = plan.placements.len().div_ceil(ring.len() * HEIRS);
 
     let mut watched_ranges = Vec::new();
@@ -83,7 +84,8 @@ pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeI
 
 /// `(position, cell)`, in order. Workers that own nothing are scattered.
 fn ring(plan: &Plan, me: CellId) -> Vec<(PartitionId, CellId)> {
-    let stays = |state| matches!(state, State::Joining | State::Active);
+    let receiving = State::of_receivers(plan.workers.values());
+    let stays = |state| state == State::Joining || state == receiving;
     let cells = plan.workers.iter().filter(|(_, worker)| stays(worker.state)).map(|(&cell, _)| cell);
     let scatter =
         |cell: CellId| (cell as usize * 0x9e37 % 0x10000 * plan.placements.len() / 0x10000) as PartitionId;

@@ -26,7 +26,7 @@ pub(super) fn warnings(board: &Board) -> Vec<String> {
             Vec::from_iter(beating.iter().filter(|it| misses(&it.1)).map(|it| it.0.address.as_str()));
         let is_idle = own.iter().all(|report| report.requests_per_second == 0);
         let whence = if node.workers.iter().any(|worker| worker.state == State::Unreachable) {
-            "any other, and is given no keys".to_owned()
+            "any other, and is given no keys while a better node runs".to_owned()
         } else if !missed_by.is_empty() {
             missed_by.join(", ")
         } else if beating.len() == 1 && is_idle && !accepts(&node.address) {
