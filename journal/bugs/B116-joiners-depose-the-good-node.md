@@ -1,9 +1,12 @@
 # B116: two joiners in a wrong subnet take every key from the one good node
 
-- **Status.** Open.
+- **Status.** Fixed.
 - **Found by** reading [B51](B51-unreachable-node.md)'s fix, and then fault testing with a packet filter.
-- **Shows as** the node that has the clients losing all its slots, for as long as the joiners run. Three runs of three. On 0.3.0 it kept a third. Three such joiners took half from three good nodes.
+- **Showed as** the node that has the clients losing all its slots, for as long as the joiners run. Three runs of three. On 0.3.0 it kept a third. Three such joiners took half from three good nodes.
 - **Promise.** Keys wait 5 s at most. [The journal](../reachability.md) says that joiners from a wrong subnet cannot depose the one good node.
 - **Cause.** Such joiners reach each other. That makes each `Trusted`, and a credible witness against the good node, whether or not that has requests.
-- **Suggested fix.** Trust a joiner only when a node that is already trusted reaches it. Let no witness without requests depose a node that has some.
-- **Script.** `joiners_depose_the_good_node`.
+- **Fix.** A node is trusted, or trusted again, only when a chain of connections leads to it from a trusted one. Only a trusted witness deposes. One without requests deposes a node that has some only if that node reaches it.
+- **Cost.** Joiners that are cut from every node with keys get none until those are stopped, even if clients reach only the joiners.
+- **What remains**, by reasoning. Two nodes that are trusted already, and then are cut off together, still depose a third whose clients all wait for them: it has no requests, as in [B120](B120-cut-in-a-fleet-of-two.md).
+  And of four or more such joiners, one may have no trusted witness. It stays untried, and would be trusted if the last trusted node left.
+- **Tests.** `joiners_that_only_each_other_reach_get_nothing_and_depose_nobody` and `nodes_without_clients_depose_one_that_has_some_only_if_it_reaches_them`. On real processes the good node kept every slot, in three runs.

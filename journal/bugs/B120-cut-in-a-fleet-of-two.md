@@ -6,5 +6,6 @@
 - **Promise.** Keys wait 5 s at most, and [the journal](../reachability.md) says that of two nodes the one with requests wins.
 - **Cause.** A fixed number of sessions that retry are all waiting for the cut node within milliseconds. They ask the other only for maps, which do not count as requests. So neither is a credible witness.
   One more client that goes on to other keys should end it.
-- **Suggested fix.** Count any command from a client, or a new client's connection, as a sign that a node is reached. A leaver's and a joiner's should count too, which would help [B115](B115-restart-beside-unreachable-node.md).
+- **Suggested fix.** Count any command from a client, or a new client's connection, as a sign that a node is reached.
+  It needs a new signal from the connections to the board. A local health check must not count, or a cut node would seem to have clients.
 - **Script.** `cut_in_a_fleet_of_two`.
