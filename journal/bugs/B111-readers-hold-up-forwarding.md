@@ -1,4 +1,4 @@
-Status: open. It showed in 3 runs of 3 with [the fix of B42](B42-forwarded-replies-memory.md), and not in 2 runs from before it, so it is a regression. The control passed.
+Status: fixed for a fleet with no fault, and open after a pause of 150 ms. It was a regression from [the fix of B42](B42-forwarded-replies-memory.md).
 
 # B111: readers of large values make a node's small forwarded writes fail
 
@@ -6,7 +6,16 @@ Status: open. It showed in 3 runs of 3 with [the fix of B42](B42-forwarded-repli
 - **Showed as** `TRYAGAIN the slot is changing owner` after 3 s for 12 of 12 one-byte `SET`s through an any-key port, while 250 other clients read 4 MB values through it.
   In `loads.limits`, small writes also got `UNKNOWN`, and a read of 2 KB waited 7.7 s. No slot moved. The owner's own clients were served in 0.13 s.
 - **Promise.** "Bad clients cost bounded memory, and starve nobody" (`docs/promises.md`), and `UNKNOWN` is for a node that fails (`docs/clients.md`).
-- **Cause**, from the code. `make_room` in `forward/peer.rs` stops the whole channel for up to 2 s before each long answer, so short answers wait behind all of them.
-  The owner then stops reading orders (`BACKLOG_BYTES`), and takes that pause for a silence (`channel/silence.rs`). So it returns the next write, and the return too waits behind the long answers.
-- **Suggested fix.** Let short answers pass long ones, or have the owner hold long ones until the forwarder grants room. A pause in a node's own reading should not count as silence.
-- **Test.** `tests/known-bugs/run BINARY B111` (`readers_hold_up_forwarding`).
+- **Cause**, from the code. `make_room` in `forward/peer.rs` stopped the whole channel for up to 2 s before each long answer, so short answers waited behind all of them.
+  The owner then stopped reading orders (`BACKLOG_BYTES`), and took that pause for a silence (`channel/silence.rs`). So it returned the next write, and the return too waited behind the long answers.
+- **Fix.** Long answers wait at their owner, in a window of 2 MiB that the forwarder moves when its clients have room (`channel/window.rs`, `forward/flow.rs`). Short answers pass them, except within one session:
+  if the channel then broke, a read would be sent again and see a later write. Replies that are charged no longer stop the owner's reading.
+- **That was not enough.** The first write after a silence goes back, and its lane then waits for every read of its partition: 4 of 4 writes still got `TRYAGAIN`.
+  So a forwarder that awaits answers sends a pulse every 50 ms, and the owner renews its count at the first pulse after a silence, before any write needs it.
+- **Cost.** A round trip between long answers of over 2 MiB, and 20 small messages a second on a busy channel. Throughput was not measured.
+- **Still open.**
+  - A write that arrives just after a real pause of 150 ms still goes back. Its partition then gets `TRYAGAIN` through that port until the earlier reads are answered.
+    On cores shared with another load, that happened unprovoked in 2 runs of 3 (the pause is inferred), and on free cores in 0 of 4. Pausing both nodes for 0.2 s showed it in 2 of 2. A fix must let a lane send again while other sessions' reads are out, which changes S16's generations.
+  - While an owner has no room for orders, it cannot hear the window move, and lifts it to avoid a deadlock. The forwarder then stops the channel as before.
+  - Answers of up to 256 KiB have no window. They stop the channel while clients are reading 96 MiB. These last two are from the code.
+- **Tests.** `small_writes_pass_the_long_replies_of_their_channel`, and those of `window.rs` and `silence.rs`. What is open: `tests/known-bugs/run BINARY B111` (`readers_hold_up_forwarding`).

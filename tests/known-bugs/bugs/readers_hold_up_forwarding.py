@@ -1,12 +1,14 @@
-"""250 clients of one node's any-key port each read three 4 MB values of another node, at 4.5 MB/s. Nothing fails.
-Another client of that port sets a small key of the same owner.
+"""250 clients of one node's any-key port each read three 4 MB values of another node, at 4.5 MB/s.
+Another client of that port sets a small key in the slot of one of them. Both nodes are paused once, for 0.2 s.
 
 Right outcome: its writes are answered OK within 5 s.
---control sends the readers straight to the owner.
+--control leaves out the pause.
 """
 
 import collections
 import contextlib
+import signal
+import threading
 import time
 
 from harness.checks import Crew, judge, now
@@ -21,12 +23,13 @@ def case(lab, control):
     cluster = Cluster(lab, compute=0, mib=192)
     owner, front = cluster.add(cache="64MiB"), cluster.add()
     cluster.settle()
-    small, *keys = cluster.keys_on(owner, 9)
+    keys = cluster.keys_on(owner, 8)
+    small = f"{{{keys[0]}}}small"
     for key in keys:
         cluster.ask(owner, "SET", key, b"v" * SIZE)
 
     def read(key):
-        with contextlib.suppress(OSError), Connection((owner if control else front).any_key, 10) as connection:
+        with contextlib.suppress(OSError), Connection(front.any_key, 10) as connection:
             connection.send([("GET", key)] * VALUES)
             left = VALUES * (SIZE + 12)
             while left > 0 and not crew.stopped.is_set() and (piece := connection.input.read(min(left, PIECE))):
@@ -37,6 +40,10 @@ def case(lab, control):
     with Crew() as crew:
         for number in range(250):
             crew.repeat(lambda key=keys[number % 8]: read(key))
+        time.sleep(1)
+        for node in () if control else (owner, front):
+            node.signal(signal.SIGSTOP)
+            threading.Timer(0.2, node.signal, [signal.SIGCONT]).start()
         end = now() + 10
         while now() < end:
             began = now()

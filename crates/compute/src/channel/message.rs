@@ -31,6 +31,8 @@ pub enum Message {
         number: u64,
     },
     Arrivals(u64),
+    /// This many more bytes of long answers have been taken. See [`super::window`].
+    Taken(u64),
     /// The sender's plan counts the receiver dead.
     Replaced {
         plan_version: u64,

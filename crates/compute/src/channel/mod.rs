@@ -4,6 +4,7 @@ pub mod fence;
 pub mod message;
 pub mod questions;
 pub mod silence;
+pub mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use self::fence::{Caller, Permit};
 use self::message::Message;
 use self::questions::{Asked, Questions};
 use self::silence::Silence;
+use self::window::{Unsent, Window};
 use crate::flight::{Replies, ReplyCharge};
 use crate::work::Answer;
 
@@ -31,11 +33,14 @@ pub enum Pending<O> {
 /// `O` is an operation, which a channel keeps until its answer comes.
 pub struct Channel<O> {
     outgoing: RefCell<Vec<Message>>,
-    /// The size of the replies in `outgoing`.
+    /// The size of the replies in `outgoing` that are too short to be charged.
     outgoing_bytes: Cell<usize>,
     /// For the longer replies that have not been written to another node, each with its order's id, oldest first.
     unwritten: RefCell<VecDeque<(u32, ReplyCharge)>>,
-    /// Notified when `outgoing` gains its first message, and when it is taken.
+    pub window: RefCell<Window>,
+    /// Of the long answers that have come, and that the other end still counts against its window.
+    pub untaken_bytes: Cell<usize>,
+    /// Notified when `outgoing` gains its first message, when it is taken, and when a long answer is held or comes.
     pub activity: Signal,
     pub pending: RefCell<Slab<Pending<O>>>,
     pub questions: RefCell<Questions>,
@@ -89,20 +94,24 @@ impl<O> Requester<O> {
     }
 
     #[inline]
-    pub fn answer(&self, partition: PartitionId, answer: Answer, replies: &Rc<Replies>) {
+    pub fn answer(&self, partition: PartitionId, session: u64, answer: Answer, replies: &Rc<Replies>) {
         let Some(channel) = self.channel.upgrade().filter(|channel| channel.is_open()) else { return };
-        match &answer {
-            Answer::Reply(reply) => {
-                channel.outgoing_bytes.update(|bytes| bytes + reply.len());
-                if !self.is_sibling
-                    && let Some(charge) = replies.charge(reply.len())
-                {
-                    channel.unwritten.borrow_mut().push_back((self.id, charge));
-                }
+        let charge = match &answer {
+            Answer::Reply(_) if self.is_sibling => None,
+            Answer::Reply(reply) => replies.charge(reply.len()),
+            _ => {
+                channel.shut_out.borrow_mut().insert(partition, self.generation);
+                None
             }
-            _ => drop(channel.shut_out.borrow_mut().insert(partition, self.generation)),
+        };
+        let passed = channel.window.borrow_mut().hold(Unsent { id: self.id, session, answer, charge });
+        match passed {
+            Some(unsent) => channel.send_answer(unsent),
+            None => {
+                channel.move_window(|_| ());
+                channel.activity.notify();
+            }
         }
-        channel.push(Message::Answer { id: self.id, answer });
     }
 }
 
@@ -116,6 +125,8 @@ impl<O> Channel<O> {
             outgoing: RefCell::default(),
             outgoing_bytes: Cell::new(0),
             unwritten: RefCell::default(),
+            window: RefCell::default(),
+            untaken_bytes: Cell::new(0),
             activity: Signal::default(),
             pending: RefCell::default(),
             questions: RefCell::default(),
@@ -154,6 +165,35 @@ impl<O> Channel<O> {
         if outgoing.len() == 1 {
             self.activity.notify();
         }
+    }
+
+    #[inline]
+    fn send_answer(&self, Unsent { id, answer, charge, .. }: Unsent) {
+        match (charge, &answer) {
+            (Some(charge), _) => self.unwritten.borrow_mut().push_back((id, charge)),
+            (None, Answer::Reply(reply)) => self.outgoing_bytes.update(|bytes| bytes + reply.len()),
+            (None, _) => {}
+        }
+        self.push(Message::Answer { id, answer });
+    }
+
+    /// Sends the answers that the window lets go after `change`.
+    pub fn move_window(&self, change: impl FnOnce(&mut Window)) {
+        let mut window = self.window.borrow_mut();
+        change(&mut window);
+        while let Some(unsent) = window.release() {
+            self.send_answer(unsent);
+        }
+    }
+
+    /// Whether any that are charged have not been written.
+    pub fn holds_replies(&self) -> bool {
+        !self.unwritten.borrow().is_empty() || self.window.borrow().holds_any()
+    }
+
+    /// Whether the other end may have answers that it cannot send until this one makes room.
+    pub fn holds_up_answers(&self) -> bool {
+        self.is_held_up.get() || self.untaken_bytes.get() >= window::WINDOW_BYTES
     }
 
     pub fn tell_arrivals(&self, arrivals: u64) {
@@ -208,6 +248,7 @@ impl<O> Channel<O> {
         self.closed.set(true);
         self.outgoing.take();
         self.unwritten.take();
+        self.window.take();
         self.questions.take();
         self.pending.take()
     }

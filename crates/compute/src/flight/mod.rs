@@ -4,7 +4,8 @@
 //! - Clients' requests wait for those of other clients, which end on some node's store.
 //! - Other nodes' orders have a gauge of their own, since two nodes' clients may each wait for the other node.
 //! - A store's jobs wait for replies to be confirmed and written. Confirmation needs only the pool.
-//! - Answers from other nodes wait for clients to read, and not for long.
+//! - Answers from other nodes wait for clients to read, and not for long. Long ones wait at their sender
+//!   (`channel::window`).
 //!
 //! Nobody waits for a client that sends or reads too slowly (`serving::pacing`). What those hold is bounded by closing
 //! them (`replies::client`).

@@ -6,6 +6,7 @@
 
 mod cut_off;
 mod failure;
+mod flow;
 mod handshake;
 mod peer;
 mod receive;

@@ -14,26 +14,26 @@ use tenure_resp::Request;
 use tenure_store::Length;
 
 use super::failure::Failure;
+use super::flow::{self, ANSWERS_PATIENCE};
 use super::handshake::Callee;
 use super::receive::{close, receive};
 use super::{cut_off, handshake, wire};
+use crate::channel::window::{WINDOW_BYTES, long_bytes};
 use crate::flight::{Charge, Flight, OPERATION_BYTES};
 use crate::operation::Channel;
 use crate::worker::Worker;
 
 /// A node that owes answers is given up after this much silence...
-const SILENCE_PATIENCE: Duration = Duration::from_secs(4);
+pub const SILENCE_PATIENCE: Duration = Duration::from_secs(4);
 /// ...or after this much, once the plan says that it is dead.
 const SILENCE_CHECK: Duration = Duration::from_millis(50);
 const REDIAL_AFTER_BREAK: Duration = Duration::from_millis(20);
 const REDIAL_AFTER_WRONG_NODE: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-/// An answer waits for room for no longer, so that its sender does not give this node up.
-const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 64 << 10;
 const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
-/// No more orders are read while this much waits to be sent.
-const BACKLOG_BYTES: usize = 4 << 20;
+/// No more orders are read while this much waits to be sent, in replies that nothing else limits.
+pub const BACKLOG_BYTES: usize = 4 << 20;
 
 /// Carries `channel` until that fails, and returns when the node may be dialled again.
 pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, address: &str) {
@@ -46,7 +46,12 @@ pub async fn dial(worker: &Rc<Worker>, channel: &Rc<Channel>, node: NodeId, addr
             timeout(handshake::PATIENCE, introduction).await.ok_or(Failure::Silent)??;
             reached = true;
             let announce = async { cut_off::announce(worker, channel, node).await };
-            select(pin!(carry(worker, channel, &stream)), pin!(announce)).await.factor_first().0
+            let pace = async {
+                let (take, pulse) = (pin!(flow::take_answers(worker, channel)), pin!(flow::pulse(channel)));
+                match select(take, pulse).await.factor_first().0 {}
+            };
+            let beside = async { select(pin!(announce), pin!(pace)).await.factor_first().0 };
+            select(pin!(carry(worker, channel, &stream)), pin!(beside)).await.factor_first().0
         };
         let (converse, silence) = (pin!(converse), pin!(notice_silence(worker, channel, node)));
         let Err(failure) = select(converse, silence).await.factor_first().0;
@@ -89,7 +94,8 @@ pub async fn admit(worker: Rc<Worker>, stream: Stream, hello: Request) {
 /// For a caller that has passed [`handshake::authenticate`].
 pub async fn serve(worker: &Rc<Worker>, stream: &Stream) {
     let channel = Rc::new(Channel::to_peer());
-    let Err(failure) = carry(worker, &channel, stream).await;
+    let stop = async { Err(flow::notice_stop(worker, &channel).await) };
+    let Err(failure) = select(pin!(carry(worker, &channel, stream)), pin!(stop)).await.factor_first().0;
     tracing::debug!("a node that forwarded to this one is gone: {failure}");
     close(worker, &channel, true);
 }
@@ -159,6 +165,10 @@ async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Re
             }
             receive(worker, channel, message, Some(head.bytes));
             room = None;
+            if long_bytes(head.reply_bytes()) > 0 {
+                channel.untaken_bytes.update(|bytes| bytes + head.reply_bytes());
+                channel.activity.notify();
+            }
             channel.activity.until(|| channel.outgoing_bytes() < BACKLOG_BYTES).await;
         }
         if since_yield >= READ_BYTES {
@@ -175,11 +185,18 @@ async fn make_room(worker: &Worker, channel: &Channel, head: wire::Head) -> Opti
         let bytes = head.bytes + OPERATION_BYTES;
         return Some(match orders.try_reserve(bytes) {
             Some(room) => room,
-            None => orders.reserve(bytes).await,
+            None => {
+                // The orders that have the room may be waiting for this channel's answers to leave.
+                channel.move_window(|window| window.is_lifted = true);
+                let room = orders.reserve(bytes).await;
+                channel.move_window(|window| window.is_lifted = false);
+                room
+            }
         });
     }
-    let length = Length::of(head.bytes)?;
-    let is_welcome = || !replies.congestion().holds_back(length);
+    let length = Length::of(head.reply_bytes())?;
+    let was_asked_for = length == Length::Long && channel.untaken_bytes.get() < WINDOW_BYTES;
+    let is_welcome = || was_asked_for || !replies.congestion().holds_back(length);
     if is_welcome()
         && let Some(room) = answers.try_reserve(head.bytes)
     {
@@ -203,7 +220,7 @@ async fn notice_silence(worker: &Worker, channel: &Channel, node: NodeId) -> Res
         channel.quiet_since.update(|since| since.or(Some(now())));
         sleep(SILENCE_CHECK).await;
         // Counted in checks, so that this worker's own pause is not held against the other node.
-        let is_silent = channel.answers_received() == before && !channel.is_held_up.get();
+        let is_silent = channel.answers_received() == before && !channel.holds_up_answers();
         silence = if is_silent { silence + SILENCE_CHECK } else { Duration::ZERO };
         channel.quiet_since.update(|since| since.filter(|_| !silence.is_zero()));
         let is_alive = worker.placement.view().node(node).is_some_and(|node| node.alive);

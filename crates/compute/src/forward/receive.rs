@@ -32,6 +32,12 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
             channel.tell_arrivals(worker.node.fences.arrivals());
         }
         Message::Arrivals(count) => channel.arrivals.set(count),
+        Message::Taken(bytes) => {
+            if channel.silence.renew(&worker.node.fences) {
+                channel.tell_arrivals(worker.node.fences.arrivals());
+            }
+            channel.move_window(|window| window.note_taken(bytes as usize));
+        }
         Message::Replaced { plan_version } => cut_off::note_replacement(worker, plan_version),
         Message::Answer { id, answer } => match channel.take_answered(id) {
             Some(Pending::One(operation)) => settle(worker, operation, answer),

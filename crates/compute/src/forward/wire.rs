@@ -14,6 +14,7 @@
 //! REPLACED  plan version u64
 //! OPENING   worker u128 | number u64
 //! ARRIVALS  count u64
+//! TAKEN     bytes u64
 //! ```
 
 use std::sync::Arc;
@@ -47,6 +48,7 @@ const EVAL: u8 = 7;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
 const ARRIVALS: u8 = 66;
+const TAKEN: u8 = 67;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
 const RETURNED: u8 = 130;
@@ -89,6 +91,10 @@ pub fn encode<'a>(message: &'a Message, output: &mut BytesMut) -> &'a [u8] {
         Message::Arrivals(count) => {
             output.put_u64_le(*count);
             ARRIVALS
+        }
+        Message::Taken(bytes) => {
+            output.put_u64_le(*bytes);
+            TAKEN
         }
         Message::Answer { id, answer } => {
             let (kind, reply) = match answer {
@@ -186,6 +192,14 @@ pub struct Head {
     pub is_order: bool,
 }
 
+impl Head {
+    /// Of an answer: what follows its kind and id.
+    #[inline]
+    pub fn reply_bytes(self) -> usize {
+        if self.is_order { 0 } else { self.bytes.saturating_sub(5) }
+    }
+}
+
 #[inline]
 pub fn peek(mut input: &[u8]) -> Option<Head> {
     Some(Head { bytes: input.try_get_u32_le().ok()? as usize, is_order: input.try_get_u8().ok()? < REPLACED })
@@ -217,6 +231,7 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
             }));
         }
         ARRIVALS => return Ok(Some(Message::Arrivals(body.try_get_u64_le()?))),
+        TAKEN => return Ok(Some(Message::Taken(body.try_get_u64_le()?))),
         _ => {}
     }
     let id = body.try_get_u32_le()?;
@@ -340,7 +355,7 @@ mod tests {
             .map(Message::Order)
             .iter()
             .chain(&answers)
-            .chain(&[Message::Replaced { plan_version: 6 }, Message::Arrivals(7)])
+            .chain(&[Message::Replaced { plan_version: 6 }, Message::Arrivals(7), Message::Taken(8)])
             .chain(&[Message::Opening { worker: 8, number: 9 }])
             .map(encoded)
             .collect()

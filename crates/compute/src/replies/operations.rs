@@ -81,7 +81,7 @@ pub fn conclude(worker: &Worker, mut operation: Box<Operation>, answer: Answer) 
             if matches!(answer, Answer::Returned) {
                 requester.tell_arrivals(worker.node.fences.arrivals());
             }
-            requester.answer(operation.partition, answer, &worker.clients.flight.replies)
+            requester.answer(operation.partition, operation.session, answer, &worker.clients.flight.replies)
         }
         (Origin::Task(awaited), answer) => {
             awaited.answer.set(Some(answer));

@@ -1,3 +1,4 @@
+mod bystanders;
 mod flight;
 
 use std::io::Write;

@@ -1,0 +1,98 @@
+//! Long replies on their way to another node keep nobody else waiting.
+
+use std::io::{Read, Write};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tenure_fleet::NodeId;
+use tenure_resp::key_slot;
+
+use crate::support::*;
+
+const VALUE_BYTES: usize = 4_000_000;
+
+/// Node 0 has eight large values, which are read through the any-key port of `front`.
+struct Scene {
+    cluster: Cluster,
+    front: NodeId,
+    port: SocketAddr,
+    large_keys: Vec<String>,
+    /// In another partition of that node.
+    other_key: String,
+}
+
+impl Scene {
+    fn new() -> Scene {
+        let mut cluster = Cluster::start_with(|config| {
+            (config.compute_nodes, config.threads, config.cache_bytes) = (1, 1, 64 << 20);
+        });
+        let (front, port) = cluster.add_with_port("--any-key-listen");
+        let mut wire = cluster.connect(0);
+        let mut keys = (0..).map(|key: u32| key.to_string());
+        let mut is_owned = |key: &String| wire.named_for(key) == Some(cluster.address(0));
+        let tag = keys.find(&mut is_owned).unwrap();
+        let is_far = |key: &String| key_slot(key.as_bytes()).abs_diff(key_slot(tag.as_bytes())) > 2048;
+        let other_key = keys.filter(is_far).find(is_owned).unwrap();
+        let large_keys = Vec::from_iter((0..8).map(|number| format!("{{{tag}}}{number}")));
+        for key in &large_keys {
+            let set = format!("SET {key} {}", "x".repeat(VALUE_BYTES));
+            eventually("it is set", || Wire::connect(port).call(&set) == ok());
+        }
+        Scene { cluster, front, port, large_keys, other_key }
+    }
+
+    /// Each reader takes 4.5 MB a second at most, which is fast enough to be waited for.
+    fn with_readers(&self, readers: usize, meanwhile: impl FnOnce()) {
+        let stop = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            let _stop = SetOnDrop(stop);
+            for key in self.large_keys.iter().cycle().take(readers) {
+                let mut stream = Wire::connect(self.port).stream;
+                stream.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+                stream.write_all(&encode(&vec![format!("GET {key}"); 16])).unwrap();
+                scope.spawn(move || {
+                    while !stop.load(Relaxed) {
+                        drop(std::io::copy(&mut (&stream).take(225_000), &mut std::io::sink()));
+                        thread::sleep(Duration::from_millis(50));
+                    }
+                });
+            }
+            meanwhile();
+        });
+    }
+}
+
+#[test]
+fn small_writes_pass_the_long_replies_of_their_channel() {
+    let scene = Scene::new();
+    let (mut wire, set) = (Wire::connect(scene.port), format!("SET {} 1", scene.other_key));
+    scene.with_readers(250, || {
+        let mut waits = [(); 21].map(|()| {
+            thread::sleep(Duration::from_millis(200));
+            let began = Instant::now();
+            assert_eq!(wire.call(&set), ok());
+            began.elapsed()
+        });
+        waits.sort();
+        assert!(waits[15] < Duration::from_millis(150) && waits[20] < Duration::from_secs(2), "{waits:?}");
+    });
+}
+
+#[test]
+fn replies_for_a_frozen_node_do_not_hold_up_the_owners_clients() {
+    let mut scene = Scene::new();
+    let (mut wire, value) = (scene.cluster.connect(0), "x".repeat(300_000));
+    assert_eq!(wire.call(&format!("SET {} {value}", scene.other_key)), ok());
+    scene.with_readers(100, || {
+        eventually("replies pile up", || wire.counter("client_buffer_bytes") > 40 << 20);
+    });
+    scene.cluster.fleet.freeze(scene.front).unwrap();
+    let (frozen_at, value) = (Instant::now(), bulk(value));
+    while frozen_at.elapsed() < Duration::from_secs(1) {
+        let began = Instant::now();
+        assert!(wire.call(&format!("GET {}", scene.other_key)) == value);
+        assert!(began.elapsed() < Duration::from_secs(2), "it took {:?}", began.elapsed());
+    }
+}
