@@ -11,3 +11,13 @@ On an otherwise idle 32-core virtual machine, three alternating runs each of `te
 | `--closed 32k --expiring 100% --expiry 1h` | 1,072, 1,969, 1,495 | 1,746, 1,765, 1,580 |
 
 The host withheld more CPU from the first commit's runs, so no gain is claimed. Any cost is smaller than that noise, also where reads must confirm the time.
+
+The second round of fixes, at `b662124` against `8dd6fd5`, measured in the same way:
+
+| With | Before | After |
+|---|---|---|
+| `--closed 32k` | 2,003, 1,883, 2,249 | 1,937, 1,688, 2,048 |
+| `--closed 2k --pooled` | 461, 534, 585 | 491, 525, 490 |
+
+Each multiplexed run was 3 to 10% below the one before it, so a cost of about that size is likely, though the ranges overlap. It was not traced to one fix. The pooled runs show no consistent difference.
+Forwarding through the any-key port, which changed most, was not measured.
