@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.."
 export AUDIT_ROUNDS=${1:-3} AUDIT_DOWN_SECONDS=60
 
 cargo test --release -p tenure-audit
+cargo test --release -p tenure --test cli -- --ignored
 cargo build --release -p tenure -p tenure-audit
 binaries=${CARGO_TARGET_DIR:-target}/release
 for copies in 2 1; do
