@@ -5,7 +5,7 @@ metadata: {name: tenure-compute}
 spec:
   scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: tenure-compute}
   minReplicas: 2
-  maxReplicas: 32
+  maxReplicas: 96
   metrics:
     # Not CPU use, which is high at any load. ../monitoring/prometheus-adapter.yaml provides this.
     - type: Pods

@@ -43,7 +43,7 @@ spec:
             - {name: cluster, containerPort: 7000}
             - {name: any-key, containerPort: 6379}
             - {name: metrics, containerPort: 7200}
-          # No CPU limit: throttling is a freeze, and a node that is frozen for 500 ms is taken over.
+          # No CPU limit: throttling is a freeze, and a node that is frozen for 150 ms is taken over.
           resources:
             requests: {cpu: "1", memory: 1Gi}
             limits: {memory: 1Gi}

@@ -8,7 +8,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Some keys have no owner.
-          description: A takeover needs under a second. Run `tenure status`.
+          description: A takeover usually needs under a second. Run `tenure status`.
       - alert: TenureMemoryNodeUnreachable
         expr: max by (job, namespace) (tenure_pool_members_unreachable) > 0
         for: 1m
@@ -29,14 +29,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Puts are being refused.
-          description: Add a memory node, or delete keys.
+          description: Delete keys, or add two memory nodes, since a write needs room on two.
       - alert: TenurePoolFilling
         expr: sum by (job, namespace) (tenure_live_bytes) / max by (job, namespace) (tenure_pool_capacity_bytes) > 0.67
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: Live data takes over two thirds of the pool.
-          description: Cleaning costs more from here on. Add a memory node.
+          description: Cleaning costs more from here on. Add a memory node now, or two once the pool is full.
       - alert: TenurePartitionFilling
         expr: tenure_fullest_partition_keys / tenure_partition_key_limit > 0.8
         for: 15m
