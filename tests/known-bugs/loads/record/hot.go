@@ -104,7 +104,7 @@ func flood(id int, source string, done *sync.WaitGroup) {
 				break
 			}
 			if line[0] == '-' {
-				if problem = string(line[1 : len(line)-2]); write {
+				if problem = string(line[1 : len(line)-2]); write && !strings.HasPrefix(problem, "UNKNOWN") {
 					hotSent.Add(-1)
 				}
 				continue
