@@ -1,0 +1,53 @@
+"""redis-py 4.6.0, with its defaults and one thread, increments a key of the lister. A node joins and takes the key, and
+leaves again, with one `INCR` after each. Then the program calls `scan_iter()`. It needs pip, to fetch that version.
+
+Right: the scan lists all 100 keys, or fails. --control leaves out the `INCR` between the join and the leave.
+"""
+
+import signal
+import subprocess
+import sys
+import time
+
+from bugs.scan_after_redirect import KEYS, fill, join, steps
+from harness.checks import check, judge
+from harness.cluster import Cluster
+from harness.libraries import TARGET
+from harness.protocol import owner_in
+from harness.script import main
+
+LIBRARY = TARGET / "redis-py-4.6.0"
+PROGRAM = """
+import json, sys
+sys.path.insert(0, sys.argv[1])
+from redis import RedisCluster
+client = RedisCluster(sys.argv[2], int(sys.argv[3]))
+for key in map(str.strip, sys.stdin):
+    try:
+        answer = client.incr(key) if key else len(set(client.scan_iter("fixed*", 1000)))
+    except Exception as error:
+        answer = repr(error)
+    print(json.dumps(answer), flush=True)
+"""
+
+
+def case(lab, control):
+    if not LIBRARY.exists():
+        subprocess.run([sys.executable, "-m", "pip", "install", "-q", "--target", LIBRARY, "redis==4.6.0"], check=True)
+    cluster = Cluster(lab)
+    keys = cluster.keys_on(lister := fill(cluster), 300)
+    command = sys.executable, "-c", PROGRAM, str(LIBRARY), *map(str, lister.address)
+    step = steps(lab.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    step(keys[0])
+    joiner, taken = join(cluster, keys)
+    if not control:
+        step(taken[0])
+    joiner.signal(signal.SIGTERM)
+    time.sleep(2)
+    check(owner_in(cluster.slots(lister), taken[0]) == lister.address, "the key went to another node")
+    step(taken[0])
+    scans = [step() for _ in range(3)]
+    return judge(all(isinstance(scan, str) or scan == KEYS for scan in scans), f"scans of {KEYS} keys gave {scans}")
+
+
+main(case)
