@@ -96,3 +96,16 @@ fn with_two_copies_a_worker_leaves_a_copy_once_the_original_is_back() {
         eventually(async || word(&running, MOVED).await.ok().filter(|word| *word == written)).await;
     });
 }
+
+/// Nothing that it reaches knows of the move: see `journal/bugs/B103-moved-node-returns.md`.
+#[test]
+#[should_panic(expected = "the disk left behind was used")]
+fn the_disk_that_a_move_left_behind_is_not_used_by_a_worker_that_reaches_no_other() {
+    run(async {
+        let mut twins = Twins::start(2).await;
+        twins.move_to_copy().await.unwrap();
+        twins.nodes[1].restart();
+        [0, 2].into_iter().for_each(|other| twins.nodes[other].stop());
+        assert!(word(&open(&twins.nodes).await, MOVED).await.is_err(), "the disk left behind was used");
+    });
+}

@@ -35,11 +35,11 @@ impl Site {
         Site { fleet, directory }
     }
 
-    /// Two copies, in which every key is "new". Memory node 1 has a snapshot from when there were `founders`.
+    /// Two copies, in which every key is "new". Memory node 1, or the only founder, has a snapshot from when there were `founders`.
     fn migrated(founders: usize) -> Site {
         let mut site = Site::start(founders);
         site.fleet.kill(Compute(0)).unwrap();
-        site.take_snapshot(Memory(1));
+        site.take_snapshot(Memory(1.min(founders - 1)));
         for _ in founders..3 {
             let added = site.fleet.add_memory().and_then(|node| site.fleet.address(node)).unwrap();
             site.fleet.wait_until_ready().unwrap();
@@ -197,6 +197,19 @@ fn a_rollback_that_outlives_every_witness_is_not_served() {
     site.restore_snapshot(Memory(0));
     site.fleet.restart(Compute(0)).unwrap();
     assert!(!read_keys(node).contains(&Reply::Bulk("old".into())), "an old disk was served");
+}
+
+/// It looks like a sound pool of one member: see `journal/bugs/B15-disk-from-before-a-migration-served.md`.
+#[test]
+#[should_panic(expected = "an old disk was served")]
+fn a_disk_from_when_the_pool_had_one_member_is_not_served() {
+    let (mut site, port) = (Site::migrated(1), port());
+    [Compute(0), Memory(1), Memory(2)].into_iter().for_each(|node| site.fleet.kill(node).unwrap());
+    site.restore_snapshot(Memory(0));
+    let old = site.fleet.address(Memory(0)).unwrap();
+    let early = Tenure::start(&format!("compute --listen {} --pool {old}", port.address));
+    early.expect("serving");
+    assert!(!read_keys(port.address).contains(&Reply::Bulk("old".into())), "an old disk was served");
 }
 
 /// Format 1 dealt the roots round the members, so a partition's seat need not be where its root and data are.

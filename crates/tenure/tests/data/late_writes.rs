@@ -144,16 +144,25 @@ fn a_tools_versions_break_no_watch() {
     assert_eq!(application.say("EXEC"), Value::Array(Vec::new()));
 }
 
-#[test]
-fn a_restore_that_lost_its_replies_does_not_undo_what_came_after() {
+fn assert_lost_replies_undo_nothing(flags: &[&str]) {
     let source = Cluster::start(8);
     save_keys(&mut source.connect());
     assert_ends(&source.run(&["backup", "file"]), 0, "Saved 3 keys");
     let (cluster, _) = behind_a_relay(Some(|application| drop(application.say("SET {trip}a newer"))));
-    assert_ends(
-        &cluster.run(&["restore", source.directory.path().join("file").to_str().unwrap()]),
-        0,
-        " 3 keys",
-    );
-    assert_eq!(cluster.connect().say("GET {trip}a"), Value::Bulk("newer".into()));
+    let file = source.directory.path().join("file");
+    assert_ends(&cluster.run(&[&["restore", file.to_str().unwrap()], flags].concat()), 0, " 3 keys");
+    assert_eq!(cluster.connect().say("GET {trip}a"), Value::Bulk("newer".into()), "it was undone");
+}
+
+#[test]
+fn a_restore_that_lost_its_replies_does_not_undo_what_came_after() {
+    assert_lost_replies_undo_nothing(&[]);
+    assert_lost_replies_undo_nothing(&["--only-missing"]);
+}
+
+/// See `journal/bugs/B01-late-writes-of-tools.md`.
+#[test]
+#[should_panic(expected = "it was undone")]
+fn a_restore_that_overwrites_and_lost_its_replies_does_not_undo_what_came_after() {
+    assert_lost_replies_undo_nothing(&["--overwrite"]);
 }
