@@ -9,7 +9,6 @@ mod linearizability;
 mod value;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ pub use action::{Action, Family, Group};
 pub use client::{Client, Habits};
 pub use journals::{Journals, STILL_PREFIX};
 
-use crate::world::World;
+use crate::world::{WALL_ORIGIN_MS, World};
 use history::{Operation, Step, Token};
 use linearizability::Terms;
 
@@ -33,8 +32,8 @@ pub struct Workload {
     pub damaged: Cell<bool>,
     pub journals: Journals,
     histories: RefCell<Vec<Vec<Operation>>>,
-    /// Writes that were in only one journal when they were acknowledged, each with its group.
-    seen_once: RefCell<Vec<(usize, Operation)>>,
+    /// Writes that were in only one journal when they were acknowledged: the group, the step and its operation.
+    seen_once: RefCell<Vec<(usize, usize, Operation)>>,
     /// When the pool was migrated to two copies, if it began with one.
     pub had_one_copy_until: Cell<Duration>,
     serial: Cell<u64>,
@@ -62,11 +61,13 @@ impl Workload {
 
     /// Enters the operation where its call belongs: clients report batches in the order that they end.
     fn record(&self, group: usize, operation: Operation) {
-        // A write that is conditional, or past its deadline, may have stored nothing at its last attempt.
-        let has_one_copy = |&(_, step): &(usize, Step)| matches!(step, Step::Put(token, None) | Step::Append(token) if self.journals.has_one_copy(token));
-        if operation.returned.is_some() && operation.steps.iter().any(has_one_copy) {
-            let until_now = Operation { returned: Some(self.world.now()), ..operation.clone() };
-            self.seen_once.borrow_mut().push((group, until_now));
+        for (place, (_, step)) in operation.steps.iter().enumerate() {
+            if operation.returned.is_some()
+                && step.token().is_some_and(|token| self.journals.has_one_copy(token))
+            {
+                let until_now = Operation { returned: Some(self.world.now()), ..operation.clone() };
+                self.seen_once.borrow_mut().push((group, place, until_now));
+            }
         }
         let history = &mut self.histories.borrow_mut()[group];
         history.insert(history.partition_point(|earlier| earlier.called <= operation.called), operation);
@@ -87,20 +88,25 @@ impl Workload {
         self.histories.borrow().iter().map(Vec::len).sum()
     }
 
-    /// An attempt that was given up may have reached one journal. That is all that is seen of a write which another
-    /// then replaced in its batch.
-    fn check_copies(&self) -> Result<(), String> {
-        let needs_two = |(_, suspect): &&(usize, Operation)| suspect.called >= self.had_one_copy_until.get();
-        for (group, suspect) in self.seen_once.borrow().iter().filter(needs_two) {
+    /// An attempt that was given up may have reached one journal. That is all that is seen of a write which was then
+    /// replaced in its batch, or whose deadline passed before its last attempt.
+    fn check_copies(&self, skew_ms: u64) -> Result<(), String> {
+        for (group, place, suspect) in &*self.seen_once.borrow() {
+            let ((cell, step), returned) =
+                (suspect.steps[*place], suspect.returned.expect("it was acknowledged"));
+            let latest_ms = WALL_ORIGIN_MS + returned.as_millis() as u64 + skew_ms;
+            if suspect.called < self.had_one_copy_until.get()
+                || matches!(step, Step::Put(_, Some(deadline)) if deadline <= latest_ms)
+            {
+                continue;
+            }
             let overlaps = |other: &&Operation| {
-                Some(other.called) <= suspect.returned
-                    && other.returned.is_none_or(|end| end >= suspect.called)
+                other.called <= returned && other.returned.is_none_or(|end| end >= suspect.called)
             };
-            let key = |&(cell, _): &(usize, Step)| self.groups[*group].key(cell);
+            let key = |cell| self.groups[*group].key(cell);
             let history = &self.histories.borrow()[*group];
             let steps = history.iter().filter(overlaps).flat_map(|other| &other.steps);
-            let written: Vec<_> = steps.filter(|(_, step)| !step.is_read()).map(key).collect();
-            if written.len() == BTreeSet::from_iter(&written).len() {
+            if steps.filter(|&&(other, step)| !step.is_read() && key(other) == key(cell)).count() < 2 {
                 return Err(format!("a write was acknowledged with one copy: {suspect}"));
             }
         }
@@ -108,7 +114,7 @@ impl Workload {
     }
 
     pub fn check(&self, skew_ms: u64, is_thorough: bool) -> Result<(), String> {
-        self.check_copies()?;
+        self.check_copies(skew_ms)?;
         self.histories.borrow().iter().zip(self.groups.iter().cycle()).try_for_each(|(history, group)| {
             let is_one_key = group.family == Family::Fields;
             linearizability::check(history, Terms { skew_ms, is_one_key, is_thorough })
