@@ -1,6 +1,7 @@
 //! `accept_loss` in a pool of two copies.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::rc::Rc;
@@ -48,9 +49,11 @@ async fn write_and_leave(rig: &Rig, cell: u32, version: u8) -> Result<(), Mispla
     for partition in 0..PARTITIONS {
         owner.store.release(partition).await.unwrap();
     }
-    let usual =
-        (0..PARTITIONS).flat_map(|partition| [partition, (partition + 1) % 4].map(|on| (partition, on)));
-    if rig.check().await.placements == usual.collect() { Ok(()) } else { Err(Misplaced) }
+    if rig.check().await.placements == usual_placements() { Ok(()) } else { Err(Misplaced) }
+}
+
+fn usual_placements() -> BTreeSet<(u16, u16)> {
+    (0..PARTITIONS).flat_map(|partition| [partition, (partition + 1) % 4].map(|on| (partition, on))).collect()
 }
 
 async fn accept(rig: &Rig, member: u16) -> Result<(), AdminError> {
@@ -128,4 +131,36 @@ fn two_old_disks_cost_only_what_both_lack() {
         expect(&rig, |partition| if partition == 1 { vec![None, Some(1)] } else { vec![Some(2)] }).await;
         Ok(())
     });
+}
+
+/// As after any outage, logs have left their usual pairs. The test judges by where they really are.
+#[test]
+fn after_a_cut_two_lost_disks_cost_only_partitions_that_lay_on_both() {
+    for lost in [[0, 1], [0, 2], [1, 3]] {
+        with_members(4, 256, PARTITIONS, async move |mut rig| {
+            let owner = rig.owner(0, 1 << 20).await;
+            write(&owner, 1).await;
+            rig.nodes[1].stop();
+            write(&owner, 2).await;
+            rig.nodes[1].restart();
+            for partition in 0..PARTITIONS {
+                owner.store.release(partition).await.unwrap();
+            }
+            drop(owner);
+            let placements = rig.check().await.placements;
+            assert_ne!(placements, usual_placements());
+            let lay_on_both =
+                |partition| lost.iter().all(|&member| placements.contains(&(partition, member)));
+            lost.iter()
+                .for_each(|&member| replace_disk(&mut rig.nodes[member as usize], TempDir::new().unwrap()));
+            for member in lost {
+                accept(&rig, member).await.unwrap();
+            }
+            let may_have = |partition: u32| match lay_on_both(partition as u16) {
+                true => vec![None, Some(1), Some(2)],
+                false => vec![Some(2)],
+            };
+            expect(&rig, may_have).await;
+        });
+    }
 }
