@@ -21,10 +21,17 @@ const KEYS_WORTH_A_READ: usize = 16;
 /// ...but the first of them waits at most this many times as long as it has left to live now.
 const PATIENCE_FACTOR: u64 = 4;
 
+/// A segment that is worth reading.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Overdue {
+    pub since_ms: u64,
+    segment: Segment,
+}
+
 /// What one segment was found to hold.
 pub struct Review {
-    /// Keys that may have expired. Each must be looked up: it may have been written since.
-    pub suspects: Vec<Bytes>,
+    /// Keys that may have expired, with their values' lengths. Each must be looked up: it may have been written since.
+    pub suspects: Vec<(Bytes, usize)>,
     segment: Segment,
     again_at_ms: u64,
     checkpoint: Rc<Checkpoint>,
@@ -32,13 +39,22 @@ pub struct Review {
 }
 
 impl Partition {
-    pub fn review_is_due(&self, now_ms: u64) -> bool {
-        self.most_overdue(now_ms).is_some()
+    /// At most `most` segments, of those whose review is most overdue.
+    pub fn overdue(&self, now_ms: u64, most: usize) -> Vec<Overdue> {
+        let (index, log) = (self.index.borrow(), self.log.borrow());
+        let table = index.checkpoint.manifest.table.iter();
+        let table = table.map(|holding| (holding.review_at_ms.get(), holding.segment));
+        let chain = log.chain.links.iter().map(|link| (link.review_at_ms, link.segment));
+        let due = table.chain(chain).filter(|&(since_ms, _)| since_ms <= now_ms);
+        let mut due = Vec::from_iter(due.map(|(since_ms, segment)| Overdue { since_ms, segment }));
+        if due.len() > most {
+            due.select_nth_unstable(most);
+            due.truncate(most);
+        }
+        due
     }
 
-    /// Reads the segment whose review is most overdue.
-    pub async fn review(&self, now_ms: u64) -> Result<Option<Review>, Error> {
-        let Some(segment) = self.most_overdue(now_ms) else { return Ok(None) };
+    pub async fn review(&self, Overdue { segment, .. }: Overdue, now_ms: u64) -> Result<Review, Error> {
         let (checkpoint, log_end) = (self.index.borrow().checkpoint.clone(), self.log.borrow().end);
         let place = |offset| Place::new(self.id, segment, offset);
         let read = async |copy| {
@@ -61,7 +77,8 @@ impl Partition {
                 continue;
             }
             if deadline_ms <= now_ms {
-                suspects.push(Bytes::copy_from_slice(record.head.key));
+                let length = record.head.fragment.map_or(record.length(), |fragment| fragment.total as usize);
+                suspects.push((Bytes::copy_from_slice(record.head.key), length));
             } else {
                 lifetimes.push(deadline_ms - now_ms);
             }
@@ -73,7 +90,7 @@ impl Partition {
             [first, .., last] | [first @ last] => last.min(first.saturating_mul(1 + PATIENCE_FACTOR)),
         };
         let again_at_ms = now_ms.saturating_add(wait_ms.max(SOONEST_AGAIN_MS));
-        Ok(Some(Review { suspects, segment, again_at_ms, checkpoint, log_end }))
+        Ok(Review { suspects, segment, again_at_ms, checkpoint, log_end })
     }
 
     /// `conclusive` says that every suspect has been looked up, and deleted if it had expired.
@@ -94,17 +111,5 @@ impl Partition {
         for link in log.chain.links.iter_mut().filter(|link| link.segment == review.segment) {
             link.review_at_ms = again_at_ms;
         }
-    }
-
-    fn most_overdue(&self, now_ms: u64) -> Option<Segment> {
-        let (index, log) = (self.index.borrow(), self.log.borrow());
-        let table = index
-            .checkpoint
-            .manifest
-            .table
-            .iter()
-            .map(|holding| (holding.review_at_ms.get(), holding.segment));
-        let chain = log.chain.links.iter().map(|link| (link.review_at_ms, link.segment));
-        table.chain(chain).filter(|&(at_ms, _)| at_ms <= now_ms).min().map(|(_, segment)| segment)
     }
 }

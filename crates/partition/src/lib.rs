@@ -45,7 +45,7 @@ pub use copies::{
 };
 pub use cycle::Urgency;
 pub use error::Error;
-pub use expiry::Review;
+pub use expiry::{Overdue, Review};
 pub use geometry::{KeyHash, Limits};
 pub use index::{Clue, Footprint, Found, Listed, MOST_KEYS, Nominee, PinnedPage, QuickLookup};
 pub use log::{Key, Write};

@@ -260,6 +260,28 @@ fn keys_expire_whether_or_not_they_are_read() {
     });
 }
 
+/// Few of these values fit a segment. A search that paused for 5 ms after each would need over 10 s.
+#[test]
+fn large_values_expire_as_fast_as_they_were_written() {
+    for (value_bytes, count) in [(5_000, 6_400), (200_000, 160)] {
+        with_pool(1600, 4, async move |rig| {
+            let owner = rig.owner(0, 30_000).await;
+            let write = |key: u32| {
+                owner.run(&[key], Access::Overwrite, move |keys| {
+                    keys.put(0, 0, Some(keys.now_ms() + 300), vec![7; value_bytes].into());
+                    Vec::new()
+                })
+            };
+            for first in (0..count).step_by(count as usize / 32) {
+                assert!(join_all((first..first + count / 32).map(write)).await.iter().all(Result::is_ok));
+            }
+            let written = tenure_host::now();
+            eventually("expiry", async || key_count(&owner).await == Ok(0)).await;
+            assert!(written.elapsed() < Duration::from_secs(4), "it took {:?}", written.elapsed());
+        });
+    }
+}
+
 #[test]
 fn a_value_over_the_limit_changes_nothing() {
     with_pool(100, 4, async |rig| {
