@@ -156,6 +156,9 @@ The check that no write is acknowledged in one journal was wrong three times. An
 store nothing: another write replaced it in its batch, or its deadline had passed. And a token that is split between two records is first seen when a later
 write of its hash carries it whole. Such writes are now excused.
 
+The excuse was at first too wide: it covered conditional writes, all writes with deadlines, and any group in which some key was written twice. Now the same key must have been written again, or the deadline be near.
+A delete carries no token, so only the read-back with one node dead checks its copies.
+
 ### The first long run with two copies
 
 Of 92,056 seeds at `ec2260f`, 40 failed, and none by a lost or stale value. Ten were false alarms.

@@ -23,3 +23,15 @@ kept its version through `DEL` and `FLUSHALL`, so a stopped restore's writes cou
 wrote nothing, and with a listing of the partition. A job that loses most of its versions asks for fewer.
 
 A write whose reply was lost was also repeated over what an application had written since. In a cluster that was empty, a repetition now leaves a key that exists.
+
+## What is left
+
+With `--overwrite`, a write whose reply was lost is repeated, even if it had applied and an application has since written the key. `a_restore_that_overwrites_and_lost_its_replies_does_not_undo_what_came_after` shows it, and is expected to fail.
+The restore might as well have reached that key later, so only an application that had already read the restored value can tell. These were worked out, and none was built:
+
+| Option | Why not |
+|---|---|
+| Never repeat, and exit 1 | Every crash of an owner would fail the restore. |
+| The owner remembers which versions its loads used | It dies with the owner, and a batch that is lost in a cut would be reported as applied. |
+| Put a digest of the old value in the version, and repeat only if that still stands | Every old value must be read, so a damaged one could not be overwritten. It misses an application that deletes a key which was absent before. |
+| Write a marker key with each load | It is exact, but users would see the markers, and a stopped restore would leave them. |
