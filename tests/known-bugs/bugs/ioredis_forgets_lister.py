@@ -1,0 +1,51 @@
+"""A sweeper that uses ioredis 6.2.0, with its defaults, scans every node of `nodes("master")` after each step of a rolling
+restart. The lister is restarted first, and then its successor, each at its old address.
+
+Right: each scan lists all 100 keys, or fails. --control: the sweeper calls `refreshSlotsCache()` before each scan.
+"""
+
+import time
+
+from bugs.scan_after_redirect import KEYS, fill, steps
+from harness.checks import judge
+from harness.cluster import Cluster
+from harness.libraries import node_program
+from harness.script import main
+
+PROGRAM = """
+import { createInterface } from "node:readline";
+import { Cluster } from "ioredis";
+const [host, port, refreshes] = process.argv.slice(2);
+const client = new Cluster([{ host, port }]).on("error", () => {});
+await client.ping();
+async function scan() {
+  if (refreshes) await new Promise((done) => client.refreshSlotsCache(done));
+  const keys = new Set();
+  for (const node of client.nodes("master"))
+    for await (const page of node.scanStream({ match: "fixed*", count: 1000 })) page.forEach((key) => keys.add(key));
+  return keys.size;
+}
+for await (const _ of createInterface({ input: process.stdin })) console.log(JSON.stringify(await scan().catch(String)));
+"""
+
+
+def case(lab, control):
+    cluster = Cluster(lab, compute=4)
+    lister = fill(cluster)
+    scan = steps(node_program(lab, PROGRAM, *map(str, lister.address), "1" * control))
+    scans, restarted = [scan()], []
+    while len(restarted) < 2:
+        others = (node for node in cluster.compute if node not in restarted)
+        restarted.append(lister := next(node for node in others if cluster.ask(node, "SCAN", 0, "COUNT", 1000)[1]))
+        lister.drain()
+        lister.start()
+        cluster.settle()
+        time.sleep(4)
+        scans.append(scan())
+    for _ in range(2):
+        time.sleep(1)
+        scans.append(scan())
+    return judge(all(isinstance(scan, str) or scan == KEYS for scan in scans), f"scans of {KEYS} keys gave {scans}")
+
+
+main(case)
