@@ -36,12 +36,18 @@ impl Pool {
         let Some(member) = member.filter(|member| member.entry.borrow().disk == disk.identity()) else {
             return false;
         };
+        if member.entry.borrow().address == disk.address {
+            return true;
+        }
+        let Ok(own_entry) = self.read_own_entry(&member, &disk.link).await else { return false };
+        let own_entry = Entry::decode(&own_entry);
+        // A move takes effect on the member's own disk, so it may be the others that have missed one.
+        own_entry.iter().for_each(|own| self.learn(member.id, own.clone()));
         let listed = member.entry.borrow().address.clone();
         if listed == disk.address {
             return true;
         }
-        let Ok(own_entry) = self.read_own_entry(&member, &disk.link).await else { return false };
-        if Entry::decode(&own_entry).is_some_and(|own| own.address != listed) {
+        if own_entry.is_some_and(|own| own.address != listed) {
             tracing::warn!(
                 "memory node {} has moved to {listed}, and the disk at {} is from before that, so it is not used",
                 member.id,

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use tenure_host::timeout;
 use tenure_verbs::{Link, LinkLost};
 
@@ -58,7 +58,12 @@ pub async fn add_member<Failure: Display>(
 }
 
 /// Records that the member which answers at `address` is to be found there from now on, and only there.
-pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminError> {
+/// `check` may still refuse that, once the member is reached there.
+pub async fn set_address(
+    pool: &Pool,
+    address: &str,
+    check: impl AsyncFn() -> Result<(), AdminError>,
+) -> Result<MemberId, AdminError> {
     let disk = Disk::require(address, &pool.0.secrets).await?;
     let superblock = disk.superblock().ok().filter(|superblock| superblock.layout == *pool.layout());
     let foreign =
@@ -75,6 +80,8 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
     }
     member.relocate(address);
     pool.link(member.id, Lane::Request).await?;
+    insist_on_another_member(pool, member.id).await?;
+    check().await?;
     // S15: the disk that is left behind lacks this boot, so even a worker that has not heard of the move refuses it.
     if pool.needs_witnesses() && timeout(PATIENCE, pool.note_alone()).await != Some(true) {
         tracing::warn!("not every keeper has noted the move; run this again once memory nodes 0 to 2 are up");
@@ -84,6 +91,20 @@ pub async fn set_address(pool: &Pool, address: &str) -> Result<MemberId, AdminEr
     let entry = member.entry.borrow().clone();
     announce(pool, &disk, member.id, revised(entry, &disk)).await?;
     Ok(member.id)
+}
+
+/// Members that each knew only of their own move would never find each other.
+async fn insist_on_another_member(pool: &Pool, moved: MemberId) -> Result<(), AdminError> {
+    let is_other = |member: &&Rc<Member>| member.id != moved && !member.is_lost();
+    let others = Vec::from_iter(pool.0.members.borrow().values().filter(is_other).cloned());
+    let links = others.iter().map(|other| Box::pin(pool.side_link(other)));
+    if others.is_empty() || timeout(PATIENCE, select_ok(links)).await.is_some_and(|link| link.is_ok()) {
+        return Ok(());
+    }
+    Err(AdminError::Invalid(format!(
+        "no other memory node can be told that memory node {moved} has moved; nothing was changed. Start them, and give \
+         --pool the addresses that they have now"
+    )))
 }
 
 impl Pool {

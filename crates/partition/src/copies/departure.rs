@@ -106,7 +106,10 @@ pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminEr
     if pool.layout().copies == 1 || !pool.is_second_host(address) {
         return Ok(());
     }
-    let bytes = u64::from(pool.segment_count_at(address).await?) * u64::from(pool.layout().segment_bytes);
+    // Members that move there together have their moves recorded one by one.
+    let moved = pool.members_beside(address).into_iter().map(|member| u64::from(pool.segment_count(member)));
+    let segments = moved.sum::<u64>().max(pool.segment_count_at(address).await?.into());
+    let bytes = segments * u64::from(pool.layout().segment_bytes);
     let active = pool.members().into_iter().filter(|&member| pool.is_active(member));
     if bytes >= room::room_for_two_copies(pool, active) {
         return Ok(());
@@ -115,8 +118,8 @@ pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminEr
     live.map_or(Ok(()), |live| {
         Err(AdminError::Invalid(format!(
             "{address} would be this pool's second host, which gets a copy of every write, and it is too small for \
-             the {} MiB that the pool holds; nothing was changed. Start it with a --size of {} MiB or more, or add a \
-             node on the first host",
+             the {} MiB that the pool holds; nothing was changed. Run it on the first host, or begin the \
+             second by adding a node with a --size of {} MiB or more",
             live.div_ceil(1 << 20),
             ((live as f64 / FULLEST_SECOND_HOST) as u64 + pool.segment_address(MemberId(0), 1)).div_ceil(1 << 20)
         )))

@@ -48,7 +48,10 @@ fn only_an_empty_memory_node_can_be_added() {
             add_member(&pool, nodes[0].address(), None, format).await,
             Err(AdminError::Invalid(_))
         ));
-        assert!(matches!(set_address(&pool, foreign[0].address()).await, Err(AdminError::Invalid(_))));
+        assert!(matches!(
+            set_address(&pool, foreign[0].address(), async || Ok(())).await,
+            Err(AdminError::Invalid(_))
+        ));
         assert_eq!(open(&nodes).await.members(), [MemberId(0)]);
     });
 }
@@ -64,7 +67,7 @@ fn running_workers_follow_a_member_to_its_new_address() {
         replace_disk(&mut elsewhere[0], &disk);
 
         let operator = Pool::open_now(&addresses(&nodes), &Secrets::none()).await.unwrap();
-        assert_eq!(set_address(&operator, elsewhere[0].address()).await, Ok(moved));
+        assert_eq!(set_address(&operator, elsewhere[0].address(), async || Ok(())).await, Ok(moved));
         assert_eq!(eventually(async || word(&running, moved).await.ok()).await, written);
         assert_eq!(word(&open(&nodes).await, moved).await.unwrap(), written);
     });

@@ -32,7 +32,7 @@ impl Twins {
     }
 
     async fn move_to_copy(&self) -> Result<MemberId, AdminError> {
-        set_address(&self.open_by_copy().await, self.copy.address()).await
+        set_address(&self.open_by_copy().await, self.copy.address(), async || Ok(())).await
     }
 }
 
@@ -94,6 +94,22 @@ fn with_two_copies_a_worker_leaves_a_copy_once_the_original_is_back() {
         twins.nodes[1].restart();
         let written = write(&open(&twins.nodes).await, MOVED).await;
         eventually(async || word(&running, MOVED).await.ok().filter(|word| *word == written)).await;
+    });
+}
+
+#[test]
+fn a_moved_member_that_starts_late_is_used_though_the_others_in_reach_missed_its_move() {
+    run(async {
+        let mut twins = Twins::start(2).await;
+        twins.nodes[2].stop();
+        twins.move_to_copy().await.unwrap();
+        let written = write(&twins.open_by_copy().await, MOVED).await;
+        twins.nodes[0].stop();
+        twins.copy.stop();
+        twins.nodes[2].restart();
+        let worker = twins.open_by_copy().await;
+        twins.copy.restart();
+        assert_eq!(eventually(async || word(&worker, MOVED).await.ok()).await, written);
     });
 }
 

@@ -319,6 +319,36 @@ fn a_second_host_that_could_not_hold_a_copy_of_everything_is_refused() {
 }
 
 #[test]
+fn a_move_to_a_second_host_that_could_not_hold_a_copy_of_everything_is_refused() {
+    let mut site = Site::new(&[1; 3], 16, "");
+    site.write(0..3600);
+    site.start_on(2, 2);
+    fails(&site.line(&format!("move-memory --address {}", site.memory[2].address)), "second host");
+    site.start_on(2, 1);
+    site.write(0..3600);
+
+    (0..3).for_each(|member| site.start_on(member, 2));
+    (0..3).for_each(|member| site.move_to(member, 2));
+    site.restart_compute();
+    site.write(0..3600);
+}
+
+#[test]
+fn members_that_move_together_are_made_to_find_each_other() {
+    let mut site = Site::new(&[1, 2, 3], 16, "");
+    let former = site.line("move-memory");
+    (0..3).for_each(|member| site.start_on(member, 11 + member as u8));
+    fails(&format!("{former} --address {}", site.memory[0].address), "give --pool the addresses");
+    (0..3).for_each(|member| site.move_to(member, 11 + member as u8));
+    site.restart_compute();
+    site.await_status(SAFE);
+    for node in &site.memory {
+        let status = succeeds(&format!("status --pool {}", node.address));
+        assert!(site.memory.iter().all(|other| status.contains(&other.address.to_string())), "{status}");
+    }
+}
+
+#[test]
 fn check_fails_while_a_memory_node_is_away_or_empty() {
     let mut site = Site::new(&[1; 3], 32, "");
     site.write(0..100);
