@@ -167,6 +167,15 @@ impl Pool {
         join_all(addresses.iter().chain(of_lost).map(identify)).await.into_iter().flatten().collect()
     }
 
+    /// Has this process look for the member at `address`, unless its present disk still answers where it was.
+    pub async fn look_for_replacement(&self, id: MemberId, address: &str) -> Result<(), PoolError> {
+        let member = self.member(id)?;
+        if !self.is_served_at(id, &member.address()).await {
+            member.relocate(address);
+        }
+        Ok(())
+    }
+
     /// A private handle on the pool as it would be if the member were declared lost.
     pub fn without(&self, id: MemberId) -> Result<Pool, PoolError> {
         let private = private_copy(self)?;

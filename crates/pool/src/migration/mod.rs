@@ -345,6 +345,10 @@ fn propose(old: &Pool, copies: Option<u32>) -> Result<Layout, AdminError> {
         // Only the founders had roots, so each partition's seat stays beside its data.
         1 => Ok(*old.layout()),
         2 if ring >= 3 => Ok(Layout { copies: 2, ring, ..*old.layout() }),
+        2 if old.member(MemberId(ring as u16)).is_ok() => Err(AdminError::Invalid(format!(
+            "two copies need memory nodes 0 to 2, and {ring} never finished joining. Start it, and run `tenure add-memory` \
+             for it again. If its disk is gone, restore a backup into a new pool"
+        ))),
         2 => Err(AdminError::Invalid(format!(
             "two copies need three memory nodes or more, and this pool has {ring}; migrate with --copies 1, run \
              `tenure add-memory`, and migrate again with --copies 2"

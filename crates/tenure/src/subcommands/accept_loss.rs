@@ -2,9 +2,9 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tenure_partition::{accept_loss, format_member, lacks_data, migrate, migrate_laggard};
-use tenure_pool::{MemberId, Migration, MigrationOptions, Pool};
+use tenure_pool::{MemberId, Migration, MigrationOptions, Pool, PoolError};
 
 use crate::flags::{self, PoolArgs};
 
@@ -12,12 +12,12 @@ use crate::flags::{self, PoolArgs};
 pub struct Args {
     #[command(flatten)]
     pool: PoolArgs,
-    /// The memory node's number, as errors and `tenure status` give it
-    #[arg(long, value_name = "N")]
-    member: u16,
+    /// The memory node's number, as errors and `tenure status` give it. Repeat it, each time with --address, if several machines have been replaced
+    #[arg(long, value_name = "N", required = true)]
+    member: Vec<u16>,
     /// Where its old or empty disk is served [default: where the member was]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
-    address: Option<String>,
+    address: Vec<String>,
 }
 
 /// A disk that was given up too soon may hold what the pool lacks, so it is taken back before anything is forgotten.
@@ -39,33 +39,60 @@ async fn insist_on_former_disks(
     }
 }
 
+/// A member, and where its disk is if not where the member was.
+type Loss = (MemberId, Option<String>);
+
 pub fn run(args: Args) -> Result<()> {
-    let member = MemberId(args.member);
-    migrate_without(member, &args)?;
+    ensure!(
+        args.address.is_empty() || args.address.len() == args.member.len(),
+        "give one --address for each --member, or none"
+    );
+    let mut addresses = args.address.iter().cloned();
+    let losses = Vec::from_iter(args.member.iter().map(|&member| (MemberId(member), addresses.next())));
+    migrate_without(losses[0].clone(), &args)?;
     let listed = Vec::from_iter(args.pool.pool.iter().chain(&args.address).cloned());
-    args.pool.with_pool(async move |pool| {
-        insist_on_former_disks(&pool, member, args.address.as_deref(), &listed).await?;
-        migrate_laggard(&pool, member, true).await?;
-        tenure_pool::accept_loss(
-            &pool,
-            member,
-            args.address.as_deref(),
-            lacks_data,
-            format_member,
-            accept_loss,
-        )
-        .await?;
-        Ok(writeln!(
-            io::stdout(),
-            "Memory node {member} is in service again. The writes that its disk lacks are lost."
-        )?)
-    })
+    for done in 0..losses.len() {
+        let (losses, listed) = (losses[done..].to_vec(), listed.clone());
+        let (tls, secrets) = (args.pool.tls()?, args.pool.secret.load()?);
+        flags::with_pool(tls, args.pool.pool.clone(), secrets, async move |pool| {
+            accept_first(&pool, &losses, &listed).await
+        })?;
+    }
+    Ok(())
+}
+
+/// It needs every member to answer, so the later losses' replacements stand in for those.
+async fn accept_first(pool: &Pool, losses: &[Loss], listed: &[String]) -> Result<()> {
+    let ((member, address), later) = losses.split_first().expect("--member is required");
+    let (member, address) = (*member, address.as_deref());
+    insist_on_former_disks(pool, member, address, listed).await?;
+    for (other, address) in later {
+        if let Some(address) = address {
+            pool.look_for_replacement(*other, address).await?;
+        }
+    }
+    migrate_laggard(pool, member, true).await?;
+    let accepted =
+        tenure_pool::accept_loss(pool, member, address, lacks_data, format_member, accept_loss).await;
+    let is_absent = |&other: &MemberId| {
+        other != member && matches!(pool.failure(other), Some(PoolError::Unreachable { .. }))
+    };
+    if let (Err(error), Some(absent)) = (&accepted, pool.members().into_iter().find(is_absent)) {
+        bail!(
+            "{error}. Start memory node {absent}. If it is gone too, start an empty replacement, and add \
+             `--member {absent} --address NEW`"
+        );
+    }
+    accepted?;
+    Ok(writeln!(
+        io::stdout(),
+        "Memory node {member} is in service again. The writes that its disk lacks are lost."
+    )?)
 }
 
 /// A pool that awaits its migration cannot be opened, and `migrate` gives up no disk.
-fn migrate_without(lost: MemberId, args: &Args) -> Result<()> {
-    let options =
-        MigrationOptions { lost: Some((lost, args.address.clone())), ..MigrationOptions::default() };
+fn migrate_without((lost, address): Loss, args: &Args) -> Result<()> {
+    let options = MigrationOptions { lost: Some((lost, address)), ..MigrationOptions::default() };
     let (addresses, secrets) = (args.pool.pool.clone(), args.pool.secret.load()?);
     args.pool.tls()?.block_on(async move {
         if Migration::is_due(&addresses, &secrets, &options).await {

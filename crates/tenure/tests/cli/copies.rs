@@ -349,6 +349,28 @@ fn members_that_move_together_are_made_to_find_each_other() {
 }
 
 #[test]
+fn two_lost_machines_are_given_up_though_their_replacements_have_other_addresses() {
+    let mut site = Site::new(&[1, 2, 3], 16, "");
+    site.write(0..100);
+    site.await_status(SAFE);
+    let mut flags = Vec::new();
+    for member in [0, 1] {
+        site.stop(&[member]);
+        site.memory[member].directory = TempDir::new().unwrap();
+        site.start_on(member, 4 + member as u8);
+        flags.push(format!("--member {member} --address {}", site.memory[member].address));
+    }
+    fails(&site.line(&format!("accept-loss {}", flags[0])), "--member 1 --address NEW");
+    succeeds(&site.line(&format!("accept-loss {}", flags.join(" "))));
+    succeeds(&site.line("repair"));
+    let read = |key: usize| (key, call(site.port.address, &["GET", &key.to_string()]));
+    let kept = Vec::from_iter((0..100).map(read).filter(|(_, reply)| *reply != Reply::Nil));
+    assert!(kept.len() > 30 && kept.iter().all(|(key, reply)| *reply == Reply::Bulk(value_of(*key).into())));
+    site.write(0..100);
+    site.read_without(&[2], 0..100);
+}
+
+#[test]
 fn check_fails_while_a_memory_node_is_away_or_empty() {
     let mut site = Site::new(&[1; 3], 32, "");
     site.write(0..100);
