@@ -6,6 +6,7 @@ before each loss), and disks (as empty,old).
 """
 
 import json
+import signal
 import time
 from collections import Counter
 
@@ -77,7 +78,7 @@ class Losses(Operator):
         for node, kind in zip(victims, kinds):
             if kind == "old":
                 self.snapshot(node)
-        time.sleep(RANDOM.choice([1.6, 3]))
+        time.sleep(1.6)
         is_stopped = RANDOM.random() < 0.25
         say("== lose", numbers, kinds, "compute stopped" * is_stopped)
         load.verify()
@@ -118,6 +119,10 @@ class Losses(Operator):
                 load.may[key] = {version}
             load.judge = judge
         say(went_back, "keys went back")
+        while self.sleepers:
+            time.sleep(0.3)
+            self.sleepers[-1].send_signal(signal.SIGCONT)
+            self.end(self.sleepers.pop(), 20, 1)
 
     def inspect(self):
         if not self.is_single:
