@@ -62,12 +62,8 @@ impl Fences {
 
     /// Once the former owner is fenced, and before anything is executed here.
     pub fn note_arrival(&self, partition: PartitionId) {
-        self.arrived[usize::from(partition)].fetch_max(self.raise_count(), SeqCst);
-    }
-
-    /// Returns a count that no sender has heard yet.
-    pub fn raise_count(&self) -> u64 {
-        self.arrivals.fetch_add(1, SeqCst) + 1
+        let count = self.arrivals.fetch_add(1, SeqCst) + 1;
+        self.arrived[usize::from(partition)].fetch_max(count, SeqCst);
     }
 
     pub fn arrivals(&self) -> u64 {
@@ -76,7 +72,11 @@ impl Fences {
 
     pub fn honours(&self, permit: &Permit, partition: PartitionId) -> bool {
         permit.caller.as_ref().is_some_and(|caller| caller.newest.load(SeqCst) == caller.number)
-            && self.arrived[usize::from(partition)].load(SeqCst) <= permit.arrivals
+            && !self.has_arrived_since(permit, partition)
+    }
+
+    pub fn has_arrived_since(&self, permit: &Permit, partition: PartitionId) -> bool {
+        self.arrived[usize::from(partition)].load(SeqCst) > permit.arrivals
     }
 }
 

@@ -33,6 +33,13 @@ pub enum Message {
     Arrivals(u64),
     /// This many more bytes of long answers have been taken. See [`super::window`].
     Taken(u64),
+    /// The order with this id has been dropped, and so are all until [`Message::Restart`]. See [`super::silence`].
+    Again {
+        id: u32,
+    },
+    Restart,
+    /// The sender runs, though it may have no answer ready.
+    Working,
     /// The sender's plan counts the receiver dead.
     Replaced {
         plan_version: u64,

@@ -30,6 +30,15 @@ pub enum Pending<O> {
     Question(Asked, Vec<O>),
 }
 
+impl<O> Pending<O> {
+    fn into_operations(self) -> Vec<O> {
+        match self {
+            Pending::One(operation) => vec![operation],
+            Pending::Question(_, readers) => readers,
+        }
+    }
+}
+
 /// `O` is an operation, which a channel keeps until its answer comes.
 pub struct Channel<O> {
     outgoing: RefCell<Vec<Message>>,
@@ -42,7 +51,11 @@ pub struct Channel<O> {
     pub untaken_bytes: Cell<usize>,
     /// Notified when `outgoing` gains its first message, when it is taken, and when a long answer is held or comes.
     pub activity: Signal,
-    pub pending: RefCell<Slab<Pending<O>>>,
+    /// By id, each with its place in the order of sending.
+    pub pending: RefCell<Slab<(u64, Pending<O>)>>,
+    pub orders_sent: Cell<u64>,
+    /// How often orders have been taken back.
+    pub restarts: Cell<u64>,
     pub questions: RefCell<Questions>,
     /// For each partition, the last generation of the other end's lane that had work not applied.
     shut_out: RefCell<FxHashMap<PartitionId, u32>>,
@@ -51,6 +64,8 @@ pub struct Channel<O> {
     /// The dialled node's count of arrivals, as it last told it here.
     pub arrivals: Cell<u64>,
     pub silence: Silence,
+    /// When this end last said that it is working.
+    pub reassured_at: Cell<Instant>,
     answers_received: Cell<u64>,
     /// This end has stopped reading, so the other's silence means nothing.
     pub is_held_up: Cell<bool>,
@@ -129,11 +144,14 @@ impl<O> Channel<O> {
             untaken_bytes: Cell::new(0),
             activity: Signal::default(),
             pending: RefCell::default(),
+            orders_sent: Cell::new(0),
+            restarts: Cell::new(0),
             questions: RefCell::default(),
             shut_out: RefCell::default(),
             caller: RefCell::default(),
             arrivals: Cell::new(0),
             silence: Silence::default(),
+            reassured_at: Cell::default(),
             answers_received: Cell::new(0),
             is_held_up: Cell::new(false),
             quiet_since: Cell::new(None),
@@ -240,16 +258,27 @@ impl<O> Channel<O> {
     #[inline]
     pub fn take_answered(&self, id: u32) -> Option<Pending<O>> {
         self.answers_received.set(self.answers_received.get() + 1);
-        self.pending.borrow_mut().try_remove(id as usize)
+        self.pending.borrow_mut().try_remove(id as usize).map(|(_, pending)| pending)
+    }
+
+    /// What waited for this order and for all later ones, which the other end drops. `None` if there is no such order.
+    pub fn take_back(&self, first_id: u32) -> Option<Vec<O>> {
+        let mut pending = self.pending.borrow_mut();
+        let first = pending.get(first_id as usize)?.0;
+        let ids = Vec::from_iter(pending.iter().filter(|(_, (place, _))| *place >= first).map(|(id, _)| id));
+        self.outgoing.borrow_mut().retain(|message| !matches!(message, Message::Order(_)));
+        self.questions.borrow_mut().mark_sent();
+        self.restarts.update(|restarts| restarts + 1);
+        Some(ids.into_iter().flat_map(|id| pending.remove(id).1.into_operations()).collect())
     }
 
     /// Returns what still waited.
-    pub fn close(&self) -> Slab<Pending<O>> {
+    pub fn close(&self) -> Vec<O> {
         self.closed.set(true);
         self.outgoing.take();
         self.unwritten.take();
         self.window.take();
         self.questions.take();
-        self.pending.take()
+        self.pending.take().into_iter().flat_map(|(_, (_, pending))| pending.into_operations()).collect()
     }
 }

@@ -14,8 +14,10 @@ use crate::worker::Worker;
 
 /// An answer waits for room for no longer, so that its sender does not give this node up.
 pub const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
-/// Well under [`crate::channel::silence::SILENCE`]. A write that was sent back would wait for all the reads in its lane.
+/// Well under [`crate::channel::silence::SILENCE`], so that a write that is sent again follows none.
 const PULSE: Duration = Duration::from_millis(50);
+/// Well under [`SILENCE_PATIENCE`].
+const REASSURANCE: Duration = Duration::from_millis(500);
 /// A node whose replies keep others waiting is given up after this long without a pulse.
 const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -38,6 +40,24 @@ pub async fn pulse(channel: &Channel) -> Infallible {
         if channel.is_waiting() {
             channel.push(Message::Taken(0));
         }
+    }
+}
+
+/// At the end that answers, whose orders may wait their turn for any time. It is a reply to a pulse, and so shows that
+/// the link works both ways.
+pub fn reassure(channel: &Channel) {
+    let now = now();
+    if now >= channel.reassured_at.get() + REASSURANCE {
+        channel.reassured_at.set(now);
+        channel.push(Message::Working);
+    }
+}
+
+/// At the end that answers, while it reads nothing and so hears no pulse.
+pub async fn keep_reassuring(channel: &Channel) -> Infallible {
+    loop {
+        sleep(REASSURANCE).await;
+        reassure(channel);
     }
 }
 

@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::BytesMut;
-use futures_util::future::select;
+use bytes::{Buf, BytesMut};
+use futures_util::future::{Either, select};
 use tenure_control::NodeId;
 use tenure_host::{Stream, hooks, next_turn, now, sleep, timeout};
 use tenure_resp::Request;
@@ -18,6 +18,7 @@ use super::flow::{self, ANSWERS_PATIENCE};
 use super::handshake::Callee;
 use super::receive::{close, receive};
 use super::{cut_off, handshake, wire};
+use crate::channel::message::Message;
 use crate::channel::window::{WINDOW_BYTES, long_bytes};
 use crate::flight::{Charge, Flight, OPERATION_BYTES};
 use crate::operation::Channel;
@@ -25,7 +26,7 @@ use crate::worker::Worker;
 
 /// A node that owes answers is given up after this much silence...
 pub const SILENCE_PATIENCE: Duration = Duration::from_secs(4);
-/// ...or after this much, once the plan says that it is dead.
+/// ...or after this long without an answer, once the plan says that it is dead.
 const SILENCE_CHECK: Duration = Duration::from_millis(50);
 const REDIAL_AFTER_BREAK: Duration = Duration::from_millis(20);
 const REDIAL_AFTER_WRONG_NODE: Duration = Duration::from_millis(500);
@@ -110,24 +111,28 @@ async fn send(worker: &Worker, channel: &Channel, stream: &Stream) -> Result<Nev
     let (mut batch, mut output) = (Vec::new(), BytesMut::new());
     loop {
         channel.next_batch(&mut batch).await;
+        let restarts = channel.restarts.get();
         // Orders that were queued before a pause.
         if channel.is_waiting() && worker.has_unjudged_pause() && worker.turns_out_replaced().await {
             return Err(Failure::Replaced);
         }
         for message in batch.drain(..) {
+            if channel.restarts.get() != restarts && matches!(message, Message::Order(_)) {
+                continue;
+            }
             let rest = wire::encode(&message, &mut output);
             if output.len() >= READ_BYTES || !rest.is_empty() {
-                write(stream, &mut output).await?;
-                write_in_pieces(stream, rest).await?;
+                write(channel, stream, &mut output).await?;
+                write_in_pieces(channel, stream, rest).await?;
             }
             channel.note_written(message);
         }
-        write(stream, &mut output).await?;
+        write(channel, stream, &mut output).await?;
     }
 }
 
-async fn write(stream: &Stream, output: &mut BytesMut) -> Result<(), Failure> {
-    write_in_pieces(stream, output).await?;
+async fn write(channel: &Channel, stream: &Stream, output: &mut BytesMut) -> Result<(), Failure> {
+    write_in_pieces(channel, stream, output).await?;
     output.clear();
     if output.capacity() > 4 * READ_BYTES {
         *output = BytesMut::new();
@@ -136,26 +141,39 @@ async fn write(stream: &Stream, output: &mut BytesMut) -> Result<(), Failure> {
 }
 
 /// A socket whose reader keeps up takes any amount at once.
-async fn write_in_pieces(stream: &Stream, bytes: &[u8]) -> Result<(), Failure> {
+async fn write_in_pieces(channel: &Channel, stream: &Stream, bytes: &[u8]) -> Result<(), Failure> {
     for (number, piece) in bytes.chunks(WRITTEN_BYTES_PER_TURN).enumerate() {
         if number > 0 {
             next_turn().await;
         }
-        timeout(SILENCE_PATIENCE, stream.write_all(piece)).await.ok_or(Failure::NotReading)??;
+        if channel.is_waiting() {
+            // The other end may have no room for orders. It is given up if it falls silent.
+            stream.write_all(piece).await?;
+        } else {
+            timeout(SILENCE_PATIENCE, stream.write_all(piece)).await.ok_or(Failure::NotReading)??;
+        }
     }
     Ok(())
 }
 
 async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Result<Never, Failure> {
     let (mut input, mut since_yield, time_slice) = (BytesMut::new(), 0, &worker.channels.receiving);
-    let mut room = None;
+    let (mut room, mut unwanted_bytes) = (None, 0);
     loop {
         if input.capacity() - input.len() < wire::ROOM_TO_READ_BYTES {
             input.reserve(READ_BYTES);
         }
         since_yield += stream.read(&mut input).await?;
         channel.silence.note_bytes();
-        while let Some(head) = wire::peek(&input) {
+        loop {
+            let skipped = input.len().min(unwanted_bytes);
+            input.advance(skipped);
+            unwanted_bytes -= skipped;
+            let Some(head) = wire::peek(&input) else { break };
+            if head.is_order && channel.silence.drops_orders.get() {
+                unwanted_bytes = head.whole_bytes();
+                continue;
+            }
             if room.is_none() {
                 room = Some(make_room(worker, channel, head).await);
             }
@@ -188,7 +206,8 @@ async fn make_room(worker: &Worker, channel: &Channel, head: wire::Head) -> Opti
             None => {
                 // The orders that have the room may be waiting for this channel's answers to leave.
                 channel.move_window(|window| window.is_lifted = true);
-                let room = orders.reserve(bytes).await;
+                let (room, reassure) = (pin!(orders.reserve(bytes)), pin!(flow::keep_reassuring(channel)));
+                let Either::Left((room, _)) = select(room, reassure).await;
                 channel.move_window(|window| window.is_lifted = false);
                 room
             }
@@ -216,15 +235,16 @@ async fn notice_silence(worker: &Worker, channel: &Channel, node: NodeId) -> Res
     let mut silence = Duration::ZERO;
     loop {
         channel.activity.until(|| channel.is_waiting()).await;
-        let before = channel.answers_received();
-        channel.quiet_since.update(|since| since.or(Some(now())));
+        let (began, before) = (now(), channel.answers_received());
+        channel.quiet_since.update(|since| since.or(Some(began)));
         sleep(SILENCE_CHECK).await;
+        let has_not_answered = channel.answers_received() == before && !channel.holds_up_answers();
+        channel.quiet_since.update(|since| since.filter(|_| has_not_answered));
         // Counted in checks, so that this worker's own pause is not held against the other node.
-        let is_silent = channel.answers_received() == before && !channel.holds_up_answers();
+        let is_silent = has_not_answered && !channel.silence.has_heard_since(began);
         silence = if is_silent { silence + SILENCE_CHECK } else { Duration::ZERO };
-        channel.quiet_since.update(|since| since.filter(|_| !silence.is_zero()));
         let is_alive = worker.placement.view().node(node).is_some_and(|node| node.alive);
-        if channel.given_up.get() || silence >= if is_alive { SILENCE_PATIENCE } else { SILENCE_CHECK } {
+        if channel.given_up.get() || silence >= SILENCE_PATIENCE || has_not_answered && !is_alive {
             return Err(Failure::Silent);
         }
     }

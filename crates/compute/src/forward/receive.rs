@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_host::hooks;
+use tenure_host::{hooks, spawn};
 
-use super::cut_off;
+use super::{cut_off, flow};
 use crate::channel::message::{Message, Order};
 use crate::channel::{Pending, Requester};
 use crate::flight::OPERATION_BYTES;
@@ -21,8 +21,15 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
         Message::Order(Order { id, generation, slot, session, protocol, work, permit }) => {
             let origin = Origin::Remote(Requester::new(channel, id, generation));
             let mut operation = worker.operation(origin, work, protocol, slot, session);
-            let permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
-            operation.permit = permit.map(|permit| channel.silence.vet(permit, &worker.node.fences));
+            operation.permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
+            if let Some(permit) = operation.permit.as_ref().filter(|_| wire_bytes.is_some())
+                && (channel.silence.finds_write_late()
+                    || worker.node.fences.has_arrived_since(permit, operation.partition))
+            {
+                channel.silence.drops_orders.set(true);
+                channel.tell_arrivals(worker.node.fences.arrivals());
+                return channel.push(Message::Again { id });
+            }
             let overhead = OPERATION_BYTES + operation.work.bookkeeping_bytes();
             operation.charge = wire_bytes.map(|bytes| worker.clients.flight.orders.take(bytes + overhead));
             routing::submit(worker, operation);
@@ -33,11 +40,12 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
         }
         Message::Arrivals(count) => channel.arrivals.set(count),
         Message::Taken(bytes) => {
-            if channel.silence.renew(&worker.node.fences) {
-                channel.tell_arrivals(worker.node.fences.arrivals());
-            }
+            flow::reassure(channel);
             channel.move_window(|window| window.note_taken(bytes as usize));
         }
+        Message::Again { id } => spawn(routing::send_again(worker.clone(), channel.clone(), id)),
+        Message::Restart => channel.silence.drops_orders.set(false),
+        Message::Working => {}
         Message::Replaced { plan_version } => cut_off::note_replacement(worker, plan_version),
         Message::Answer { id, answer } => match channel.take_answered(id) {
             Some(Pending::One(operation)) => settle(worker, operation, answer),
@@ -52,10 +60,7 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
 
 /// Gives up on the other end. `reached` is whether it can have received anything.
 pub fn close(worker: &Worker, channel: &Channel, reached: bool) {
-    let operations = Vec::from_iter(channel.close().into_iter().flat_map(|(_, pending)| match pending {
-        Pending::One(operation) => vec![operation],
-        Pending::Question(_, readers) => readers,
-    }));
+    let operations = channel.close();
     let mut last_writes = FxHashMap::default();
     for write in operations.iter().filter(|operation| reached && operation.writes()) {
         let last = last_writes.entry((write.session, write.slot)).or_insert(write.serial);

@@ -15,6 +15,8 @@
 //! OPENING   worker u128 | number u64
 //! ARRIVALS  count u64
 //! TAKEN     bytes u64
+//! AGAIN     id u32
+//! RESTART, WORKING: nothing
 //! ```
 
 use std::sync::Arc;
@@ -49,6 +51,9 @@ const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
 const ARRIVALS: u8 = 66;
 const TAKEN: u8 = 67;
+const AGAIN: u8 = 68;
+const RESTART: u8 = 69;
+const WORKING: u8 = 70;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
 const RETURNED: u8 = 130;
@@ -96,6 +101,12 @@ pub fn encode<'a>(message: &'a Message, output: &mut BytesMut) -> &'a [u8] {
             output.put_u64_le(*bytes);
             TAKEN
         }
+        Message::Again { id } => {
+            output.put_u32_le(*id);
+            AGAIN
+        }
+        Message::Restart => RESTART,
+        Message::Working => WORKING,
         Message::Answer { id, answer } => {
             let (kind, reply) = match answer {
                 Answer::Reply(reply) => (REPLY, &reply[..]),
@@ -193,6 +204,11 @@ pub struct Head {
 }
 
 impl Head {
+    /// With the length itself.
+    pub fn whole_bytes(self) -> usize {
+        4 + self.bytes
+    }
+
     /// Of an answer: what follows its kind and id.
     #[inline]
     pub fn reply_bytes(self) -> usize {
@@ -232,6 +248,9 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
         }
         ARRIVALS => return Ok(Some(Message::Arrivals(body.try_get_u64_le()?))),
         TAKEN => return Ok(Some(Message::Taken(body.try_get_u64_le()?))),
+        AGAIN => return Ok(Some(Message::Again { id: body.try_get_u32_le()? })),
+        RESTART => return Ok(Some(Message::Restart)),
+        WORKING => return Ok(Some(Message::Working)),
         _ => {}
     }
     let id = body.try_get_u32_le()?;
@@ -357,6 +376,7 @@ mod tests {
             .chain(&answers)
             .chain(&[Message::Replaced { plan_version: 6 }, Message::Arrivals(7), Message::Taken(8)])
             .chain(&[Message::Opening { worker: 8, number: 9 }])
+            .chain(&[Message::Again { id: 10 }, Message::Restart, Message::Working])
             .map(encoded)
             .collect()
     }

@@ -19,14 +19,8 @@ pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     };
     let not_applied = matches!(answer, Answer::Returned | Answer::Refused(_));
     let closes = not_applied && !hooks::sabotaged("S16.order");
-    let is_drained = lanes.with(partition, |lane| {
-        lane.in_flight -= 1;
-        lane.closed |= closes;
-        lane.stalled && lane.in_flight == 0
-    });
-    if is_drained {
-        lanes.attention_wanted.notify();
-    }
+    lanes.with(partition, |lane| lane.closed |= closes);
+    lanes.note_back(partition);
     if matches!(answer, Answer::Returned) {
         hooks::probe("compute: work came back from the wrong place");
         return lanes.stall(partition, Some(operation));

@@ -1,5 +1,6 @@
 //! Where work goes, and in what order.
 
+mod again;
 mod ask;
 mod changes;
 mod destination;
@@ -7,6 +8,7 @@ mod doubts;
 mod stalls;
 mod submit;
 
+pub use again::send_again;
 pub use ask::{MALFORMED_REPLY, ask, ask_unless, probe};
 pub use changes::{connect_to_watched_nodes, follow_changes};
 pub use destination::{redirect, relay_for};

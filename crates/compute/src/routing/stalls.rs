@@ -59,15 +59,26 @@ fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     }
 
     stop_waiting_for_a_former_owner(worker, partition, stall.began);
-    let is_ready = lanes.with(partition, |lane| lane.in_flight == 0) && now >= stall.not_before;
-    if !is_ready || !held.is_empty() && way_for(worker, partition).is_none() {
+    let lane = lanes.with(partition, |lane| lane.clone());
+    let is_drained = lane.in_flight == 0;
+    let is_ready = now >= stall.not_before
+        && if is_drained {
+            held.is_empty() || way_for(worker, partition).is_some()
+        } else {
+            // What is in flight may be long reads, which take seconds.
+            !lane.closed && way_for(worker, partition).is_some_and(|way| way.is(&lane.way))
+        };
+    if !is_ready {
         lanes.stalls.borrow_mut().insert(partition, Stall { held, ..stall });
         return if now < stall.not_before { TICK.min(stall.not_before - now) } else { TICK };
     }
     lanes.with(partition, |lane| {
-        assert_eq!(lane.in_flight, 0, "S16: held work is sent only when all that went before is back");
-        let (generation, try_receiver) = (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
-        *lane = Lane { generation, try_receiver, timed_out_at: lane.timed_out_at, ..Lane::default() };
+        lane.stalled = false;
+        if is_drained {
+            let (generation, try_receiver) =
+                (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
+            *lane = Lane { generation, try_receiver, timed_out_at: lane.timed_out_at, ..Lane::default() };
+        }
     });
     for operation in held {
         // One that is refused at once passes that on to those behind it.
@@ -92,7 +103,7 @@ fn stop_waiting_for_a_former_owner(worker: &Rc<Worker>, partition: PartitionId, 
 }
 
 /// Why a held operation should wait no longer, if it should not.
-fn reason_to_give_up(
+pub(super) fn reason_to_give_up(
     worker: &Worker,
     operation: &Operation,
     now: Instant,
@@ -106,7 +117,7 @@ fn reason_to_give_up(
     }
     let timed_out_at = worker.lanes.with(operation.partition, |lane| lane.timed_out_at);
     let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
-    // An owner returns a write that follows a silence, and the round trip is too short for a client to have given up.
+    // An owner asks again for a write that follows a silence, and the round trip is too short for a client to have given up.
     let is_fresh = || outlook.is_expected_soon && now < operation.timing.began() + HALF_CLOSE;
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.

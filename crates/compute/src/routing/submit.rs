@@ -68,7 +68,7 @@ pub fn must_go_back(worker: &Worker, operation: &Operation) -> bool {
 }
 
 /// Has the other end run `operation`, and settles it when the answer comes.
-fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generation: u32) {
+pub(super) fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generation: u32) {
     worker.counters.forwarded.add();
     let (mut pending, mut questions) = (channel.pending.borrow_mut(), channel.questions.borrow_mut());
     let id = pending.vacant_key();
@@ -76,7 +76,7 @@ fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generatio
     let permit = channel.permit_to_send(&operation.permit);
     let (work, waiting) = match &operation.work {
         Work::Call(get) if operation.may_share => {
-            if let Some(Pending::Question(asked, readers)) =
+            if let Some((_, Pending::Question(asked, readers))) =
                 questions.unsent(session, get.key(0)).and_then(|id| pending.get_mut(id))
                 && asked.is_for(session, protocol, get.key(0))
             {
@@ -93,6 +93,6 @@ fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>, generatio
             (work.clone(), Pending::One(operation))
         }
     };
-    pending.insert(waiting);
+    pending.insert((channel.orders_sent.replace(channel.orders_sent.get() + 1), waiting));
     channel.push(Message::Order(Order { id: id as u32, generation, slot, session, protocol, work, permit }));
 }

@@ -16,9 +16,10 @@ use futures_util::future::{join_all, select};
 use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn, timeout};
 
 use super::retiring;
+use crate::channel::Pending;
 use crate::client::Connection;
 use crate::client::backlog::READ_AHEAD_BYTES;
-use crate::operation::Origin;
+use crate::operation::{Operation, Origin};
 use crate::worker::Worker;
 
 /// Shorter than any pause that counts, so that it is overdue on waking.
@@ -128,16 +129,22 @@ async fn look_for_hang_ups(worker: &Rc<Worker>) {
     }
 }
 
-/// Those that have work held, and may have filled their sockets.
+/// Those that have work held, or a write that another node may ask for again, and may have filled their sockets.
 fn blocked_connections(worker: &Worker) -> Vec<Rc<Connection>> {
+    let client = |operation: &Operation| match &operation.origin {
+        Origin::Client(connection, _) => Some(connection.clone()),
+        _ => None,
+    };
     let stalls = worker.lanes.stalls.borrow();
-    let held =
-        stalls.values().flat_map(|stall| &stall.held).filter_map(|operation| match &operation.origin {
-            Origin::Client(connection, _) => Some(connection.clone()),
+    let mut held = Vec::from_iter(stalls.values().flat_map(|stall| &stall.held).filter_map(|it| client(it)));
+    for channel in worker.channels.peers() {
+        held.extend(channel.pending.borrow().iter().filter_map(|(_, (_, pending))| match pending {
+            Pending::One(operation) if operation.writes() => client(operation),
             _ => None,
-        });
+        }));
+    }
     let late = worker.clients.all().into_iter().filter(|connection| connection.lateness.is_waiting.get());
-    let blocked = held.chain(late).filter(|connection| connection.bytes() >= BACKLOG_BYTES);
+    let blocked = held.into_iter().chain(late).filter(|connection| connection.bytes() >= BACKLOG_BYTES);
     BTreeMap::from_iter(blocked.map(|connection| (connection.id, connection))).into_values().collect()
 }
 

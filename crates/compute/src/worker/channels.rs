@@ -46,6 +46,10 @@ impl Channels {
         &self.siblings[usize::from(thread)]
     }
 
+    pub fn peers(&self) -> Vec<Rc<Channel>> {
+        self.peers.borrow().values().cloned().collect()
+    }
+
     pub fn has_failed(&self, node: NodeId) -> bool {
         self.peers.borrow().get(&node).is_some_and(|channel| !channel.is_open())
     }

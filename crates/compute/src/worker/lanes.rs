@@ -6,6 +6,7 @@
 //!   which this worker's store sees when it executes; a remote worker closes the lane's *generation*.
 //! - A lane that is closed, has nowhere to send, or has a new destination *stalls*: it holds new operations
 //!   until those in flight are back, and then sends all it holds again, oldest first, as a new generation.
+//!   One that is still open, and finds its old way again, goes on without that wait.
 //! - So work is sent twice only after an explicit "not applied".
 
 use std::cell::{Cell, RefCell};
@@ -87,6 +88,18 @@ impl Lanes {
     pub fn close(&self, partition: PartitionId) {
         self.with(partition, |lane| lane.closed = true);
         self.stall(partition, None);
+    }
+
+    /// An operation is no longer in flight.
+    #[inline]
+    pub fn note_back(&self, partition: PartitionId) {
+        let is_drained = self.with(partition, |lane| {
+            lane.in_flight -= 1;
+            lane.stalled && lane.in_flight == 0
+        });
+        if is_drained {
+            self.attention_wanted.notify();
+        }
     }
 
     pub fn held_count(&self) -> usize {
