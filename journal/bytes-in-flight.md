@@ -22,8 +22,8 @@ A node's only bound on requests and replies was to close the connections that he
 
 ## What remains
 
-Replies that finish out of order wait in their connection's buffers, and nothing can be held back for them without risk of deadlock. If they reach the limit, the largest connections are closed as before:
-7 to 11 of 60 clients that each read eight 4 MB values of different keys through the any-key port.
+Replies that finish out of order wait in their connection's buffers, and nothing can be held back for them without risk of deadlock. So when the buffers fill, long ones are dropped and read again in their turn ([B42](bugs/B42-forwarded-replies-memory.md)).
+One that has a write to its slot behind it cannot be, and if those reach the limit, the largest connections are closed as before.
 A forwarder that freezes with 48 MiB of replies unsent holds up the owner's long replies for half a second ([B113](bugs/B113-frozen-forwarder-holds-reads.md)).
 Stopping a channel for long answers held up everything behind them, so those now wait at their owner ([B111](bugs/B111-readers-hold-up-forwarding.md)).
 

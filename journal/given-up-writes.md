@@ -10,7 +10,7 @@ hid that only while the client did not come back.
 | Refuse the slot until the old channel answers | It may never. |
 | A new channel ends the old one | Not enough: the partition can leave and come back with no new channel opened. |
 | Each order names the partition's epoch | A round trip more for every pair of worker and partition. |
-| **A new channel ends the old, and an order says how many arrivals its sender has heard of** | Built (`channel/fence.rs`). The first write on a channel, or after an arrival, may be returned once. |
+| **A new channel ends the old, and an order says how many arrivals its sender has heard of** | Built (`channel/fence.rs`). The first write on a channel, or after an arrival, may be asked for again. |
 
 These were weighed on paper. The permit is looked at when the store executes the write, because two channels of one worker can reach different threads.
 

@@ -17,15 +17,29 @@ The others were weighed on paper. TCP retransmits after 200 ms at the soonest, s
 Linux puts the hang-up in the segment that it retransmits, if there is room, and a proxy passes it on at once. So a short burst waits 0.5 ms. After a full segment the sender waits
 for an acknowledgement. The node sends one at once, and reads ahead in spells of 3 ms for as long as each brings a segment, 50 ms at most.
 
-Between nodes there is a proof, and no wait. A write that follows a silence on its channel is returned with a new number, and only orders that quote that number are executed.
+## Between nodes
+
+The sender knows whether its client is still there, so the owner asks. It drops the first write after a silence, and every order behind it, until the sender restarts from that write.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Return the write, and let its second copy through | The first version. The second copy can be late too ([B119](bugs/B119-second-copy-lands-late.md)), and a return stalls the partition's lane until all its reads are answered ([B111](bugs/B111-readers-hold-up-forwarding.md)). |
+| Allow a delay that doubles at each return | A link that stalls a few times would be trusted. |
+| Keep the write at the owner until the sender vouches for it | The sender's word is behind orders for which the owner may have no room. |
+| Bound each order's age, by time stamps | No write would ever cross a link with a backlog. |
+| **Drop from the doubted write on, and restart** | Built. To a lane it is only a delay. Pulses fill the round trip, so a slow link is crossed. |
+
+The first and last were built, and the others weighed on paper.
 
 ## Costs
 
 - The first write after 150 ms of quiet takes 0.5 ms longer, or 3 ms if 1,200 bytes came with it, or up to 50 ms if its client goes on sending fast. Reads and busy connections pay nothing.
-- The first forwarded write after 150 ms of quiet on its channel is sent twice.
+- The first forwarded write after 150 ms of quiet on its channel is sent twice, and so are the orders that follow it within a round trip.
+- No write crosses a link that stalls for 150 ms in every round trip. Those get `TRYAGAIN` after 3 s.
 - A client that is quiet, writes, and closes without waiting for the reply gets `TRYAGAIN`, or never hears of it.
 
 ## What is left
 
 No node can tell these from a client that is still waiting: a hang-up that is later than the wait or never comes; a link that delays everything evenly, with no silence;
 and a connection's first request, if the connection is itself made late. A library that waits for the reply to a greeting cannot meet the last.
+`tests/known-bugs/run BINARY B75` shows the first, and the second between two nodes.

@@ -1,4 +1,4 @@
-Status: fixed for a fleet with no fault, and open after a pause of 150 ms. It was a regression from [the fix of B42](B42-forwarded-replies-memory.md).
+Status: fixed. It was a regression from [the fix of B42](B42-forwarded-replies-memory.md).
 
 # B111: readers of large values make a node's small forwarded writes fail
 
@@ -11,11 +11,13 @@ Status: fixed for a fleet with no fault, and open after a pause of 150 ms. It wa
 - **Fix.** Long answers wait at their owner, in a window of 2 MiB that the forwarder moves when its clients have room (`channel/window.rs`, `forward/flow.rs`). Short answers pass them, except within one session:
   if the channel then broke, a read would be sent again and see a later write. Replies that are charged no longer stop the owner's reading.
 - **That was not enough.** The first write after a silence goes back, and its lane then waits for every read of its partition: 4 of 4 writes still got `TRYAGAIN`.
-  So a forwarder that awaits answers sends a pulse every 50 ms, and the owner renews its count at the first pulse after a silence, before any write needs it.
+  Renewing the owner's count at a pulse hid that, until a real pause of 150 ms.
+- **The second fix** has two parts. The owner [drops and asks again](../late-writes.md#between-nodes) where it returned, after a silence or a partition's arrival, and that closes no lane.
+  And a lane that is stalled but not closed, as after its own node's pause, goes on at once if its way is the same (`routing/stalls.rs`).
+  Beside 250 readers and through a pause of 0.2 s, about 180 small writes in each of three runs were all answered within 0.3 s.
 - **Cost.** A round trip between long answers of over 2 MiB, and 20 small messages a second on a busy channel. Throughput was not measured.
-- **Still open.**
-  - A write that arrives just after a real pause of 150 ms still goes back. Its partition then gets `TRYAGAIN` through that port until the earlier reads are answered.
-    On cores shared with another load, that happened unprovoked in 2 runs of 3 (the pause is inferred), and on free cores in 0 of 4. Pausing both nodes for 0.2 s showed it in 2 of 2. A fix must let a lane send again while other sessions' reads are out, which changes S16's generations.
+- **What is left.**
   - While an owner has no room for orders, it cannot hear the window move, and lifts it to avoid a deadlock. The forwarder then stops the channel as before.
-  - Answers of up to 256 KiB have no window. They stop the channel while clients are reading 96 MiB. These last two are from the code.
-- **Tests.** `small_writes_pass_the_long_replies_of_their_channel`, and those of `window.rs` and `silence.rs`. What is open: `tests/known-bugs/run BINARY B111` (`readers_hold_up_forwarding`).
+  - Answers of up to 256 KiB have no window. They stop the channel while clients are reading 96 MiB.
+  - A lane that is closed by a real refusal still waits for its reads. All three are from the code.
+- **Tests.** `small_writes_pass_the_long_replies_of_their_channel`, `after_a_pause_a_small_write_does_not_wait_for_the_long_reads_of_its_partition`, and that of `window.rs`.

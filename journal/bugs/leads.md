@@ -111,7 +111,6 @@ With `import` and `restore`:
 
 Seen, and not traced:
 
-- Reads got `UNKNOWN` five times in `sweeps`, with no write in doubt for their key. `can_be_read_again` looks at the connection's last write of any slot.
 - With syncs of 150 ms and one memory node paused, hundreds of `SET`s got `TRYAGAIN` in a nearly empty pool (2 runs of 2).
 - Two runs of `storm` on full pools had waits of 5.4 to 8.9 s, under overlapping faults on a busy machine.
 - In a full pool with a node down, `FLUSHALL` needed three tries, and blamed the node rather than space.
@@ -127,6 +126,7 @@ Seen, and not traced:
 By the code:
 
 - A giver waits 1 s for a running cycle, so a very large, busy partition may never be handed over.
+- A forwarded write that waits in its owner's lane, on its way to another thread, can be passed by a write that comes to that thread directly.
 - `has_untaken_input` ignores a connection that awaits a pass, so a leaver may take it for idle.
 
 Not tried: wrong clocks and scans in splits under the new checkers; Jedis and Lettuce; `accept-loss` after real losses where seats have left their first host; tools under TLS; slow uploaders and relays at the limits of memory.

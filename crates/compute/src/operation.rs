@@ -50,6 +50,8 @@ pub struct Operation {
     /// The order in which this worker took its operations on.
     pub serial: u64,
     pub held_since: Option<Instant>,
+    /// A read whose answer was lost, so that those behind it may have run.
+    pub is_in_doubt: bool,
     /// Of a write from another node.
     pub permit: Option<Permit>,
     /// Of a client's request.
@@ -86,6 +88,7 @@ impl Operation {
             may_share: false,
             serial,
             held_since: None,
+            is_in_doubt: false,
             permit: None,
             timing: Timing::default(),
             reply: None,

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::BytesMut;
 
-use crate::{Event, Host, SocketId, runtime};
+use crate::{Event, Host, Instant, SocketId, runtime};
 
 #[derive(Default)]
 struct Direction {
@@ -19,15 +19,17 @@ struct Direction {
 #[derive(Default)]
 pub(crate) struct Readiness {
     directions: [Direction; 2],
-    hung_up: bool,
+    hung_up_at: Option<Instant>,
 }
 
 const READ: usize = 0;
 const WRITE: usize = 1;
 
 impl Readiness {
-    pub fn note(&mut self, event: Event) {
-        self.hung_up |= matches!(event, Event::HungUp(_));
+    pub fn note(&mut self, event: Event, now: impl FnOnce() -> Instant) {
+        if matches!(event, Event::HungUp(_)) {
+            self.hung_up_at.get_or_insert_with(now);
+        }
         let unblocked = match event {
             Event::Readable(_) => READ..=READ,
             Event::Writable(_) => WRITE..=WRITE,
@@ -133,8 +135,13 @@ impl Stream {
         self.0.readiness(|readiness| {
             // Only while a read is due anyway, which finds what the host has taken from the socket.
             let look_ahead = !readiness.directions[READ].blocked;
-            readiness.hung_up || self.0.host.has_said_goodbye(self.0.id, look_ahead)
+            readiness.hung_up_at.is_some() || self.0.host.has_said_goodbye(self.0.id, look_ahead)
         })
+    }
+
+    /// When the host first told that the peer had closed its half, which is never before it did.
+    pub fn hung_up_at(&self) -> Option<Instant> {
+        self.0.readiness(|readiness| readiness.hung_up_at)
     }
 
     /// See [`Host::acknowledge`].
@@ -158,8 +165,9 @@ impl Stream {
         // A short read drained the socket; asking again would cost a system call a request.
         if count.is_some_and(|count| count > 0 && count < spare) {
             let has_ended = self.0.host.has_said_goodbye(self.0.id, false);
-            self.0
-                .readiness(|readiness| readiness.directions[READ].blocked = !readiness.hung_up && !has_ended);
+            self.0.readiness(|readiness| {
+                readiness.directions[READ].blocked = readiness.hung_up_at.is_none() && !has_ended
+            });
         }
         Ok(count)
     }

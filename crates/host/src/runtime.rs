@@ -137,7 +137,7 @@ impl Core {
             Event::WakeHandle => self.wake_handle.notify(),
             Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket) => {
                 if let Some(readiness) = self.sockets.borrow_mut().get_mut(socket) {
-                    readiness.note(event);
+                    readiness.note(event, || self.now());
                 }
             }
         }

@@ -17,6 +17,7 @@ use super::burst::Burst;
 use super::input::Input;
 use super::lateness::Lateness;
 use super::output::{Output, Ticket};
+use super::overtaking::Overtaking;
 use super::pacing::Pacing;
 use super::refusals::Refusals;
 use super::retirement::{Retirement, Stage};
@@ -51,7 +52,7 @@ pub struct Connection {
     pub input: RefCell<Input>,
     pub output: RefCell<Output>,
     pub refusals: RefCell<Refusals>,
-    pub last_write: Cell<Ticket>,
+    pub overtaking: RefCell<Overtaking>,
     /// When a request was last refused for having been held too long.
     pub timed_out_at: Cell<Option<Instant>>,
     /// Its client may have given up on what it sent, so it may write no more. See `serving::waking` and `serving::late`.
@@ -98,7 +99,7 @@ impl Connection {
             input: RefCell::default(),
             output: RefCell::default(),
             refusals: RefCell::default(),
-            last_write: Cell::new(0),
+            overtaking: RefCell::default(),
             timed_out_at: Cell::new(None),
             is_stale: Cell::new(false),
             lateness: Lateness::default(),
@@ -138,6 +139,11 @@ impl Connection {
     /// The client has given up, unless it closed only its sending half.
     pub fn has_hung_up(&self) -> bool {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
+    }
+
+    /// See [`Stream::hung_up_at`].
+    pub fn hung_up_at(&self) -> Option<Instant> {
+        self.stream.borrow().as_ref()?.hung_up_at()
     }
 
     pub fn acknowledge(&self) {
@@ -356,6 +362,7 @@ impl Connection {
         self.parked.take();
         self.pacing.pass.take();
         self.refusals.take();
+        self.overtaking.take();
         self.waker.borrow().wake_by_ref();
         self.stream.take()
     }

@@ -9,6 +9,7 @@ mod connection;
 mod input;
 mod lateness;
 mod output;
+mod overtaking;
 mod pacing;
 mod pauses;
 mod refusals;

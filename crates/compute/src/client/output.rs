@@ -155,6 +155,11 @@ impl Output {
         self.first
     }
 
+    #[inline]
+    pub fn first_awaited(&self) -> Ticket {
+        self.ready_until
+    }
+
     pub fn next_ticket(&self) -> Ticket {
         self.first + self.places.len() as u64
     }

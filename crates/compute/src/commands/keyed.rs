@@ -45,10 +45,9 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
         let reply = refuse(worker, connection, slot, ticket, &work, refusal);
         return replies::answer(worker, connection, ticket, reply);
     }
-    if access != Access::Read {
-        connection.last_write.set(ticket);
-    }
     if matches!(work, Work::Call(_) | Work::Transaction(_) | Work::Eval(_)) && !work.is_keyless() {
+        let first_awaited = connection.output.borrow().first_awaited();
+        connection.overtaking.borrow_mut().note_taken(ticket, slot, access != Access::Read, first_awaited);
         connection.burst.note_admitted(slot, access != Access::Read);
         worker.heat.count(slot, work.key(0), access == Access::Read);
     }

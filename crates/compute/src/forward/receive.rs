@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
 use tenure_host::{hooks, spawn};
 
 use super::{cut_off, flow};
@@ -60,19 +59,11 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
 
 /// Gives up on the other end. `reached` is whether it can have received anything.
 pub fn close(worker: &Worker, channel: &Channel, reached: bool) {
-    let operations = channel.close();
-    let mut last_writes = FxHashMap::default();
-    for write in operations.iter().filter(|operation| reached && operation.writes()) {
-        let last = last_writes.entry((write.session, write.slot)).or_insert(write.serial);
-        *last = write.serial.max(*last);
-    }
-    for mut operation in operations {
+    for mut operation in channel.close() {
         // Else each try at a node beyond a split would add seconds to the time for which work is held.
         operation.held_since = operation.held_since.or(channel.quiet_since.get());
-        // S16: a write that may have arrived is neither sent again nor refused. Nor is a read that came before it,
-        // which would then see it.
-        let last_write = last_writes.get(&(operation.session, operation.slot));
-        let resend = last_write.is_none_or(|&last| last < operation.serial) || hooks::sabotaged("S16.resend");
+        // S16: a write that may have arrived is neither sent again nor refused.
+        let resend = !reached || hooks::sabotaged("S16.resend");
         settle(worker, operation, if resend { Answer::Returned } else { Answer::Unknown });
     }
 }

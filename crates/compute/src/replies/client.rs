@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_host::hooks;
 use tenure_resp::Reply;
 
 use crate::client::{Connection, Encoded, Ticket};
@@ -58,6 +59,14 @@ pub fn charge(worker: &Worker, connection: &Connection, bytes: usize) {
     if clients.buffered_bytes.get() > most_buffered_bytes(worker) {
         shed(worker);
     }
+}
+
+/// Whether a reply that cannot be sent yet is better thrown away. Nothing that makes replies can wait for such a one,
+/// so they would pile up until clients were closed.
+#[inline]
+pub fn lacks_room_for_early(worker: &Worker, reply_bytes: usize) -> bool {
+    reply_bytes >= HOARD_BYTES && worker.clients.buffered_bytes.get() > most_buffered_bytes(worker) / 4
+        || hooks::provoke("compute: find no room for an early reply")
 }
 
 /// Closing a connection frees only its buffers. So they always have a part of the limit.

@@ -11,10 +11,14 @@ use crate::worker::Worker;
 
 /// Takes back an operation that was in flight.
 #[inline]
-pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
+pub fn settle(worker: &Worker, mut operation: Box<Operation>, answer: Answer) {
     let (lanes, partition) = (&worker.lanes, operation.partition);
     let answer = match answer {
-        Answer::Unknown if can_be_read_again(&operation) => Answer::Returned,
+        // Only the worker that has the client knows whether it can be read again. See `routing::stalls`.
+        Answer::Unknown if !operation.writes() && !matches!(operation.origin, Origin::Remote(_)) => {
+            operation.is_in_doubt = true;
+            Answer::Returned
+        }
         answer => answer,
     };
     let not_applied = matches!(answer, Answer::Returned | Answer::Refused(_));
@@ -31,16 +35,33 @@ pub fn settle(worker: &Worker, operation: Box<Operation>, answer: Answer) {
     conclude(worker, operation, answer);
 }
 
-/// Not if it might see a later write of its own connection. Only the worker that has the client knows.
-fn can_be_read_again(operation: &Operation) -> bool {
-    !operation.writes()
-        && match &operation.origin {
-            Origin::Client(connection, ticket) => {
-                operation.work.key_count() == 0 || connection.last_write.get() <= *ticket
-            }
-            Origin::Task(_) => true,
-            Origin::Remote(_) => false,
+/// See `client::overtaking`.
+#[inline]
+fn is_put_off(worker: &Worker, operation: &Operation, answer: &Answer) -> bool {
+    let Origin::Client(connection, ticket) = &operation.origin else { return false };
+    let lacks_room = match answer {
+        Answer::Reply(reply) => {
+            let bytes = reply.len() + operation.long_value.as_ref().map_or(0, |value| value.len());
+            *ticket > connection.output.borrow().first_awaited()
+                && client::lacks_room_for_early(worker, bytes)
         }
+        Answer::Unknown => false,
+        Answer::Refused(_) | Answer::Returned => return false,
+    };
+    !connection.overtaking.borrow_mut().note_run(*ticket, lacks_room)
+}
+
+#[cold]
+fn put_off(worker: &Worker, mut read: Box<Operation>) {
+    hooks::probe("compute: a read was put off");
+    let Origin::Client(connection, ticket) = &read.origin else {
+        unreachable!("only clients' replies have an order")
+    };
+    let (connection, ticket) = (connection.clone(), *ticket);
+    (read.long_value, read.has_succeeded, read.held_since) = (None, false, None);
+    connection.raise_barrier();
+    connection.overtaking.borrow_mut().put_off(ticket, read);
+    worker.clients.want_write(&connection);
 }
 
 /// Gives the final answer to whoever waits for it.
@@ -48,6 +69,9 @@ fn can_be_read_again(operation: &Operation) -> bool {
 pub fn conclude(worker: &Worker, mut operation: Box<Operation>, answer: Answer) {
     // Wherever the reply goes now is charged for it.
     operation.reply_charge = None;
+    if is_put_off(worker, &operation, &answer) {
+        return put_off(worker, operation);
+    }
     if let (Origin::Client(connection, _), Answer::Reply(reply) | Answer::Refused(reply)) =
         (&operation.origin, &answer)
     {

@@ -51,8 +51,18 @@ fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
     let outlook = outlook(worker, partition);
     worker.control.doubt(partition);
     let mut held = Vec::with_capacity(stall.held.len());
-    for operation in stall.held {
-        match reason_to_give_up(worker, &operation, now, outlook) {
+    let is_drained = lanes.with(partition, |lane| lane.in_flight == 0);
+    for mut operation in stall.held {
+        let answer = match operation.is_in_doubt {
+            // Only when all is back is it known which of the writes behind it have run.
+            true if !is_drained => None,
+            true if is_overtaken(&operation) => Some(Answer::Unknown),
+            _ => {
+                operation.is_in_doubt = false;
+                reason_to_give_up(worker, &operation, now, outlook)
+            }
+        };
+        match answer {
             Some(answer) => conclude(worker, operation, answer),
             None => held.push(operation),
         }
@@ -60,7 +70,6 @@ fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
 
     stop_waiting_for_a_former_owner(worker, partition, stall.began);
     let lane = lanes.with(partition, |lane| lane.clone());
-    let is_drained = lane.in_flight == 0;
     let is_ready = now >= stall.not_before
         && if is_drained {
             held.is_empty() || way_for(worker, partition).is_some()
@@ -149,6 +158,12 @@ pub(super) fn reason_to_give_up(
         return Some(Answer::Refused(explain_wait(worker, operation.partition)));
     }
     inherited_refusal(operation)
+}
+
+/// S16: a read is neither sent again nor refused if it might then see a later write of its connection.
+fn is_overtaken(read: &Operation) -> bool {
+    let Origin::Client(connection, ticket) = &read.origin else { return false };
+    connection.overtaking.borrow_mut().is_overtaken_by_a_write(*ticket)
 }
 
 /// See `serving::waking`. Another node's write has a permit instead.

@@ -3,7 +3,8 @@
 //! A client that times out hangs up, sends the write again, and goes on to newer ones. The first copy may still be in
 //! its kernel, a proxy, or this node's socket. Whatever held it up also silenced its connection, and the hang-up is
 //! right behind it. So the first write after a silence waits a moment for that. With no silence before it, a request
-//! is fresh, and its client may close its sending half along with it.
+//! is fresh, and its client may close its sending half along with it. Such a client has not given up, however long this
+//! node then takes over the rest of its requests.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tenure_resp::Request;
 
 use crate::channel::silence::SILENCE;
 use crate::client::Connection;
+use crate::routing::HALF_CLOSE;
 use crate::worker::Worker;
 
 /// A hang-up can be behind megabytes of requests.
@@ -30,11 +32,19 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 #[inline]
 pub(super) fn holds(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request) -> bool {
     let (lateness, now) = (&connection.lateness, latest_reading());
-    if now >= connection.latest.get().began().max(connection.opened) + SILENCE {
+    if now >= connection.latest.get().began().max(connection.opened) + SILENCE
+        && !has_closed_early(connection)
+    {
         lateness.doubted_until.set(now + AFTERMATH);
         lateness.wants_a_wait.set(true);
     }
-    if now >= lateness.doubted_until.get() || notice_hang_up(connection) || !lateness.wants_a_wait.get() {
+    if now >= lateness.doubted_until.get() {
+        if !connection.owes_replies() && connection.hung_up_at().is_none() {
+            lateness.busy_since.set(now);
+        }
+        return false;
+    }
+    if notice_hang_up(connection) || !lateness.wants_a_wait.get() {
         return false;
     }
     let Some(call) = Call::new(request.clone()).ok().filter(|call| may_write(connection, call)) else {
@@ -48,6 +58,12 @@ pub(super) fn holds(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &
         request.frame().len() + connection.input.borrow().bytes() + connection.session.borrow().bytes();
     spawn(wait_for_hang_up(worker.clone(), connection.clone(), bytes as u64));
     true
+}
+
+/// Whether its hang-up, and so all its requests, had come before the client could have timed out.
+fn has_closed_early(connection: &Connection) -> bool {
+    let busy_since = connection.lateness.busy_since.get().max(connection.opened);
+    connection.hung_up_at().is_some_and(|at| at < busy_since + HALF_CLOSE)
 }
 
 fn notice_hang_up(connection: &Connection) -> bool {

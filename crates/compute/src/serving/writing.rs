@@ -14,6 +14,7 @@ use tenure_host::{Instant, TimeSlice, end_of_turn, now, sleep_until};
 use super::{backlog, retiring};
 use crate::client::Connection;
 use crate::replies::charge;
+use crate::routing;
 use crate::worker::Worker;
 
 /// About a turn: a read from the pool is waited for, and a sync is not.
@@ -64,6 +65,10 @@ pub(super) async fn write_replies(worker: Rc<Worker>) {
 fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     let clients = &worker.clients;
     connection.lingers_until.set(None);
+    let due = connection.overtaking.borrow_mut().take_due(connection.output.borrow().first_awaited());
+    if let Some(read) = due {
+        routing::submit(worker, read);
+    }
     retiring::attend(worker, connection);
     if connection.withholds_replies() {
         return connection.retirement.note_withheld();

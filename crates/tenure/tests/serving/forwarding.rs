@@ -135,6 +135,59 @@ fn a_write_forwarded_to_a_node_that_goes_silent_is_neither_refused_nor_sent_twic
 }
 
 #[test]
+fn an_owner_whose_work_waits_its_turn_is_not_given_up() {
+    const SCRIPT: &str = "s=string.rep('x',4e6);for\ti=1,ARGV[1]\tdo\tend;return\t1";
+    let mut cluster = Cluster::start(1, 1);
+    let ports = [(); 2].map(|()| cluster.add_with_port("--any-key-listen").1);
+    cluster.await_plan();
+    let mut direct = cluster.connect(0);
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let key = keys.find(|key| direct.named_for(key) == Some(cluster.address(0))).unwrap();
+    let script = format!("EVAL local\t{SCRIPT} 1 {key} 5000000");
+    let (began, mut done) = (Instant::now(), 0);
+    while began.elapsed() < Duration::from_millis(300) {
+        assert_eq!(direct.call(&script), Value::Integer(1));
+        done += 1;
+    }
+    // About 6 s of them. What comes later for their key waits behind them all.
+    let count = (6.0 * f64::from(done) / began.elapsed().as_secs_f64()) as usize;
+    let mut queue = Vec::from_iter((0..count).map(|_| cluster.connect(0)));
+    queue.iter_mut().for_each(|wire| wire.stream.write_all(&encode(&[&script])).unwrap());
+    thread::sleep(Duration::from_millis(100));
+    // These are more than the owner has room for, so it stops reading their channel.
+    let large = format!("SET {key} {}", "x".repeat(4_000_000));
+    thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| {
+                let reply = Wire::connect(ports[1]).call(&large);
+                assert!(reply == ok() || error_code(&reply) == Some("TRYAGAIN"), "{reply:?}");
+            });
+        }
+        assert_eq!(Wire::connect(ports[0]).call(&script), Value::Integer(1));
+    });
+}
+
+#[test]
+fn a_read_is_in_doubt_only_for_a_later_write_of_its_own_slot() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.await_plan();
+    let (mut wire, mut other) = (cluster.connect(0), cluster.connect(0));
+    assert_eq!(wire.pipeline(&["SET a 0", "SET b 0", "SET c 0"]).unwrap(), [ok(), ok(), ok()]);
+    let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
+    memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
+    // Each read waits for the batch of the write before it, whose outcome is lost.
+    wire.stream.write_all(&encode(&["SET a 1", "GET a", "SET b 1"])).unwrap();
+    other.stream.write_all(&encode(&["SET c 1", "GET c", "SET c 2"])).unwrap();
+    assert_eq!(error_code(&wire.receive().unwrap()), Some("UNKNOWN"));
+    memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
+    let read = wire.receive().unwrap();
+    assert!(read == bulk("0") || read == bulk("1") || error_code(&read) == Some("TRYAGAIN"), "{read:?}");
+    let [_, read, write] = [(); 3].map(|()| other.receive().unwrap());
+    assert!(error_code(&write) != Some("UNKNOWN") || error_code(&read) == Some("UNKNOWN"), "{read:?}");
+    assert_ne!(read, bulk("2"));
+}
+
+#[test]
 fn after_a_kill_requests_wait_or_are_refused_in_order() {
     let mut cluster = Cluster::start(1, 1);
     let port = cluster.add_with_port("--any-key-listen").1;

@@ -20,6 +20,10 @@ use crate::support::*;
 struct Link {
     target: OnceLock<SocketAddr>,
     stalls_at: Mutex<Option<&'static [u8]>>,
+    /// How often the word passes first.
+    spared: AtomicUsize,
+    /// Of everything that comes back.
+    delay: Mutex<Duration>,
     /// Connections that have stalled, and that the node has not yet read to their ends.
     stalled: AtomicUsize,
     deliveries: AtomicUsize,
@@ -46,12 +50,18 @@ impl Link {
         let (mut buffer, mut has_stalled) = (vec![0; 1 << 16], false);
         thread::scope(|scope| {
             scope.spawn(move || {
-                _ = io::copy(&mut { far }, &mut { near });
-                io::copy(&mut { far }, &mut io::sink())
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = { far }.read(&mut buffer) {
+                    let delay = *self.delay.lock().unwrap();
+                    thread::sleep(delay);
+                    _ = { near }.write_all(&buffer[..length]);
+                }
             });
             while let Ok(length @ 1..) = near.read(&mut buffer) {
                 let word = *self.stalls_at.lock().unwrap();
-                if word.is_some_and(|word| buffer[..length].windows(word.len()).any(|it| it == word)) {
+                if word.is_some_and(|word| buffer[..length].windows(word.len()).any(|it| it == word))
+                    && self.spared.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_err()
+                {
                     let before = self.deliveries.load(SeqCst);
                     self.stalled.fetch_add(1, SeqCst);
                     eventually("it is delivered", || self.deliveries.load(SeqCst) != before);

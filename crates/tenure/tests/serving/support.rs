@@ -5,8 +5,12 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
+use tenure_control::inspect;
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
+use tenure_host::os::block_on;
+use tenure_pool::Pool;
 use tenure_resp::{ReplyParser, Value, key_slot, write_request};
+use tenure_verbs::Secrets;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -53,6 +57,20 @@ impl Cluster {
         eventually("every node has slots", || {
             let map = Client::connect(self.address(0)).unwrap().slots().unwrap();
             addresses.iter().all(|&address| map.iter().any(|range| range.owner == address))
+        });
+    }
+
+    /// Until the plan shows even shares and no move. A stall makes a node give up what the plan does not yet say it has.
+    pub fn await_plan(&self) {
+        eventually("the plan has settled", || {
+            let addresses = Vec::from_iter(self.fleet.pool().split(',').map(String::from));
+            let read = async move { inspect(&Pool::open(&addresses, &Secrets::none()).await?).await };
+            let view = block_on(read).unwrap().unwrap().view;
+            let routes = Vec::from_iter((0..view.partitions() as u16).filter_map(|at| view.route(at)));
+            let share = |worker| routes.iter().filter(|route| std::ptr::eq(route.owner, worker)).count();
+            view.is_complete()
+                && routes.iter().all(|route| route.target.is_none())
+                && view.workers().all(|worker| share(worker) >= routes.len() / view.workers().count())
         });
     }
 

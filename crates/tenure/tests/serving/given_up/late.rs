@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
+use tenure_resp::Value;
+
 use super::{for_each_key, gateway};
 use crate::support::*;
 
@@ -58,6 +60,67 @@ fn a_write_after_a_silence_waits_for_a_hang_up_that_comes_separately() {
         prompt += usize::from(is_prompt);
     }
     assert!(prompt > 0, "the machine is too busy for this test");
+}
+
+#[test]
+fn a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.await_plan();
+    let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
+    let pipeline = encode(&Vec::from_iter((0..1500).map(|key| format!("SET {key} 1"))));
+    for (hang_up_ms, is_given_up) in [(0, false), (200, true)] {
+        memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
+        let mut wire = cluster.connect(0);
+        wire.stream.write_all(&pipeline).unwrap();
+        thread::sleep(Duration::from_millis(hang_up_ms));
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        thread::sleep(Duration::from_millis(220 - hang_up_ms));
+        memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
+        let applied = (0..1500).map_while(|_| wire.receive().ok()).filter(|reply| *reply == ok()).count();
+        assert_eq!(applied < 1500, is_given_up, "{applied} were applied");
+    }
+}
+
+/// A key that the gateway reaches through its link.
+fn key_beyond_link(cluster: &Cluster) -> String {
+    cluster.await_plan();
+    let mut direct = cluster.connect(2);
+    (0..)
+        .map(|key: u32| format!("k{key}"))
+        .find(|key| direct.call(&format!("SET {key} first")) == ok())
+        .unwrap()
+}
+
+#[test]
+fn a_write_that_was_held_up_on_its_second_crossing_does_not_run_either() {
+    let (cluster, port, link) = gateway();
+    let (key, mut wire, mut direct) = (key_beyond_link(&cluster), Wire::connect(port), cluster.connect(2));
+    assert_eq!(wire.call(&format!("SET {key} first")), ok());
+    // On a quiet channel it is sent twice.
+    thread::sleep(Duration::from_millis(300));
+    link.spared.store(1, SeqCst);
+    *link.stalls_at.lock().unwrap() = Some(b"delayed");
+    wire.stream.write_all(&encode(&[format!("SET {key} delayed")])).unwrap();
+    eventually("the link stalls", || link.stalled.load(SeqCst) > 0);
+    *link.stalls_at.lock().unwrap() = None;
+    thread::sleep(Duration::from_millis(200));
+    wire.stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(direct.call(&format!("SET {key} new")), ok());
+
+    link.deliver_and_go_on();
+    assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
+    assert_eq!(direct.call(&format!("GET {key}")), bulk("new"));
+}
+
+#[test]
+fn writes_cross_a_link_that_is_only_slow_once_each() {
+    let (cluster, port, link) = gateway();
+    let (key, mut wire) = (key_beyond_link(&cluster), Wire::connect(port));
+    assert_eq!(wire.call(&format!("SET {key} 0")), ok());
+    *link.delay.lock().unwrap() = Duration::from_millis(250);
+    thread::sleep(Duration::from_millis(300));
+    let replies = wire.pipeline(&["INCR", "GET", "INCR"].map(|command| format!("{command} {key}"))).unwrap();
+    assert_eq!(replies, [Value::Integer(1), bulk("1"), Value::Integer(2)]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tenure_fleet::NodeId;
 use tenure_resp::key_slot;
 
@@ -29,6 +30,7 @@ impl Scene {
             (config.compute_nodes, config.threads, config.cache_bytes) = (1, 1, 64 << 20);
         });
         let (front, port) = cluster.add_with_port("--any-key-listen");
+        cluster.await_plan();
         let mut wire = cluster.connect(0);
         let mut keys = (0..).map(|key: u32| key.to_string());
         let mut is_owned = |key: &String| wire.named_for(key) == Some(cluster.address(0));
@@ -77,6 +79,23 @@ fn small_writes_pass_the_long_replies_of_their_channel() {
         });
         waits.sort();
         assert!(waits[15] < Duration::from_millis(150) && waits[20] < Duration::from_secs(2), "{waits:?}");
+    });
+}
+
+#[test]
+fn after_a_pause_a_small_write_does_not_wait_for_the_long_reads_of_its_partition() {
+    let scene = Scene::new();
+    let (mut wire, set) = (Wire::connect(scene.port), format!("SET {}small 1", scene.large_keys[0]));
+    let pids = [NodeId::Compute(0), scene.front].map(|node| scene.cluster.fleet.pid(node).unwrap());
+    let tell = |signal| pids.map(|pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap());
+    scene.with_readers(250, || {
+        thread::sleep(Duration::from_millis(500));
+        tell(Signal::STOP);
+        thread::sleep(Duration::from_millis(200));
+        wire.stream.write_all(&encode(&[&set])).unwrap();
+        tell(Signal::CONT);
+        assert_eq!(wire.receive().unwrap(), ok());
+        (0..5).for_each(|_| assert_eq!(wire.call(&set), ok()));
     });
 }
 

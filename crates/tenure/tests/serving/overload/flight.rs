@@ -5,12 +5,8 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
-use tenure_control::inspect;
 use tenure_fleet::NodeId;
-use tenure_host::os::block_on;
-use tenure_pool::Pool;
 use tenure_resp::Value;
-use tenure_verbs::Secrets;
 
 use crate::support::*;
 
@@ -23,22 +19,8 @@ fn start(threads: usize) -> Cluster {
     let cluster = Cluster::start_with(|config| {
         (config.compute_nodes, config.threads, config.cache_bytes) = (1, threads, 16 << 20);
     });
-    await_plan(&cluster);
+    cluster.await_plan();
     cluster
-}
-
-/// Until the plan shows even shares and no move. A stall makes a node give up what the plan does not yet say it has.
-fn await_plan(cluster: &Cluster) {
-    eventually("the plan has settled", || {
-        let addresses = Vec::from_iter(cluster.fleet.pool().split(',').map(String::from));
-        let read = async move { inspect(&Pool::open(&addresses, &Secrets::none()).await?).await };
-        let view = block_on(read).unwrap().unwrap().view;
-        let routes = Vec::from_iter((0..view.partitions() as u16).filter_map(|at| view.route(at)));
-        let share = |worker| routes.iter().filter(|route| std::ptr::eq(route.owner, worker)).count();
-        view.is_complete()
-            && routes.iter().all(|route| route.target.is_none())
-            && view.workers().all(|worker| share(worker) >= routes.len() / view.workers().count())
-    });
 }
 
 fn assert_stayed_small(cluster: &mut Cluster) {
@@ -113,10 +95,23 @@ fn forwarded_replies_wait_for_their_readers() {
 }
 
 #[test]
+fn replies_that_come_before_their_turn_close_no_client() {
+    let mut cluster = start(1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    cluster.await_plan();
+    let (keys, value) = ([0, 1].map(|node| keys_of(&cluster, node, 4)), "x".repeat(4_000_000));
+    keys.iter().flatten().for_each(|key| set(port, key, &value));
+    // The first four are forwarded, and the node has the others itself.
+    let requests = encode(&Vec::from_iter(keys.iter().flatten().map(|key| format!("GET {key}"))));
+    flood((0..40).map(|_| (Wire::connect(port), &requests[..])).collect(), 8, &bulk(value), || ());
+    assert_stayed_small(&mut cluster);
+}
+
+#[test]
 fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
     let mut cluster = start(1);
     let ports = [(); 2].map(|()| cluster.add_with_port("--any-key-listen").1);
-    await_plan(&cluster);
+    cluster.await_plan();
     let value = "x".repeat(4_000_000);
     let requests = [2, 1].map(|owner| encode(&[format!("SET {} {value}", keys_of(&cluster, owner, 1)[0])]));
     let clients = || (0..300).map(|at| (Wire::connect(ports[at % 2]), &requests[at % 2][..])).collect();

@@ -1,0 +1,33 @@
+"""Forty clients of an any-key port each pipeline reads of eight 4 MB values, of which the first four are on another
+node. Behind those they set a small key in the slot of each. They read as fast as they can.
+
+Right: all are served. --control leaves out the writes.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.checks import judge
+from harness.cluster import Cluster
+from harness.protocol import Connection
+from harness.script import main
+
+CLIENTS = 40
+
+
+def case(lab, control):
+    cluster = Cluster(lab, compute=0, mib=192)
+    owner, front = cluster.add(cache="64MiB"), cluster.add(cache="64MiB")
+    cluster.settle()
+    keys = cluster.keys_on(owner, 4) + cluster.keys_on(front, 4)
+    for key in keys:
+        cluster.ask(cluster.owner(key), "SET", key, b"v" * 4_000_000)
+    commands = [("GET", key) for key in keys] + [("SET", f"{{{key}}}seen", 1) for key in keys if not control]
+    connections = [Connection(front.any_key, 30) for _ in range(CLIENTS)]
+    for connection in connections:
+        connection.send(commands)
+    with ThreadPoolExecutor(CLIENTS) as threads:
+        closed = sum(threads.map(lambda it: len(it.read_some(len(commands))) < len(commands), connections))
+    return judge(not closed, f"{closed} of {CLIENTS} clients were closed")
+
+
+main(case)
