@@ -17,11 +17,10 @@ A fault test may not be eased. Somebody who wrote none of the changes compared e
 | Pool, `init` and `old_disks` | Pools of two | Each has one. A new worker must wait there, [by design](which-layout-to-believe.md). |
 | `migrations`, a damaged root | It never saw a sound pool. | It repairs, and does. |
 | `check_watches.py` | A watched slot that surely moves, and a read before `EXEC` | A leave moves them all, and redis-py reads. |
-| The simulator's `unreachable` | Clients never asked that node for a map. | They do if it refuses connections. |
+| The simulator's `unreachable` | Clients never asked that node for a map. | They do, since [keys move sooner](reachability.md#four-checks-a-second). |
 
 ## Still looser
 
-- `unreachable` keeps a silent node out of clients' lists. Each time-out there is a [known limit](../docs/promises.md#known-limits). Even so a seed can fail: [B114](bugs/B114-slow-verdict-between-two.md).
 - `flight`'s two forwarders have a second flood, with the pool frozen, in which connections may end, though not for their buffers.
   With no end allowed in either flood, 1 run of 18 failed on busy cores, and its logs were not kept.
 - `loads/record` took `UNKNOWN` for a refusal, which was wrong. It now lets such a write land at any time, even after "will not be later".

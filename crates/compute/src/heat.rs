@@ -78,6 +78,7 @@ struct Tally {
 
 #[derive(Default)]
 pub struct Heat {
+    is_visited: Cell<bool>,
     until_sample: Cell<u32>,
     tally: RefCell<Tally>,
     /// The slots of the keys that were above [`SHARING_RATE`] in the last window.
@@ -91,6 +92,16 @@ impl Heat {
             Some(left) => self.until_sample.set(left),
             None => self.sample(slot, key, is_read),
         }
+    }
+
+    /// A client has asked for a key or a slot map. Not sampled, since one is proof that clients reach this node.
+    #[inline]
+    pub fn note_visit(&self) {
+        self.is_visited.set(true);
+    }
+
+    pub fn take_visit(&self) -> bool {
+        self.is_visited.take()
     }
 
     #[inline]

@@ -181,9 +181,9 @@ impl<H: Holder> ControlLoop<H> {
         self.corrections.apply(plan, watch.as_ref());
     }
 
-    /// A node that had this one's address when it started has ended, though connections to it succeed again.
+    /// A node that had bound the address that this one has now bound has ended, though connections succeed again.
     fn note_predecessors(&mut self, plan: &View) {
-        if plan.version() > 0 && std::mem::take(&mut self.is_new) {
+        if plan.version() > 0 && std::mem::take(&mut self.is_new) && self.holder.has_bound_its_address() {
             let address = self.shared.heartbeat.report.borrow().identity.address.clone();
             let earlier =
                 plan.nodes().iter().filter(|node| node.address == address && node.id != self.shared.node);

@@ -38,6 +38,16 @@ pub trait Holder: 'static {
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;
 
+    /// Whether a client has asked this worker for a key or a slot map since the last call.
+    fn take_client_visit(&self) -> bool {
+        false
+    }
+
+    /// Whether no other process can have the advertised address while this one runs, as it can a name or a proxy's.
+    fn has_bound_its_address(&self) -> bool {
+        true
+    }
+
     /// Opens a new connection to `address`, and says why if `node` does not answer there within a few seconds.
     fn greet(&self, _: &Pool, _node: NodeId, _address: &str) -> impl Future<Output = Result<(), String>> {
         async { Ok(()) }

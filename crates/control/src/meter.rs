@@ -14,6 +14,8 @@ use crate::succession::timing::{BEAT, LONGEST};
 
 /// A report is made at the first tick after this long: every third, in a busy worker.
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
+/// A client's visit counts for this long. One from before a cut must have lapsed when that is judged, 1.4 s on.
+const VISIT: Duration = Duration::from_millis(750);
 /// The weight of the newest sample in a running mean. There is one for each report.
 const SMOOTHING: f32 = 0.16;
 /// A partition's load has surged if it has doubled, and grown by this share of its worker's...
@@ -79,6 +81,7 @@ pub struct Meter {
     looked_at: Instant,
     behind_when_looked: u64,
     busy_at: Option<Instant>,
+    visited_at: Option<Instant>,
     /// Each slot's requests since the last report.
     slots: BTreeMap<u16, u32>,
     traffic: Gauge,
@@ -97,12 +100,13 @@ fn micros_behind() -> u64 {
 impl Meter {
     pub fn new(pool: &Pool) -> Meter {
         let (traffic, behind) = (Gauge::new(pool_bytes(pool)), Gauge::new(micros_behind()));
-        let (busy_at, slots, gauges) = Default::default();
+        let (busy_at, visited_at, slots, gauges) = Default::default();
         Meter {
             sampled_at: now(),
             looked_at: now(),
             behind_when_looked: behind.count,
             busy_at,
+            visited_at,
             slots,
             traffic,
             behind,
@@ -174,6 +178,10 @@ impl Meter {
         if report.requests_per_second > 0 || !report.busy_slots.is_empty() {
             self.busy_at = Some(now());
         }
+        if holder.take_client_visit() {
+            self.visited_at = Some(now());
+        }
+        report.has_clients = self.visited_at.is_some_and(|then| then.elapsed() < VISIT);
     }
 }
 

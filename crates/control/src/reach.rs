@@ -23,7 +23,8 @@ pub const WITNESSES: usize = 3;
 /// The most nodes that a report names as missed.
 const MOST_MISSED: usize = 6;
 /// Between connections. Each is a new one, because an address that takes no more may still carry its old ones.
-const PERIOD: Duration = Duration::from_secs(1);
+/// Keys must have moved within 2 s, when a client may have spent two time-outs of the five that it has.
+pub(crate) const PERIOD: Duration = Duration::from_millis(250);
 /// A node is missed after [`TRIES`] of these without a connection, which covers one lost packet. They are counted
 /// singly, so that a pause of the witness is held against nobody.
 const STEP: Duration = Duration::from_millis(110);

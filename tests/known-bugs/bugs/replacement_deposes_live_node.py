@@ -34,7 +34,7 @@ def case(lab, control):
     time.sleep(1)
     seen, taken = load.take(), fleet.logged("took over a partition")
     return judge(
-        not (taken and seen["failed"]),
+        not seen["failed"],
         f"{taken} partitions were taken over, and {seen['failed']} requests failed: {seen['errors']}",
     )
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::net::IpAddr;
 
 use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
@@ -21,7 +22,12 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
         return worker.encode_error("ERR This instance has cluster support disabled");
     }
     let protocol = connection.session.borrow().protocol;
-    let map = |form| encoded_map(worker, form, protocol, connection);
+    let map = |form| {
+        if !may_be_a_local_monitor(worker, connection) {
+            worker.heat.note_visit();
+        }
+        encoded_map(worker, form, protocol, connection)
+    };
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
         // It scans the nodes in this order, and silently skips one that has gone before its turn.
@@ -37,6 +43,13 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
         (b"slots" | b"nodes" | b"shards" | b"info" | b"myid" | b"myshardid" | b"keyslot", _) => SYNTAX_ERROR,
         _ => unknown_subcommand(worker, request),
     }
+}
+
+/// It would reach this node though no client did, unless the whole cluster is on this machine.
+fn may_be_a_local_monitor(worker: &Worker, connection: &Connection) -> bool {
+    let (host, _) = host_and_port(&worker.node.config.advertise);
+    let is_all_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    !is_all_here && connection.ends.remote.ip() == connection.ends.local.ip()
 }
 
 fn encoded_map(worker: &Worker, form: Form, protocol: Protocol, connection: &Connection) -> Bytes {

@@ -50,6 +50,14 @@ impl Holder for StoreHolder {
         self.heat.take_slot_requests()
     }
 
+    fn take_client_visit(&self) -> bool {
+        self.heat.take_visit()
+    }
+
+    fn has_bound_its_address(&self) -> bool {
+        !self.node.config.advertise_is_indirect
+    }
+
     async fn greet(&self, pool: &Pool, node: NodeId, address: &str) -> Result<(), String> {
         forward::greet(&self.node, pool, node, address).await
     }

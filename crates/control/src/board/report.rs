@@ -96,6 +96,8 @@ pub struct Report {
     /// The seats of some partition that it owns are out of its reach.
     pub lacks_seats: bool,
     pub reach: Reach,
+    /// Clients have lately reached it. Its rates cannot say: they count expiry and other nodes' requests, and no maps.
+    pub has_clients: bool,
 }
 
 impl Report {
@@ -116,12 +118,13 @@ impl Report {
             busiest: Vec::new(),
             lacks_seats: false,
             reach: Reach::default(),
+            has_clients: false,
         }
     }
 
     /// Release 0.3.0 stored nothing after `busiest`. Zeros stand for those fields.
     pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
-        postcard::from_bytes(&[bytes, &[0; 3]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0; 4]].concat()).ok()
     }
 
     pub(crate) fn sum_of_rates(&self) -> f32 {

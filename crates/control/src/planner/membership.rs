@@ -179,10 +179,6 @@ impl Membership {
         alive.filter_map(|(&cell, entry)| Some((cell, entry.report.as_ref()?)))
     }
 
-    pub fn has_requests(&self, cell: CellId) -> bool {
-        self.entries.get(&cell).is_some_and(|entry| entry.beat.is_busy)
-    }
-
     /// Whether the worker lives, and says that it reaches the seats of all that it owns.
     pub fn reaches_its_seats(&self, cell: CellId) -> bool {
         let entry = self.entries.get(&cell).filter(|entry| entry.worker.is_alive());

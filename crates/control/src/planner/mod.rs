@@ -21,6 +21,7 @@ mod seniority;
 mod strain;
 mod survey;
 mod term;
+mod testimony;
 mod traffic;
 mod vitals;
 

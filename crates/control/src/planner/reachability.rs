@@ -1,8 +1,8 @@
 //! Judges which nodes can be reached, by what their [witnesses](crate::reach) report. Pure.
 //!
-//! **A node is given partitions once a trusted witness has reached it. It loses them when none reaches it, and half of
-//! them have failed to, one of them trusted.** So nodes that reach only each other can neither join nor depose. A verdict
-//! stands until the node is reached, so a cut moves partitions once at most. The plan carries it to the next planner.
+//! **A node is given partitions once a trusted witness has reached it. It loses them when half of its witnesses miss it,
+//! and neither the others nor its clients speak for it.** While half miss it, it can win them back only once. So no cut
+//! moves partitions for ever, whatever clients do. The plan carries each verdict to the next planner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
 
+use super::testimony::{Evidence, Testimony};
 use crate::board::report::Report;
 use crate::plan::Workers;
-use crate::reach::{Tag, WITNESSES};
+use crate::reach::{PERIOD, WITNESSES};
 use crate::worker::{CellId, NodeId, State, Worker};
 
 /// The evidence must last until every witness has had its say: this long, and [`TURNS`] times the node's lateness.
@@ -29,24 +30,15 @@ enum Standing {
     Trusted,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Record {
     standing: Standing,
     /// Since when the evidence has been against its standing.
     doubted_since: Option<Instant>,
-}
-
-/// What the reports say of one node.
-#[derive(Default)]
-struct Evidence {
-    is_reached: bool,
-    /// By a trusted node, or by one that is vouched for in turn.
-    is_vouched_for: bool,
-    reaches: Vec<Tag>,
-    missed_by: Vec<NodeId>,
-    has_requests: bool,
-    is_strained: bool,
-    lateness: Duration,
+    /// It was deposed while some node reached it, or before clients had shown which side they are on.
+    may_appeal: bool,
+    /// It was trusted again while half of its witnesses missed it, and they still do.
+    has_returned: bool,
 }
 
 pub struct Reachability {
@@ -61,17 +53,16 @@ impl Reachability {
                 State::Unreachable => Standing::Unreachable,
                 _ => return None,
             };
-            Some((worker.identity.node, Record { standing, doubted_since: None }))
+            Some((worker.identity.node, Record { standing, ..Record::default() }))
         };
         Reachability { records: workers.values().filter_map(record).collect() }
     }
 
-    /// Changes the states that `workers` gave themselves into those for the plan. Each report comes with whether its
-    /// worker has lately had requests.
+    /// Changes the states that `workers` gave themselves into those for the plan.
     pub fn review<'a>(
         &mut self,
         workers: &mut Workers,
-        reports: impl Iterator<Item = (&'a Report, bool)>,
+        reports: impl Iterator<Item = &'a Report>,
         owns: impl Fn(CellId) -> bool,
         now: Instant,
     ) {
@@ -84,20 +75,29 @@ impl Reachability {
             .iter_mut()
             .filter(|it| !ring.contains_key(it.0))
             .for_each(|it| it.1.doubted_since = None);
-        let mut evidence = gather(reports);
-        let trusted = |this: &Self| Vec::from_iter(ring.keys().copied().filter(|&it| this.is_trusted(it)));
-        vouch(&mut evidence, trusted(self));
-        let is_any_trusted = !trusted(self).is_empty();
+        let trusted = Vec::from_iter(ring.keys().copied().filter(|&node| self.is_trusted(node)));
+        let (is_any_trusted, evidence) = (!trusted.is_empty(), Testimony::new(reports, trusted));
         // In a fleet that owns nothing, no node accepts connections yet.
         let is_founding = !workers.iter().any(|(&cell, worker)| worker.is_alive() && owns(cell));
         for (&node, &address) in &ring {
             let witnesses = ring.values().filter(|&&other| other != address).take(WITNESSES).count();
             let (standing, patience) = self.verdict(node, &evidence, witnesses, is_founding, is_any_trusted);
+            let own = evidence.of(node);
+            let is_final = !own.is_reached()
+                && own.missed_by.iter().any(|&it| self.is_trusted(it) && evidence.of(it).has_clients);
             let record = self.records.entry(node).or_default();
-            if standing == record.standing || now - *record.doubted_since.get_or_insert(now) >= patience {
+            if standing == record.standing {
+                record.doubted_since = None;
+            } else if now - *record.doubted_since.get_or_insert(now) >= patience {
                 announce(record.standing, standing, address);
-                *record = Record { standing, doubted_since: None };
+                *record = Record {
+                    standing,
+                    doubted_since: None,
+                    may_appeal: record.standing == Standing::Trusted && !is_final,
+                    has_returned: record.has_returned || record.standing == Standing::Unreachable,
+                };
             }
+            record.has_returned &= is_half(own.missed_by.len(), witnesses);
         }
 
         // If none is trusted, the untried are. The unreachable stay so in the plan even while they must own the keys.
@@ -121,6 +121,11 @@ impl Reachability {
         }
     }
 
+    /// Whether a verdict awaits only the time, so that each tick should review it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.records.values().any(|record| record.doubted_since.is_some())
+    }
+
     fn standing(&self, node: NodeId) -> Standing {
         self.records.get(&node).map_or(Standing::Untried, |record| record.standing)
     }
@@ -133,71 +138,67 @@ impl Reachability {
     fn verdict(
         &self,
         node: NodeId,
-        evidence: &BTreeMap<Tag, Evidence>,
+        evidence: &Testimony,
         witnesses: usize,
         is_founding: bool,
         is_any_trusted: bool,
     ) -> (Standing, Duration) {
-        let (nothing, standing) = (Evidence::default(), self.standing(node));
-        let of = |node: NodeId| evidence.get(&node.into()).unwrap_or(&nothing);
-        let own = of(node);
-        let is_missed = !own.is_reached && own.missed_by.len() >= witnesses.div_ceil(2).max(1);
-        // The witness may be the one that is cut off, alone or with others. Then clients decide.
-        let is_credible = |&witness: &NodeId| {
-            let it = of(witness);
-            let has_contact = it.is_reached || !it.reaches.is_empty();
-            self.is_trusted(witness)
-                && match (it.has_requests, own.has_requests) {
-                    (true, false) => true,
-                    (false, true) => own.reaches.contains(&witness.into()),
-                    _ => has_contact,
-                }
-        };
-        let is_refused = is_missed || own.missed_by.iter().any(|&witness| self.is_trusted(witness));
-        let has_only_clients = !is_any_trusted && own.has_requests && (own.is_reached || witnesses == 0);
+        let (own, record) = (evidence.of(node), self.records.get(&node).copied().unwrap_or_default());
+        let is_missed = is_half(own.missed_by.len(), witnesses);
+        let conviction = self.conviction(node, evidence, witnesses);
+        // All the witnesses of a joiner may be on its island.
+        let is_refused = is_missed && !own.is_reached()
+            || own.missed_by.iter().any(|&witness| self.is_trusted(witness))
+            || own.reached_by.iter().any(|&witness| self.standing(witness) == Standing::Unreachable);
+        let has_only_clients = !is_any_trusted && own.has_clients && (own.is_reached() || witnesses == 0);
         let confirmed = CONFIRMED + TURNS * own.lateness;
-        match standing {
+        match record.standing {
             Standing::Untried if own.is_vouched_for || is_founding => (Standing::Trusted, Duration::ZERO),
             Standing::Untried if is_refused => (Standing::Unreachable, confirmed),
+            Standing::Untried if witnesses == 0 => (Standing::Trusted, Duration::ZERO),
             // One that is slow because of its clients is evidently reached, and its load would strain the others too.
-            Standing::Trusted if is_missed && !own.is_strained && own.missed_by.iter().any(is_credible) => {
-                (Standing::Unreachable, confirmed)
+            Standing::Trusted => match conviction.filter(|_| !own.is_strained) {
+                Some(delay) => (Standing::Unreachable, confirmed + delay),
+                None => (Standing::Trusted, Duration::ZERO),
+            },
+            Standing::Unreachable if conviction.is_some() || record.has_returned => {
+                (record.standing, Duration::ZERO)
+            }
+            Standing::Unreachable if is_missed && record.may_appeal && own.is_near_clients => {
+                (Standing::Trusted, confirmed)
             }
             Standing::Unreachable if own.is_vouched_for || has_only_clients => (Standing::Trusted, REDEEMED),
-            Standing::Untried if witnesses == 0 => (Standing::Trusted, Duration::ZERO),
-            _ => (standing, Duration::ZERO),
+            standing => (standing, Duration::ZERO),
         }
     }
-}
 
-fn gather<'a>(reports: impl Iterator<Item = (&'a Report, bool)>) -> BTreeMap<Tag, Evidence> {
-    let mut evidence = BTreeMap::<Tag, Evidence>::new();
-    for (report, has_requests) in reports {
-        let own = evidence.entry(report.identity.node.into()).or_default();
-        own.reaches.extend(&report.reach.reached);
-        own.has_requests |= has_requests;
-        own.is_strained |= report.effort.is_strained() && report.requests_per_second > 0;
-        own.lateness = own.lateness.max(Duration::from_millis(report.lateness_ms.into()));
-        for &tag in &report.reach.reached {
-            evidence.entry(tag).or_default().is_reached = true;
+    /// Whether the evidence is against the node, and if so for how much longer than usual it must last. Its witnesses
+    /// may be the ones that are cut off, so clients decide if they can.
+    fn conviction(&self, node: NodeId, evidence: &Testimony, witnesses: usize) -> Option<Duration> {
+        let own = evidence.of(node);
+        let accusers = own.missed_by.iter().filter(|&&witness| self.is_trusted(witness));
+        let accusers = accusers.map(|&witness| (evidence.of(witness), own.reaches.contains(&witness.into())));
+        if own.is_reached() {
+            // It may be on an island with those that reach it. But a witness that is only short of CPU misses it too.
+            let across =
+                accusers.filter(|&(it, is_heard)| it.is_near_clients && !it.is_strained && !is_heard);
+            return (!own.is_near_clients && is_half(across.count(), witnesses)).then_some(Duration::ZERO);
         }
-        for &tag in &report.reach.missed {
-            evidence.entry(tag).or_default().missed_by.push(report.identity.node);
-        }
-    }
-    evidence
-}
-
-/// Trust spreads along the ring, since all the witnesses of a joiner may be joiners.
-fn vouch(evidence: &mut BTreeMap<Tag, Evidence>, trusted: Vec<NodeId>) {
-    let mut vouchers = Vec::from_iter(trusted.into_iter().map(Tag::from));
-    while let Some(voucher) = vouchers.pop() {
-        for tag in evidence.get(&voucher).map(|it| it.reaches.clone()).unwrap_or_default() {
-            if !std::mem::replace(&mut evidence.entry(tag).or_default().is_vouched_for, true) {
-                vouchers.push(tag);
+        let delay = |(it, is_heard): (&Evidence, bool)| {
+            let meets_a_third = !it.reaches.is_empty() || it.reached_by.iter().any(|&other| other != node);
+            match (it.has_clients, own.has_clients) {
+                (true, false) => Some(Duration::ZERO),
+                (one, other) if one == other && meets_a_third => Some(Duration::ZERO),
+                // The node may have reached its witness just before a cut, and not have tried since.
+                _ => is_heard.then_some(PERIOD),
             }
-        }
+        };
+        accusers.filter_map(delay).min().filter(|_| is_half(own.missed_by.len(), witnesses))
     }
+}
+
+fn is_half(count: usize, witnesses: usize) -> bool {
+    count >= witnesses.div_ceil(2).max(1)
 }
 
 fn announce(before: Standing, after: Standing, address: &str) {
@@ -219,6 +220,7 @@ mod tests {
     use State::{Active, Joining, Unreachable};
 
     use super::*;
+    use crate::Effort;
     use crate::planner::fleet::Fleet;
     use crate::reach::Reach;
     use crate::worker::tests::worker;
@@ -226,6 +228,7 @@ mod tests {
     struct Rig {
         reachability: Reachability,
         published: Workers,
+        strained: Vec<CellId>,
         now: Instant,
     }
 
@@ -233,7 +236,12 @@ mod tests {
         /// These many nodes own partitions.
         fn new(nodes: CellId) -> Rig {
             let published = (0..nodes).map(|cell| (cell, Rc::new(worker(cell, Active)))).collect();
-            Rig { reachability: Reachability::new(&published), published, now: Instant(0) }
+            Rig {
+                reachability: Reachability::new(&published),
+                published,
+                strained: Vec::new(),
+                now: Instant(0),
+            }
         }
 
         fn receivers(&self) -> Vec<CellId> {
@@ -254,7 +262,10 @@ mod tests {
                     others.map(|&to| NodeId(to.into()).into()).collect()
                 };
                 let reach = Reach { reached: found(true), missed: found(false) };
-                (Report { reach, ..Report::new(worker(from, Active).identity) }, busy.contains(&from))
+                let effort = Effort::strained_if(self.strained.contains(&from));
+                let plain = Report::new(worker(from, Active).identity);
+                // Expiry makes requests on every node.
+                Report { reach, has_clients: busy.contains(&from), effort, requests_per_second: 1, ..plain }
             };
             let reports = Vec::from_iter(nodes.iter().map(report));
             for _ in 0..ms / 100 {
@@ -262,12 +273,7 @@ mod tests {
                 let mut workers = nodes.iter().map(|&cell| (cell, Rc::new(worker(cell, Active)))).collect();
                 let fleet = Fleet::new(&self.published, |_| false);
                 let owns = |cell| fleet.bin(cell).is_some();
-                self.reachability.review(
-                    &mut workers,
-                    reports.iter().map(|(it, busy)| (it, *busy)),
-                    owns,
-                    self.now,
-                );
+                self.reachability.review(&mut workers, reports.iter(), owns, self.now);
                 self.published = workers;
             }
             self.published.values().map(|worker| worker.state).collect()
@@ -316,7 +322,7 @@ mod tests {
     #[test]
     fn an_unreachable_node_has_keys_only_while_it_is_alone() {
         let mut rig = Rig::new(2);
-        rig.after(500, &[0, 1], &[], |_, to| Some(to == 0));
+        rig.after(700, &[0, 1], &[], |_, to| Some(to == 0));
         rig.after(9000, &[1], &[], |_, _| None);
         assert_eq!(rig.receivers(), [1]);
         assert_eq!(rig.after(9000, &[1, 2], &[], |_, _| Some(false)), [Unreachable, Active]);
@@ -353,9 +359,18 @@ mod tests {
 
     #[test]
     fn nodes_without_clients_depose_one_that_has_some_only_if_it_reaches_them() {
-        let (mut rig, all) = (Rig::new(3), [0, 1, 2]);
-        assert_eq!(rig.after(9000, &all, &[0], |from, to| Some(from != 0 && to != 0)), [Active; 3]);
-        assert_eq!(rig.after(500, &all, &[0], |_, to| Some(to != 0)), [Unreachable, Active, Active]);
+        let after = |ms, finds: fn(_, _) -> _| Rig::new(3).after(ms, &[0, 1, 2], &[0], finds);
+        assert_eq!(after(9000, |from, to| Some(from != 0 && to != 0)), [Active, Unreachable, Unreachable]);
+        assert_eq!(after(700, |_, to| Some(to != 0)), [Unreachable, Active, Active]);
+    }
+
+    #[test]
+    fn of_two_that_are_cut_the_first_to_notice_does_not_depose_the_other() {
+        for busy in [&[][..], &[0], &[0, 1]] {
+            let mut rig = Rig::new(2);
+            assert_eq!(rig.after(600, &[0, 1], busy, |from, _| Some(from == 0)), [Active; 2]);
+            assert_eq!(rig.after(500, &[0, 1], &[0], |_, _| Some(false)), [Active, Unreachable]);
+        }
     }
 
     #[test]
@@ -363,5 +378,58 @@ mod tests {
         let (mut rig, finds) = (Rig::new(1), |from, to| Some(from != 0 && to != 0));
         rig.after(500, &[0, 1, 2], &[], finds);
         assert_eq!(rig.after(9000, &[1, 2], &[1, 2], finds), [Active; 2]);
+    }
+
+    #[test]
+    fn trusted_nodes_that_are_cut_off_together_lose_their_keys_to_the_side_that_has_clients() {
+        let (all, finds) = ([0, 1, 2], |from, to| Some(from != 0 && to != 0));
+        assert_eq!(Rig::new(3).after(500, &all, &[0], finds), [Active, Unreachable, Unreachable]);
+
+        // Clients with long time-outs speak only after the majority has been believed.
+        let mut rig = Rig::new(3);
+        assert_eq!(rig.after(9000, &all, &[], finds), [Unreachable, Active, Active]);
+        assert_eq!(rig.after(1000, &all, &[0], finds), [Active, Unreachable, Unreachable]);
+        assert_eq!(rig.after(9000, &all, &[], finds), [Active, Unreachable, Unreachable]);
+    }
+
+    #[test]
+    fn a_witness_that_is_strained_or_only_fails_to_dial_deposes_none_that_another_reaches() {
+        let (mut rig, all) = (Rig::new(3), [0, 1, 2]);
+        assert_eq!(rig.after(9000, &all, &[0], |from, _| Some(from != 0)), [Active; 3]);
+        rig.strained = vec![0];
+        assert_eq!(rig.after(9000, &all, &[0], |from, to| Some(from != 0 && to != 0)), [Active; 3]);
+    }
+
+    #[test]
+    fn a_joiner_whose_witnesses_are_all_shunned_is_shunned_too() {
+        let finds = |from, to| (from + 1 == to).then_some(from != 0);
+        assert_eq!(Rig::new(1).after(2000, &[0, 1, 2], &[], finds), [Active, Unreachable, Unreachable]);
+    }
+
+    /// Every cut of up to three nodes, and a sample for four, under clients that come and go.
+    #[test]
+    fn no_cut_deposes_a_node_more_than_twice() {
+        for count in 2..=4 {
+            let all = Vec::from_iter(0..count);
+            for links in (0..1_u32 << (count * (count - 1))).step_by(if count < 4 { 1 } else { 11 }) {
+                let finds =
+                    |from, to| Some(links >> (from * (count - 1) + to - u32::from(to > from)) & 1 == 0);
+                let (mut rig, mut depositions) = (Rig::new(count), vec![0; all.len()]);
+                let (mut before, mut dice) = (vec![Active; all.len()], links + 1);
+                for _ in 0..20 {
+                    dice = dice.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+                    let busy =
+                        Vec::from_iter(all.iter().copied().filter(|it| dice >> (20 + 2 * it) & 3 == 0));
+                    for _ in 0..5 {
+                        let states = rig.after(500, &all, &busy, finds);
+                        for (node, &state) in states.iter().enumerate() {
+                            depositions[node] += u32::from((before[node], state) == (Active, Unreachable));
+                        }
+                        before = states;
+                    }
+                }
+                assert!(depositions.iter().all(|&it| it <= 2), "{count} nodes, {links:b}: {depositions:?}");
+            }
+        }
     }
 }

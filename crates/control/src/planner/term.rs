@@ -26,7 +26,7 @@ use crate::board::{self, JOINING_WINDOW};
 use crate::plan::log::PlanLog;
 use crate::plan::{Election, Plan, Version, Workers};
 use crate::rotation::Rotation;
-use crate::worker::{CellId, Occupant};
+use crate::worker::{CellId, Occupant, State};
 
 /// How often the planner reads the board from one keeper, and how often when the fleet is idle and settled.
 pub const TICK: Duration = Duration::from_millis(25);
@@ -151,7 +151,7 @@ impl Term {
         let mut urgent = self.note_findings(&view.plan.workers);
         let due = self.balanced_at.is_none_or(|then| then.elapsed() >= BALANCE_PERIOD);
         let mut workers = view.plan.workers.clone();
-        if self.membership.borrow_mut().take_change() || due || urgent {
+        if self.membership.borrow_mut().take_change() || due || urgent || self.reachability.is_in_doubt() {
             workers = self.review_fleet(workers, &mut urgent);
         }
         let peak = self.membership.borrow().reports().map(|(_, report)| report.requests_per_second).max();
@@ -171,12 +171,20 @@ impl Term {
         for cell in self.assignments.withdraw(&self.fleet, is_reachable, now()) {
             self.exclusions.note_failure(&workers, cell, now());
         }
-        if self.fleet_changed_at.elapsed() >= GATHERING || self.gathering_since.elapsed() >= 5 * GATHERING {
+        let has_gathered =
+            self.fleet_changed_at.elapsed() >= GATHERING || self.gathering_since.elapsed() >= 5 * GATHERING;
+        // Clients are waiting for its keys.
+        let is_unreachable = |at| {
+            let owner = view.plan.placement(at).owner.and_then(|cell| workers.get(&cell));
+            owner.is_some_and(|owner| owner.state == State::Unreachable)
+        };
+        if has_gathered || workers.values().any(|worker| worker.state == State::Unreachable) {
             let turn = random_below(1 << 16) as usize;
             let is_held = self.exclusions.holds_moves(now());
             let is_leavers =
                 |at| view.plan.placement(at).owner.is_some_and(|owner| self.fleet.is_leaving(owner));
-            let may_move = |at| is_reachable(at) && (!is_held || is_leavers(at));
+            let may_move =
+                |at| is_reachable(at) && (has_gathered || is_unreachable(at)) && (!is_held || is_leavers(at));
             self.assignments.order_moves(&self.fleet, &mut self.pace, may_move, turn, now());
         }
         let mut plan = Plan {
@@ -228,7 +236,7 @@ impl Term {
             membership.evict_unless(|cell| named[cell as usize]);
         }
         let mut workers = membership.workers(|cell| named[cell as usize]);
-        let reports = membership.reports().map(|(cell, report)| (report, membership.has_requests(cell)));
+        let reports = membership.reports().map(|(_, report)| report);
         self.reachability.review(&mut workers, reports, |cell| named[cell as usize], now());
         self.exclusions.review(membership.reports().map(|(_, report)| report), now());
         let mut fleet = Fleet::new(&workers, |worker| self.exclusions.has(worker.identity.node));

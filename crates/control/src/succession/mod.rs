@@ -332,7 +332,9 @@ impl Watch {
         let (seats, majority) = (self.seating.around(partition).1, self.seating.majority);
         let rival = case.holder(majority).filter(|&cell| cell != self.me.cell && self.beats_on(case, cell));
         let is_cut_off = self.is_out_of_reach(seats, now);
-        let is_planned = case.planned == Some(self.me.cell);
+        // The plan names a new owner only once the planner has read the seats, which a stall of the pool prevents.
+        let is_arriving = rival.is_none() && self.plan.plan.placement(partition).target == Some(self.me.cell);
+        let is_planned = case.planned == Some(self.me.cell) || is_arriving;
         let owner = rival.or((!is_cut_off).then_some(self.me.cell));
         case.finding = Finding { owner, has_failed: false, is_here: owner == Some(self.me.cell) };
         (case.is_settled, case.is_marked, case.due_since) = (true, false, None);

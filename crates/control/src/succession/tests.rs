@@ -324,3 +324,21 @@ fn the_seats_of_a_partition_that_is_changing_hands_here_are_not_read() {
     watch.poll_actions(|_| Local::Absent, now);
     assert_eq!(watch.poll_readings(MemberId(0), now).count(), 1);
 }
+
+#[test]
+fn a_stall_of_the_pool_takes_nothing_from_a_new_owner_that_the_plan_has_yet_to_name() {
+    for (owner, target, is_kept) in [(None, Some(1), true), (Some(0), Some(1), true), (Some(0), None, false)]
+    {
+        let (mut rig, mut plan) = (Rig::new(&ALL, 2), fleet(2, PARTITIONS));
+        plan.placements[0] = Placement { owner, target };
+        rig.watch.handle_plan(heir(1), Rc::new(View::new(plan)), rig.watch.seating.clone(), rig.now);
+        rig.cut.extend(ALL);
+        rig.run(2 * OUT_OF_REACH);
+        rig.watch.handle_discrepancy(0, rig.now);
+        assert_eq!(
+            rig.watch.poll_actions(|_| Local::Held, rig.now).is_empty(),
+            is_kept,
+            "{owner:?}, {target:?}"
+        );
+    }
+}

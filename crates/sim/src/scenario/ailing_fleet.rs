@@ -47,8 +47,6 @@ impl Cluster {
         }
         if kind != "pair" {
             network.hide(world, node, refuses);
-            // A silent one, like a frozen one, would cost a client a time-out each time that it asked it for a map.
-            self.unlisted.set((!refuses).then_some(node));
         }
         if kind == "joiner" {
             self.start_compute_node(Some(node));

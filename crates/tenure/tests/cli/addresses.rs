@@ -224,6 +224,27 @@ fn a_replacement_waits_for_the_name_and_then_the_old_node_serves_its_clients_unt
     assert!(fleet.wait_for_exit(old).unwrap().success());
     check_keys(name.address, "kept");
     assert!(fleet.running().contains(&new));
+    assert!(!fs::read_to_string(fleet.log_path(new)).unwrap().contains("took over a partition"));
+}
+
+#[test]
+fn of_two_that_are_cut_from_each_other_the_one_that_clients_ask_for_maps_gets_the_keys() {
+    let (directory, names, nowhere) = (TempDir::new().unwrap(), [Name::new(), Name::new()], port());
+    let mut fleet = one_node(&directory);
+    let [asked, other] = names.each_ref().map(|name| name.give_to_new_node(&mut fleet));
+    fleet.kill(Compute(0)).unwrap();
+    // Neither expiry nor a health check shows that clients reach a node.
+    for key in 0..1000 {
+        call(names[0].address, &["SET", &key.to_string(), "", "PX", &(1000 + 60 * key).to_string()]);
+    }
+    let mut checker = Client::connect(fleet.address(other).unwrap()).unwrap();
+    let mut client = Client::connect(names[0].address).unwrap();
+    names.iter().for_each(|name| name.for_peers.set(nowhere.address).unwrap());
+    wait_for_log(&fleet, asked, "cannot reach a node");
+    eventually("it to have every slot", || {
+        checker.fields(&["CLUSTER", "INFO"]).unwrap();
+        client.slots().unwrap().iter().all(|range| range.owner == names[0].address).then_some(())
+    });
 }
 
 #[test]
