@@ -88,7 +88,6 @@ pub struct Heat {
 impl Heat {
     #[inline]
     pub fn count(&self, slot: u16, key: &[u8], is_read: bool) {
-        self.note_visit();
         match self.until_sample.get().checked_sub(1) {
             Some(left) => self.until_sample.set(left),
             None => self.sample(slot, key, is_read),

@@ -142,6 +142,7 @@ pub fn is_refusal(error: &[u8]) -> bool {
 /// The refusal, usually `MOVED`, if this client should take the slot's requests elsewhere.
 #[inline]
 fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> Option<Bytes> {
+    worker.heat.note_visit();
     if connection.port == Port::AnyKey {
         return None;
     }
