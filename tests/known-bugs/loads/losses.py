@@ -108,6 +108,7 @@ class Losses(Operator):
             time.sleep(2)
         if not self.is_single:
             self.must("repair")
+        time.sleep(1)  # Only a run that was not killed waits until owners have stopped refusing the node.
         self.client_tool("restore", backup, "--only-missing")
         with load.locks[0], load.locks[1], load.locks[2]:
             went_back = 0
