@@ -22,6 +22,7 @@ const PAUSE_FACTOR: u32 = 10;
 
 pub fn hold_back(config: &Config, trust: Option<Trust>) -> Result<()> {
     let Config { listen, secrets, standing, .. } = config.clone();
+    let trust = trust.map(|trust| trust.listening_on(&listen));
     standing.is_out_of_service.store(true, Relaxed);
     thread::Builder::new().name("readiness".into()).spawn(move || {
         standing.recovered.wait();

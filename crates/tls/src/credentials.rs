@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustls::client::Resumption;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tenure_host::{Reloaded, host_and_port};
+
+use crate::any_name::AnyName;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -91,8 +93,14 @@ impl Identity {
 /// Whom a dialler believes.
 #[derive(Clone)]
 pub struct Trust {
-    settings: Reloaded<Settings<ClientConfig>>,
+    settings: Reloaded<Settings<Dialling>>,
     name: Option<ServerName<'static>>,
+    own_address: Option<String>,
+}
+
+struct Dialling {
+    others: Arc<ClientConfig>,
+    itself: Arc<ClientConfig>,
 }
 
 impl Trust {
@@ -111,9 +119,10 @@ impl Trust {
                     .add(certificate.clone())
                     .with_context(|| format!("a certificate in {path:?} is damaged"))?;
             }
+            let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
             let builder = ClientConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
-                .with_root_certificates(roots);
+                .with_webpki_verifier(verifier.clone());
             let mut config = match &own {
                 None => builder.with_no_client_auth(),
                 Some((chain_path, key_path)) => {
@@ -126,20 +135,30 @@ impl Trust {
             };
             // A resumed session would not be checked against the authorities that are trusted now.
             config.resumption = Resumption::disabled();
-            anyhow::Ok(Settings { certificates, config: Arc::new(config) })
+            let mut itself = config.clone();
+            itself.dangerous().set_certificate_verifier(Arc::new(AnyName(verifier)));
+            let config = Arc::new(Dialling { others: config.into(), itself: itself.into() });
+            anyhow::Ok(Settings { certificates, config })
         };
         let name = name.map(server_name).transpose()?;
-        Ok(Trust { settings: Reloaded::every_second("the TLS authorities", load)?, name })
+        Ok(Trust { settings: Reloaded::every_second("the TLS authorities", load)?, name, own_address: None })
+    }
+
+    /// For the process that listens on `address`: the certificate there may have any name.
+    pub fn listening_on(self, address: &str) -> Trust {
+        Trust { own_address: Some(address.into()), ..self }
     }
 
     /// For a caller that resolves `address` itself: certificates are checked against it all the same.
     pub fn for_address(&self, address: &str) -> io::Result<Trust> {
-        Ok(Trust { name: Some(self.name_at(address)?), settings: self.settings.clone() })
+        Ok(Trust { name: Some(self.name_at(address)?), ..self.clone() })
     }
 
     pub(crate) fn dial(&self, address: &str) -> io::Result<ClientConnection> {
-        ClientConnection::new(self.settings.get().config.clone(), self.name_at(address)?)
-            .map_err(io::Error::other)
+        let settings = self.settings.get();
+        let Dialling { others, itself } = &*settings.config;
+        let config = if self.own_address.as_deref() == Some(address) { itself } else { others };
+        ClientConnection::new(config.clone(), self.name_at(address)?).map_err(io::Error::other)
     }
 
     fn name_at(&self, address: &str) -> io::Result<ServerName<'static>> {

@@ -6,6 +6,7 @@
 //!
 //! Within a cluster, certificates authenticate listeners only. Diallers prove themselves with the cluster secret or a password.
 
+mod any_name;
 mod credentials;
 mod explain;
 mod layer;

@@ -128,18 +128,21 @@ pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminEr
 
 /// What the pool holds, in one copy, if that is more than `most`.
 async fn live_bytes_beyond(pool: &Pool, most: u64) -> Result<Option<u64>, AdminError> {
-    let segments = Segments::new(pool.clone());
     let count = async |is_exact| {
-        let partitions = stream::iter(0..pool.layout().partitions as PartitionId);
-        let each =
-            partitions.map(|id| live_bytes(&segments, id, is_exact)).buffer_unordered(PARTITIONS_AT_ONCE);
-        let sum = each.try_fold(0, async |sum, bytes| Ok(sum + bytes as u64)).await;
+        let sum = live_bytes_of_each(pool, is_exact).await.map(|each| each.into_iter().sum::<usize>() as u64);
         sum.map_err(|error| AdminError::Invalid(format!("cannot tell how much the pool holds: {error}")))
     };
     if count(false).await? <= most {
         return Ok(None);
     }
     Ok(Some(count(true).await?).filter(|&live| live > most))
+}
+
+/// Of the partitions, in no order.
+pub(super) async fn live_bytes_of_each(pool: &Pool, is_exact: bool) -> Result<Vec<usize>, Error> {
+    let (segments, partitions) = (Segments::new(pool.clone()), 0..pool.layout().partitions as PartitionId);
+    let each = stream::iter(partitions).map(|id| live_bytes(&segments, id, is_exact));
+    each.buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await
 }
 
 async fn live_bytes(segments: &Segments, id: PartitionId, is_exact: bool) -> Result<usize, Error> {

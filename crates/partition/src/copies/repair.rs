@@ -11,6 +11,7 @@ use tenure_host::{now, sleep};
 use tenure_pool::{AdminError, MemberId, PartitionId, Pool, PoolError};
 
 use super::Wholeness;
+use super::departure::live_bytes_of_each;
 use super::goal::Goal;
 use crate::used_segments;
 
@@ -19,6 +20,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// The owners have stopped if nothing changes for this long.
 const STALLED: Duration = Duration::from_secs(30);
+/// Besides, a reading shows nothing until it has ended, and may have a small share of a narrow link.
+const SLOWEST_READING_BYTES_PER_SECOND: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RepairError {
@@ -49,7 +52,7 @@ pub enum RepairError {
     #[error("{0}; bring it back, or declare it lost with `tenure repair --lost`")]
     Absent(PoolError),
     #[error(
-        "nothing has changed for {STALLED:?}: {} bytes have one copy, {} partitions are unchecked and {} are short of a \
+        "nothing has changed for {STALLED:?} or more: {} bytes have one copy, {} partitions are unchecked and {} are short of a \
          seat. Repair needs running compute nodes and free space; see `tenure status` and `tenure check`",
         .0.single_copy_bytes, .0.unchecked, .0.short_of_seats
     )]
@@ -99,6 +102,7 @@ async fn await_wholeness(
     progress: Progress<'_>,
 ) -> Result<Wholeness, RepairError> {
     let (mut last, mut changed_at, mut spread_at) = (Wholeness::default(), now(), now());
+    let mut reading_time = None;
     loop {
         let wholeness = goal.survey().await;
         progress(&wholeness);
@@ -126,11 +130,31 @@ async fn await_wholeness(
             spread_at = now();
         }
         if std::mem::replace(&mut last, state) != last {
-            changed_at = now();
+            (changed_at, reading_time) = (now(), None);
         } else if changed_at.elapsed() > STALLED {
-            let absence = pool.members().into_iter().find_map(|member| pool.failure(member));
-            return Err(absence.map_or(RepairError::Stalled(wholeness.into()), RepairError::Absent));
+            if let Some(absence) = pool.members().into_iter().find_map(|member| pool.failure(member)) {
+                return Err(RepairError::Absent(absence));
+            }
+            if reading_time.is_none() {
+                reading_time = Some(longest_reading(pool, &wholeness).await);
+            }
+            if reading_time < Some(changed_at.elapsed() - STALLED) {
+                return Err(RepairError::Stalled(wholeness.into()));
+            }
         }
         sleep(SURVEY_INTERVAL).await;
     }
+}
+
+/// No time, unless an owner may be reading a partition now.
+async fn longest_reading(pool: &Pool, wholeness: &Wholeness) -> Duration {
+    if wholeness.unchecked == 0 {
+        return Duration::ZERO;
+    }
+    let largest = live_bytes_of_each(pool, false).await.into_iter().flatten().max().unwrap_or(0);
+    let time = Duration::from_secs((largest / SLOWEST_READING_BYTES_PER_SECOND) as u64);
+    if time > STALLED {
+        tracing::info!("waiting {time:?} more, since one partition has {} MiB to be read", largest >> 20);
+    }
+    time
 }

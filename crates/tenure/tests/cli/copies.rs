@@ -8,6 +8,7 @@ use std::process::Command;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -17,7 +18,7 @@ use tenure_host::os::block_on;
 use tenure_pool::{MemberId, Pool};
 use tenure_verbs::{Link, Secrets};
 
-use crate::support::{Tenure, call, eventually, fails, port, succeeds};
+use crate::support::{BINARY, Tenure, call, eventually, fails, port, succeeds};
 
 const VALUE_BYTES: usize = 4000;
 const SAFE: &str = "safe_to_stop_a_memory_node";
@@ -35,6 +36,7 @@ struct Site {
     mebibytes: u64,
     /// Of the memory nodes that start next.
     delay_ms: u64,
+    flags: &'static str,
     compute: Option<Tenure>,
     port: Port,
 }
@@ -45,7 +47,8 @@ fn value_of(key: usize) -> String {
 
 impl Site {
     fn new(hosts: &[u8], mebibytes: u64, init_flags: &str) -> Site {
-        let mut site = Site { memory: Vec::new(), mebibytes, delay_ms: 0, compute: None, port: port() };
+        let mut site =
+            Site { memory: Vec::new(), mebibytes, delay_ms: 0, flags: "", compute: None, port: port() };
         for (member, &host) in hosts.iter().enumerate() {
             let (port, directory) = (port(), TempDir::new().unwrap());
             site.memory.push(Memory { process: None, address: port.address, directory, _port: port });
@@ -66,7 +69,7 @@ impl Site {
         let (address, directory) = (node.address, node.directory.path().display());
         node.process = None;
         let line = format!("memory --listen {address} --dir {directory} --size {size}MiB --allow-volatile");
-        node.process = Some(Tenure::start(&format!("{line} --delay {}ms", self.delay_ms)));
+        node.process = Some(Tenure::start(&format!("{line} --delay {}ms {}", self.delay_ms, self.flags)));
         eventually("a memory node to listen", || TcpStream::connect(address).ok());
     }
 
@@ -368,6 +371,26 @@ fn two_lost_machines_are_given_up_though_their_replacements_have_other_addresses
     assert!(kept.len() > 30 && kept.iter().all(|(key, reply)| *reply == Reply::Bulk(value_of(*key).into())));
     site.write(0..100);
     site.read_without(&[2], 0..100);
+}
+
+/// Reading it takes over 30 s, in which nothing that `repair` sees changes.
+#[test]
+fn repair_waits_for_a_partition_that_is_slow_to_read() {
+    let mut site = Site::new(&[1, 2, 3], 64, "");
+    for key in 0..210 {
+        let reply = call(site.port.address, &["SET", &format!("{{tag}}{key}"), &"x".repeat(120_000)]);
+        assert_eq!(reply, Reply::Status("OK".into()));
+    }
+    site.flags = "--bandwidth 6Mbit";
+    for member in 0..3 {
+        site.await_status(SAFE);
+        site.start(member);
+    }
+    site.await_status(SAFE);
+    let mut repair = Command::new(BINARY);
+    let (began, repair) = (Instant::now(), repair.args(site.line("repair").split(' ')).output().unwrap());
+    assert!(repair.status.success(), "{}", String::from_utf8_lossy(&repair.stderr));
+    assert!(began.elapsed() > Duration::from_secs(32), "the reading was too quick to show anything");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tempfile::TempDir;
 use tenure_fleet::Reply;
+use tenure_tls::testing::Authority;
 
 use crate::support::{Tenure, call, eventually, file, memory_line, port, succeeds, write_keys};
 
@@ -72,6 +73,27 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     drop((node, others));
     let _node = start_third(elsewhere);
     assert_stays_unready(probe);
+}
+
+#[test]
+fn a_memory_node_waits_for_the_pool_though_its_certificate_does_not_name_what_it_listens_on() {
+    let (directory, ports) = (TempDir::new().unwrap(), [(); 4].map(|()| port()));
+    let [first, second, third, probe] = ports.each_ref().map(|port| port.address);
+    let (authority, identity) = (Authority::new("pool"), directory.path().join("node.pem"));
+    authority.issue("localhost", 4000, &identity);
+    let trust = format!("--tls-ca {}", file(&directory, "ca.pem", &authority.pem()));
+    let start = |address: SocketAddr, flags: &str| {
+        let line = memory_line(address, &directory.path().join(address.to_string()));
+        Tenure::start(&format!("{line} {trust} --tls-cert {0} --tls-key {0} {flags}", identity.display()))
+    };
+    let nodes = [first, second, third].map(|address| start(address, ""));
+    let names = [first, second, third].map(|address| format!("localhost:{}", address.port()));
+    succeeds(&format!("init --pool {} {trust}", names.join(",")));
+    drop(nodes);
+    let _node = start(third, &format!("--metrics-listen {probe}"));
+    assert_stays_unready(probe);
+    let _others = [first, second].map(|address| start(address, ""));
+    await_readiness(probe);
 }
 
 #[test]
