@@ -211,7 +211,7 @@ pub(crate) async fn publish_all(pool: &Pool, id: MemberId, entry: Entry) {
 }
 
 /// Makes one copy of an entry at least as late as `entry`.
-async fn publish(pool: &Pool, link: &Link, id: MemberId, entry: &Entry) -> Result<(), LinkLost> {
+pub(crate) async fn publish(pool: &Pool, link: &Link, id: MemberId, entry: &Entry) -> Result<(), LinkLost> {
     let address = pool.layout().directory().at(id.0.into());
     loop {
         let old = link.read(address, ENTRY_BYTES).await?;

@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use futures_util::future::join;
+use tenure_host::timeout;
 use tenure_pool::{AdminError, MemberId, Pool, add_member, set_address};
 use tenure_verbs::Secrets;
 
@@ -20,6 +23,24 @@ fn running_workers_learn_of_added_members() {
         assert_eq!(running.segment_count(first), running.segment_count(MemberId(0)));
         let written = write(&running, second).await;
         assert_eq!(word(&open(&added[1..]).await, second).await.unwrap(), written);
+    });
+}
+
+#[test]
+fn a_member_that_missed_an_addition_is_told_by_a_worker() {
+    run(async {
+        let (mut nodes, added, away) = (initialised(3).await, start(1), MemberId(2));
+        let running = open(&nodes).await;
+        nodes[2].stop();
+        assert!(word(&running, away).await.is_err());
+        add_member(&open(&nodes).await, added[0].address(), None, format).await.unwrap();
+        eventually(async || (running.members().len() == 4).then_some(())).await;
+        nodes[2].restart();
+        eventually(async || word(&running, away).await.ok()).await;
+        nodes[..2].iter_mut().for_each(|node| node.stop());
+        let open_alone = async || Pool::open_now(&addresses(&nodes[2..]), &Secrets::none()).await.unwrap();
+        let told = eventually(async || (open_alone().await.members().len() == 4).then_some(()));
+        assert!(timeout(Duration::from_secs(20), told).await.is_some());
     });
 }
 
