@@ -258,13 +258,10 @@ Long runs of fresh seeds before the releases:
 | ec2260f | 92,056 | 20.1 | 40: bugs 51 to 61, and false alarms |
 | 983c42a | 86,520 | 20.3 | Four, below. All 130 probes were reached, and all 80 sabotages caught. |
 
-None of those four was a wrong answer or a lost write. The last three still fail. One more process, whose seeds began at 65600000, had not ended when the run was stopped, and is not counted.
+None of those four was a wrong answer or a lost write. One more process had not ended when the run was stopped, and is not counted.
 
 - **62200929, bug 62:** `repair` never finished. A worker had replaced a lost seat on another member than the directory later chose, and nothing moved it again. Now a repair does.
-- **65800557:** an orphan was swept after 69 s, and the simulator allows 60. Away from its usual members, an owner reads only 32 headers a second.
-- **64800654:** writes waited 2 s for a dead memory node, while another had an old disk that nobody had repaired. That is two faults, but the recipe `nodes-in-turn` excuses no wait.
-- **65800236:** a memory node that still ran was replaced while the other two keepers were down. Workers that were already running had not heard of it 10 s later, and left the new disk's seats empty.
-  `repair` spreads the directory when it starts, so running it again should tell them.
+- The other three, and the run that never ended, are [K19](bugs/K19-simulator-seeds.md).
 
 ## The model check
 

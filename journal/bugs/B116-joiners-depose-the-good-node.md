@@ -10,4 +10,5 @@
 - **The same with trusted nodes.** Two of three that were cut off together deposed the third, whose clients all waited for them. Real processes showed it: the good node had no slot after 10 s.
   Now the side that [has clients](B120-cut-in-a-fleet-of-two.md) wins, also if they come after the verdict. The longest wait was 2.5 s with time-outs of 0.3 s, and 5.1 s with time-outs of 3 s.
   A joiner that only unreachable nodes reach is now unreachable too. `no_cut_deposes_a_node_more_than_twice` checks that such verdicts end.
+- **What remains.** A node keeps its keys if most of its witnesses are cut off with it, as when three of four are: `only_peers_reach_a_node --island`. [The journal](../reachability.md) says why.
 - **Tests.** `joiners_that_only_each_other_reach_get_nothing_and_depose_nobody` and `nodes_without_clients_depose_one_that_has_some_only_if_it_reaches_them`. On real processes the good node kept every slot, in three runs.

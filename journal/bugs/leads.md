@@ -70,7 +70,6 @@ The torn sectors come from `power.c`, not from real devices. With `LIE=2` it ign
 
 Seen, and not traced:
 
-- Seed 30328 of the simulator's recipe `contest`, at `d4abc55`.
 - Puts resume slowly after one large value is deleted in a full pool.
 - `check` exits 1 under load with nothing wrong. [One cause](check-gives-up-under-load.md) is fixed.
 - go-redis's `TxPipelined` got one `MOVED` and one EOF at leaves, and default redis-py's transactions got `TryAgainError` after a freeze. Neither was repeated.

@@ -182,7 +182,7 @@ impl<'a> Turn<'a> {
         let earlier = olds.iter().filter(|(_, old)| Entry::decode(old).is_none_or(|old| old < *entry));
         let swaps =
             earlier.map(|(link, old)| timeout(PATIENCE, link.cas(address, ENTRY_BYTES, old, entry.encode())));
-        join_all(swaps).await.contains(&Some(Ok(true)))
+        join_all(swaps).await.contains(&Some(Ok(true))) || hooks::sabotaged("C13.unpublished")
     }
 
     /// Finishes or revokes a change that an earlier turn may have decided, and that no directory in reach has.

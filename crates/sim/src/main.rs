@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::io;
 use std::ops::ControlFlow;
 use std::process::ExitCode;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -14,6 +15,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The near misses, which show what to mend before a seed fails.
 const SLOWEST_SHOWN: usize = 5;
+/// A seed usually takes about a second.
+const OVERDUE: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
 #[command(about = "Simulates Tenure clusters under faults")]
@@ -107,13 +110,24 @@ fn first_line(text: &str) -> &str {
     text.lines().next().unwrap_or_default()
 }
 
+/// A run that spins at one simulated moment, or a long search for an order, would otherwise leave no trace.
+fn named_if_overdue(seed: u64, run: impl FnOnce() -> Report) -> Report {
+    let (_running, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if ended.recv_timeout(OVERDUE) == Err(RecvTimeoutError::Timeout) {
+            println!("seed {seed} is still running after {OVERDUE:?}");
+        }
+    });
+    run()
+}
+
 fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::Result<bool> {
     let mut reached: BTreeMap<String, u64> =
         hook_names::probes()?.into_iter().map(|name| (name, 0)).collect();
     let (mut runs, mut failures, mut operations, mut simulated) = (0, 0, 0, Duration::ZERO);
     let (mut recoveries, mut needless) = (BinaryHeap::new(), BinaryHeap::new());
     let mut interrupted = BTreeMap::<&str, u64>::new();
-    let run = |seed| Run { recipe, copies, ..Run::new(seed) }.simulate();
+    let run = |seed| named_if_overdue(seed, || Run { recipe, copies, ..Run::new(seed) }.simulate());
     seeds.run(run, |report| {
         recoveries.push((report.slowest_recovery, report.seed));
         needless.push((report.takeovers_from_the_healthy, report.seed));

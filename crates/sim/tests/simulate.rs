@@ -74,6 +74,7 @@ const SABOTAGES: &[&str] = &[
     "C13.primed",
     "C13.stale",
     "C13.unheard",
+    "C13.unpublished",
 ];
 
 fn cores() -> usize {

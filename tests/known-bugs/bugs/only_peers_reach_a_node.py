@@ -1,10 +1,12 @@
 """Clients lose their way to one of three compute nodes. The other nodes still reach it.
 
 Right: every key is served again within about 5 s. The script allows 8.
---control cuts the other nodes from it too.
+--island has four nodes, of which three reach only each other and the pool.
+--control cuts one node from the clients and from all the others.
 """
 
 import os
+import sys
 import time
 
 from harness.checks import judge
@@ -14,13 +16,17 @@ from harness.sessions import Load
 
 
 def case(lab, control):
-    fleet = Islands(lab, compute=3)
-    good, _, cut = fleet.compute
+    is_island = "--island" in sys.argv and not control
+    fleet = Islands(lab, compute=4 if is_island else 3)
+    good, cut = fleet.compute[:2]
     load = Load(fleet, timeout=0.3)
     time.sleep(2)
     load.take()
-    callers = "" if control else f"meta skgid {os.getgid()}"
-    lab.run("nft", f"add rule inet cut out {callers} tcp dport {cut.listen[1]} drop")
+    if is_island:
+        fleet.maroon(*(node.listen for node in fleet.compute[1:]))
+    else:
+        callers = "" if control else f"meta skgid {os.getgid()}"
+        lab.run("nft", f"add rule inet cut out {callers} tcp dport {cut.listen[1]} drop")
     time.sleep(10)
     seen = load.take()
     return judge(

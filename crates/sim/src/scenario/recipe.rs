@@ -323,6 +323,7 @@ impl Recipe {
             "C13.primed" => Recipe::Drill(Drill::SplitInAMove),
             "C13.order" => Recipe::Drill(Drill::RivalDeclarations),
             "C13.stale" => Recipe::Drill(Drill::StaleDeclaration),
+            "C13.unpublished" => Recipe::Drill(Drill::UnpublishedDeclaration),
             "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
             "C3.any" => Recipe::Drill(Drill::ForgottenRoot),

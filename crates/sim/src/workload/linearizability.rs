@@ -37,6 +37,12 @@ struct Answered<'a> {
     done: bool,
 }
 
+impl Answered<'_> {
+    fn span(&self) -> Span {
+        (self.operation.called, self.returned)
+    }
+}
+
 struct Ghosts {
     steps: Vec<(usize, Step)>,
     called: Vec<Duration>,
@@ -44,11 +50,20 @@ struct Ghosts {
 
 /// When the search tries ghosts. Any order that it finds is a proof; only the last and slowest misses none.
 #[derive(Clone, Copy)]
-enum GhostPolicy {
-    Never,
-    /// Only if that lets an answered operation go next.
+enum GhostPolicy<'a> {
+    /// Only if that lets an answered operation go next which overlaps one of these spans.
+    During(&'a [Span]),
+    /// Only if that lets any go next.
     WhenNeeded,
     Freely,
+}
+
+type Span = (Duration, Duration);
+
+struct Failure {
+    report: String,
+    /// Of the operation that no order gets past, unless the search gave up.
+    dead_end: Option<Span>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +80,7 @@ struct Frame {
 
 struct Search<'a> {
     skew_ms: u64,
-    ghost_policy: GhostPolicy,
+    ghost_policy: GhostPolicy<'a>,
     answered: Vec<Answered<'a>>,
     ghosts: Vec<Ghosts>,
     ghosts_used: Vec<u16>,
@@ -94,22 +109,34 @@ pub struct Terms {
 
 /// `history` is in call order.
 pub fn check(history: &[Operation], terms: Terms) -> Result<(), String> {
-    use GhostPolicy::*;
     let within = |most_visits| {
-        search(history, terms, Never, most_visits)
-            .or_else(|_| search(history, terms, WhenNeeded, most_visits))
-            .or_else(|_| search(history, terms, Freely, most_visits))
+        search_sparingly(history, terms, most_visits)
+            .or_else(|_| search(history, terms, GhostPolicy::WhenNeeded, most_visits))
+            .or_else(|_| search(history, terms, GhostPolicy::Freely, most_visits))
     };
-    within(SHORT_SEARCH).or_else(|failure| if terms.is_thorough { within(LONG_SEARCH) } else { Err(failure) })
+    let thoroughly = |failure| if terms.is_thorough { within(LONG_SEARCH) } else { Err(failure) };
+    within(SHORT_SEARCH).or_else(thoroughly).map_err(|failure| failure.report)
+}
+
+/// Tries ghosts only where there is no order without them. Elsewhere they would multiply every wrong turn.
+fn search_sparingly(history: &[Operation], terms: Terms, most_visits: usize) -> Result<(), Failure> {
+    let mut spans = Vec::new();
+    loop {
+        match search(history, terms, GhostPolicy::During(&spans), most_visits) {
+            Err(Failure { dead_end: Some(span), .. }) if !spans.contains(&span) => spans.push(span),
+            outcome => return outcome,
+        }
+    }
 }
 
 fn search(
     history: &[Operation],
     terms: Terms,
-    ghost_policy: GhostPolicy,
+    ghost_policy: GhostPolicy<'_>,
     most_visits: usize,
-) -> Result<(), String> {
-    let mut search = Search::new(history, terms, ghost_policy)?;
+) -> Result<(), Failure> {
+    let mut search =
+        Search::new(history, terms, ghost_policy).map_err(|report| Failure { report, dead_end: None })?;
     let mut stack = vec![search.frame(None, 0, Cells::default())];
     let (mut furthest, mut visits) = (0, 0);
     while let Some(frame) = stack.last_mut() {
@@ -119,7 +146,8 @@ fn search(
         furthest = furthest.max(frame.first_undone);
         visits += 1;
         if visits > most_visits {
-            return Err(report("the search for an order gave up", history, &search.answered[furthest]));
+            let report = report("the search for an order gave up", history, &search.answered[furthest]);
+            return Err(Failure { report, dead_end: None });
         }
         if let Some((next, cells)) = frame.untried.pop() {
             let first_undone = frame.first_undone;
@@ -129,7 +157,8 @@ fn search(
             search.set(last, false);
         }
     }
-    Err(report("not linearizable", history, &search.answered[furthest]))
+    let stuck = &search.answered[furthest];
+    Err(Failure { report: report("not linearizable", history, stuck), dead_end: Some(stuck.span()) })
 }
 
 fn report(problem: &str, history: &[Operation], stuck: &Answered<'_>) -> String {
@@ -153,7 +182,11 @@ fn sightings(operation: &Operation) -> impl Iterator<Item = ((usize, Content), D
 }
 
 impl<'a> Search<'a> {
-    fn new(history: &'a [Operation], terms: Terms, ghost_policy: GhostPolicy) -> Result<Search<'a>, String> {
+    fn new(
+        history: &'a [Operation],
+        terms: Terms,
+        ghost_policy: GhostPolicy<'a>,
+    ) -> Result<Search<'a>, String> {
         let tokens = |operation: &'a Operation| operation.steps.iter().filter_map(|(_, step)| step.token());
         let mut revealed_by: FxHashMap<Token, Option<Duration>> =
             history.iter().flat_map(tokens).map(|token| (token, None)).collect();
@@ -277,11 +310,15 @@ impl<'a> Search<'a> {
             }
             stuck.extend((moves.len() == before).then_some(answered));
         }
+        if let GhostPolicy::During(spans) = self.ghost_policy {
+            stuck.retain(|it| {
+                spans.iter().any(|&(from, to)| it.operation.called <= to && from <= it.returned)
+            });
+        }
         let is_worth_trying = |next: &Cells| match self.ghost_policy {
-            GhostPolicy::Never => false,
-            GhostPolicy::WhenNeeded => stuck.iter().any(|Answered { operation, returned, .. }| {
-                self.outcomes(*next, &operation.steps, (operation.called, *returned)).next().is_some()
-            }),
+            GhostPolicy::During(_) | GhostPolicy::WhenNeeded => {
+                stuck.iter().any(|it| self.outcomes(*next, &it.operation.steps, it.span()).next().is_some())
+            }
             GhostPolicy::Freely => *next != cells,
         };
         for (class, ghosts) in self.ghosts.iter().enumerate() {

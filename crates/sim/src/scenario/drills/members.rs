@@ -136,6 +136,26 @@ pub async fn stale_declaration(cluster: &Rc<Cluster>) -> Outcome {
     read_afresh(cluster, &[&owner]).await
 }
 
+/// A declaration is decided, and every memory node dies before a directory has it. The command must not succeed.
+pub async fn unpublished_declaration(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, cues, nodes) = (Puppet::owner(cluster).await?, Cues::default(), cluster.memory_nodes());
+    let stall = async |operator: Actor| {
+        operator.arm(Step::Probe("repair: a change of members was decided"), 0, Effect::PauseProcess(LATE));
+        Ok(declare_lost(&operator.pool, MemberId(3), None).await.map(drop)?)
+    };
+    let kill_all = async {
+        sleep(LATE / 2).await;
+        nodes.iter().for_each(|node| cluster.afflict(node, Ailment::Dead(Death::Kill)));
+    };
+    let (outcome, ()) = join(cluster.cast(&cues, stall), kill_all).await;
+    nodes.iter().for_each(|node| cluster.cure(node));
+    sleep(NOTICE).await;
+    if outcome.is_ok() && !cluster.open_pool().await?.is_lost(MemberId(3)) {
+        return Err("a declaration succeeded, and no directory has it".into());
+    }
+    read_afresh(cluster, &[&owner]).await
+}
+
 /// A member that holds nothing is drained. Its owner may write there until it has heard, so the repair must wait.
 pub async fn unheard_drain(cluster: &Rc<Cluster>) -> Outcome {
     let (owner, pool) = (Puppet::owner(cluster).await?, cluster.open_pool().await?);

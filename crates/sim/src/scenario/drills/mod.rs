@@ -58,6 +58,8 @@ pub enum Drill {
     RivalDeclarations,
     /// A drill: a declaration is decided but not published, and its member stays in service
     StaleDeclaration,
+    /// A drill: a declaration is decided, and every memory node dies before a directory has it
+    UnpublishedDeclaration,
     /// A drill: a frozen owner has not heard of a drain
     UnheardDrain,
     /// A drill: one copy restarts, and then the other dies with the owner
@@ -124,7 +126,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             LargeIndex => None,
-            StaleDeclaration => Some(2),
+            StaleDeclaration | UnpublishedDeclaration => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
             _ => Some(1),
         }
@@ -135,7 +137,7 @@ impl Drill {
         setup.members = match self {
             Drill::TwoLosses => 3,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
-            Drill::StaleDeclaration => 4,
+            Drill::StaleDeclaration | Drill::UnpublishedDeclaration => 4,
             Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
             Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
             Drill::FewClocks => 2,
@@ -179,6 +181,7 @@ impl Drill {
             Drill::SplitInAMove => told(members::split_in_a_move(cluster).await),
             Drill::RivalDeclarations => told(members::rival_declarations(cluster).await),
             Drill::StaleDeclaration => told(members::stale_declaration(cluster).await),
+            Drill::UnpublishedDeclaration => told(members::unpublished_declaration(cluster).await),
             Drill::UnheardDrain => told(members::unheard_drain(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
             Drill::ShortCopy => told(runs::short_copy(cluster).await),
