@@ -19,8 +19,9 @@ cannot repay must leave a bundle *after* its repayment. A pool that is already w
 **Cost.** Up to three members each keep a little over twice the largest index, which is about 5 bytes a key. Pools of even partitions keep nothing
 more. The reserve list gains demands where it had padding.
 
-**Limit.** A list holds 2,000 segments. With segments of 128 KiB that is twice the index of the 12 million keys that a partition takes. With 32 KiB it is twice
-that of about 4.5 million, and once that of about 9 million. A larger partition is not protected, and in a full pool needs new nodes.
+**A list that was too short.** It held 2,000 segments, and a larger demand was silently cut to that. With 4 KiB segments on three nodes of 96 MiB, one hash tag took 2.85 million keys, and deletes then
+stopped for good after 3,000. A longer list is now [packed](../longer-reserve-lists.md) into the same 8 KiB, and a partition whose index no list could cover twice refuses puts with `OOM`. The same pool now takes
+2.0 million keys, and all were deleted. The difference is the room that is kept for so large an index. The test is `an_index_is_covered_twice_by_the_reserve_or_takes_no_more_puts`.
 
 **Test.** The simulator's drill `large-index`, and the sabotage `S10.index`, which removes the demand.
 

@@ -187,6 +187,10 @@ impl<O: Operation> Ownership<O> {
             job.refuse(Refusal::TooManyKeys);
             return false;
         }
+        if job.puts && self.fenced().is_some_and(|partition| partition.has_largest_index()) {
+            job.refuse(Refusal::IndexTooLarge);
+            return false;
+        }
         for (number, change) in changes.iter_mut().enumerate() {
             let hash = job.hashes[number];
             if matches!(change, Change::Deleted | Change::Put(_)) {

@@ -63,6 +63,10 @@ pub enum Refusal {
         "OOM the key's partition has more than the limit of {MOST_KEYS} keys; delete some, and use more hash tags"
     )]
     TooManyKeys,
+    #[error(
+        "OOM the key's partition has the largest index that this pool's segment size allows; delete some keys, and use more hash tags"
+    )]
+    IndexTooLarge,
     #[error("ERR {what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
     #[error(

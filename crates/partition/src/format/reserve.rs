@@ -4,16 +4,20 @@ use tenure_pool::{Layout, MemberId, PartitionId, RESERVE_BYTES};
 use zerocopy::little_endian::{U16, U32, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::{CHECK_BYTES, VERSION, is_signed, sign};
+use super::{CHECK_BYTES, VERSION, gaps, is_signed, sign};
 
-const MOST_RESERVED: usize = 2000;
+/// A longer list is stored as [`gaps`] in the same room, under [`PACKED_VERSION`].
+const MOST_PLAIN: usize = 2000;
+const PACKED_VERSION: u16 = 2;
 /// Only the greatest counts, and the others stand by for when it is withdrawn.
 const MOST_DEMANDS: usize = 32;
-/// It leaves a few of [`MOST_RESERVED`] for survivors and deletes.
-pub const GREATEST_DEMAND: usize = 1950;
+/// What the greatest demand leaves of a list, for survivors and deletes.
+const BESIDE_DEMANDS: usize = 100;
+/// Every member can meet this demand, if it has the room.
+pub const SAFE_DEMAND: usize = (MOST_PLAIN - BESIDE_DEMANDS) / 2;
 const WORD_BYTES: usize = 4;
 const _: () = assert!(
-    size_of::<Stored>() + WORD_BYTES * (MOST_RESERVED + MOST_DEMANDS + 1) + CHECK_BYTES
+    size_of::<Stored>() + WORD_BYTES * (MOST_PLAIN + MOST_DEMANDS + 1) + CHECK_BYTES
         <= RESERVE_BYTES as usize
 );
 
@@ -26,31 +30,39 @@ pub struct Quota {
     pub bundle: usize,
     /// Room for two cycles, and for the deletes of each partition that it serves or may inherit.
     pub total: usize,
+    /// As many as its list can name.
+    pub most: usize,
 }
 
 impl Quota {
     /// Before any demand. Depends only on what never changes, so every node computes the same.
     pub fn new(segments: u32, layout: &Layout) -> Quota {
+        let most = gaps::capacity(WORD_BYTES * MOST_PLAIN, segments).max(MOST_PLAIN);
         let segments = segments as usize;
         let share = |members: u32| (layout.partitions * members).div_ceil(layout.ring) as usize;
         let (homed, seated) = (share(layout.copies), share(layout.seats() as u32));
         let survivors = (segments / 64).clamp(4, 10);
         // The index of the smallest records takes a tenth of their space. Most are far smaller, so that a
         // second cycle needs little more than room for its survivors.
-        let index = (segments / homed / 10).min(segments / 64).min(MOST_RESERVED / 4);
+        let index = (segments / homed / 10).min(segments / 64).min(500);
         // A partition that it inherits brings its index too.
-        let deletes = homed.min(MOST_RESERVED / 2).max((2 * seated).min(segments / 24));
-        let total = (2 * survivors + index + deletes).min(MOST_RESERVED);
-        Quota { survivors, bundle: survivors + index, total }
+        let deletes = homed.min(1000).max((2 * seated).min(segments / 24));
+        let total = (2 * survivors + index + deletes).min(most);
+        Quota { survivors, bundle: survivors + index, total, most }
+    }
+
+    /// The largest index that the list can name room for twice.
+    pub fn greatest_demand(self) -> usize {
+        (self.most - BESIDE_DEMANDS) / 2
     }
 
     /// For an index of `demand` segments. It is counted twice, because one that comes from another node frees nothing
     /// here, and must still leave room for the next.
     pub fn with_demand(self, demand: usize) -> Quota {
-        let bundle = self.survivors + demand.min(GREATEST_DEMAND);
+        let bundle = self.survivors + demand.min(self.greatest_demand());
         match bundle.checked_sub(self.bundle) {
             None | Some(0) => self,
-            Some(more) => Quota { bundle, total: (self.total + more + demand).min(MOST_RESERVED), ..self },
+            Some(more) => Quota { bundle, total: (self.total + more + demand).min(self.most), ..self },
         }
     }
 }
@@ -100,7 +112,8 @@ impl ReserveList {
     pub fn set_demand(&mut self, partition: PartitionId, segments: usize) -> bool {
         let before = self.demands.clone();
         self.demands.retain(|&(other, _)| other != partition);
-        self.demands.extend((segments > 0).then_some((partition, segments.min(GREATEST_DEMAND) as u16)));
+        self.demands
+            .extend((segments > 0).then_some((partition, u16::try_from(segments).unwrap_or(u16::MAX))));
         self.demands.sort_unstable_by_key(|&(partition, segments)| std::cmp::Reverse((segments, partition)));
         self.demands.truncate(MOST_DEMANDS);
         self.demands != before
@@ -108,10 +121,14 @@ impl ReserveList {
 
     /// The whole of the list's area.
     pub fn encode(&self, member: MemberId) -> Vec<u8> {
-        assert!(self.indices.len() <= MOST_RESERVED);
+        let (version, mut indices) = match self.indices.len() {
+            0..=MOST_PLAIN => (VERSION.into(), self.indices.iter().flat_map(|it| it.to_le_bytes()).collect()),
+            _ => (PACKED_VERSION, gaps::encode(&self.indices)),
+        };
+        assert!(indices.len() <= WORD_BYTES * MOST_PLAIN, "a quota is no more than its list can name");
+        indices.resize(indices.len().next_multiple_of(WORD_BYTES), 0);
         let (stamp, count) = (tenure_host::random().into(), (self.indices.len() as u16).into());
-        let mut bytes = Stored { stamp, version: u16::from(VERSION).into(), count }.as_bytes().to_vec();
-        bytes.extend(self.indices.iter().flat_map(|index| index.to_le_bytes()));
+        let mut bytes = [Stored { stamp, version: version.into(), count }.as_bytes(), &indices].concat();
         let demands = self.demands.iter().flat_map(|&(partition, segments)| [partition, segments]);
         let demands = demands.chain((self.met > 0).then_some([self.met, 0]).into_iter().flatten());
         bytes.extend(demands.flat_map(u16::to_le_bytes).chain([0; CHECK_BYTES]));
@@ -127,11 +144,19 @@ impl ReserveList {
         let bytes =
             candidates.find(|bytes| bytes.len() > CHECK_BYTES && is_signed(bytes, member.0.into()))?;
         let (stored, rest) = Stored::ref_from_prefix(&bytes[..bytes.len() - CHECK_BYTES]).ok()?;
-        let (indices, rest) = <[U32]>::ref_from_prefix_with_elems(rest, stored.count.get().into()).ok()?;
+        let (indices, length) = match (stored.version.get(), usize::from(stored.count.get())) {
+            (PACKED_VERSION, count) => gaps::decode(rest, count)?,
+            (version, count @ 0..=MOST_PLAIN) if version == u16::from(VERSION) => {
+                let (indices, _) = <[U32]>::ref_from_prefix_with_elems(rest, count).ok()?;
+                (indices.iter().map(|index| index.get()).collect(), WORD_BYTES * count)
+            }
+            _ => return None,
+        };
+        let rest = rest.get(length.next_multiple_of(WORD_BYTES)..)?;
         let demands = <[[U16; 2]]>::ref_from_bytes(rest).ok()?;
         let demands = demands.iter().map(|[partition, segments]| (partition.get(), segments.get()));
-        (stored.version == u16::from(VERSION) && indices.len() <= MOST_RESERVED).then(|| ReserveList {
-            indices: indices.iter().map(|index| index.get()).collect(),
+        Some(ReserveList {
+            indices,
             met: demands.clone().find(|&(_, segments)| segments == 0).map_or(0, |(met, _)| met),
             demands: demands.filter(|&(_, segments)| segments > 0).take(MOST_DEMANDS).collect(),
         })
@@ -144,15 +169,45 @@ mod tests {
 
     const MEMBER: MemberId = MemberId(3);
 
+    fn layout(ring: u32) -> Layout {
+        Layout {
+            pool_id: 1,
+            partitions: 16384,
+            segment_bytes: 128 << 10,
+            cells: 4096,
+            plan_bytes: 4 << 20,
+            hash_key: [0; 16],
+            hash_bits: 32,
+            copies: 2,
+            founders: ring,
+            member_limit: 256,
+            ring,
+        }
+    }
+
     #[test]
     fn the_longest_list_keeps_the_greatest_demands() {
-        let mut list = ReserveList::new(Vec::from_iter(0..MOST_RESERVED as u32));
-        (1..100).for_each(|partition| _ = list.set_demand(partition, partition.into()));
-        assert!(!list.set_demand(1, 1) && list.set_demand(99, 0));
-        list.update_met_demand(Quota { survivors: 4, bundle: 8, total: 16 });
-        assert_eq!((list.greatest_demand(), list.met_demand()), (98, 98));
-        let check = async move { assert_eq!(ReserveList::decode(&list.encode(MEMBER), MEMBER), Some(list)) };
-        tenure_host::os::block_on(check).unwrap();
+        let quota = Quota::new(1 << 20, &layout(8));
+        for count in [MOST_PLAIN, MOST_PLAIN + 1, quota.most] {
+            let mut list = ReserveList::new((0..count).map(|it| ((it << 20) / count) as u32).collect());
+            (1..100).for_each(|partition| _ = list.set_demand(partition, partition.into()));
+            assert!(!list.set_demand(1, 1) && list.set_demand(99, 0));
+            list.update_met_demand(Quota { survivors: 4, bundle: 8, total: 16, ..quota });
+            assert_eq!((list.greatest_demand(), list.met_demand()), (98, 98));
+            let check =
+                async move { assert_eq!(ReserveList::decode(&list.encode(MEMBER), MEMBER), Some(list)) };
+            tenure_host::os::block_on(check).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_pool_of_a_terabyte_on_few_nodes_has_room_for_the_indexes_that_a_node_inherits() {
+        for ring in [6, 8, 16, 116] {
+            let (layout, segments) = (layout(ring), (1_200_000_000_000 >> 17) / u64::from(ring));
+            let (quota, inherited) = (Quota::new(segments as u32, &layout), layout.partitions.div_ceil(ring));
+            // In a pool that is full of values of 1 KB, an index takes two segments.
+            assert!(quota.total - quota.bundle > 2 * inherited as usize, "{ring} nodes: {quota:?}");
+        }
     }
 
     #[test]

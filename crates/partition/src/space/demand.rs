@@ -2,7 +2,8 @@
 //!
 //! Every reserve has room for an ordinary index. A partition that outgrows it records a *demand* in the lists of a few
 //! members, whose reserves grow to match, and takes puts only as far as a pair of those covers its next checkpoint.
-//! The demand lies in the pool, so it outlasts its owner, and large partitions share the room.
+//! The demand lies in the pool, so it outlasts its owner, and large partitions share the room. A list can name only so
+//! many segments, which limits the size of an index.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -12,7 +13,7 @@ use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
 use tenure_pool::MemberId;
 
 use super::quota;
-use crate::format::reserve::GREATEST_DEMAND;
+use crate::format::reserve::SAFE_DEMAND;
 use crate::segments::RETRY_PAUSE;
 use crate::{Error, Partition};
 
@@ -47,20 +48,42 @@ impl Demand {
 }
 
 impl Partition {
-    /// The segments that the next checkpoint may take once `records` more are logged. Zero if any reserve has room.
-    fn index_need(&self, records: usize) -> usize {
-        let (checkpoint, segments) = (&self.index.borrow().checkpoint, self.segments());
+    /// The segments that the next checkpoint may take once `records` more are logged.
+    fn index_segments(&self, records: usize) -> usize {
+        let checkpoint = &self.index.borrow().checkpoint;
         let bytes = checkpoint.page_bytes() * 17 / 16
             + checkpoint.directory_bytes()
             + checkpoint.manifest.pages.len() * BYTES_PER_PAGE
             + (self.log.borrow().records + records) * BYTES_PER_RECORD;
-        let need = bytes.div_ceil(segments.geometry.segment_bytes - WASTED_BYTES);
+        bytes.div_ceil(self.segments().geometry.segment_bytes - WASTED_BYTES)
+    }
+
+    /// As many of `segments` as every member's list could name room for.
+    fn within_lists(&self, segments: usize) -> usize {
+        if segments <= SAFE_DEMAND {
+            return segments;
+        }
+        let pool = &self.segments().pool;
+        let members = pool.members().into_iter().filter(|&member| pool.is_active(member));
+        members.map(|member| quota(pool, member).greatest_demand()).fold(segments, usize::min)
+    }
+
+    /// Whether puts must be refused, because no reserve could keep room for a larger index.
+    pub fn has_largest_index(&self) -> bool {
+        let segments = self.index_segments(0);
+        self.within_lists(segments) < segments
+    }
+
+    /// What to demand for the next checkpoint once `records` more are logged. Zero if any reserve has room.
+    fn index_need(&self, records: usize) -> usize {
+        let (need, segments) = (self.index_segments(records), self.segments());
         // One segment is left for survivors.
         let fits = |member| need < quota(&segments.pool, member).bundle;
         if need <= 2 || segments.pool.seats(self.id).into_iter().all(fits) || hooks::sabotaged("S10.index") {
             return 0;
         }
-        need.min(GREATEST_DEMAND)
+        // The last batch may pass the limit. That is safe, since a demand is kept twice.
+        self.within_lists(need)
     }
 
     /// Whether a cycle could still be finished in a full pool, were `records` more logged.
@@ -97,7 +120,7 @@ impl Partition {
         }
         let awaited = std::mem::take(&mut demand.awaited);
         let need = need.max(awaited);
-        let is_short = (need + need / 16).min(GREATEST_DEMAND) > demand.covered;
+        let is_short = self.within_lists(need + need / 16) > demand.covered;
         let pause = match (awaited > demand.covered, demand.was_refused) {
             (true, true) => RETRY_PAUSE,
             (_, false) if is_short => Duration::ZERO,
@@ -107,7 +130,7 @@ impl Partition {
             return;
         }
         let is_changed = is_short || 2 * demand.covered > 3 * need + 2 || need == 0;
-        let wanted = if is_changed { (need + need.div_ceil(8)).min(GREATEST_DEMAND) } else { demand.covered };
+        let wanted = if is_changed { self.within_lists(need + need.div_ceil(8)) } else { demand.covered };
         (demand.is_asking, demand.covered) = (true, demand.covered.min(wanted));
         let partition = self.clone();
         spawn(async move {
@@ -151,5 +174,31 @@ impl Partition {
             }
         }
         keepers >= space.copies().min(enough)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::space::testing::with_partition;
+
+    #[test]
+    fn an_index_is_covered_twice_by_the_reserve_or_takes_no_more_puts() {
+        with_partition(async |partition, member| {
+            let space = &partition.site.space;
+            let log_for = |segments: usize| {
+                let room = partition.segments().geometry.segment_bytes - WASTED_BYTES;
+                partition.log.borrow_mut().records = segments * room / BYTES_PER_RECORD;
+            };
+            log_for(2100);
+            partition.await_index_room(0, now() + Duration::from_secs(30)).await.unwrap();
+            assert!(!partition.has_largest_index());
+            let quota = space.quota(member);
+            assert!(quota.bundle > 2100 && quota.total > 2 * 2100, "{quota:?}");
+            assert_eq!(space.reserve_shortfall(member).await, 0);
+
+            log_for(quota.greatest_demand() + 1);
+            assert!(partition.has_largest_index());
+        });
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::lock::OwnedMutexGuard;
+use rustc_hash::FxHashSet;
 use tenure_host::{hooks, timeout};
 use tenure_pool::{Lane, MemberId, PartitionId, Pool, RESERVE_BYTES, Swapped};
 
@@ -102,7 +103,7 @@ impl Space {
     /// is written even if it lacks them, so that the CAS of a survey that is about to do so fails.
     ///
     /// Unlike a claim, this has no other way to go, so it does not give up. Each lost race is another's progress.
-    async fn strike_off(&self, member: MemberId, taken: Vec<u32>) -> Option<()> {
+    async fn strike_off(&self, member: MemberId, taken: FxHashSet<u32>) -> Option<()> {
         loop {
             let Read { bytes, mut list } = self.read_list(member).await?;
             list.indices.retain(|index| !taken.contains(index));
@@ -165,7 +166,8 @@ impl Space {
         let _turn = if indices.is_empty() { None } else { self.turn_at_list(member).await };
         while !indices.is_empty() {
             let Read { bytes, mut list } = self.read_list(member).await?;
-            indices.retain(|index| !list.indices.contains(index));
+            let listed = FxHashSet::from_iter(&list.indices);
+            indices.retain(|index| !listed.contains(index));
             let mut reserved = self.still_reserved(member, indices.clone()).await?;
             let room = self.quota(member).total.saturating_sub(list.indices.len());
             let surplus = reserved.split_off(room.min(reserved.len()));
