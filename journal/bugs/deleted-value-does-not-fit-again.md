@@ -12,5 +12,15 @@ a value that was 64 KiB shorter was accepted, again and again.
 **Cause.** The value takes a little over 48 segments. Its first part fills the rest of a segment that holds other values, and its last lies in the log's open segment. Neither is freed by
 the delete, and a batch needs all its segments on one pair.
 
-**Options**, on paper. Closing a run whose open segment is dead would regain the last part, but not the first, which cleaning frees only if the survivors fit elsewhere. Lending the difference from the
-reserve would take the room that deletes are promised. A margin for large puts would only move the edge, since small puts would fill it.
+**Tried**, in `experiments/large-value-fits-again.patch`. A batch of several segments claims one more, so that it does not depend on the rest of the open one. And where space has run out, a cycle ends a run
+whose last segment has only deleted values.
+
+| Deleted and put again, up to four times | Without | With |
+|---|---|---|
+| 3 MiB on real processes: rounds that ended in `OOM` | 2 of 6 | 0 of 6 |
+| The largest value that a pool of one partition had just taken: runs that did | 2 of 3 | 3 of 4 |
+
+In the second row one node of three ended a segment or two short. The likely reason is that the delete's own log segment and the next index may go to any pair. So the patch only moves the edge, and it changes how every full pool
+claims and cuts. It was not kept.
+
+Lending the difference from the reserve would take the room that deletes are promised. A margin for large puts would only move the edge too, since small puts would fill it.
