@@ -25,6 +25,7 @@ These are single runs on a busy machine. No put was refused in the last two rows
 
 **Wrong guess.** That 0.9 s without cleaning would still mean a full pool. With a node paused, one run in 16 got 42 `OOM`s within the sizing rule. That run kept no logs, but in others
 a worker went up to 1.6 s without cleaning, since cycles now start from a pool with nothing free. While a node is away the verdict takes 1.8 s.
+The test is `while_a_member_is_away_a_long_pause_of_cleaning_is_no_full_pool`.
 
 **Cost.** During an outage, puts pay for cleaning fuller segments. If that is not enough they wait 0.7 s before values move, and may do so again every 10 s. The first `OOM` of a full pool with a
 node away takes 1.8 s to 2.5 s, where it took 0.9 s, so a `TRYAGAIN` may come before it. A worker with segments on the absent node reads 64 more headers ten times a second, unless its own cleaning is gaining.

@@ -258,8 +258,40 @@ impl Space {
 
 #[cfg(test)]
 mod tests {
+    use tenure_host::os::block_on;
+    use tenure_memory::testing::TestNode;
+    use tenure_pool::{Lane, Options, Pool, init};
+    use tenure_verbs::Secrets;
+
     use super::*;
+    use crate::segments::Segments;
     use crate::space::testing::{CLAIMANT, with_space};
+
+    #[test]
+    fn while_a_member_is_away_a_long_pause_of_cleaning_is_no_full_pool() {
+        /// The longest that was measured, with garbage left.
+        const PAUSE: Duration = Duration::from_millis(1600);
+        let mut nodes = [(); 3].map(|()| TestNode::start(16 << 20));
+        let (addresses, secrets) =
+            (nodes.each_ref().map(|node| node.address().to_string()), Secrets::default());
+        let test = async move {
+            init(&addresses, &secrets, &Options::default(), crate::found_member).await.unwrap();
+            let pool = Pool::open(&addresses, &secrets).await.unwrap();
+            let space = Space::start(Rc::new(Segments::new(pool.clone())));
+            nodes[2].stop();
+            while pool.read(MemberId(2), Lane::Request, 0, 1).await.is_ok() || !space.has_ailing_member() {}
+            // Values may move already, so nothing else puts the verdict off.
+            space.note_pressure();
+            let began = now();
+            while space.note_claim(1, 0).is_ok() {
+                assert!(began.elapsed() < 5 * PAUSE, "the pool is never called full");
+                space.knowledge(MemberId(0)).exhausted_at.set(Some(now()));
+                sleep(RETRY_PAUSE).await;
+            }
+            assert!(began.elapsed() > PAUSE, "called full after {:?}", began.elapsed());
+        };
+        block_on(test).unwrap();
+    }
 
     #[test]
     fn puts_need_no_credit_once_a_node_that_ran_out_has_recovered() {
