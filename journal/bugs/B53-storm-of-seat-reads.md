@@ -11,4 +11,4 @@
   - A worker does not read the seats of a partition that it is itself taking or giving. It had done so in a tight loop, as [B81](B81-heir-never-finishes.md) found.
 - **A wrong guess.** Bounding the reads was not enough. On starved cores, workers that raced for unowned partitions split their seats, mending that revoked leases, and 2,118 takeovers followed in 35 s.
 - **Cost.** If the chosen worker beats but cannot take a partition, its clients wait 1.5 s longer.
-- **Tests.** The last three in `succession::tests`.
+- **Tests.** In `succession::tests`: `unowned_partitions_are_left_to_their_appointee_…`, `seats_that_a_stale_plan_is_wrong_about_…` and `the_seats_of_a_partition_that_is_changing_hands_…`. Each fails with its part of the fix taken out.

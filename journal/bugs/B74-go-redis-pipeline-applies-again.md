@@ -5,4 +5,4 @@
 - **Cause.** A request with others behind it got `TRYAGAIN` at once during a takeover, and those ran. go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`.
 - **Fix.** That of [B23](B23-write-overtakes-refusal.md): requests are held through a takeover.
 - **Not covered:** an outage of over 3 s still ends in `TRYAGAIN`.
-- **Test.** `serving::given_up::bursts::a_read_at_the_front_of_a_pipeline_waits_for_the_heir`.
+- **Test.** `serving::given_up::bursts::a_read_at_the_front_of_a_pipeline_waits_for_the_heir`, which fails on 0.3.0.
