@@ -53,7 +53,7 @@ Options that lost, by reasoning; none was built:
 | Keep the leaver in the map for one slot | It makes node-redis's busy error rarer, and does nothing for the quiet one. |
 | Never redirect ioredis, and forward instead | Its map would never change, so it would never use a new node, and would still fail at the leave. |
 
-What remains, from reading the sources: a leaver with no go-redis connection does not wait, though some go-redis client may have it in its map. node-redis misreads IPv6
-addresses in the push, and is then redirected as before. A redirect from a node that stays can still make it fetch the map just before a leaver's push arrives.
+What was left then became [K25](bugs/K25-leaver-unknown-to-go-redis.md), [B56](bugs/B56-join-fails-pipelines.md) and [B57](bugs/B57-leave-on-ipv6.md). By its source, a redirect from a node that stays can still make
+node-redis fetch the map just before a leaver's push arrives.
 
 go-redis comes from Debian's unstable suite, as source. Jedis and Lettuce were not run: neither Debian nor conda-forge has them.

@@ -20,13 +20,13 @@ The first four were weighed on paper. For the reply to a slot that has come back
 | None, only the close | It is safe only for a lone request, and the client cannot know that nothing ran. |
 | **`MOVED` to the node itself** | Every cluster client follows it, and finds the connection closed. |
 
-They differ by a few lines in `commands/keyed.rs`, so no patch is kept.
+They differ by a few lines in `commands/keyed.rs`, so no patch is kept. The last proved wrong for some libraries, which now [go by another node](bugs/B126-redirect-to-itself.md).
 
-**node-redis and GLIDE** are exempt from final redirects, though not from final `TRYAGAIN`s. Both report an error for whatever is unanswered when a connection closes, which would be errors
+**node-redis and GLIDE**, and [later ioredis](bugs/B140-leave-closes-every-connection.md), are exempt from final redirects, though not from final `TRYAGAIN`s. Both report an error for whatever is unanswered when a connection closes, which would be errors
 in every leave. And both route each redirected command anew while later ones go ahead, so there is no order to lose.
 
 **Two regressions** were found by a test of this change. After a join, ioredis and redis-py got errors from scans and flushes, which they send node by node and do not retry. Those are apart from
-the commands that they route, so a redirect no longer bars them for a library that names itself. And after a leave, go-redis and redis-py's asyncio client spent all their tries on pooled connections
+the commands that they route, so a redirect no longer bars them, at first for a library that names itself, and [now for any](bugs/B125-scan-after-a-redirect.md). And after a leave, go-redis and redis-py's asyncio client spent all their tries on pooled connections
 that had each redirected the slot. Those are now closed when the partition comes back. A slot that comes back from a relay still closes them one by one.
 A third was a `TRYAGAIN` that lay in a pool until after its outage, and made go-redis send a whole pipeline again. Such a connection is now closed along with the refusal.
 

@@ -1,6 +1,6 @@
 # B126: `MOVED` to the node itself makes redis-py 4.6 scan no keys, and gives coredis errors
 
-- **Status.** Open. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
+- **Status.** Fixed. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
 - **Found by** running libraries and versions that the manual does not name through a join and a leave, and reading how they handle `MOVED`.
 - **Shows as** `scan_iter()` ending with **0 keys of 100 and no error**, again and again, for redis-py 4.6.0 with its defaults and one thread.
   coredis 6.9.0 raises `Unable to map slot N to a primary node` (2 runs of 2; none on 0.3.0).
@@ -8,6 +8,17 @@
 - **Cause.** A slot that comes back to a connection that once redirected it is `MOVED` to the node itself (`refusal` in `commands/keyed.rs`). Valkey never sends that, and libraries take it for a failover.
   redis-py marks the node as a replica, and leaves it out of commands to all primaries until it next fetches a map. If that node is the lister, nobody lists. coredis removes the slot's only node.
   valkey-py 6.2.0 has the same code, which redis-py 8.2.1 has mended. Versions that give their name are mostly spared, because `retire_barred_pools` closes their connections first.
-- **Suggested fix.** Never redirect a node to itself. Close every connection whose redirected slot comes back, whatever its library, and leave a request that comes first unanswered, as for redis-rs.
-  Or serve the slot again when the request arrives alone, long after the redirect was sent.
-- **Script.** `redirect_to_itself`.
+- **Fix.** The slot is `MOVED` to another node, which sends the client back to a new connection. Those are replies that any Valkey cluster gives. All of a pipeline takes the same way.
+  A node that is alone answers `TRYAGAIN`. go-redis is still redirected to the node itself, since it copes and has few redirects to spare.
+- **Cost.** One more redirect. In a fleet that has shrunk to one, a library that does not retry `TRYAGAIN` reports one error. The reply no longer shows that the connection will close, so the audit's client now
+  reconnects when one connection has redirected a slot twice.
+- **Tests.** `serving::refusals::a_node_does_not_redirect_an_unknown_library_to_itself`, which fails without the fix. The script `redirect_to_itself` passed 3 runs of 3.
+
+These were judged on paper:
+
+| Option | Why not |
+|---|---|
+| Close with the request unanswered | In mid-pipeline, redis-py sends the front again. |
+| Close every connection whose slot comes back | ioredis then leaves the node out of its scans. |
+| Serve a lone request, long after the redirect | A sender that stalls defeats it, which was B23. |
+| `ASK` to the node itself | No release has sent `ASK`, and clients written for Tenure do not follow it. |

@@ -9,9 +9,11 @@
 - **More set-ups** were found later, and are refused too. node-redis's cluster client routes `cluster.multi()` anew, and forgets a `WATCH` from `sendCommand`; its safe use looks the same, so it may not watch on the cluster port at all.
   ioredis with no name is known by the `info` that it sends at once. redis-py with `health_check_interval` is known by a `PING` before its greeting. redis-rs's `ConnectionManager` in RESP3 is known by name.
 - **Costs.** Programs that watch through those libraries must change, also those that used node-redis's node clients safely.
-- **Still open,** since they give no sign: redis-py with `health_check_interval` **and a password**, which then greets first; ioredis with both `disableClientInfo` and `enableReadyCheck: false`; node-redis's plain client with `WATCH` through
-  `sendCommand`, by its source; and a program that overlooks the refusal, if its node then restarts. `tests/known-bugs/run BINARY B20` shows the first two.
-- **Test.** `tests/clients/check_watches.py`: six libraries on both ports, through a restart, a join and a kill. On 0.3.0 it reports eight lost updates.
+- **Two more** are known by their greetings now (`commands/greeting.rs`): ioredis with neither a name nor a ready check, by its mix of lower and upper case in RESP3, and GLIDE under another name, in RESP3.
+- **Still open,** since they give no sign: redis-py with `health_check_interval` **and a password**, which then greets first; that ioredis in RESP2, or as a cluster client with no password; that GLIDE in RESP2; node-redis's plain client with `WATCH` through
+  `sendCommand`; and a program that overlooks the refusal, if its node then restarts. `tests/known-bugs/run BINARY B20` shows the first four.
+- **Test.** `tests/clients/check_watches.py`: six libraries on both ports, through a restart, a join and a kill. On 0.3.0 it reports 16 lost updates, and four on `35b3e5e`.
+  Its redis-py with a health check was made by `from_url`, which never reconnects, so it could not lose one. Now it can.
   It replaces a check of ioredis through a join, which passed only while its map stayed old.
 
 ## Keeping `WATCH` for them

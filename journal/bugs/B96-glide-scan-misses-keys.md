@@ -9,5 +9,7 @@
 - **Options.** If every node lists for GLIDE, a scan repeats each key 96 times. If each lists its own slots, as Valkey does, GLIDE starts a node again whenever it gains one, and a large scan never ends.
   If the real owner of slot 0 lists, the same happens whenever that partition moves.
 - **Costs.** GLIDE's requests for one slot in 16,384 take an extra hop, and wait for a takeover when the lister dies.
-- **Left.** A GLIDE whose `libName` has been changed is not recognised.
-- **Test.** `serving::scanning::a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there`, which fails without the fix.
+- **Under another `libName`** it still missed keys, and committed unwatched. It is now known by its greeting: the name of the connection that fetches its maps, and in RESP3 the `PING` or `INFO REPLICATION` that follows an unknown name.
+  A client that is mistaken for it loses `WATCH`, and an extra hop for slot 0.
+- **Left,** by the code: in RESP2 only its maps are right. A request for slot 0 in mid-scan is then redirected, which takes that slot from the lister.
+- **Test.** `serving::scanning::a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there`, which fails without either fix.

@@ -40,8 +40,6 @@ def main() -> None:
         cluster.order("add", "started")
         wait_until("the new node has slots", lambda: cluster.has_slots(COMPUTE_NODES))
         run_round("after a join")
-        # ioredis answers NOSCRIPT only once, so it cannot get over a flush and a move together, whatever the server.
-        wait_until("the slots stop moving", cluster.has_settled)
         for node in range(GATEWAY + 1):
             output_of("valkey-cli", "-e", "-p", str(cluster.port + node), "SCRIPT", "FLUSH")
         run_round("after SCRIPT FLUSH")

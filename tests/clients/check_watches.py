@@ -24,18 +24,21 @@ from cluster import (
 from redis.crc import key_slot
 from traffic import Send, through_driver
 
-# "checking" is redis-py with a health check, which its cluster client ignores. "unnamed" is ioredis that gives no name.
+# "checking" is redis-py with a health check, which its cluster client ignores. "unnamed" is ioredis that gives no name,
+# "unready" its plain client with no ready check either, and "renamed" GLIDE under another name.
+NODE = ("ioredis", "unnamed", "unready", "node-redis", "GLIDE", "renamed")
 DRIVERS = {
     "redis-py": [sys.executable, "tests/clients/watch.py", "0"],
     "checking": [sys.executable, "tests/clients/watch.py", "2"],
     "redis-rs": ["target/redis-rs/debug/redis-rs-watch"],
     "go-redis": ["target/go-redis/watch"],
-} | {name: ["node", "tests/clients/node/watch.js", name] for name in ("ioredis", "unnamed", "node-redis", "GLIDE")}
+} | {name: ["node", "tests/clients/node/watch.js", name] for name in NODE}
 REFUSED = {
     ("redis-rs", "cluster"),
     ("node-redis", "cluster"),
     ("checking", "single"),
-    *itertools.product(("ioredis", "unnamed", "GLIDE"), ("cluster", "single")),
+    ("unready", "single"),
+    *itertools.product(("ioredis", "unnamed", "GLIDE", "renamed"), ("cluster", "single")),
 }
 # For libraries to notice a closed connection, and to open another.
 RECONNECTION_SECONDS = 3
@@ -97,6 +100,7 @@ def main() -> None:
         watchers = {
             (library, mode): through_driver(stack, *DRIVERS[library], mode, address)
             for library, (mode, address) in itertools.product(DRIVERS, addresses.items())
+            if (library, mode) != ("unready", "cluster")
         }
 
         def restart() -> None:

@@ -10,8 +10,6 @@ from pathlib import Path
 
 COMPUTE_NODES = 4
 PATIENCE_SECONDS = 60
-# Longer than the planner pauses between moves.
-SETTLED_SECONDS = 8
 # After the first nodes come one that joins, and a gateway with two ports.
 GATEWAY = COMPUTE_NODES + 1
 ANY_KEY = GATEWAY + 1
@@ -59,11 +57,6 @@ class Cluster:
 
     def has_slots(self, node: int) -> bool:
         return any(owner[1] == self.port + node for _, _, owner, *_ in json.loads(self.slot_map()))
-
-    def has_settled(self) -> bool:
-        before = self.slot_map()
-        time.sleep(SETTLED_SECONDS)
-        return self.slot_map() == before
 
     def start_gateway(self, stack: ExitStack) -> str:
         """Returns the any-key address of a node that lasts as long as `stack`."""

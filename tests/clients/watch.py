@@ -6,12 +6,14 @@ from typing import Any
 from redis import Redis, RedisCluster, RedisError
 
 interval, mode, address = sys.argv[1:]
+host, port = address.split(":")
 library: Any = RedisCluster if mode == "cluster" else Redis
 transaction: Any = None
 for step, key in map(str.split, sys.stdin):
     try:
         if step == "watch":
-            client = library.from_url(f"redis://{address}", health_check_interval=int(interval))
+            # Unlike `from_url`, this retries by default, and only then does a health check reconnect.
+            client = library(host, int(port), health_check_interval=int(interval))
             transaction = client.pipeline(transaction=True)
             transaction.watch(key)
         else:

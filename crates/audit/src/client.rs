@@ -1,6 +1,6 @@
 //! One client: where it sends its requests, and what it writes down. It never sends a write twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::{Range, RangeInclusive};
@@ -60,6 +60,8 @@ pub struct Client<'a> {
     /// A sentry's group.
     post: u32,
     connections: BTreeMap<SocketAddr, Connection>,
+    /// The slots that each of them has redirected.
+    redirected: BTreeMap<SocketAddr, BTreeSet<u16>>,
     pub operations: Vec<Operation>,
     pub waits: Vec<Range<u64>>,
 }
@@ -75,6 +77,7 @@ impl<'a> Client<'a> {
             maps_asked_for: 0,
             post: FIRST_SENTRY_GROUP,
             connections: BTreeMap::new(),
+            redirected: BTreeMap::new(),
             operations: Vec::new(),
             waits: Vec::new(),
         }
@@ -221,6 +224,8 @@ impl<'a> Client<'a> {
         let first = requests.first()?.0;
         let Some(node) = self.node_for(first) else { return Some(first) };
         let connection = self.connections.remove(&node);
+        let mut redirected =
+            self.redirected.remove(&node).filter(|_| connection.is_some()).unwrap_or_default();
         let Ok(mut connection) = connection.map_or_else(|| self.open(node, self.shared.options.timeout), Ok)
         else {
             return Some(first);
@@ -233,7 +238,7 @@ impl<'a> Client<'a> {
         }
         let sent = self.shared.now();
         let mut broken = connection.flush().err();
-        let (mut failed, mut is_retired) = (None, false);
+        let (mut failed, mut moved) = (None, BTreeSet::new());
         for ((group, request), reply_count) in requests.into_iter().zip(reply_counts) {
             let outcome = match &broken {
                 Some(error) => Outcome::Unknown(error.to_string()),
@@ -250,12 +255,16 @@ impl<'a> Client<'a> {
                 Outcome::Answered(answer) => self.traffic.observe(group, &request, answer),
                 _ => failed = failed.or(Some(group)),
             }
-            // A node that redirects to itself is about to close the connection.
-            is_retired |= matches!(&outcome, Outcome::Refused(error) if error.starts_with("MOVED ") && error.ends_with(&format!(" {node}")));
+            if matches!(&outcome, Outcome::Refused(error) if error.starts_with("MOVED ")) {
+                moved.insert(slot(&self.shared.tag(group)));
+            }
             let (client, ended) = (self.number, self.shared.now());
             self.operations.push(Operation { client, node, group, sent, ended, request, outcome });
         }
-        if broken.is_none() && !is_retired {
+        // A node that redirects a slot again may have got it back, and is then about to close the connection.
+        if broken.is_none() && redirected.is_disjoint(&moved) {
+            redirected.extend(moved);
+            self.redirected.insert(node, redirected);
             self.connections.insert(node, connection);
         }
         failed

@@ -68,7 +68,7 @@ pub enum Answer {
     Unknown,
 }
 
-/// Work that lists or counts a partition's keys, and so names none.
+/// Work that names no key. Most lists or counts a partition's keys.
 #[derive(Clone, Copy)]
 pub enum Listing {
     /// Replies as `TENURE.SCAN` does.
@@ -77,6 +77,8 @@ pub enum Listing {
     Snapshot { id: u64, from_hash: u32, count: u32 },
     /// Replies with the number of keys in the partition.
     Count,
+    /// Replies with the seconds for which clients of the partition's node keep a slot map. See `node::leaving`.
+    MapLife,
 }
 
 pub enum Step {

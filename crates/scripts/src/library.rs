@@ -26,6 +26,8 @@ pub struct Library(Mutex<Sources>);
 struct Sources {
     loaded: LruCache<Name, Arc<Source>>,
     evaluated: LruCache<Name, Arc<Source>>,
+    /// These outlast a flush. See [`Library::prepare_sent_once`].
+    sent_once: LruCache<Name, Arc<Source>>,
 }
 
 /// The scripts whose text an open transaction has queued. They are compiled one by one, since all at once could take long.
@@ -41,8 +43,8 @@ impl Precompiled {
 
 impl Default for Library {
     fn default() -> Library {
-        let (loaded, evaluated) = (LruCache::new(MOST_LOADED), LruCache::new(MOST_EVALUATED));
-        Library(Mutex::new(Sources { loaded, evaluated }))
+        let [loaded, evaluated, sent_once] = [MOST_LOADED, MOST_EVALUATED, MOST_EVALUATED].map(LruCache::new);
+        Library(Mutex::new(Sources { loaded, evaluated, sent_once }))
     }
 }
 
@@ -77,8 +79,26 @@ impl Library {
         Eval { call, source }
     }
 
+    /// For a client that sends a script's text once on a connection, and from then on only its name. It does not get over
+    /// a `NOSCRIPT` in a transaction, or two in a row. So a forgotten script comes back, as if it had been sent again.
+    pub fn prepare_sent_once(&self, call: Call, precompiled: &Precompiled) -> Eval {
+        let mut eval = self.prepare(call, precompiled);
+        let Sources { evaluated, sent_once, .. } = &mut *self.sources();
+        if !is_named(&eval.call) {
+            if let Ok(source) = &eval.source {
+                sent_once.insert(source.name, source.clone());
+            }
+        } else if let Some(source) = sent_once.get(eval.call.request().argument(1))
+            && eval.source.as_ref().is_err_and(|error| error == NO_SCRIPT)
+        {
+            evaluated.insert(source.name, source.clone());
+            eval.source = Ok(source.clone());
+        }
+        eval
+    }
+
     fn source_of(&self, call: &Call, precompiled: &Precompiled) -> Result<Arc<Source>, String> {
-        let (request, is_named) = (call.request(), call.command().name.starts_with("evalsha"));
+        let (request, is_named) = (call.request(), is_named(call));
         let script = request.argument(1);
         if is_named && script.len() != size_of::<Name>() {
             return Err(NO_SCRIPT.into());
@@ -137,13 +157,17 @@ impl Library {
 
     fn find(&self, name: &[u8]) -> Option<Arc<Source>> {
         let name = Name::try_from(name).ok()?.map(|digit| digit.to_ascii_lowercase());
-        let Sources { loaded, evaluated } = &mut *self.sources();
+        let Sources { loaded, evaluated, .. } = &mut *self.sources();
         loaded.get(&name).or_else(|| evaluated.get(&name)).cloned()
     }
 
     fn sources(&self) -> MutexGuard<'_, Sources> {
         self.0.lock().expect("no thread panics with it")
     }
+}
+
+fn is_named(call: &Call) -> bool {
+    call.command().name.starts_with("evalsha")
 }
 
 fn compile(text: &[u8]) -> Result<Arc<Source>, String> {

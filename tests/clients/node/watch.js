@@ -16,9 +16,11 @@ const libraries = {
     return () => client.multi().set(key, "mine").exec();
   },
   unnamed: (key) => libraries.ioredis(key, { disableClientInfo: true }),
-  async GLIDE(key) {
+  unready: (key) => libraries.ioredis(key, { disableClientInfo: true, enableReadyCheck: false }),
+  renamed: (key) => libraries.GLIDE(key, "dispatch"),
+  async GLIDE(key, libName) {
     Logger.init("off");
-    const options = { addresses: [{ host, port: Number(port) }], requestTimeout: 5000 };
+    const options = { addresses: [{ host, port: Number(port) }], requestTimeout: 5000, libName };
     const client = await (isCluster ? GlideClusterClient : GlideClient).createClient(options);
     await client.watch([key]);
     return () => client.exec(new (isCluster ? ClusterBatch : Batch)(true).set(key, "mine"), true);

@@ -1,7 +1,7 @@
 """A client that gives no library name sends `info` in lower case as it starts, as `valkey-cli` does for a piped script.
 Two seconds later it watches a key on that connection.
 
-Right: it is none of the libraries that the manual names, so it may watch. --control: it sends `INFO`.
+Right: it is not ioredis, so it may watch. --control: it sends `INFO`.
 """
 
 import time

@@ -1,9 +1,11 @@
 """A sweeper that uses ioredis 6.2.0, with its defaults, scans every node of `nodes("master")` after each step of a rolling
 restart. The lister is restarted first, and then its successor, each at its old address.
+With --reset nothing restarts, and the lister's connections are closed instead.
 
 Right: each scan lists all 100 keys, or fails. --control: the sweeper calls `refreshSlotsCache()` before each scan.
 """
 
+import sys
 import time
 
 from bugs.scan_after_redirect import KEYS, fill, steps
@@ -34,7 +36,9 @@ def case(lab, control):
     lister = fill(cluster)
     scan = steps(node_program(lab, PROGRAM, *map(str, lister.address), "1" * control))
     scans, restarted = [scan()], []
-    while len(restarted) < 2:
+    if resets := "--reset" in sys.argv:
+        cluster.ask(lister, "CLIENT", "KILL", "TYPE", "normal")
+    while len(restarted) < 2 and not resets:
         others = (node for node in cluster.compute if node not in restarted)
         restarted.append(lister := next(node for node in others if cluster.ask(node, "SCAN", 0, "COUNT", 1000)[1]))
         lister.drain()

@@ -1,5 +1,6 @@
 """node-redis, with its defaults, sends pipelines of two INCRs on one hash tag (`multi()...execAsPipeline()`) while nodes
-join. With --auto-pipelining the client is ioredis with `enableAutoPipelining`, and sends single commands.
+join. With --short each has one command. With --auto-pipelining the client is ioredis with `enableAutoPipelining`, and
+sends single commands.
 
 Right: "joins and leaves give these libraries no errors". --control leaves out the joins.
 
@@ -21,6 +22,7 @@ JOINS = 6
 
 def case(lab, control):
     library, pattern = ("ioredis-auto", "together") if "--auto-pipelining" in sys.argv else ("node-redis", "pipeline")
+    pattern = "short" if "--short" in sys.argv else pattern
     cluster, seen = Cluster(lab, compute=2), Counter()
     time.sleep(2)
     source, seed = (DRIVERS / "counters.mjs").read_text(), text(cluster.compute[0].address)

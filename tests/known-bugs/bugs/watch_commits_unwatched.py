@@ -1,8 +1,10 @@
 """A client watches a driver. A rival books the driver, and is acknowledged. The node restarts, and then the first client
 sends its transaction. A flag picks the client, which is set up so that no node can recognise it:
 
---ioredis    has `disableClientInfo: true` and `enableReadyCheck: false`
---redis-py   has `health_check_interval`, and a password
+--ioredis     has `disableClientInfo: true`, `enableReadyCheck: false` and RESP2
+--glide       has another `libName`, and RESP2
+--node-redis  watches through `sendCommand`
+--redis-py    has `health_check_interval`, and a password
 
 Right: WATCH is refused, or EXEC returns null or an error, and the rival keeps the driver. --control restarts nobody.
 """
@@ -15,25 +17,37 @@ import redis
 from harness.checks import expect, judge
 from harness.cluster import Cluster
 from harness.libraries import node_program
-from harness.network import text
 from harness.script import main
 
 PASSWORD = "a password"
 APPLICATION = """
 import { createInterface } from "node:readline";
+import { Batch, GlideClient, Logger, ProtocolVersion } from "@valkey/valkey-glide";
 import { Redis } from "ioredis";
-const [address, password] = process.argv.slice(2);
-const options = { password, disableClientInfo: true, enableReadyCheck: false };
-const client = new Redis(`redis://${address}`, options).on("error", () => {});
-console.log(await client.watch("driver").catch((error) => `refused: ${error.message}`));
+import { createClient } from "redis";
+const [library, host, port, password] = process.argv.slice(2), url = `redis://${host}:${port}`;
+let client, watch = () => client.watch(["driver"]), commit = () => client.multi().set("driver", "trip-1").exec();
+if (library === "--glide") {
+  Logger.init("off");
+  const addresses = [{ host, port: +port }], protocol = ProtocolVersion.RESP2;
+  client = await GlideClient.createClient({ addresses, credentials: { password }, libName: "dispatch", protocol });
+  commit = () => client.exec(new Batch(true).set("driver", "trip-1"), true);
+} else if (library === "--node-redis") {
+  client = await createClient({ url, password }).on("error", () => {}).connect();
+  watch = () => client.sendCommand(["WATCH", "driver"]);
+} else {
+  client = new Redis(url, { password, disableClientInfo: true, enableReadyCheck: false, protocol: 2 }).on("error", () => {});
+}
+console.log(await watch().catch((error) => `refused: ${error.message}`));
 await createInterface({ input: process.stdin })[Symbol.asyncIterator]().next();
-console.log(JSON.stringify(await client.multi().set("driver", "trip-1").exec().catch((error) => error.message)));
+console.log(JSON.stringify(await commit().catch((error) => error.message)));
 """
 
 
 def watch_in_node(lab, node):
     """Returns the reply to WATCH, and a function that commits."""
-    application = node_program(lab, APPLICATION, text(node.any_key), PASSWORD)
+    library = next((flag for flag in sys.argv if flag in ("--glide", "--node-redis")), "--ioredis")
+    application = node_program(lab, APPLICATION, library, *map(str, node.any_key), PASSWORD)
 
     def commit():
         print(file=application.stdin, flush=True)

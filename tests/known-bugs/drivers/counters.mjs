@@ -46,6 +46,7 @@ if (library.startsWith("ioredis")) {
     command: async (key) => zip([key], [await client.incr(key)]),
     together: async (key) => zip(spread(key), await Promise.all(spread(key).map((each) => client.incr(each)))),
     pipeline: async (key) => zip(pair(key), await queued(pair(key)).execAsPipeline()),
+    short: async (key) => zip([key], await client.multi().incr(key).execAsPipeline()),
     multi: async (key) => zip(pair(key), await queued(pair(key)).exec()),
     script: async (key) => zip([key], [await client.eval(LUA, { keys: [key] })]),
   };

@@ -21,6 +21,12 @@ pub struct Burst {
     /// Since when they have been kept from a redirect.
     kept_since: Cell<Option<Instant>>,
     was_drained: Cell<bool>,
+    /// The rest is kept only for the libraries of `commands::pipelines`.
+    pub last_slot: Cell<u16>,
+    /// Of the latest request.
+    pub is_pipelined: Cell<bool>,
+    pub has_pipelined: Cell<bool>,
+    pub redirected: Cell<Option<(u16, Instant)>>,
 }
 
 impl Burst {

@@ -8,6 +8,7 @@ mod clients;
 mod connection;
 mod input;
 mod lateness;
+mod map_life;
 mod output;
 mod overtaking;
 mod pacing;
@@ -18,6 +19,7 @@ mod session;
 
 pub use clients::Clients;
 pub use connection::{Connection, Port};
+pub use map_life::LONGEST_MAP_LIFE;
 pub use output::{Encoded, Ticket};
 pub use pacing::Pace;
 pub use refusals::{BEHIND_A_REFUSAL, EVERY_SLOT};

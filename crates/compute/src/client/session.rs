@@ -24,13 +24,36 @@ pub enum Role {
     Admin,
 }
 
-/// What a library's first requests show of how it is set up.
+/// The libraries that are told by their names, whatever their habits.
+const NAMES: [&str; 9] = [
+    "redis-py",
+    "valkey-py",
+    "redis-rs",
+    "go-redis",
+    "node-redis",
+    "ioredis",
+    "iovalkey",
+    "jedis",
+    "lettuce",
+];
+
+/// What a library's first requests show of it. See `commands::greeting`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Habit {
     #[default]
     Unknown,
+    /// A `PING` before the greeting, as from redis-py's health check.
     ChecksHealth,
-    ChecksReadiness,
+    /// A `PING` after it, as from GLIDE's cluster client.
+    ChecksOnce,
+    /// Two, as from redis-rs's blocking one, and sometimes GLIDE's.
+    ChecksTwice,
+    /// As GLIDE's plain client does.
+    AsksRole,
+    /// As redis-py and node-redis do, and GLIDE does not.
+    AsksForNotices,
+    /// Its ready check, or its mix of lower and upper case.
+    GreetsAsIoredis,
 }
 
 #[derive(Default)]
@@ -42,6 +65,8 @@ pub struct Session {
     pub library: String,
     pub library_version: String,
     pub habit: Habit,
+    /// How many requests it began with that were parts of a greeting.
+    pub greetings: u64,
     /// Wants to be told where the slots went when the node leaves. See `node::leaving`.
     pub awaits_announcement: bool,
 }
@@ -52,19 +77,14 @@ impl Session {
     }
 
     /// These route each redirected command anew while later ones go ahead, so they have no order to lose. And they
-    /// fail whatever is unanswered when a connection closes.
+    /// fail whatever is unanswered when a connection closes, or for ioredis when its last one does.
     pub fn scatters_redirects(&self) -> bool {
-        self.is_library(&["node-redis", "glide"])
+        self.is_library(&["node-redis", "glide"]) || self.is_ioredis()
     }
 
     /// Whether a close within a burst would do harm. These send a whole pipeline again, even what has been answered.
     pub fn minds_a_close(&self) -> bool {
         self.is_in_transaction() || self.is_library(&["redis-py", "valkey-py", "go-redis"])
-    }
-
-    /// These list and flush node by node, apart from the commands that they route, and retry no refusal of that.
-    pub fn sweeps_apart(&self) -> bool {
-        self.is_library(&["ioredis", "iovalkey", "redis-py", "valkey-py", "go-redis", "redis-rs"])
     }
 
     /// These try only a few of a pool's connections for a command, but renew those that have been closed.
@@ -75,7 +95,21 @@ impl Session {
     /// These scan the owner of the first slot that is left, and then take all that node's slots for done, whatever it
     /// listed. So their maps give slot 0 to the lister, and any node serves them that slot.
     pub fn scans_from_first_slot(&self) -> bool {
-        self.is_library(&["glide"])
+        self.is_glide()
+    }
+
+    /// A program can give GLIDE any name.
+    pub fn is_glide(&self) -> bool {
+        let greets_so = self.name == "glide_management_connection"
+            || matches!(self.habit, Habit::AsksRole | Habit::ChecksOnce | Habit::ChecksTwice)
+                && self.protocol == Protocol::Resp3;
+        self.is_library(&["glide"]) || greets_so && !self.library.is_empty() && !self.is_library(&NAMES)
+    }
+
+    /// It can be set to give no name.
+    pub fn is_ioredis(&self) -> bool {
+        self.is_library(&["ioredis", "iovalkey"])
+            || self.library.is_empty() && self.habit == Habit::GreetsAsIoredis
     }
 
     pub fn is_library(&self, names: &[&str]) -> bool {
@@ -92,6 +126,12 @@ impl Session {
         self.is_library(&["redis-py", "valkey-py"])
     }
 
+    #[inline]
+    pub fn is_blocking_redis_rs(&self) -> bool {
+        self.habit == Habit::ChecksTwice && self.is_library(&["redis-rs"])
+    }
+
+    #[inline]
     pub fn is_node_redis(&self) -> bool {
         self.library.starts_with("node-redis")
     }

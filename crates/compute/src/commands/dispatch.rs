@@ -8,8 +8,8 @@ use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, clients, cluster, cluster_scan, keyed, keyspace, pages, scripts, server, session, transaction,
-    watch,
+    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, pages, scripts, server, session,
+    transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::flight::OPERATION_BYTES;
@@ -70,9 +70,7 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         worker.counters.denied_commands.add();
         return replies::answer_now(worker, connection, refusal);
     }
-    if matches!(command, Ping | Info) {
-        watch::note_habit(connection, request);
-    }
+    greeting::note(connection, command, request);
     let reply = match command {
         Asking | Echo | Ping | ReadMode | Select => {
             encode(worker, connection, |reply| server::answer_stateless(command, request, reply))

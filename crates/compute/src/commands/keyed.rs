@@ -9,6 +9,7 @@ use tenure_host::{hooks, random_below};
 
 use super::cluster::host_and_port;
 use super::common::Replied;
+use super::pipelines;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
 use crate::flight::OPERATION_BYTES;
 use crate::operation::Origin;
@@ -38,6 +39,7 @@ pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, reques
     } else {
         connection.session_id
     };
+    pipelines::note(connection, slot, &work);
     let access = work.access();
     let request_bytes = request_bytes + work.bookkeeping_bytes();
     let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
@@ -86,10 +88,9 @@ pub fn refusal(
             connection.cut_short();
             Some(Bytes::new())
         }
-        // The slot has come back. Some cluster clients take `TRYAGAIN` for an error, but all connect anew.
         Some(_) if refusals.has_only_redirected(slot) => {
             connection.retirement.want();
-            Some(moved(worker, slot, &worker.node.config.advertise))
+            Some(way_back(worker, connection, slot))
         }
         Some(earlier) => {
             if refusals.is_past(slot) {
@@ -105,8 +106,25 @@ pub fn refusal(
     }
 }
 
+/// For a slot that has come back, on a connection that is being closed. Some cluster clients take `TRYAGAIN` for an error.
+/// Others take a node that redirects to itself for a replica, and leave it out of scans. So another node sends them back.
+#[cold]
+fn way_back(worker: &Worker, connection: &Connection, slot: u16) -> Bytes {
+    let (session, here) = (connection.session.borrow(), &worker.node.config.advertise);
+    // It is known to cope, and has no redirects to spare.
+    if session.is_library(&["go-redis"]) {
+        return moved(worker, slot, here);
+    }
+    // All of a pipeline must take the same way.
+    let (view, own) = (worker.placement.view(), worker.pool.partition_of(slot));
+    let routes = (own..view.partitions() as u16).chain(0..own).filter_map(|partition| view.route(partition));
+    let mut owners = routes.filter(|route| !route.failed).map(|route| &route.owner.identity.address);
+    owners.find(|&address| address != here).map_or(BEHIND_A_REFUSAL, |other| moved(worker, slot, other))
+}
+
 /// Runs a deferred command that reads or changes all the slots that it `covers`. It neither overtakes a refused
-/// request, nor is overtaken if it is refused itself.
+/// request, nor is overtaken if it is refused itself. It does pass a redirected one: cluster clients send it to each node
+/// apart from what they route, so its order with a request that goes elsewhere is not in this node's hands.
 pub async fn in_order(
     connection: &Connection,
     is_write: bool,
@@ -114,15 +132,19 @@ pub async fn in_order(
     command: impl Future<Output = Replied>,
 ) -> Replied {
     let ticket = connection.last_ticket();
+    // It would leave a node whose connection has closed out of its scans, and fetch no map.
+    let forgets_node = connection.port == Port::Cluster && connection.session.borrow().is_ioredis();
     let is_barred = {
         let refusals = connection.refusals.borrow();
-        let is_exempt = refusals.are_all_redirects() && connection.session.borrow().sweeps_apart();
+        let is_exempt = refusals.are_all_redirects() || forgets_node;
         refusals.has_open_write || !is_exempt && refusals.bars_sweep(is_write, covers)
     };
     let outcome = if is_write && connection.is_stale.get() {
         Err(routing::STALE)
     } else if is_barred {
-        connection.retirement.want();
+        if !forgets_node {
+            connection.retirement.want();
+        }
         Err(BEHIND_A_REFUSAL)
     } else {
         command.await
@@ -156,7 +178,8 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
                 || is_scanning(connection)
                 || slot == 0 && connection.session.borrow().scans_from_first_slot()
                 || worker.owes_announcement(connection)
-                || connection.burst.keeps(slot);
+                || connection.burst.keeps(slot)
+                || pipelines::keeps(worker, connection, slot, work);
             (!stays).then(|| moved(worker, slot, &address))
         }
         None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),

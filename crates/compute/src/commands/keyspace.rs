@@ -12,8 +12,8 @@ use tenure_resp::Request;
 
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::keyed::in_order;
-use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
+use super::{elders, pages};
 use crate::client::{Connection, Port};
 use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless};
 use crate::work::{Listing, Work};
@@ -109,7 +109,7 @@ pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
     let from = parse_cursor(request.argument(1)).ok_or_else(|| worker.encode_error("ERR invalid cursor"))?;
     let query = Query::parse(worker, request, |_, _| Err(SYNTAX_ERROR))?;
     let has_begun = from.partition != 0 || from.hash != 0;
-    if !has_begun && connection.port != Port::AnyKey && !worker.control.lists_keys().await {
+    if !has_begun && connection.port != Port::AnyKey && another_lists(worker, connection).await {
         return Ok(pages::reply(worker, connection, None, &[]));
     }
     let (keys, next) = query.walk(worker, pages::partitions_from(worker, from.partition), from).await?;
@@ -117,4 +117,9 @@ pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         connection.listed_at.set(Some(tenure_host::now()));
     }
     Ok(pages::reply(worker, connection, next.map(cursor_text), &keys))
+}
+
+async fn another_lists(worker: &Rc<Worker>, connection: &Connection) -> bool {
+    let drops_nodes = connection.session.borrow().is_ioredis();
+    !worker.control.lists_keys().await && (!drops_nodes || elders::one_lists(worker).await)
 }

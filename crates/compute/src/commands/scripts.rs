@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_commands::Call;
 use tenure_resp::SLOT_COUNT;
-use tenure_scripts::Precompiled;
+use tenure_scripts::{Library, Precompiled};
 
 use super::keyed;
 use crate::client::Connection;
@@ -17,7 +17,9 @@ pub fn eval(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         Ok(slot) => slot.unwrap_or_else(|| any_slot(worker)),
         Err(rejection) => return replies::answer_now(worker, connection, worker.encode_error(rejection)),
     };
-    let eval = worker.node.scripts.prepare(call, &Precompiled::default());
+    let prepare =
+        if connection.session.borrow().is_ioredis() { Library::prepare_sent_once } else { Library::prepare };
+    let eval = prepare(&worker.node.scripts, call, &Precompiled::default());
     note_compiling();
     keyed::admit(worker, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
 }

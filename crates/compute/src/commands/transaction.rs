@@ -49,12 +49,14 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
     };
     let queued = {
         let session = &mut *connection.session.borrow_mut();
-        let (keeps_script, pending) = (sends_scripts_once(&session.library), &mut session.transaction);
+        // ioredis counts on a script that it has sent, whatever became of that transaction.
+        let keeps_script = session.is_ioredis() && call.server_command() == Some(ServerCommand::Eval);
+        let pending = &mut session.transaction;
         pending.make_room(request.frame().len(), call.key_count()).map(|()| {
             slot.into_iter().for_each(|slot| pending.touch(slot));
             worker.node.scripts.precompile(&call, &mut pending.precompiled);
             if keeps_script {
-                keep_script(&call, &pending.precompiled, &worker.node.scripts);
+                worker.node.scripts.prepare_sent_once(call.clone(), &pending.precompiled);
             }
             scripts::note_compiling();
             // The copy lets go of the arena, for a client that is slow to say `EXEC`.
@@ -66,12 +68,6 @@ pub fn queue(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
         Ok(()) => replies::answer_now(worker, connection, Bytes::from_static(b"+QUEUED\r\n")),
         Err(error) => reject(worker, connection, error),
     }
-}
-
-/// These send a script's text once on a connection, and from then on only its name, whatever became of the first
-/// transaction. A `NOSCRIPT` inside a later one would leave that half done.
-fn sends_scripts_once(library: &str) -> bool {
-    ["ioredis", "iovalkey"].iter().any(|name| library.starts_with(name))
 }
 
 /// A client that is in the wrong place, and watches nothing, hears so from `EXEC`. Nothing was applied then.
@@ -87,9 +83,9 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     if pending.crosses_slots {
         return reject(worker, connection, Rejection::CrossSlot);
     }
-    if watch_has_failed && watch::drops_watches(connection) {
+    if watch_has_failed && let Some(error) = watch::prohibition(connection) {
         // A null would have it try again for ever, if it overlooked the error in a pipeline.
-        return replies::answer_now(worker, connection, watch::UNSAFE_LIBRARY);
+        return replies::answer_now(worker, connection, error);
     }
     if watch_has_failed {
         return replies::answer_now(

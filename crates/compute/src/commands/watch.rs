@@ -8,11 +8,10 @@
 //! a transaction that was never watched, so they may not watch.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::Call;
-use tenure_resp::{Protocol, Request};
+use tenure_resp::Protocol;
 
 use super::common::{OK, Replied};
 use super::keyed;
@@ -22,39 +21,25 @@ use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{VERSION_BYTES, Work};
 use crate::worker::Worker;
 
-pub const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
+const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
     b"-ERR this client library, as it is set up, drops a WATCH unnoticed when a node leaves or fails, and would lose updates; \
       use SET with IFEQ, or a script (EVAL)\r\n",
 );
+const TAKEN_FOR_IOREDIS: Bytes = Bytes::from_static(
+    b"-ERR this client gives no name and greets as ioredis does, which drops a WATCH unnoticed and would lose updates; \
+      use SET with IFEQ, or a script (EVAL); if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name\r\n",
+);
 
-/// redis-rs reconnects unnoticed as a cluster client, and in RESP3. node-redis's cluster client routes a transaction
-/// anew, and redis-py's health check reconnects. ioredis may give no name.
-pub fn drops_watches(connection: &Connection) -> bool {
+/// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
+/// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
+pub fn prohibition(connection: &Connection) -> Option<Bytes> {
     let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
-    session.is_library(&["ioredis", "iovalkey", "glide"])
+    let drops_watches = session.is_ioredis()
+        || session.is_glide()
         || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
         || session.is_node_redis() && is_cluster
-        || session.is_redis_py() && session.habit == Habit::ChecksHealth
-        || session.library.is_empty() && session.habit == Habit::ChecksReadiness
-}
-
-/// For a `PING` or an `INFO` that has just been read. These are a library's own if they come where no program's could.
-pub fn note_habit(connection: &Connection, request: &Request) {
-    /// ioredis sends no more before its check, and sends that at once.
-    const GREETINGS: u64 = 6;
-    const AT_ONCE: Duration = Duration::from_secs(1);
-    let earlier = connection.output.borrow().next_ticket();
-    let habit = match (request.argument(0), request.argument_count()) {
-        (b"PING", 1) if earlier == 0 => Habit::ChecksHealth,
-        (b"info", 1) if earlier <= GREETINGS && connection.opened.elapsed() < AT_ONCE => {
-            Habit::ChecksReadiness
-        }
-        _ => return,
-    };
-    let session = &mut connection.session.borrow_mut();
-    if session.habit == Habit::Unknown {
-        session.habit = habit;
-    }
+        || session.is_redis_py() && session.habit == Habit::ChecksHealth;
+    drops_watches.then(|| if session.library.is_empty() { TAKEN_FOR_IOREDIS } else { UNSAFE_LIBRARY })
 }
 
 pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
@@ -66,10 +51,11 @@ pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) ->
     };
     let Err(error) = outcome else { return Ok(OK) };
     {
+        let is_prohibited = prohibition(connection).is_some();
         let pending = &mut connection.session.borrow_mut().transaction;
         // A client that has seen an error knows that it watches nothing. But a program that has always been allowed to
         // watch may never look at the reply.
-        if pending.watched_slot().is_some() || error == UNSAFE_LIBRARY {
+        if pending.watched_slot().is_some() || is_prohibited {
             pending.is_watch_broken = true;
         } else {
             connection.refusals.borrow_mut().note_failed_watch(ticket);
@@ -89,9 +75,7 @@ async fn add(
     call: &Call,
     work: Work,
 ) -> Result<(), Bytes> {
-    if drops_watches(connection) {
-        return Err(UNSAFE_LIBRARY);
-    }
+    prohibition(connection).map_or(Ok(()), Err)?;
     let versions = ask(worker, slot, work).await?;
     let versions = versions.as_bytes().filter(|versions| versions.len() == call.key_count() * VERSION_BYTES);
     let mut versions = &versions.ok_or(MALFORMED_REPLY)?[..];

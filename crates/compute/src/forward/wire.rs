@@ -47,6 +47,7 @@ const SCAN: u8 = 4;
 const COUNT: u8 = 5;
 const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
+const MAP_LIFE: u8 = 8;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
 const ARRIVALS: u8 = 66;
@@ -193,6 +194,7 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             SNAPSHOT
         }
         Work::Listing(Listing::Count) => COUNT,
+        Work::Listing(Listing::MapLife) => MAP_LIFE,
     }
 }
 
@@ -309,6 +311,7 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
             return Ok(Work::Listing(Listing::Snapshot { id, from_hash, count }));
         }
         COUNT => return Ok(Work::Listing(Listing::Count)),
+        MAP_LIFE => return Ok(Work::Listing(Listing::MapLife)),
         _ => return Err(Malformed),
     };
     if work.key_count() == 0 { Err(Malformed) } else { Ok(work) }
@@ -357,6 +360,7 @@ mod tests {
             Work::Listing(Listing::Scan { from_hash: 1, count: 2, kind: Some(0) }),
             Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3 }),
             Work::Listing(Listing::Count),
+            Work::Listing(Listing::MapLife),
         ];
         let order = |work| {
             let permit = Some(Permit { caller: None, arrivals: 5 });

@@ -6,14 +6,18 @@
 //!   after a connection closes. But it moves them if the node announces where its slots went.
 //! - Clients of the any-key port have no map. Their load balancer needs time to notice that the node is not ready.
 
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
-use tenure_host::{Instant, now, sleep};
+use futures_util::future::{join, join_all};
+use tenure_host::{Instant, now, sleep, timeout};
 
-use crate::client::{Connection, Session};
+use crate::client::{Connection, LONGEST_MAP_LIFE, Port};
 use crate::commands::{announcement, is_in_map};
 use crate::replies;
+use crate::routing::ask;
+use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
 /// The node stays until cluster clients have sent it no key for this long...
@@ -25,8 +29,6 @@ const QUIET_WHILE_CONNECTED: Duration = Duration::from_millis(2100);
 const LONGEST_WAIT_FOR_QUIET: Duration = Duration::from_secs(35);
 /// Other nodes give out the old map until they have read the plan.
 const MAP_SPREAD: Duration = Duration::from_secs(1);
-/// go-redis keeps a map this long, from 9.18 on.
-const LONGEST_MAP_LIFE: Duration = Duration::from_secs(60);
 pub const LONGEST_LINGER: Duration =
     LONGEST_MAP_LIFE.saturating_add(MAP_SPREAD).saturating_add(QUIET.saturating_mul(2));
 /// node-redis drops an announcement that comes while it connects to a node that another one named.
@@ -34,10 +36,11 @@ const ANNOUNCEMENTS: usize = 2;
 const ANNOUNCEMENT_PAUSE: Duration = Duration::from_secs(1);
 /// For other threads that are still handing over.
 const SIBLING_PATIENCE: Duration = Duration::from_secs(6);
+const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns when the ports may close. The leave started at `began`.
-pub async fn linger(worker: &Worker, began: Instant) {
+pub async fn linger(worker: &Rc<Worker>, began: Instant) {
     join(announce(worker), wait_for_clients(worker, began)).await;
 }
 
@@ -60,12 +63,14 @@ async fn announce(worker: &Worker) {
     awaiting().for_each(|connection| connection.session.borrow_mut().awaits_announcement = false);
 }
 
-async fn wait_for_clients(worker: &Worker, began: Instant) {
+async fn wait_for_clients(worker: &Rc<Worker>, began: Instant) {
     let config = &worker.node.config;
     let notice = if config.any_key_listen.is_some() { config.balancer_notice } else { Duration::ZERO };
     let deadline = now() + LONGEST_WAIT_FOR_QUIET;
     let mut silence = Duration::ZERO;
-    let (mut left_map_at, mut longest_map_life) = (None, None);
+    let (mut left_map_at, mut map_life) = (None, Duration::ZERO);
+    // The others wait for this thread.
+    let mut has_asked_others = worker.thread != 0;
     // No redirect can lead clients to a node that has this one's address, and they need none.
     while !worker.node.has_successor() {
         let before = worker.counters.cluster_requests.get();
@@ -75,20 +80,33 @@ async fn wait_for_clients(worker: &Worker, began: Instant) {
         let clients = worker.clients.all();
         let is_connected = clients.iter().any(|connection| connection.follows_map.get());
         let is_quiet = silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET }
-            && !clients.iter().any(|connection| is_watching(connection));
+            && !clients.iter().any(|connection| is_watching(connection) || has_yet_to_learn(connection));
 
-        // One such client stands for its fellows that have this node in their maps but no connection to it.
-        let lives = clients.iter().filter(|connection| connection.follows_map.get());
-        let lives = lives.filter_map(|connection| map_life(&connection.session.borrow()));
-        longest_map_life = longest_map_life.max(lives.max());
         left_map_at = left_map_at.or_else(|| (!is_in_map(worker)).then(now));
-        let maps_expire_at = left_map_at.zip(longest_map_life).map(|(at, life)| at + life + MAP_SPREAD);
-
-        let has_given_notice = now() >= began + notice && maps_expire_at.is_none_or(|at| now() >= at);
-        if has_given_notice && (is_quiet || now() >= deadline) {
+        map_life = map_life.max(worker.clients.longest_map_life());
+        let may_go = now() >= began + notice && (is_quiet || now() >= deadline);
+        if may_go && left_map_at.is_some() && !std::mem::replace(&mut has_asked_others, true) {
+            map_life = map_life.max(longest_map_life_elsewhere(worker).await);
+        }
+        let maps_expire_at = left_map_at.filter(|_| !map_life.is_zero()).map(|at| at + map_life + MAP_SPREAD);
+        if may_go && maps_expire_at.is_none_or(|at| now() >= at) {
             break;
         }
     }
+}
+
+/// A client can have this node in its map and no connection to it.
+async fn longest_map_life_elsewhere(worker: &Rc<Worker>) -> Duration {
+    let view = worker.placement.view().clone();
+    let owner = |partition| {
+        view.route(partition).filter(|route| !route.failed).map(|route| route.owner.identity.node)
+    };
+    let one_each = BTreeMap::from_iter((0..view.partitions() as u16).filter_map(|it| Some((owner(it)?, it))));
+    let slots = one_each.into_values().map(|partition| worker.pool.layout().slots_of(partition).start);
+    let questions =
+        slots.map(|slot| timeout(OTHERS_PATIENCE, ask(worker, slot, Work::Listing(Listing::MapLife))));
+    let seconds = join_all(questions).await.into_iter().filter_map(|answer| answer?.ok()?.as_integer());
+    Duration::from_secs(seconds.max().unwrap_or(0) as u64).min(LONGEST_MAP_LIFE)
 }
 
 /// A client that lost its connection might send its transaction elsewhere, unwatched.
@@ -96,23 +114,8 @@ fn is_watching(connection: &Connection) -> bool {
     connection.session.borrow().watched_slot().is_some()
 }
 
-/// How long this client goes on with its map by default, if a refused connection does not make it fetch another.
-fn map_life(session: &Session) -> Option<Duration> {
-    session.library.starts_with("go-redis").then(|| go_redis_map_life(&session.library_version))
-}
-
-fn go_redis_map_life(version: &str) -> Duration {
-    let numbers: Option<Vec<u32>> = version.split('.').take(2).map(|number| number.parse().ok()).collect();
-    if matches!(numbers.as_deref(), Some([9, ..=17])) { Duration::from_secs(10) } else { LONGEST_MAP_LIFE }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_go_redis_that_is_known_to_be_older_gets_the_shorter_wait() {
-        let lives = ["9.7.3", "9.17.2", "9.18.0-beta.1", "10.0.0", "", "x.y"].map(go_redis_map_life);
-        assert_eq!(lives.map(|life| life.as_secs()), [10, 10, 60, 60, 60, 60]);
-    }
+/// node-redis disconnects once it knows. It cannot be told in RESP2, nor of an IPv6 address, which it splits at the
+/// first colon. Then only a redirect will do.
+fn has_yet_to_learn(connection: &Connection) -> bool {
+    connection.port == Port::Cluster && connection.session.borrow().is_node_redis()
 }

@@ -1,10 +1,11 @@
 //! The view of the plan that a worker routes by, and how recently each partition changed in it.
 
 use std::cell::{Ref, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::View;
+use tenure_control::{NodeId, View};
 use tenure_host::{Instant, now};
 use tenure_pool::{PartitionId, Pool};
 
@@ -25,11 +26,17 @@ pub struct Changes {
 pub struct Placement {
     view: RefCell<Rc<View>>,
     changes: RefCell<Vec<Changes>>,
+    /// See `commands::elders`. `None` until this node has slots.
+    elders: RefCell<Option<BTreeSet<NodeId>>>,
 }
 
 impl Placement {
     pub fn new(view: Rc<View>, partitions: usize) -> Placement {
-        Placement { view: RefCell::new(view), changes: RefCell::new(vec![Changes::default(); partitions]) }
+        Placement {
+            view: RefCell::new(view),
+            changes: RefCell::new(vec![Changes::default(); partitions]),
+            elders: RefCell::default(),
+        }
     }
 
     #[inline]
@@ -40,6 +47,21 @@ impl Placement {
     #[inline]
     pub fn changes(&self, partition: PartitionId) -> Changes {
         self.changes.borrow()[usize::from(partition)]
+    }
+
+    pub fn is_elder(&self, node: NodeId) -> bool {
+        self.elders.borrow().as_ref().is_some_and(|elders| elders.contains(&node))
+    }
+
+    /// After a change of the view.
+    pub fn revise_elders(&self, me: NodeId) {
+        let (view, elders) = (self.view(), &mut *self.elders.borrow_mut());
+        let routes = (0..view.partitions() as u16).filter_map(|partition| view.route(partition));
+        let mapped = BTreeSet::from_iter(routes.map(|route| route.owner.identity.node));
+        match elders {
+            Some(elders) => elders.retain(|node| mapped.contains(node)),
+            None => *elders = (view.is_complete() && mapped.contains(&me)).then_some(mapped),
+        }
     }
 
     /// Adopts the control plane's view. Returns whether it was new.

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tenure_fleet::NodeId;
+
 use crate::support::*;
 
 #[test]
@@ -17,6 +19,17 @@ fn a_leaving_node_serves_its_any_key_port_until_a_load_balancer_can_have_noticed
     });
     assert!(began.elapsed() >= Duration::from_secs(10));
     assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
+}
+
+#[test]
+fn a_leaving_node_outlives_the_map_of_a_go_redis_that_has_only_talked_to_others() {
+    let mut cluster = Cluster::start(2, 2);
+    let mut wire = cluster.connect(0);
+    wire.pipeline(&["CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "CLIENT SETINFO LIB-VER 9.17.2"]).unwrap();
+    let began = Instant::now();
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+    assert!(began.elapsed() >= Duration::from_secs(10));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod given_up;
 mod hot_keys;
 mod inspection;
 mod leaving;
+mod libraries;
 mod monitoring;
 mod order;
 mod overload;

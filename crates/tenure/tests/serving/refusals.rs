@@ -54,7 +54,10 @@ fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
     assert!(pooled.is_closed());
     let reply = Wire::connect(ports[1]).pipeline(&[&first, "PING"]).unwrap().remove(0);
     assert_eq!(error_code(&reply), Some("TRYAGAIN"), "a pool kept the refusal until the outage was over");
+    let mut ioredis = Wire::connect(ports[0]);
+    send(&mut ioredis, &["CLIENT SETINFO LIB-NAME ioredis", &first, "PING"]);
     wires.iter().for_each(|(wire, _)| await_reply(wire));
+    assert_eq!(error_code(&[(); 3].map(|()| ioredis.receive().unwrap())[1]), Some("TRYAGAIN"));
     eventually("the heir serves", || Wire::connect(ports[0]).call(&format!("SET {orphan} 0")) == ok());
     eventually("the heir is named", || Wire::connect(ports[0]).named_for(orphan) == Some(ports[0]));
 
@@ -65,6 +68,8 @@ fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
         assert!(matches!(error_code(&reply), Some("TRYAGAIN" | "MOVED")), "{later} overtook");
         assert!(wire.is_closed(), "{later} is refused for good");
     }
+    // It would leave a node that had closed its connection out of its later scans.
+    assert!(ioredis.call("SCAN 0").as_array().is_some());
 }
 
 #[test]
@@ -80,21 +85,47 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
         }
         wires.iter_mut().all(|wire| moved_to(&wire.call(&format!("SET {key} 1"))).is_some())
     });
-    // Libraries flush apart from the commands that they route.
-    assert_eq!(wires[2].call("FLUSHALL"), ok());
+    // Libraries scan and flush apart from the commands that they route, whether or not they give a name.
+    for wire in &mut wires[..3] {
+        assert!(wire.call("SCAN 0").as_array().is_some());
+        assert_eq!(wire.call("FLUSHALL"), ok());
+    }
     cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
 
     let second = format!("SET {key} 2");
-    assert_eq!(moved_to(&wires[0].call(&second)), Some(cluster.address(0)));
+    assert_eq!(error_code(&wires[0].call(&second)), Some("TRYAGAIN"), "there is no other node to go by");
     assert!(wires[0].is_closed());
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), Value::Null);
-    // That library keeps no order across a redirect, and would report a closed connection as an error.
-    assert_eq!(wires[1].call(&second), ok());
+    // Those libraries keep no order across a redirect, and would report a closed connection as an error.
+    assert_eq!([wires[1].call(&second), wires[2].call(&second)], [ok(), ok()]);
     assert!(wires[3].is_closed(), "go-redis would spend its tries on a pool of such connections");
     // After a redirect, this one would ask for the map on the connection that is being closed.
     send(&mut wires[4], &["PING", &format!("SET {key} 3")]);
     assert_eq!(wires[4].receive().unwrap(), status("PONG"));
     assert!(wires[4].is_closed());
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), bulk("2"));
+}
+
+/// Some libraries would take it for a replica from then on, and leave it out of their scans.
+#[test]
+fn a_node_does_not_redirect_an_unknown_library_to_itself() {
+    let mut cluster = Cluster::start(3, 1);
+    let (leaver, mut redirected) = (Some(cluster.address(2)), Vec::new());
+    eventually("the leaver's keys are redirected", || {
+        let probes = (0..64).map(|key| (format!("SET k{key} 1"), cluster.connect(key % 2), key % 2));
+        let is_redirected = |(set, wire, _): &mut (String, Wire, _)| moved_to(&wire.call(set)) == leaver;
+        redirected = Vec::from_iter(probes);
+        redirected.retain_mut(is_redirected);
+        redirected.len() >= 8
+    });
+    cluster.fleet.terminate(NodeId::Compute(2)).unwrap();
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(2)).unwrap().success());
+    for (set, mut wire, node) in redirected {
+        let replies = wire.pipeline(&[&set, &set]).unwrap();
+        assert!(
+            replies.iter().all(|reply| moved_to(reply) == Some(cluster.address(1 - node))),
+            "{replies:?}"
+        );
+    }
 }

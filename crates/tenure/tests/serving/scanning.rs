@@ -177,6 +177,31 @@ fn a_map_from_before_a_join_leads_to_every_key_under_a_new_planner() {
 }
 
 #[test]
+fn a_library_that_drops_a_node_when_its_connection_ends_still_finds_every_key() {
+    let (mut cluster, _) = filled();
+    join(&mut cluster);
+    let mut kept = Vec::from_iter((0..4).map(|node| (node, cluster.connect(node))));
+    kept.iter_mut().for_each(|(_, wire)| assert_eq!(wire.call("CLIENT SETINFO LIB-NAME ioredis"), ok()));
+    let listed = |kept: &mut [(usize, Wire)]| {
+        Vec::from_iter(kept.iter_mut().map(|(_, wire)| finish(wire, "SCAN", "0", "COUNT 10000")))
+    };
+    assert_eq!(listed(&mut kept).concat(), names());
+    for turn in 0..2 {
+        let lister = kept.iter().position(|(node, _)| !listed_by([&cluster.address(*node)]).is_empty());
+        let lister = NodeId::Compute(kept.remove(lister.unwrap()).0);
+        cluster.fleet.kill(lister).unwrap();
+        assert!(listed(&mut kept).contains(&names()), "just after a kill");
+        cluster.fleet.restart(lister).unwrap();
+        cluster.wait_until_all_have_slots();
+        if turn == 0 {
+            // The post can then go back to this address.
+            std::thread::sleep(Duration::from_secs(4));
+        }
+        assert!(listed(&mut kept).contains(&names()), "after a restart");
+    }
+}
+
+#[test]
 fn a_client_may_pause_and_keep_its_map_for_long_after_a_join() {
     let (mut cluster, mut any_key) = filled();
     let mut keys = scan(&cluster, 0..1);
@@ -224,22 +249,28 @@ fn a_library_that_skips_departed_nodes_is_sent_to_the_lister_first() {
 fn a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there() {
     let (mut cluster, _) = filled();
     let first_key = (0..).map(|key: u32| key.to_string()).find(|key| key_slot(key.as_bytes()) == 0).unwrap();
-    let connect = |address| {
+    let connect = |address, greeting: &[&str]| {
         let mut wire = Wire::connect(address);
-        wire.call("CLIENT SETINFO LIB-NAME GlideJS");
+        wire.pipeline(greeting).unwrap();
         wire
     };
+    let (named, other_name) = (&["CLIENT SETINFO LIB-NAME GlideJS"][..], "CLIENT SETINFO LIB-NAME dispatch");
+    let for_maps = [other_name, "CLIENT SETNAME glide_management_connection"];
+    let for_keys = ["HELLO 3", other_name, "PING"];
     // The lister may have the first slot anyway, so it changes several times.
     for _ in 0..5 {
         let survivor = *kill_chief_lister(&mut cluster).first().unwrap();
         cluster.fleet.add_compute().unwrap();
         let running = BTreeSet::from_iter(cluster.fleet.compute_addresses());
         eventually("the map names the joiner, and not the dead node", || mapped_by(survivor) == running);
-        let first = connect(survivor).call("CLUSTER SLOTS").as_array().unwrap()[0].clone();
-        let port = first.as_array().unwrap()[2].as_array().unwrap()[1].as_integer().unwrap() as u16;
-        let mut wire = connect(mapped_by(survivor).into_iter().find(|node| node.port() == port).unwrap());
-        assert_eq!(insist(&mut wire, &format!("EXISTS {first_key}")), Value::Integer(0));
-        assert_eq!(finish(&mut wire, "SCAN", "0", "COUNT 10000"), names());
+        for (for_maps, for_keys) in [(named, named), (&for_maps, &for_keys)] {
+            let first = connect(survivor, for_maps).call("CLUSTER SLOTS").as_array().unwrap()[0].clone();
+            let port = first.as_array().unwrap()[2].as_array().unwrap()[1].as_integer().unwrap() as u16;
+            let mut wire =
+                connect(mapped_by(survivor).into_iter().find(|node| node.port() == port).unwrap(), for_keys);
+            assert_eq!(insist(&mut wire, &format!("EXISTS {first_key}")), Value::Integer(0));
+            assert_eq!(finish(&mut wire, "SCAN", "0", "COUNT 10000"), names());
+        }
     }
 }
 

@@ -1,0 +1,52 @@
+//! Libraries that follow a redirect of a single command, but report one in a pipeline to their program.
+//!
+//! Their pipelines are forwarded, and they learn of moves from their other requests. A leaver has to send them away.
+
+use std::time::Duration;
+
+use tenure_host::now;
+
+use crate::client::Connection;
+use crate::work::Work;
+use crate::worker::Worker;
+
+/// After a redirect, node-redis has the whole map within this long.
+const MAP_FETCH: Duration = Duration::from_secs(1);
+
+/// For a request that has just been read, and has no place for its reply yet.
+#[inline]
+pub fn note(connection: &Connection, slot: u16, work: &Work) {
+    let session = connection.session.borrow();
+    let (has_more, burst) =
+        (|| connection.has_untaken_input() || connection.is_readable(), &connection.burst);
+    if session.is_node_redis() {
+        // Its single commands share a connection, and so come in bursts too. But a pipeline has one slot.
+        let follows = burst.last_slot.replace(slot) == slot && connection.owes_replies();
+        burst.is_pipelined.set(follows || has_more());
+    } else if session.is_blocking_redis_rs() {
+        let is_pipelined = !matches!(work, Work::Transaction(_)) && !connection.is_alone();
+        burst.is_pipelined.set(is_pipelined);
+        burst.has_pipelined.update(|has| has || is_pipelined);
+    }
+}
+
+/// Whether to forward that request. If not, it must be redirected.
+pub fn keeps(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> bool {
+    let (burst, is_leaving) = (&connection.burst, worker.leaving.get());
+    if !connection.session.borrow().is_node_redis() {
+        // redis-rs spreads a pipeline over nodes, so a node's share can be one command.
+        let may_be_share = burst.has_pipelined.get() && !matches!(work, Work::Transaction(_));
+        return burst.is_pipelined.get() || may_be_share && !is_leaving;
+    }
+    match burst.redirected.get().filter(|(_, at)| at.elapsed() < MAP_FETCH) {
+        // The map that it fetches omits a leaver, and it then fails what is being forwarded.
+        _ if is_leaving => false,
+        // One redirect is enough, but nothing may overtake that request.
+        Some((redirected, _)) => redirected != slot,
+        None if burst.is_pipelined.get() => true,
+        None => {
+            burst.redirected.set(Some((slot, now())));
+            false
+        }
+    }
+}

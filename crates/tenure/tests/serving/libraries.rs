@@ -1,0 +1,110 @@
+//! What nodes do for particular client libraries, whose bytes these tests send. `tests/clients` runs the real ones.
+
+use std::thread;
+use std::time::Duration;
+
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use crate::support::*;
+
+const WATCHED: [&str; 4] = ["watch k", "multi", "set k 1", "exec"];
+
+#[test]
+fn a_greeting_shows_which_clients_may_not_watch_whatever_their_names() {
+    let cluster = Cluster::start(1, 1);
+    let commits = |greeting: &[&str]| {
+        let replies = cluster.connect(0).pipeline(&[greeting, &WATCHED].concat()).unwrap();
+        assert_eq!(replies[greeting.len()] == ok(), error_code(replies.last().unwrap()).is_none());
+        replies[greeting.len()] == ok()
+    };
+    let renamed = "CLIENT SETINFO LIB-NAME dispatch";
+    let ioredis_and_glide: [&[&str]; 6] = [
+        &["info"],
+        &["hello 3", "select 0", "client setname rider", "info"],
+        &["hello 3", "client MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip"],
+        &["hello 3 AUTH default secret"],
+        &["HELLO 3", renamed, "PING"],
+        &["HELLO 3", renamed, "INFO REPLICATION"],
+    ];
+    ioredis_and_glide.iter().for_each(|greeting| assert!(!commits(greeting), "{greeting:?}"));
+    let others: [&[&str]; 8] = [
+        &["INFO"],
+        &["get k", "info"],
+        &["COMMAND COUNT", "info"],
+        &["info", renamed],
+        &["hello 3", "client maint_notifications on moving-endpoint-type internal-ip"],
+        &["HELLO 3", "CLIENT SETINFO LIB-NAME redis-py", "PING", "PING"],
+        &["HELLO 3", renamed, "GET k", "PING"],
+        &["HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON", renamed, "PING"],
+    ];
+    others.iter().for_each(|greeting| assert!(commits(greeting), "{greeting:?}"));
+    let refusal = cluster.connect(0).pipeline(&["info", "watch k"]).unwrap().remove(1);
+    assert!(format!("{refusal:?}").contains("CLIENT SETINFO LIB-NAME"), "{refusal:?}");
+}
+
+#[test]
+fn a_flush_does_not_take_a_script_from_a_client_that_sends_it_once() {
+    const BY_NAME: &str = "EVALSHA 930269f31393d0be681588b6ab08dccee7d6bb67 0";
+    let cluster = Cluster::start(1, 1);
+    let (mut ioredis, mut other) = (cluster.connect(0), cluster.connect(0));
+    ioredis.pipeline(&["CLIENT SETINFO LIB-NAME ioredis", "EVAL return(1) 0"]).unwrap();
+    let mut flush = || {
+        let replies = other.pipeline(&["SCRIPT FLUSH", BY_NAME]).unwrap();
+        assert_eq!(error_code(&replies[1]), Some("NOSCRIPT"));
+    };
+    flush();
+    assert_eq!(ioredis.call(BY_NAME), Value::Integer(1));
+    flush();
+    let committed = ioredis.pipeline(&["MULTI", BY_NAME, "EXEC"]).unwrap().remove(2);
+    assert_eq!(committed.as_array().unwrap(), [Value::Integer(1)]);
+}
+
+/// A cluster, and a key whose requests its first node redirects.
+fn with_a_key_elsewhere() -> (Cluster, String) {
+    let (cluster, mut key) = (Cluster::start(2, 1), None);
+    eventually("the first node redirects", || {
+        key = (0..64).find(|key| moved_to(&cluster.connect(0).call(&format!("GET {key}"))).is_some());
+        key.is_some()
+    });
+    (cluster, key.unwrap().to_string())
+}
+
+fn greeted(cluster: &Cluster, node: usize, greeting: &[&str]) -> Wire {
+    let mut wire = cluster.connect(node);
+    wire.pipeline(greeting).unwrap();
+    wire
+}
+
+#[test]
+fn pipelines_are_forwarded_for_libraries_that_would_report_their_redirects() {
+    let (cluster, key) = with_a_key_elsewhere();
+    let (get, incr) = (&format!("GET {key}")[..], &format!("INCR {key}")[..]);
+    let redirects = |wire: &mut Wire, commands: &[&str]| {
+        wire.pipeline(commands).unwrap().iter().filter_map(moved_to).count()
+    };
+    let node_redis = &mut greeted(&cluster, 0, &["CLIENT SETINFO LIB-NAME node-redis"]);
+    assert_eq!(redirects(node_redis, &[get, get, incr, get]), 0);
+    assert_eq!(redirects(node_redis, &[incr]), 1, "it would never learn of the move");
+
+    let blocking = &mut greeted(&cluster, 0, &["CLIENT SETINFO LIB-NAME redis-rs", "PING", "PING"]);
+    assert_eq!(redirects(blocking, &[get, incr]), 0);
+    assert_eq!(redirects(blocking, &[incr]), 0, "this may be one node's share of a pipeline");
+    assert_eq!(redirects(blocking, &["MULTI", incr, "EXEC"]), 1);
+
+    let asynchronous = &mut greeted(&cluster, 0, &["CLIENT SETINFO LIB-NAME redis-rs", "PING"]);
+    assert_eq!(redirects(asynchronous, &[get, incr]), 2);
+}
+
+#[test]
+fn a_leaver_stays_for_a_node_redis_that_it_cannot_tell() {
+    let (mut cluster, key) = with_a_key_elsewhere();
+    let mut quiet = greeted(&cluster, 1, &["CLIENT SETINFO LIB-NAME node-redis"]);
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    let survivor = Some(cluster.address(0));
+    eventually("the key has moved", || cluster.connect(0).named_for(&key) == survivor);
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(moved_to(&quiet.call(&format!("GET {key}"))), survivor);
+    drop(quiet);
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+}
