@@ -7,6 +7,7 @@ A fault test may not be eased. Somebody who wrote none of the changes compared e
 | Test | What it had lost | Now |
 |---|---|---|
 | `overload/flight` | Any closed connection passed, and 800 closed writers had become one. | Only a refused client may be closed. The writers are back. It first waits for the plan, because of [B110](bugs/B110-stall-before-the-plan.md). |
+| `flight`'s two forwarders | Connections could end while the pool was frozen, because the strict form failed once in 18 on busy cores. | No end is allowed. The same floods beside eight busy loops on four cores failed in 3 runs of 8, each time because a node was taken over as silent, which closes its busy connections. Nodes there waited for a core for up to 249 ms of 250. |
 | `forwarding`, a key that holds up no other | The cluster port, a lasting connection, and most of the takeover | All are back. During the first hold, other connections must be served and the heir not named. |
 | `order`, a sender that never pauses | The cluster port. A time-out counted as a close. | Both ports, a real close, and none of its writes may have run. |
 | `scanning`, a foreign cursor | It tried one, with no position. | It tries every unused bit, on every node. |
@@ -21,8 +22,6 @@ A fault test may not be eased. Somebody who wrote none of the changes compared e
 
 ## Still looser
 
-- `flight`'s two forwarders have a second flood, with the pool frozen, in which connections may end, though not for their buffers.
-  With no end allowed in either flood, 1 run of 18 failed on busy cores, and its logs were not kept.
 - `loads/record` took `UNKNOWN` for a refusal, which was wrong. It now lets such a write land at any time, even after "will not be later".
 
 ## As strict

@@ -14,7 +14,7 @@
 | A client that never pauses | Its frozen memory node could thaw before the takeover was seen. | The thaw waits. |
 | A crowd of 1,000 joiners | Some gave up on a slow first member, and then may share a cell until they are parted. | One member, and a third of the bytes. |
 | Redirects before `NOSCRIPT` | It could end before a join's redirects began. | It waits for one. |
-| A write forwarded to a silent node | It was answered, once. Either the key had moved first, or a thread still ran after `SIGSTOP` was sent; which is not known. | The test sees the write forwarded. A freeze waits until every thread has stopped. |
+| A write forwarded to a silent node | It was answered, once. A node can still answer after `SIGSTOP` has been sent: beside busy loops it answered 5 of 1,200 forwarded `INCR`s, and none of 1,200 once the stop had been waited for. Every count was right. A key that had moved first would look the same, and that run's logs are gone. | The test sees the write forwarded. A freeze waits until every thread has stopped. |
 | No error while one memory node fails; no takeover under overload | In the logs, a second memory node or a compute node stood still, at a load average of 74. | Fewer tests at once. |
 
 ## How many at once, and on what

@@ -52,6 +52,8 @@ pub struct Operation {
     pub held_since: Option<Instant>,
     /// A read whose answer was lost, so that those behind it may have run.
     pub is_in_doubt: bool,
+    /// Its slot has had a write sent back for another client's. See `worker::recent_writes`.
+    pub is_contended: bool,
     /// Of a write from another node.
     pub permit: Option<Permit>,
     /// Of a client's request.
@@ -89,6 +91,7 @@ impl Operation {
             serial,
             held_since: None,
             is_in_doubt: false,
+            is_contended: false,
             permit: None,
             timing: Timing::default(),
             reply: None,

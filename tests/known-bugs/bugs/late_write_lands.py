@@ -2,8 +2,9 @@
 then 2 by another way. The proxy then delivers the first copy, and the hang-up 50 ms later.
 
 Right: the key stays 2. --control: the hang-up comes with the copy.
---between-nodes: the client is on an any-key port, whose busy link to the owner delays everything by 0.4 s.
-Its control has a link that stalls for as long instead.
+--between-nodes: the client is on an any-key port, whose busy link to the owner delays everything by 0.4 s, and it times
+out after 0.6 s. Another client writes the key meanwhile, so the copy goes back once, and is trusted on its second crossing.
+Its control has no other client on the key.
 """
 
 import contextlib
@@ -30,7 +31,6 @@ class SlowLink(Proxy):
             with contextlib.suppress(OSError):
                 for due, data in iter(pieces.get, None):
                     time.sleep(max(0, due - now()))
-                    gate.wait()
                     sink.sendall(data)
                 sink.shutdown(socket.SHUT_RDWR)
 
@@ -72,16 +72,14 @@ def between_nodes(lab, control):
     key, other = cluster.keys_on(owner, 2)
     with Crew() as crew, Connection(front.any_key) as busy:
         crew.repeat(lambda: busy.call("SET", other, 1))
-        link.delay = 0 if control else 0.4
+        link.delay = 0.4
         time.sleep(2)
-        if control:
-            link.requests.clear()
-        with Connection(front.any_key, timeout=0.2) as first:
+        with Connection(front.any_key, timeout=0.2 if control else 0.6) as first:
             first.send([("SET", key, 1)])
+            if not control:
+                cluster.ask(owner, "SET", key, 0)
             expect(first.read_some(1), [], "the reply to the first copy")
         write_twice(owner, key)
-        time.sleep(0.2)
-        link.release()
         time.sleep(0.5)
         crew.stopped.set()
     with Connection(owner.listen) as client:

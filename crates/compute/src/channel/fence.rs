@@ -13,11 +13,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, Weak};
 
+use tenure_host::Instant;
 use tenure_pool::{PartitionId, SLOTS};
 
 /// A channel from another node's worker, which numbers them as it dials.
 #[derive(Clone)]
 pub struct Caller {
+    pub name: u128,
     number: u64,
     newest: Arc<AtomicU64>,
 }
@@ -29,6 +31,17 @@ pub struct Permit {
     pub caller: Option<Caller>,
     /// The receiver's count of arrivals, as the sender last heard it.
     pub arrivals: u64,
+    /// Filled in as the order leaves, unless the write is exempt.
+    pub witness: Option<Witness>,
+}
+
+/// What the sender knows of a write's client, by the receiver's clock. See `worker::recent_writes`.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    /// It had not given up by then.
+    pub seen_at: Instant,
+    /// Nor can it time out before this.
+    pub young_until: Instant,
 }
 
 /// One for each node, because a worker's channels may reach different threads.
@@ -57,7 +70,7 @@ impl Fences {
         let newest = channels.get(&worker).and_then(Weak::upgrade).unwrap_or_default();
         channels.insert(worker, Arc::downgrade(&newest));
         newest.fetch_max(number, SeqCst);
-        Caller { number, newest }
+        Caller { name: worker, number, newest }
     }
 
     /// Once the former owner is fenced, and before anything is executed here.
@@ -85,7 +98,7 @@ mod tests {
     use super::*;
 
     fn permit(fences: &Fences, worker: u128, number: u64) -> Permit {
-        Permit { caller: Some(fences.open(worker, number)), arrivals: fences.arrivals() }
+        Permit { caller: Some(fences.open(worker, number)), arrivals: fences.arrivals(), witness: None }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What workers say to each other.
 
+use tenure_host::Instant;
 use tenure_resp::Protocol;
 
 use super::fence::Permit;
@@ -38,8 +39,8 @@ pub enum Message {
         id: u32,
     },
     Restart,
-    /// The sender runs, though it may have no answer ready.
-    Working,
+    /// The sender runs, though it may have no answer ready. This is its clock.
+    Working(Instant),
     /// The sender's plan counts the receiver dead.
     Replaced {
         plan_version: u64,

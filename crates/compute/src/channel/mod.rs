@@ -63,6 +63,8 @@ pub struct Channel<O> {
     pub caller: RefCell<Option<Caller>>,
     /// The dialled node's count of arrivals, as it last told it here.
     pub arrivals: Cell<u64>,
+    /// The dialled node's clock, as it last told it here.
+    pub clock: Cell<Instant>,
     pub silence: Silence,
     /// When this end last said that it is working.
     pub reassured_at: Cell<Instant>,
@@ -150,6 +152,7 @@ impl<O> Channel<O> {
             shut_out: RefCell::default(),
             caller: RefCell::default(),
             arrivals: Cell::new(0),
+            clock: Cell::default(),
             silence: Silence::default(),
             reassured_at: Cell::default(),
             answers_received: Cell::new(0),
@@ -226,7 +229,7 @@ impl<O> Channel<O> {
         if self.to_sibling {
             held.clone()
         } else {
-            Some(Permit { caller: None, arrivals: self.arrivals.get() })
+            Some(Permit { caller: None, arrivals: self.arrivals.get(), witness: None })
         }
     }
 

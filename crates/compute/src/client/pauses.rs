@@ -39,6 +39,11 @@ impl Pauses {
         }
     }
 
+    /// For one that only other machines' clocks have counted.
+    pub fn note_uncounted(&self, began: Instant) {
+        self.last.set(Some(Pause { began, ended: now() }));
+    }
+
     /// It is known from the moment that the worker wakes, whichever task runs first.
     #[inline]
     pub fn last(&self, now: Instant) -> Option<Pause> {

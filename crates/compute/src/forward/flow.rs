@@ -49,7 +49,7 @@ pub fn reassure(channel: &Channel) {
     let now = now();
     if now >= channel.reassured_at.get() + REASSURANCE {
         channel.reassured_at.set(now);
-        channel.push(Message::Working);
+        channel.push(Message::Working(now));
     }
 }
 

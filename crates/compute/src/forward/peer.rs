@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use futures_util::future::{Either, select};
+use tenure_commands::Access;
 use tenure_control::NodeId;
 use tenure_host::{Stream, hooks, next_turn, now, sleep, timeout};
 use tenure_resp::Request;
@@ -18,10 +19,13 @@ use super::flow::{self, ANSWERS_PATIENCE};
 use super::handshake::Callee;
 use super::receive::{close, receive};
 use super::{cut_off, handshake, wire};
-use crate::channel::message::Message;
+use crate::channel::Pending;
+use crate::channel::fence::Witness;
+use crate::channel::message::{Message, Order};
 use crate::channel::window::{WINDOW_BYTES, long_bytes};
 use crate::flight::{Charge, Flight, OPERATION_BYTES};
 use crate::operation::Channel;
+use crate::routing::{self, HALF_CLOSE};
 use crate::worker::Worker;
 
 /// A node that owes answers is given up after this much silence...
@@ -116,9 +120,15 @@ async fn send(worker: &Worker, channel: &Channel, stream: &Stream) -> Result<Nev
         if channel.is_waiting() && worker.has_unjudged_pause() && worker.turns_out_replaced().await {
             return Err(Failure::Replaced);
         }
-        for message in batch.drain(..) {
-            if channel.restarts.get() != restarts && matches!(message, Message::Order(_)) {
-                continue;
+        if channel.caller.borrow().is_some() {
+            _ = wire::encode(&Message::Working(now()), &mut output);
+        }
+        for mut message in batch.drain(..) {
+            if let Message::Order(order) = &mut message {
+                if channel.restarts.get() != restarts {
+                    continue;
+                }
+                vouch_for(worker, channel, order);
             }
             let rest = wire::encode(&message, &mut output);
             if output.len() >= READ_BYTES || !rest.is_empty() {
@@ -128,6 +138,24 @@ async fn send(worker: &Worker, channel: &Channel, stream: &Stream) -> Result<Nev
             channel.note_written(message);
         }
         write(channel, stream, &mut output).await?;
+    }
+}
+
+/// Says what is known of a write's client as the order leaves, which may be seconds after it was queued.
+#[inline]
+fn vouch_for(worker: &Worker, channel: &Channel, order: &mut Order) {
+    let pending = channel.pending.borrow();
+    let Some((_, Pending::One(write))) =
+        pending.get(order.id as usize).filter(|_| order.work.access() != Access::Read)
+    else {
+        return;
+    };
+    if routing::is_given_up(worker, write) {
+        // So it is asked for again, and refused in its order.
+        order.permit = None;
+    } else if let Some(permit) = order.permit.as_mut().filter(|_| !write.is_contended) {
+        let (seen_at, youth) = (channel.clock.get(), write.timing.began() + HALF_CLOSE - now());
+        permit.witness = Some(Witness { seen_at, young_until: seen_at + youth });
     }
 }
 

@@ -44,7 +44,7 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
         }
         Message::Again { id } => spawn(routing::send_again(worker.clone(), channel.clone(), id)),
         Message::Restart => channel.silence.drops_orders.set(false),
-        Message::Working => {}
+        Message::Working(clock) => channel.clock.update(|known| known.max(clock)),
         Message::Replaced { plan_version } => cut_off::note_replacement(worker, plan_version),
         Message::Answer { id, answer } => match channel.take_answered(id) {
             Some(Pending::One(operation)) => settle(worker, operation, answer),

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! message   length u32 | kind u8 | rest                    (length counts what follows it)
-//! order     id u32 | generation u32 | slot u16 | session u64 | arrivals u64 | RESP3? u8 | work
+//! order     id u32 | generation u32 | slot u16 | session u64 | permit | RESP3? u8 | work
+//! permit    arrivals u64 | witness? u8 | if so: seen at u64 | young until u64
 //! work      CALL, VERSIONS: a RESP request
 //!           QUESTION:       known? u8 | version u128 | a RESP request
 //!           TRANSACTION:    watches u32 | (version u128 | piece)* | step*
@@ -16,17 +17,19 @@
 //! ARRIVALS  count u64
 //! TAKEN     bytes u64
 //! AGAIN     id u32
-//! RESTART, WORKING: nothing
+//! RESTART   nothing
+//! WORKING   clock u64
 //! ```
 
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, BytesMut, TryGetError};
 use tenure_commands::{Call, ServerCommand};
+use tenure_host::Instant;
 use tenure_resp::{Parser, Protocol, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 
-use crate::channel::fence::Permit;
+use crate::channel::fence::{Permit, Witness};
 use crate::channel::message::{Message, Order};
 use crate::work::{Answer, Listing, Question, Step, Transaction, Work};
 
@@ -82,6 +85,12 @@ pub fn encode<'a>(message: &'a Message, output: &mut BytesMut) -> &'a [u8] {
             output.put_u16_le(order.slot);
             output.put_u64_le(order.session);
             output.put_u64_le(order.permit.as_ref().map_or(0, |permit| permit.arrivals));
+            let witness = order.permit.as_ref().and_then(|permit| permit.witness);
+            output.put_u8(witness.is_some().into());
+            if let Some(Witness { seen_at, young_until }) = witness {
+                output.put_u64_le(seen_at.0);
+                output.put_u64_le(young_until.0);
+            }
             output.put_u8(u8::from(order.protocol == Protocol::Resp3));
             encode_work(&order.work, output)
         }
@@ -107,7 +116,10 @@ pub fn encode<'a>(message: &'a Message, output: &mut BytesMut) -> &'a [u8] {
             AGAIN
         }
         Message::Restart => RESTART,
-        Message::Working => WORKING,
+        Message::Working(clock) => {
+            output.put_u64_le(clock.0);
+            WORKING
+        }
         Message::Answer { id, answer } => {
             let (kind, reply) = match answer {
                 Answer::Reply(reply) => (REPLY, &reply[..]),
@@ -252,7 +264,7 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
         TAKEN => return Ok(Some(Message::Taken(body.try_get_u64_le()?))),
         AGAIN => return Ok(Some(Message::Again { id: body.try_get_u32_le()? })),
         RESTART => return Ok(Some(Message::Restart)),
-        WORKING => return Ok(Some(Message::Working)),
+        WORKING => return Ok(Some(Message::Working(Instant(body.try_get_u64_le()?)))),
         _ => {}
     }
     let id = body.try_get_u32_le()?;
@@ -265,7 +277,15 @@ pub fn decode(input: &mut BytesMut) -> Result<Option<Message>, Malformed> {
             let generation = body.try_get_u32_le()?;
             let slot = Some(body.try_get_u16_le()?).filter(|&slot| slot < SLOT_COUNT).ok_or(Malformed)?;
             let session = body.try_get_u64_le()?;
-            let permit = Some(Permit { caller: None, arrivals: body.try_get_u64_le()? });
+            let arrivals = body.try_get_u64_le()?;
+            let witness = match body.try_get_u8()? {
+                0 => None,
+                _ => Some(Witness {
+                    seen_at: Instant(body.try_get_u64_le()?),
+                    young_until: Instant(body.try_get_u64_le()?),
+                }),
+            };
+            let permit = Some(Permit { caller: None, arrivals, witness });
             let protocol = if body.try_get_u8()? == 0 { Protocol::Resp2 } else { Protocol::Resp3 };
             let work = decode_work(kind, body)?;
             return Ok(Some(Message::Order(Order { id, generation, slot, session, protocol, work, permit })));
@@ -363,7 +383,8 @@ mod tests {
             Work::Listing(Listing::MapLife),
         ];
         let order = |work| {
-            let permit = Some(Permit { caller: None, arrivals: 5 });
+            let witness = Some(Witness { seen_at: Instant(6), young_until: Instant(7) });
+            let permit = Some(Permit { caller: None, arrivals: 5, witness });
             Order { id: 1, generation: 2, slot: 3, session: 4, protocol: Protocol::Resp3, work, permit }
         };
         let answers = [
@@ -380,7 +401,7 @@ mod tests {
             .chain(&answers)
             .chain(&[Message::Replaced { plan_version: 6 }, Message::Arrivals(7), Message::Taken(8)])
             .chain(&[Message::Opening { worker: 8, number: 9 }])
-            .chain(&[Message::Again { id: 10 }, Message::Restart, Message::Working])
+            .chain(&[Message::Again { id: 10 }, Message::Restart, Message::Working(Instant(11))])
             .map(encoded)
             .collect()
     }

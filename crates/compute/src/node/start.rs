@@ -59,6 +59,7 @@ pub fn start_worker(
         lanes: Lanes::new(partitions),
         channels: Channels::new(threads),
         doubts: Doubts::default(),
+        recent_writes: Default::default(),
         waking: Waking::default(),
         maps: Maps::default(),
         counters: Counters::default(),

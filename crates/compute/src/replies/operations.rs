@@ -8,6 +8,7 @@ use super::timing::note_latency;
 use crate::operation::{Operation, Origin};
 use crate::work::{Answer, Work};
 use crate::worker::Worker;
+use crate::worker::recent_writes::CONTENDED;
 
 /// Takes back an operation that was in flight.
 #[inline]
@@ -17,6 +18,10 @@ pub fn settle(worker: &Worker, mut operation: Box<Operation>, answer: Answer) {
         // Only the worker that has the client knows whether it can be read again. See `routing::stalls`.
         Answer::Unknown if !operation.writes() && !matches!(operation.origin, Origin::Remote(_)) => {
             operation.is_in_doubt = true;
+            Answer::Returned
+        }
+        Answer::Refused(cause) if cause == CONTENDED && !matches!(operation.origin, Origin::Remote(_)) => {
+            operation.is_contended = true;
             Answer::Returned
         }
         answer => answer,

@@ -4,11 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::{Instant, hooks, now, timeout};
+use rustc_hash::FxHashSet;
+use tenure_host::{Instant, hooks, latest_reading, now, timeout};
 use tenure_pool::PartitionId;
 
 use super::destination::{Outlook, outlook};
 use super::submit::{must_go_back, submit, way_for};
+use crate::client::Connection;
 use crate::operation::{Operation, Origin};
 use crate::replies::conclude;
 use crate::work::Answer;
@@ -89,7 +91,10 @@ fn retry(worker: &Rc<Worker>, partition: PartitionId) -> Duration {
             *lane = Lane { generation, try_receiver, timed_out_at: lane.timed_out_at, ..Lane::default() };
         }
     });
-    for operation in held {
+    // Or each write of a busy key would need a round trip of its own to be found contended.
+    let contended = FxHashSet::from_iter(held.iter().filter(|it| it.is_contended).map(|it| it.slot));
+    for mut operation in held {
+        operation.is_contended = contended.contains(&operation.slot);
         // One that is refused at once passes that on to those behind it.
         match inherited_refusal(&operation) {
             Some(refusal) => conclude(worker, operation, refusal),
@@ -164,6 +169,22 @@ pub(super) fn reason_to_give_up(
 fn is_overtaken(read: &Operation) -> bool {
     let Origin::Client(connection, ticket) = &read.origin else { return false };
     connection.overtaking.borrow_mut().is_overtaken_by_a_write(*ticket)
+}
+
+/// Whether its hang-up, and so all its requests, had come before the client could have timed out.
+pub fn has_closed_early(connection: &Connection) -> bool {
+    let busy_since = connection.lateness.busy_since.get().max(connection.opened);
+    connection.hung_up_at().is_some_and(|at| at < busy_since + HALF_CLOSE)
+}
+
+/// Of a write that has not left this node: whether its client is known to have gone on without it.
+#[inline]
+pub fn is_given_up(worker: &Worker, write: &Operation) -> bool {
+    is_stale(worker, write)
+        || matches!(&write.origin, Origin::Client(connection, _)
+            if latest_reading() >= write.timing.began() + HALF_CLOSE
+                && connection.has_hung_up()
+                && !has_closed_early(connection))
 }
 
 /// See `serving::waking`. Another node's write has a permit instead.

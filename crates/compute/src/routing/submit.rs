@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tenure_host::hooks;
 use tenure_pool::PartitionId;
 
 use super::destination::remote_server;
@@ -13,6 +14,7 @@ use crate::replies::conclude;
 use crate::work::{Answer, Work};
 use crate::worker::Worker;
 use crate::worker::lanes::Way;
+use crate::worker::recent_writes::CONTENDED;
 
 /// A question has room for this many reads from the start.
 const FIRST_READERS: usize = 4;
@@ -25,6 +27,10 @@ pub fn submit(worker: &Rc<Worker>, operation: Box<Operation>) {
         return conclude(worker, operation, Answer::Returned);
     }
     let way = way_for(worker, partition);
+    if matches!(way, Some(Way::Here)) && worker.recent_writes.forbids(&operation) {
+        hooks::probe("compute: a forwarded write found its key written meanwhile");
+        return conclude(worker, operation, Answer::Refused(CONTENDED));
+    }
     let admitted = worker.lanes.with(partition, |lane| {
         let way = way.filter(|way| !lane.stalled && (lane.in_flight == 0 || lane.way.is(way)))?;
         assert!(!lane.closed, "S16: nothing is sent behind work that was not applied");
@@ -33,7 +39,12 @@ pub fn submit(worker: &Rc<Worker>, operation: Box<Operation>) {
         Some((way, lane.generation))
     });
     match admitted {
-        Some((Way::Here, _)) => run_here(worker, operation),
+        Some((Way::Here, _)) => {
+            if operation.writes() {
+                worker.recent_writes.note(&operation);
+            }
+            run_here(worker, operation)
+        }
         Some((Way::Through(channel), generation)) => send(worker, &channel, operation, generation),
         None => worker.lanes.stall(partition, Some(operation)),
     }

@@ -15,7 +15,7 @@ use tenure_resp::Request;
 
 use crate::channel::silence::SILENCE;
 use crate::client::Connection;
-use crate::routing::HALF_CLOSE;
+use crate::routing::has_closed_early;
 use crate::worker::Worker;
 
 /// A hang-up can be behind megabytes of requests.
@@ -58,12 +58,6 @@ pub(super) fn holds(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &
         request.frame().len() + connection.input.borrow().bytes() + connection.session.borrow().bytes();
     spawn(wait_for_hang_up(worker.clone(), connection.clone(), bytes as u64));
     true
-}
-
-/// Whether its hang-up, and so all its requests, had come before the client could have timed out.
-fn has_closed_early(connection: &Connection) -> bool {
-    let busy_since = connection.lateness.busy_since.get().max(connection.opened);
-    connection.hung_up_at().is_some_and(|at| at < busy_since + HALF_CLOSE)
 }
 
 fn notice_hang_up(connection: &Connection) -> bool {

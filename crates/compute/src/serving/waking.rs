@@ -4,7 +4,7 @@
 //! can be stuck behind what they sent, or in a proxy, and any amount may still be on its way. So each connection that
 //! had something waiting may write no more, and is retired.
 //!
-//! A machine whose clocks stood still knows of no pause. So the loss of a partition counts whenever it is found.
+//! A machine whose clocks stood still learns of its pause only from the pool. So the loss of a partition counts whenever it is found.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -45,6 +45,7 @@ pub(super) async fn judge_pauses(worker: Rc<Worker>) {
         let (changed, stalled) =
             (worker.store.changed().notified(), worker.lanes.attention_wanted.notified());
         select(select(pin!(changed), pin!(stalled)), next_tick(LOOK)).await;
+        worker.note_uncounted_pause();
         while worker.is_waking() {
             judge(&worker).await;
         }

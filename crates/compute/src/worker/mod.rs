@@ -6,6 +6,7 @@ pub mod doubts;
 pub mod lanes;
 pub mod maps;
 pub mod placement;
+pub mod recent_writes;
 mod scratch;
 pub mod waking;
 
@@ -27,6 +28,7 @@ use self::doubts::Doubts;
 use self::lanes::Lanes;
 use self::maps::Maps;
 use self::placement::Placement;
+use self::recent_writes::RecentWrites;
 use self::scratch::Scratch;
 use self::waking::Waking;
 use crate::channel::message::Message;
@@ -71,6 +73,7 @@ pub struct Worker {
     pub lanes: Lanes,
     pub channels: Channels,
     pub doubts: Doubts,
+    pub recent_writes: RecentWrites,
     pub waking: Waking,
     pub maps: Maps,
     pub heat: Rc<Heat>,

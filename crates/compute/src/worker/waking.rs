@@ -33,6 +33,14 @@ impl Worker {
             || self.node.losses.load(Relaxed) != self.waking.judged_losses.get()
     }
 
+    /// A virtual machine's clocks may stand still while it is paused. The pool's show that.
+    pub fn note_uncounted_pause(&self) {
+        if let Some(began) = self.store.clock().take_uncounted_pause() {
+            self.clients.pauses.note_uncounted(began);
+            self.lanes.attention_wanted.notify();
+        }
+    }
+
     pub fn is_waking(&self) -> bool {
         self.has_unjudged_loss() || self.has_unjudged_pause()
     }

@@ -82,6 +82,8 @@ pub struct Clock {
     confirmed: Cell<Moment>,
     want_rose: Signal,
     confirmation_came: Signal,
+    /// This machine's clock has stood still at some time after this.
+    stood_still_after: Cell<Option<Instant>>,
     /// The clocks that have been reported. `None` is this node's.
     far: RefCell<BTreeSet<Option<MemberId>>>,
 }
@@ -99,6 +101,7 @@ impl Clock {
             confirmed: Cell::default(),
             want_rose: Signal::default(),
             confirmation_came: Signal::default(),
+            stood_still_after: Cell::default(),
             far: RefCell::default(),
         });
         spawn(clock.clone().keep_polling());
@@ -185,6 +188,11 @@ impl Clock {
         Ok(self.time())
     }
 
+    /// Tells once of a pause that no clock here counted: the last instant that is known to be before it.
+    pub fn take_uncounted_pause(&self) -> Option<Instant> {
+        self.stood_still_after.take()
+    }
+
     /// Succeeds if deadlines that were set from `origin` until now are not too early.
     pub(crate) async fn confirm(&self, origin: Origin, patience: Duration) -> Result<(), Error> {
         if hooks::sabotaged("S11.paused") {
@@ -260,13 +268,21 @@ impl Clock {
 
     /// With too few readings the last verdict stays, and goes on limiting this machine's wall clock.
     fn adopt(&self, mut readings: Vec<Reading>, is_enough: bool) {
+        let (mut leapt_after, mut has_kept_pace) = (None, false);
         for reading in &mut readings {
             let previous = self.readings.borrow();
             let previous = previous.iter().find(|previous| previous.member == reading.member);
+            if let Some(previous) = previous {
+                has_kept_pace |= reading.span.least_ms
+                    <= previous.span.aged(reading.span.at).most_ms.saturating_add(EARLINESS_MS);
+                leapt_after = Some(previous.span.at);
+            }
             // A slow answer says little, and must not replace what a quick one said.
             let narrowed = previous.and_then(|previous| previous.span.followed_by(reading.span));
             reading.span = narrowed.unwrap_or(reading.span);
         }
+        // One clock that leaps alone has been set.
+        self.stood_still_after.update(|known| known.or(leapt_after.filter(|_| !has_kept_pace)));
         if is_enough {
             self.verdict.set(Some(verdict_of(&readings)));
             self.recent.set(None);

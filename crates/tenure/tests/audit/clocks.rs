@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use tenure_audit::{Reply, Role};
+use tenure_audit::{Connection, Reply, Role};
 use tenure_fleet::NodeId::{self, Compute, Memory};
 
 use crate::stale_reads::StaleReads;
@@ -279,6 +279,31 @@ fn a_woken_machine_goes_by_no_time_from_before_its_pause() {
     for request in [&["TIME"][..], &["EVAL", "return redis.call('TIME')", "0"]] {
         let (Reply::Array(time), woke) = first_after_pause(request) else { panic!("no time") };
         assert!(seconds_of(&time) >= woke - 1, "{request:?} gave {time:?} at {woke}");
+    }
+}
+
+#[test]
+fn a_woken_machine_forwards_no_write_whose_client_has_hung_up() {
+    let mut trial =
+        Trial::start(1, |config| config.binary = skewed_tenure(&config.directory, "CLOCKS_MAY_STOP=1"));
+    let (gateway, sleeper) = (trial.add_gateway(), Compute(1));
+    for stood_still in 1..=2 {
+        trial.settle();
+        let (map, owner) = (trial.map(), trial.address(Compute(0)));
+        let mut keys = (0..).map(|key: u32| key.to_string());
+        let key = &keys.find(|key| map.node_for(key) == Some(owner)).unwrap();
+        let mut first = Connection::open(gateway.address, None, Duration::from_secs(10)).unwrap();
+        assert_eq!(first.call(&["SET", key, "first"]).unwrap(), ok());
+        trial.fleet.freeze(sleeper).unwrap();
+        first.queue(&["SET", key, "old"]);
+        first.flush().unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        drop(first);
+        assert_eq!(trial.connect(Compute(0)).call(&["SET", key, "new"]).unwrap(), ok());
+        set_skew(&trial, sleeper, 1, stood_still);
+        trial.fleet.thaw(sleeper).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        assert_eq!(trial.call(&["GET", key]), Reply::Bulk("new".into()));
     }
 }
 

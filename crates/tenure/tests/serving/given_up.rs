@@ -24,6 +24,8 @@ struct Link {
     spared: AtomicUsize,
     /// Of everything that comes back.
     delay: Mutex<Duration>,
+    /// After each 64 KiB on the way there.
+    pace: Mutex<Duration>,
     /// Connections that have stalled, and that the node has not yet read to their ends.
     stalled: AtomicUsize,
     deliveries: AtomicUsize,
@@ -68,6 +70,8 @@ impl Link {
                     has_stalled = true;
                 }
                 _ = far.write_all(&buffer[..length]);
+                let pace = *self.pace.lock().unwrap();
+                thread::sleep(pace.mul_f64(length as f64 / buffer.len() as f64));
             }
             _ = far.shutdown(Shutdown::Write);
         });
@@ -107,7 +111,11 @@ fn for_each_key(wire: &mut Wire, command: &str) -> Vec<Value> {
 
 /// An any-key port, and a link from there to a node that has some of the keys of [`for_each_key`].
 fn gateway() -> (Cluster, SocketAddr, Arc<Link>) {
-    let mut cluster = Cluster::start(1, 2);
+    gateway_with_threads(2)
+}
+
+fn gateway_with_threads(threads: usize) -> (Cluster, SocketAddr, Arc<Link>) {
+    let mut cluster = Cluster::start(1, threads);
     let (port, (link, address)) = (cluster.add_with_port("--any-key-listen").1, Link::open());
     let node = cluster.fleet.add_compute_with(&["--advertise", &address.to_string()]).unwrap();
     link.target.set(cluster.fleet.address(node).unwrap()).unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_resp::Value;
 
-use super::{for_each_key, gateway};
+use super::{for_each_key, gateway, gateway_with_threads};
 use crate::support::*;
 
 #[test]
@@ -68,13 +68,13 @@ fn a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool() {
     cluster.await_plan();
     let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
     let pipeline = encode(&Vec::from_iter((0..1500).map(|key| format!("SET {key} 1"))));
-    for (hang_up_ms, is_given_up) in [(0, false), (200, true)] {
+    for (hang_up_ms, is_given_up) in [(0, false), (250, true)] {
         memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
         let mut wire = cluster.connect(0);
         wire.stream.write_all(&pipeline).unwrap();
         thread::sleep(Duration::from_millis(hang_up_ms));
         wire.stream.shutdown(Shutdown::Write).unwrap();
-        thread::sleep(Duration::from_millis(220 - hang_up_ms));
+        thread::sleep(Duration::from_millis(350 - hang_up_ms));
         memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
         let applied = (0..1500).map_while(|_| wire.receive().ok()).filter(|reply| *reply == ok()).count();
         assert_eq!(applied < 1500, is_given_up, "{applied} were applied");
@@ -110,6 +110,48 @@ fn a_write_that_was_held_up_on_its_second_crossing_does_not_run_either() {
     link.deliver_and_go_on();
     assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
     assert_eq!(direct.call(&format!("GET {key}")), bulk("new"));
+}
+
+#[test]
+fn a_write_that_queues_for_a_narrow_link_does_not_run_once_its_client_has_gone() {
+    let (cluster, port, link) = gateway_with_threads(1);
+    let (key, mut direct) = (key_beyond_link(&cluster), cluster.connect(2));
+    // First it waits in its node, and then in the sockets.
+    for (bytes, pace_ms) in [(1_000_000, 5), (30_000, 40)] {
+        let large = encode(&[format!("SET {{{key}}}large {}", "x".repeat(bytes))]);
+        let mut others = Vec::from_iter((0..32).map(|_| Wire::connect(port)));
+        *link.pace.lock().unwrap() = Duration::from_millis(pace_ms);
+        others.iter_mut().for_each(|other| other.stream.write_all(&large).unwrap());
+        assert_eq!(others[0].receive().unwrap(), ok());
+        let mut wire = Wire::connect(port);
+        wire.stream.write_all(&encode(&[format!("SET {key} delayed")])).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(direct.call(&format!("SET {key} new")), ok());
+
+        *link.pace.lock().unwrap() = Duration::ZERO;
+        wire.receive().unwrap();
+        assert_eq!(direct.call(&format!("GET {key}")), bulk("new"), "behind values of {bytes} bytes");
+        others[1..].iter_mut().for_each(|other| assert_eq!(other.receive().unwrap(), ok()));
+    }
+}
+
+#[test]
+fn writes_cross_a_slow_link_to_a_key_that_others_keep_writing() {
+    let (cluster, port, link) = gateway();
+    let (key, mut wire, mut direct) = (key_beyond_link(&cluster), Wire::connect(port), cluster.connect(2));
+    assert_eq!(wire.call(&format!("SET {key} 0")), ok());
+    *link.delay.lock().unwrap() = Duration::from_millis(150);
+    let (increment, mut count) = (format!("INCR {key}"), 100);
+    thread::scope(|scope| {
+        let forwarded = scope.spawn(|| wire.pipeline(&[&increment; 100]).unwrap());
+        while !forwarded.is_finished() {
+            direct.call(&increment);
+            count += 1;
+        }
+        assert_eq!(forwarded.join().unwrap().iter().find(|reply| error_code(reply).is_some()), None);
+    });
+    assert_eq!(direct.call(&format!("GET {key}")), bulk(count.to_string()));
 }
 
 #[test]

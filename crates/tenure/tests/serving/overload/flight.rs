@@ -65,8 +65,8 @@ fn exchange(mut wire: Wire, requests: &[u8], replies: usize, expected: &Value) -
     Ok(served)
 }
 
-/// Returns the errors that ended connections.
-fn try_flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl FnOnce()) -> Vec<io::Error> {
+/// Only a client that has been refused may be closed.
+fn flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
     let outcomes = thread::scope(|scope| {
         let start = |(wire, requests)| scope.spawn(move || exchange(wire, requests, replies, expected));
         let threads = Vec::from_iter(clients.into_iter().map(start));
@@ -74,11 +74,7 @@ fn try_flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl
         Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
     });
     assert!(outcomes.iter().flatten().sum::<usize>() > 0, "none was served");
-    outcomes.into_iter().filter_map(Result::err).collect()
-}
-
-fn flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl FnOnce()) {
-    let errors = try_flood(clients, replies, expected, meanwhile);
+    let errors = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
     assert!(errors.is_empty(), "{errors:?}");
 }
 
@@ -114,20 +110,15 @@ fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
     cluster.await_plan();
     let value = "x".repeat(4_000_000);
     let requests = [2, 1].map(|owner| encode(&[format!("SET {} {value}", keys_of(&cluster, owner, 1)[0])]));
-    let clients = || (0..300).map(|at| (Wire::connect(ports[at % 2]), &requests[at % 2][..])).collect();
-    let write_small = || ports.iter().for_each(|&port| set(port, "small", "small"));
-    flood(clients(), 1, &ok(), write_small);
-
-    // A node that doubts its partitions after a stall ends its connections. None may be ended for its buffers.
-    let errors = try_flood(clients(), 1, &ok(), || {
-        stall(&mut cluster, || ());
-        write_small();
-    });
-    assert!(
-        errors.iter().all(|error| is_end(error) || error.kind() == io::ErrorKind::BrokenPipe),
-        "{errors:?}"
-    );
-    println!("{} connections were ended", errors.len());
+    for stalls in [true, false] {
+        let clients = (0..300).map(|at| (Wire::connect(ports[at % 2]), &requests[at % 2][..])).collect();
+        flood(clients, 1, &ok(), || {
+            if stalls {
+                stall(&mut cluster, || ());
+            }
+            ports.iter().for_each(|&port| set(port, "small", "small"));
+        });
+    }
     assert_stayed_small(&mut cluster);
 }
 
