@@ -1,7 +1,7 @@
 //! Which memory nodes this worker should do without for now.
 //!
-//! A member **lags** if it takes far longer than a partner to sync a mutation. Nothing lags because all are slow
-//! (C7). This only chooses among copies and seats, so a wrong verdict costs time and nothing else.
+//! A member **lags** if it takes far longer to sync a mutation than a partner has lately. Nothing lags because all
+//! are slow or uneven (C7). This only chooses among copies and seats, so a wrong verdict costs only time.
 
 use std::future::pending;
 use std::pin::pin;
@@ -18,7 +18,7 @@ use crate::{Lane, MemberId, Pool, PoolError, STAMP_BYTES};
 
 /// After this long, whoever waits for a member has it tested, and asks another if that can answer too.
 pub const SECOND_CHOICE_AFTER: Duration = Duration::from_millis(15);
-/// A member lags if it takes this long, and [`LAG_FACTOR`] times as long as its partner.
+/// A member lags if it takes this long, and [`LAG_FACTOR`] times as long as its partner's slowest recent sync.
 const LEAST_LAG: Duration = Duration::from_millis(60);
 const LAG_FACTOR: u32 = 4;
 /// One that lags is tested this often, and must pass [`PASSES`] tests in a row.
@@ -181,13 +181,19 @@ impl Pool {
 
     async fn is_prompt(&self, member: &Member, partner: &Member) -> bool {
         let began = now();
+        let note = |member: &Member| member.slowest_sync.update(|it| it.with(began.elapsed(), now()));
         let overtaken = async {
             if !self.sync(partner).await {
                 pending::<()>().await;
             }
-            sleep_until(began + LEAST_LAG.max(began.elapsed() * LAG_FACTOR)).await;
+            note(partner);
+            let usual = began.elapsed().max(partner.slowest_sync.get().at(now()));
+            sleep_until(began + LEAST_LAG.max(usual * LAG_FACTOR)).await;
         };
-        matches!(select(pin!(self.sync(member)), pin!(overtaken)).await, Either::Left((true, _)))
+        let is_prompt =
+            matches!(select(pin!(self.sync(member)), pin!(overtaken)).await, Either::Left((true, _)));
+        note(member);
+        is_prompt
     }
 
     /// Swaps the superblock's stamp for itself, which changes nothing but waits for the disk as an append does.

@@ -28,6 +28,7 @@ mod placement;
 mod pool;
 mod records;
 mod seat_table;
+mod slowest;
 mod swap;
 mod witness;
 

@@ -11,6 +11,7 @@ use tenure_verbs::Link;
 use crate::line::Line;
 use crate::pool::LANES;
 use crate::records::{Entry, Stage};
+use crate::slowest::Slowest;
 use crate::witness::Witness;
 use crate::{MemberId, PoolError, Refusal, STAMP_BYTES};
 
@@ -29,6 +30,8 @@ pub(crate) struct Member {
     pub seat_pages: RefCell<Vec<u32>>,
     pub is_lagging: Cell<bool>,
     pub is_being_tested: Cell<bool>,
+    /// In those tests.
+    pub slowest_sync: Cell<Slowest>,
     /// While it lags: since when it has owed a sync.
     pub syncing_since: Cell<Option<Instant>>,
     pub witness: Witness,
@@ -53,6 +56,7 @@ impl Member {
             seat_pages: RefCell::default(),
             is_lagging: Cell::default(),
             is_being_tested: Cell::default(),
+            slowest_sync: Cell::default(),
             syncing_since: Cell::default(),
             witness: Witness::default(),
             excused: Cell::default(),

@@ -2,6 +2,7 @@
 
 mod changes;
 mod init;
+mod lags;
 mod leases;
 mod membership;
 mod moves;
