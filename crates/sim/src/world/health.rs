@@ -17,6 +17,8 @@ const AFTERMATH: Duration = Duration::from_secs(3);
 pub struct Health {
     harmed_until: RefCell<BTreeMap<MachineId, Duration>>,
     all_harmed_until: Cell<Option<Duration>>,
+    /// The latest takeover from an owner that was harmed.
+    succeeded_at: Cell<Option<Duration>>,
     pub takeovers_from_the_healthy: Cell<u64>,
 }
 
@@ -42,9 +44,14 @@ impl Health {
     pub fn read(&self, event: &tracing::Event<'_>, now: Duration) {
         let mut line = Line::default();
         event.record(&mut line);
-        let Line { is_takeover: true, from: Some(machine) } = line else { return };
+        let Line { is_takeover: true, from: Some(machine), is_from_itself } = line else { return };
         let harmed_until = self.harmed_until.borrow().get(&machine).copied().max(self.all_harmed_until.get());
-        if harmed_until.is_none_or(|end| now.saturating_sub(AFTERMATH) > end) {
+        let is_recent = |end: Option<Duration>| end.is_some_and(|end| now.saturating_sub(AFTERMATH) <= end);
+        // Two heirs of a failed owner can both lose their race. The one that the seats name then tries again.
+        let is_second_try = is_from_itself && is_recent(self.succeeded_at.get());
+        if is_recent(harmed_until) {
+            self.succeeded_at.set(Some(now));
+        } else if !is_second_try {
             self.takeovers_from_the_healthy.update(|count| count + 1);
         }
     }
@@ -54,6 +61,7 @@ impl Health {
 struct Line {
     is_takeover: bool,
     from: Option<MachineId>,
+    is_from_itself: bool,
 }
 
 impl Visit for Line {
@@ -65,5 +73,6 @@ impl Visit for Line {
 
     fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
         self.is_takeover |= field.name() == "message" && format!("{value:?}") == "took over a partition";
+        self.is_from_itself |= field.name() == "cause" && format!("{value:?}") == "Named";
     }
 }
