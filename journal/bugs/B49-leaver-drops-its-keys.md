@@ -25,6 +25,7 @@
 
 The script could no longer set its scene: after a memory node restarted with a link of 10 Mbit, 171 partitions of 256 stayed unchecked for over 90 s. The checks made
 the node lag, gave up because it lagged, and began again from nothing. A check now gives up only if a cycle is waiting for it, or the node is out of service. The same took 18 s.
+The drill `lagging-check` tests it: 20 seeds of 20 failed under the earlier rule, and none of 400 under this one.
 
 ## K20 was not reproduced
 

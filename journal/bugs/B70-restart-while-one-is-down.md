@@ -1,11 +1,35 @@
-Status: open. No fix has been built.
+# B70 (K15): with one memory node down, restarting a second stopped keys
 
-# B70 (K15): with one memory node down, restarting a second stops keys
+**Found by** killing one of three memory nodes and restarting another, on real processes.
 
-- **Found by** killing one of three memory nodes and restarting another, on real processes.
-- **Cause.** A restarted seat is trusted again only while both others are held (C4), since its disk may be an old one.
-- **Why the suggested fixes are unsafe.** Let A be down, B restarted and C untouched. An heir may have taken A and B without reaching C, and B may have gone back to a snapshot from just before.
-  The old owner then sees on B every mutation that it ever saw there, so comparing counts proves nothing. Nor can B prove that its boot continues the last: a snapshot of a disk is what a crash would have left.
-- **What might work.** While A is down, the owner writes a root to B and C that suspends A, after which every takeover must touch both. An owner that still holds C then knows that it has no heir, and can trust B again.
-  That changes the root's format and C3, needs the model check, and makes A and B insufficient until the suspension is lifted.
-- **Test.** `tests/known-bugs/run BINARY B70` (`restart_while_one_is_down`).
+**Cause.** A restarted seat was trusted again only while both others were held (C4), since its disk may be an old one. Let A be down, B restarted and C untouched. An heir may have taken A and B without reaching C,
+and B may have gone back to a snapshot from just before. Nothing on B or C shows that.
+
+**Fix (C14).** While A is down, the owner **suspends** its seat in the root. Then every takeover must touch both B and C, and roots count only on both, so whichever of them is trusted can vouch for the other. That serves an heir too,
+so the owner may fail together with B. The owner also ends a run that has a copy on A, which an heir could not settle from B alone.
+
+A suspension is first *tentative*, which binds heirs, and is made *firm*, which lets a seat vouch, once both have it. It is lifted by the same two steps, and before a restarted A is trusted.
+It is void if B or C is declared lost, and is lifted before any seat moves. It takes three unused bits of the root.
+
+**When to suspend.** Safety never depends on it, but there is a trade. If A was only paused or cut off, and comes back after C has failed too, A and B would have served, and under a suspension they wait for C.
+
+| A is suspended | B restarts, and A stays down | C fails, and A returns in its old boot |
+|---|---|---|
+| never | keys wait for A | served |
+| as soon as it is missed | served | keys wait for C, even after a short pause of A |
+| **at once if its port is closed or its disk refused, and otherwise after 30 s** | served, once A is suspended | served, unless A was silent for 30 s |
+
+A node whose process has ended comes back untrusted, so suspending it gives up nothing. The same goes for a dead machine, but only time hints at that.
+
+**Still waits**, as before, until A returns or is declared lost:
+
+- B restarts before the suspension is firm. That is about 0.1 s after A's port closes, or a little over 30 s after it falls silent, or a proxy in front of it begins to drop connections. It takes an owner that is running.
+- B and C restart together. Letting them vouch for each other would be safe with one old disk, but would serve two old disks that A knows to be old.
+
+**Cost.** Each partition with a seat on a node that stops writes four more roots. The trade above is the only loss of availability.
+
+**Tests.** `two_memory_nodes_restart_in_turn_while_the_third_is_down`, on real processes under the audit's load. The model suspends any seat at any time, with an old disk from any moment, and breaks under each of five flaws.
+The drills are `restart-beside-the-dead`, `wrongly-suspended` and `lifted-in-part`, with five sabotages.
+
+**Earlier ideas that were unsafe.** Comparing counts of mutations: the old owner sees on B all that it ever saw there. Having B prove that its boot continues the last: a snapshot of a disk is what a crash would have left.
+Trusting a closed port as proof that A's boot has ended: a firewall can close it.

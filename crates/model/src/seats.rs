@@ -1,8 +1,9 @@
-//! C1 to C4 and C12: one partition's three seats, its owner, and two heirs.
+//! C1 to C4, C12 and C14: one partition's three seats, its owner, and two heirs.
 //!
 //! A step is one verb, so a worker may pause anywhere, for any time. A revocation and the CAS on the bytes that named
 //! the lease are one step: that CAS succeeds only if nothing came between. Any memory node may restart, and the first
-//! may come back with the disk that it began with. A root stands for the set of writes that it leads to.
+//! may come back with an old disk. A root stands for the set of writes that it leads to. An owner may suspend any seat
+//! at any time, since it can be wrong about which is down.
 
 use stateright::{Model, Property};
 
@@ -30,6 +31,11 @@ pub enum Flaw {
     TrustsUnasked,
     ConfirmsOnOne,
     ConfirmsUntrusted,
+    IgnoresSuspension,
+    SuspendedCounts,
+    FirmAtOnce,
+    LiftedAtOnce,
+    TentativeVouches,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +44,19 @@ pub struct Seats {
     pub epochs: [u8; OWNERS],
     pub writes: u8,
     pub restarts: u8,
+    /// How many roots may begin, change or lift a suspension.
+    pub suspension_steps: u8,
+    /// The one that the first root has.
+    pub suspension: Option<Suspension>,
+    /// Whether the old disk may be from any moment, and not only the first.
+    pub has_any_old_disk: bool,
     pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Suspension {
+    pub seat: u8,
+    pub is_firm: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -46,6 +64,13 @@ struct Root {
     epoch: u8,
     sequence: u8,
     writes: Set,
+    suspension: Option<Suspension>,
+}
+
+impl Root {
+    fn voters(self) -> Set {
+        ALL & !self.suspension.map_or(0, |suspension| 1 << suspension.seat)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +108,9 @@ pub struct State {
     workers: [Worker; OWNERS],
     writes: u8,
     restarts: u8,
+    suspension_steps: u8,
+    /// Of the first seat, once it has been copied.
+    old_disk: Option<(u8, Root)>,
     read_stale: bool,
 }
 
@@ -92,7 +120,9 @@ pub enum Action {
     Verb(usize, usize, Verb),
     Choose(usize),
     Write(usize),
+    Suspend(usize, Option<Suspension>),
     BeginRead(usize),
+    CopyDisk,
     Restart(usize),
     RollBack,
 }
@@ -116,7 +146,29 @@ impl Seats {
 
     fn first_seat(&self) -> Seat {
         let (epoch, confirms) = (self.epochs[0], [true, false, false]);
-        Seat { epoch, holder: Some(0), root: Root { epoch, ..Root::default() }, is_trusted: true, confirms }
+        let root = Root { epoch, suspension: self.suspension, ..Root::default() };
+        Seat { epoch, holder: Some(0), root, is_trusted: true, confirms }
+    }
+
+    /// Whether one trusted voter can vouch for the other.
+    fn is_firm(&self, root: Root) -> bool {
+        root.suspension.is_some_and(|suspension| suspension.is_firm || self.has(Flaw::TentativeVouches))
+    }
+
+    fn may_choose(&self, Worker { root, seen, trusted, .. }: Worker) -> bool {
+        let voters = if self.has(Flaw::IgnoresSuspension) { ALL } else { root.voters() };
+        let is_vouched_for = self.is_firm(root) && seen == root.voters() && trusted != 0;
+        (trusted & voters).count_ones() >= 2 || seen == ALL || is_vouched_for
+    }
+
+    fn may_suspend(&self, worker: Worker, new: Option<Suspension>) -> bool {
+        let is_on_both = worker.stored & worker.root.voters() == worker.root.voters();
+        match (worker.root.suspension, new) {
+            (None, None) => false,
+            (None, Some(new)) => !new.is_firm || self.has(Flaw::FirmAtOnce),
+            (Some(old), None) => !old.is_firm && is_on_both || self.has(Flaw::LiftedAtOnce),
+            (Some(old), Some(new)) => old.seat == new.seat && old != new && (old.is_firm || is_on_both),
+        }
     }
 
     fn see(&self, worker: &mut Worker, seat: &Seat, bit: Set) {
@@ -154,14 +206,17 @@ impl Seats {
             Verb::AskFor(other) if worker.has_chosen && holds && may_ask && other != at => {
                 let found =
                     worker.asking.filter(|&(asked, _)| asked == other).map_or(1 << other, |(_, set)| set);
-                worker.asking = Some((other, found | bit));
+                let voters = worker.root.voters();
+                let is_enough = self.is_firm(worker.root) && seat.is_trusted && voters == bit | 1 << other;
+                worker.asking = Some((other, if is_enough { ALL } else { found | bit }));
             }
             Verb::Store if worker.has_chosen && holds => {
                 let is_vouched_for = worker.asking.take_if(|(asked, _)| *asked == at) == Some((at, ALL));
                 (seat.is_trusted || is_vouched_for || self.has(Flaw::TrustsUnasked)).then_some(())?;
                 (seat.root, seat.is_trusted, seat.confirms[who]) = (worker.root, true, true);
                 worker.stored |= bit;
-                if worker.stored.count_ones() >= 2 || self.has(Flaw::CountsOnOne) {
+                let voters = if self.has(Flaw::SuspendedCounts) { ALL } else { worker.root.voters() };
+                if (worker.stored & voters).count_ones() >= 2 || self.has(Flaw::CountsOnOne) {
                     worker.saved = Some(worker.root.writes);
                 }
             }
@@ -194,8 +249,9 @@ impl Model for Seats {
     fn init_states(&self) -> Vec<State> {
         let (seat, mut workers) = (self.first_seat(), [Worker::default(); OWNERS]);
         workers[0] = Worker { root: seat.root, has_chosen: true, stored: ALL, saved: Some(0), ..workers[0] };
-        let (writes, restarts) = (self.writes, self.restarts);
-        vec![State { seats: [seat; SEATS], workers, writes, restarts, read_stale: false }]
+        let Seats { writes, restarts, suspension_steps, .. } = *self;
+        let (seats, old_disk) = ([seat; SEATS], (!self.has_any_old_disk).then_some((seat.epoch, seat.root)));
+        vec![State { seats, workers, writes, restarts, suspension_steps, old_disk, read_stale: false }]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
@@ -205,8 +261,11 @@ impl Model for Seats {
                 actions.extend((0..SEATS).map(|at| Action::Verb(who, at, verb)));
             }
             actions.extend([Action::Choose(who), Action::Write(who), Action::BeginRead(who)]);
+            let each =
+                (0..SEATS as u8).flat_map(|seat| [false, true].map(|is_firm| Suspension { seat, is_firm }));
+            actions.extend(each.map(Some).chain([None]).map(|new| Action::Suspend(who, new)));
         }
-        actions.extend((0..SEATS).map(Action::Restart).chain([Action::RollBack]));
+        actions.extend((0..SEATS).map(Action::Restart).chain([Action::CopyDisk, Action::RollBack]));
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
@@ -214,9 +273,8 @@ impl Model for Seats {
         match action {
             Action::Verb(who, at, verb) => self.send(&mut state, who, at, verb)?,
             Action::Choose(who) => {
-                let Worker { root, seen, trusted, .. } = state.workers[who];
-                (trusted.count_ones() >= 2 || seen == ALL).then_some(())?;
-                let root = Root { epoch: self.epochs[who], sequence: 0, ..root };
+                self.may_choose(state.workers[who]).then_some(())?;
+                let root = Root { epoch: self.epochs[who], sequence: 0, ..state.workers[who].root };
                 state.workers[who] = Worker { root, has_chosen: true, ..Worker::default() };
             }
             Action::Write(who) => {
@@ -226,6 +284,13 @@ impl Model for Seats {
                 worker.root.writes |= 1 << state.writes;
                 (worker.root.sequence, worker.stored) = (worker.root.sequence + 1, 0);
             }
+            Action::Suspend(who, suspension) => {
+                let worker = &mut state.workers[who];
+                (worker.has_chosen && self.may_suspend(*worker, suspension)).then_some(())?;
+                state.suspension_steps = state.suspension_steps.checked_sub(1)?;
+                worker.root = Root { suspension, sequence: worker.root.sequence + 1, ..worker.root };
+                worker.stored = 0;
+            }
             Action::BeginRead(who) => {
                 let acknowledged =
                     last.workers.iter().filter_map(|worker| worker.saved).fold(0, |all, own| all | own);
@@ -234,7 +299,17 @@ impl Model for Seats {
                 state.workers[who].reading = Some((acknowledged, 0));
             }
             Action::Restart(at) => self.restart(&mut state, at, last.seats[at])?,
-            Action::RollBack => self.restart(&mut state, 0, self.first_seat())?,
+            Action::CopyDisk => {
+                state.old_disk.replace((last.seats[0].epoch, last.seats[0].root)).is_none().then_some(())?;
+            }
+            Action::RollBack => {
+                let (epoch, root) = last.old_disk?;
+                self.restart(&mut state, 0, Seat { epoch, root, ..self.first_seat() })?;
+            }
+        }
+        if state.restarts == 0 {
+            // It is of no more use, and would only tell equal states apart.
+            state.old_disk = Some(Default::default());
         }
         Some(state)
     }

@@ -5,9 +5,21 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tenure_model::freeing::{self, Freeing, INTACT};
-use tenure_model::seats::{self, DURABLE, FRESH, Seats};
+use tenure_model::seats::{self, DURABLE, FRESH, Seats, Suspension};
 
-const SEATS: Seats = Seats { epochs: [1, 2, 3], writes: 1, restarts: 1, flaw: None };
+const SEATS: Seats = Seats {
+    epochs: [1, 2, 3],
+    writes: 1,
+    restarts: 1,
+    suspension_steps: 0,
+    suspension: None,
+    has_any_old_disk: false,
+    flaw: None,
+};
+/// One heir bids too low to take part.
+const SUSPENDING: Seats = Seats { epochs: [1, 0, 2], suspension_steps: 2, has_any_old_disk: true, ..SEATS };
+const LIFTING: Seats = Seats { suspension: Some(Suspension { seat: 2, is_firm: true }), ..SUSPENDING };
+const SUSPENDED: Seats = Seats { epochs: SEATS.epochs, suspension_steps: 0, ..LIFTING };
 const RIVAL_BIDS: Seats = Seats { epochs: [1, 2, 2], ..SEATS };
 const FREEING: Freeing = Freeing { changes: 7, faults: 2, flaw: None };
 
@@ -37,6 +49,33 @@ where
 fn seats_hold() {
     assert_holds(SEATS);
     assert_holds(RIVAL_BIDS);
+}
+
+#[test]
+fn seats_hold_through_suspensions() {
+    [SUSPENDING, LIFTING, SUSPENDED].into_iter().for_each(assert_holds);
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn seats_hold_through_suspensions_at_larger_sizes() {
+    assert_holds(Seats { suspension_steps: 4, ..SUSPENDING });
+    assert_holds(Seats { suspension_steps: 2, ..SUSPENDED });
+    assert_holds(Seats { restarts: 2, ..SUSPENDED });
+}
+
+#[test]
+fn every_rule_of_suspensions_is_needed() {
+    use seats::Flaw::*;
+    for flaw in [FirmAtOnce, TentativeVouches] {
+        assert_breaks(Seats { flaw: Some(flaw), suspension_steps: 1, ..SUSPENDING }, DURABLE);
+    }
+    for (flaw, suspension_steps) in [(IgnoresSuspension, 0), (SuspendedCounts, 0), (LiftedAtOnce, 1)] {
+        assert_breaks(
+            Seats { flaw: Some(flaw), suspension_steps, has_any_old_disk: false, ..LIFTING },
+            DURABLE,
+        );
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use futures_util::future::{join, try_join};
 use tenure_host::hooks;
-use tenure_verbs::{Link, Read};
+use tenure_verbs::{ConnectError, Link, Read};
 
 use crate::member::Member;
 use crate::records::{ENTRY_BYTES, Entry, SUPERBLOCK_BYTES, Superblock};
@@ -56,6 +56,7 @@ impl Pool {
             Some(previous) => previous.reconnect(&address, secrets).await,
             None => Link::connect(&address, secrets, self.0.traffic.clone()).await,
         };
+        member.is_port_closed.set(matches!(link, Err(ConnectError::Refused(_))));
         let link = link.map_err(|error| member.unreachable(error))?;
         if member.only_boot.get().is_some_and(|boot| boot != link.greeting().boot) {
             return Err(member.unreachable("it has restarted during the migration"));

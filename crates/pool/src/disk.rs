@@ -200,7 +200,7 @@ impl Disk {
 
 /// Whether waiting can mend the failure, with no change of settings.
 pub(crate) fn may_pass(error: &ConnectError) -> bool {
-    matches!(error, ConnectError::Network(_) | ConnectError::TimedOut)
+    matches!(error, ConnectError::Network(_) | ConnectError::Refused(_) | ConnectError::TimedOut)
 }
 
 fn runs_of(words: Words) -> impl Iterator<Item = Words> {

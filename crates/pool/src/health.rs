@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
+use tenure_host::{Instant, hooks, now, sleep, sleep_until, spawn, timeout};
 use tenure_verbs::Link;
 
 use crate::member::Member;
@@ -26,6 +26,8 @@ const TEST_INTERVAL: Duration = Duration::from_millis(100);
 const PASSES: u32 = 5;
 /// One that lags and takes this long to sync is of no more use than one that is down.
 const STALL: Duration = Duration::from_secs(1);
+/// One that has been out of service for this long is more likely dead than paused or cut off.
+const LONG_ABSENCE: Duration = Duration::from_secs(30);
 const CHOICE_LIFE: Duration = Duration::from_secs(1);
 const HANG: Duration = Duration::from_secs(5);
 
@@ -69,6 +71,20 @@ impl Pool {
             Health::Sound => false,
             Health::Lagging => member.syncing_since.get().is_some_and(|since| since.elapsed() >= STALL),
             Health::Down => true,
+        })
+    }
+
+    /// Whether the member's boot has most likely ended, so that it would have to be trusted afresh anyway (C14).
+    pub fn has_stopped(&self, member: MemberId) -> bool {
+        let is_long_ago = |since: Option<Instant>| since.is_some_and(|since| since.elapsed() >= LONG_ABSENCE);
+        self.member(member).is_ok_and(|member| match member.health() {
+            Health::Sound => false,
+            Health::Lagging => is_long_ago(member.syncing_since.get()),
+            Health::Down => {
+                member.is_port_closed.get()
+                    || member.admitted.failure().is_some_and(|failure| failure.is_permanent())
+                    || is_long_ago(member.admitted.failing_since.get())
+            }
         })
     }
 

@@ -27,6 +27,8 @@ pub(crate) struct Line {
     attempt_began: Cell<Option<Instant>>,
     next_attempt: Cell<Instant>,
     failure: RefCell<Option<PoolError>>,
+    /// When the last run of failures began.
+    pub failing_since: Cell<Option<Instant>>,
     attempt_ended: Signal,
 }
 
@@ -116,6 +118,7 @@ impl Line {
                 let jitter = Duration::from_nanos(random_below(pause.as_nanos() as u64));
                 line.next_attempt.set(now() + pause + jitter);
             }
+            line.failing_since.update(|since| failure.is_some().then(|| since.unwrap_or_else(now)));
             line.failure.replace(failure);
             line.attempt_began.set(None);
             line.attempt_ended.notify();

@@ -28,6 +28,8 @@ pub(crate) struct Member {
     pub boot: Cell<Option<u128>>,
     pub superblock_stamp: Cell<[u8; STAMP_BYTES as usize]>,
     pub seat_pages: RefCell<Vec<u32>>,
+    /// When it was last tried.
+    pub is_port_closed: Cell<bool>,
     pub is_lagging: Cell<bool>,
     pub is_being_tested: Cell<bool>,
     /// In those tests.
@@ -54,6 +56,7 @@ impl Member {
             boot: Cell::default(),
             superblock_stamp: Cell::default(),
             seat_pages: RefCell::default(),
+            is_port_closed: Cell::default(),
             is_lagging: Cell::default(),
             is_being_tested: Cell::default(),
             slowest_sync: Cell::default(),

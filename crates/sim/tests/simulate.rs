@@ -75,6 +75,11 @@ const SABOTAGES: &[&str] = &[
     "C13.stale",
     "C13.unheard",
     "C13.unpublished",
+    "C14",
+    "C14.counts",
+    "C14.firm",
+    "C14.ignored",
+    "C14.lifted",
 ];
 
 fn cores() -> usize {

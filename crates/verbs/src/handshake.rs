@@ -52,6 +52,9 @@ struct Verdict {
 pub enum ConnectError {
     #[error("{0}")]
     Network(String),
+    /// The machine answers, and nothing listens at that port.
+    #[error("{0}")]
+    Refused(String),
     #[error("no answer within {PATIENCE:?}")]
     TimedOut,
     #[error("the other end does not speak the memory-node protocol")]
@@ -69,6 +72,7 @@ impl From<io::Error> for ConnectError {
     fn from(error: io::Error) -> ConnectError {
         match error.kind() {
             io::ErrorKind::InvalidData => ConnectError::Tls(error.to_string()),
+            io::ErrorKind::ConnectionRefused => ConnectError::Refused(error.to_string()),
             _ => ConnectError::Network(error.to_string()),
         }
     }

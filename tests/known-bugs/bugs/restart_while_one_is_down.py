@@ -2,8 +2,10 @@
 of those is then restarted with its disk as it was. The compute nodes run throughout.
 
 Right: 10 s after that restart, every key can be read. The control leaves the restart out.
+With --silent the first is frozen instead, as a dead machine seems to be, so it is not yet suspended at the restart.
 """
 
+import sys
 import time
 
 from harness.checks import judge
@@ -16,7 +18,10 @@ from harness.script import main
 def case(lab, control):
     cluster = Cluster(lab, compute=2, mib=32, partitions=16)
     first, second, _ = cluster.memory
-    first.kill()
+    if "--silent" in sys.argv:
+        first.freeze()
+    else:
+        first.kill()
     time.sleep(2)
     values = named_values("key", 300)
     Client(cluster).load(values)
@@ -31,6 +36,7 @@ def case(lab, control):
     time.sleep(5)
     meanwhile = served(5)
     reply = Pinned(cluster.compute[0].any_key).ask([("GET", "key:0")])
+    first.kill()
     first.start()
     return judge(
         meanwhile == len(values),

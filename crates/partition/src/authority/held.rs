@@ -39,6 +39,8 @@ pub(crate) struct Authority {
     pub(super) incoming: Cell<Option<SeatName>>,
     /// Since when the root has named a seat that the directory does not want.
     pub(super) stray_since: Cell<Option<Instant>>,
+    /// Whether a seat could move now, but for a suspension.
+    pub(super) has_move_due: Cell<bool>,
     /// The leases that trusted seats name, in the seats' order. Kept apart because every read looks at them.
     confirmers: RefCell<SmallVec<[Rc<Lease>; 3]>>,
     majority: usize,
@@ -73,6 +75,7 @@ impl Authority {
             places: RefCell::default(),
             incoming: Cell::default(),
             stray_since: Cell::default(),
+            has_move_due: Cell::default(),
             confirmers: RefCell::default(),
             root: root.into(),
             counted: Cell::default(),
@@ -139,24 +142,28 @@ impl Authority {
         place.acknowledged = rank.filter(|_| self.own_root().is_some()).or(place.acknowledged);
         place.held = held;
         let needed = if hooks::sabotaged("C1.one") { 1 } else { self.majority };
-        if rank.is_some() && self.named(&places).filter(|place| place.acknowledged == rank).count() >= needed
+        if rank.is_some() && self.voters(&places).filter(|place| place.acknowledged == rank).count() >= needed
         {
             self.counted.update(|counted| counted.max(rank));
         }
         drop(places);
         self.note_places_changed();
+        self.review_suspension();
     }
 
-    fn named<'a>(&self, places: &'a [Place]) -> impl Iterator<Item = &'a Place> + use<'a> {
-        let seats = self.root.get().seats;
-        places.iter().filter(move |place| seats.contains(place.name))
+    /// Those that the root names, and does not suspend (C14).
+    fn voters<'a>(&self, places: &'a [Place]) -> impl Iterator<Item = &'a Place> + use<'a> {
+        let root = self.root.get();
+        let suspension = root.suspension_in_force(self.pool()).filter(|_| !hooks::sabotaged("C14.counts"));
+        let (seats, suspended) = (root.seats, suspension.map(|suspension| suspension.seat));
+        places.iter().filter(move |place| seats.contains(place.name) && Some(place.name) != suspended)
     }
 
     pub(super) fn note_places_changed(&self) {
         let confirms = |held: &&Held| held.sighting.is_trusted() || hooks::sabotaged("C12.untrusted");
         let places = self.places.borrow();
         assert!(!self.is_deposed() || places.is_empty(), "C5: a worker that has given up confirms nothing");
-        let held = self.named(&places).filter_map(|place| place.held.as_ref());
+        let held = self.voters(&places).filter_map(|place| place.held.as_ref());
         self.confirmers.replace(held.filter(confirms).map(|held| held.lease.clone()).collect());
         self.changed.notify();
         self.leases.news().notify();
@@ -256,7 +263,7 @@ impl Authority {
     #[inline]
     pub fn may_send(&self) -> bool {
         let places = self.places.borrow();
-        let leases = self.named(&places).filter_map(|place| Some(&place.held.as_ref()?.lease));
+        let leases = self.voters(&places).filter_map(|place| Some(&place.held.as_ref()?.lease));
         let is_held = leases.filter(|lease| Authority::is_in_reach(lease)).count() >= self.majority;
         is_held && !self.is_deposed() || hooks::sabotaged("S4.lease")
     }
@@ -285,7 +292,7 @@ impl Authority {
 
     /// The same. Returns the seats that were held.
     pub(super) fn give_up(&self) -> Vec<Held> {
-        let held = self.named(&self.places.borrow()).filter_map(|place| place.held.clone()).collect();
+        let held = self.voters(&self.places.borrow()).filter_map(|place| place.held.clone()).collect();
         if !hooks::sabotaged("C5.giver") {
             self.depose();
         }

@@ -11,7 +11,7 @@ pub struct SeatState {
     pub epoch: u32,
     /// Its word is the holder's cell. `None` if the partition is new, or has been released.
     pub holder: Option<LeaseId>,
-    /// Its root was written in the memory node's present boot (C2), and names this seat.
+    /// Its root was written in the memory node's present boot (C2), names this seat, and suspends none (C14).
     pub is_trusted: bool,
 }
 
@@ -29,7 +29,7 @@ pub async fn read_seats(
         epoch: seat.promise.bid.epoch,
         holder: seat.promise.lease,
         is_trusted: seat.is_trusted_in(link.greeting().boot)
-            && seat.root.is_some_and(|root| root.seats.contains(name)),
+            && seat.root.is_some_and(|root| root.seats.contains(name) && root.suspension.is_none()),
     };
     let mut seats = Vec::with_capacity(partitions.len());
     for (id, read) in partitions.iter().map(read).collect::<Vec<_>>() {

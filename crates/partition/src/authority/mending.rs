@@ -13,7 +13,7 @@ use tenure_host::{hooks, now, sleep};
 use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 
 use super::quorum::{Held, Sighting, choose, greatest_epoch, greatest_root, named_by, possible_seats};
-use crate::format::root::{Rank, Root, SeatName};
+use crate::format::root::{Rank, Root, SeatName, SeatNames};
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, encode_offer};
 use crate::segments::RETRY_PAUSE;
 use crate::{Error, Site};
@@ -100,10 +100,13 @@ impl SeizedSeats {
     /// Makes its root the choice of every seat, as no worker may (C4), and returns what an owner starts from.
     pub async fn make_trusted(self, pool: &Pool) -> Result<(Bid, Root, Vec<Held>), Error> {
         let SeizedSeats { id, bid, held, root, .. } = self;
+        let seats: SeatNames =
+            pool.seats(id).into_iter().map(|member| SeatName::present(pool, member)).collect();
         let root = Root {
             // It follows all that earlier owners can have written, and comes before the command's own.
             rank: Rank { epoch: bid.epoch - 1, sequence: u32::MAX },
-            seats: pool.seats(id).into_iter().map(|member| SeatName::present(pool, member)).collect(),
+            seats,
+            suspension: root.suspension.filter(|suspension| seats.contains(suspension.seat)),
             check: Default::default(),
             ..root
         };

@@ -5,6 +5,7 @@
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
 //! - `moving` takes a seat to another memory node.
+//! - `suspension` does without a seat whose memory node has stopped.
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
 mod handover;
@@ -15,6 +16,7 @@ mod moving;
 mod quorum;
 mod recovery;
 mod reliance;
+mod suspension;
 mod takeover;
 mod upkeep;
 mod witnesses;

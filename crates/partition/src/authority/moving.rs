@@ -41,12 +41,15 @@ impl Sighting {
 }
 
 impl Authority {
-    /// Takes the next step towards the seats that the directory wants.
+    /// Takes the next step towards the seats that the directory wants, or towards doing without one.
     pub fn follow_directory(self: &Rc<Self>) {
         let Some(root) = self.own_root().filter(|_| self.pool().majority() > 1 && !self.is_deposed()) else {
             return;
         };
         let next = self.next_move(&root);
+        self.has_move_due.set(next.is_some());
+        self.review_suspension();
+        let next = next.filter(|_| self.root().suspension.is_none());
         let incoming = next.map(|(_, new)| new);
         if self.incoming.replace(incoming) != incoming {
             self.changed.notify();

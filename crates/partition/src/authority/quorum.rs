@@ -120,7 +120,7 @@ pub(crate) fn greatest_root(seats: &[impl AsRef<Sighting>]) -> Option<Root> {
     seats.iter().filter_map(|seat| seat.as_ref().seat.root).max_by_key(rank)
 }
 
-/// The greatest root on these seats, if among those that it names they are a trusted majority, or all.
+/// The greatest root on these seats, if among those that it names they can be trusted, or are all.
 pub(crate) fn choose(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Option<Root> {
     // A worker that slept through a migration to two copies must not take one seat for a majority.
     let root = greatest_root(seats).filter(|root| root.seats.iter().count() == pool.layout().seats())?;
@@ -128,7 +128,19 @@ pub(crate) fn choose(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Option<Root
     let count = |standing| standings.iter().filter(|&&other| other == standing).count();
     // C13: one lost seat counts towards "all", and never as one of a majority.
     let is_all = count(Standing::Unseen) == 0 && count(Standing::Lost) < pool.majority();
-    (count(Standing::Trusted) >= pool.majority() || is_all).then_some(root)
+    (is_all || can_trust(pool, &root, seats)).then_some(root)
+}
+
+/// Whether a majority of the root's voters are trusted, or one that can vouch for the other (C14).
+fn can_trust(pool: &Pool, root: &Root, seats: &[impl AsRef<Sighting>]) -> bool {
+    let is_trusted = |name| standing(pool, root, seats, name) == Standing::Trusted;
+    let seated = |name| seats.iter().map(AsRef::as_ref).find(|seat| seat.name == name && seat.is_seated());
+    let counts = |&name: &SeatName| {
+        let voucher = root.sole_voucher(pool, name).and_then(seated);
+        let has_vote = !root.suspends(pool, name) || hooks::sabotaged("C14.ignored");
+        has_vote && is_trusted(name) || seated(name).is_some() && voucher.is_some_and(Sighting::is_trusted)
+    };
+    root.seats.iter().filter(counts).count() >= pool.majority()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -198,11 +210,7 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
         let is_seen = |&member: &MemberId| {
             pool.is_lost(member) || visited.iter().any(|seat| seat.as_ref().name.member == member)
         };
-        let is_final = |root: &Root| {
-            let is_trusted = |&name: &SeatName| standing(pool, root, &visited, name) == Standing::Trusted;
-            root.seats.iter().filter(is_trusted).count() >= pool.majority()
-                || members[..given].iter().all(is_seen)
-        };
+        let is_final = |root: &Root| can_trust(pool, root, &visited) || members[..given].iter().all(is_seen);
         if let Some(root) = choose(pool, &visited).filter(is_final) {
             return Ok((root, visited));
         }

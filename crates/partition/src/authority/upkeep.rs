@@ -147,6 +147,17 @@ impl Authority {
     /// The seats that must still be held for `untrusted` to be given `root`, if they are ready.
     fn vouchers(&self, untrusted: &Sighting, root: &Root) -> Option<Vec<Held>> {
         let (pool, name) = (self.pool(), untrusted.name);
+        // C14: whoever sees it trusted again may stop another node, so the suspension is lifted first.
+        if root.suspends(pool, name) {
+            return None;
+        }
+        let sole = root.sole_voucher(pool, name).and_then(|other| self.held(other));
+        if let Some(sole) =
+            sole.filter(|it| untrusted.is_seated() && it.sighting.is_trusted() && !it.lease.has_ended())
+        {
+            hooks::probe("authority: one seat vouched for another");
+            return Some(vec![sole]);
+        }
         let mut others: Vec<_> = root.seats.iter().filter(|&other| other != name).collect();
         let lost = others.iter().position(|other| other.is_lost(pool)).map(|lost| others.remove(lost));
         let held = others.iter().filter_map(|&other| self.held(other));

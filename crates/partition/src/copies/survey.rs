@@ -20,7 +20,7 @@ pub struct Wholeness {
     pub same_zone_bytes: u64,
     /// Whether any of those has them on one host.
     pub shares_a_host: bool,
-    /// Partitions that have a seat which is out of reach or not trusted.
+    /// Partitions that have a seat which is out of reach, suspended or not trusted.
     pub short_of_seats: u32,
     /// Partitions whose copies have not been checked since one of their memory nodes restarted, or whose owner
     /// cannot reach one.
@@ -63,7 +63,7 @@ impl Wholeness {
         let is_trusted = |name| seats.iter().any(|seat| seat.name == name && seat.is_trusted());
         let is_placed =
             |&member: &MemberId| pool.is_lost(member) || root.seats.contains(SeatName::present(pool, member));
-        self.short_of_seats += u32::from(!root.seats.iter().all(is_trusted));
+        self.short_of_seats += u32::from(!root.seats.iter().all(is_trusted) || root.suspension.is_some());
         self.misplaced += u32::from(!pool.seats(id).iter().all(is_placed));
         if pool.layout().copies == 1 {
             return;

@@ -48,6 +48,14 @@ impl FromIterator<SeatName> for SeatNames {
     }
 }
 
+/// C14: a seat that has no vote for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Suspension {
+    pub seat: SeatName,
+    /// Both other seats are known to have had it.
+    pub is_firm: bool,
+}
+
 /// A boundary between two batches of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogPosition {
@@ -134,7 +142,10 @@ impl CopyCheck {
     }
 }
 
+/// The lack shares a word: `lone batch 1 | firm 1 | suspended seat, from one 2 | lack 12`.
 const LONE_BATCH: u16 = 1 << 15;
+const FIRM: u16 = 1 << 14;
+const SUSPENDED_AT: u32 = 12;
 
 /// Where copies are missing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -164,6 +175,7 @@ impl Lack {
 pub struct Root {
     pub rank: Rank,
     pub seats: SeatNames,
+    pub suspension: Option<Suspension>,
     /// `None` until the first checkpoint.
     pub manifest: Option<Location>,
     pub replay: LogPosition,
@@ -178,6 +190,7 @@ impl Root {
         Root {
             rank: Rank::default(),
             seats,
+            suspension: None,
             manifest: None,
             replay: LogPosition::NOWHERE,
             run: Run { start: Segment::NONE, boots: [0; 2], end: Some(LogPosition::NOWHERE) },
@@ -215,12 +228,17 @@ pub(super) struct StoredRoot {
     checked_members: [u8; 32],
     checked_boots: U64,
     counts: U64,
-    /// Zero for none, one for several, or else two more than the member. The top bit is [`LONE_BATCH`].
+    /// Zero for none, one for several, or else two more than the member. See [`LONE_BATCH`] for the top bits.
     lack: U16,
 }
 
 impl From<Root> for StoredRoot {
-    fn from(Root { rank, seats, manifest, replay, run, check }: Root) -> StoredRoot {
+    fn from(Root { rank, seats, suspension, manifest, replay, run, check }: Root) -> StoredRoot {
+        let suspension = suspension.map_or(0, |Suspension { seat, is_firm }| {
+            let position =
+                seats.0.iter().position(|&name| name == seat).expect("C14: it is one of the seats");
+            (position as u16 + 1) << SUSPENDED_AT | if is_firm { FIRM } else { 0 }
+        });
         let stored_name = |name: SeatName| StoredSeatName {
             member: name.member.0.into(),
             incarnation: name.incarnation.into(),
@@ -242,6 +260,7 @@ impl From<Root> for StoredRoot {
             counts: check.counts().into(),
             lack: U16::new(
                 if check.has_lone_batch { LONE_BATCH } else { 0 }
+                    | suspension
                     | match check.lack {
                         Lack::None => 0,
                         Lack::Several => 1,
@@ -264,9 +283,12 @@ impl From<&StoredRoot> for Root {
             segment: stored.end_segment.into(),
             offset: stored.end_offset.get(),
         };
+        let (seats, lack) = (stored.seats.map(name), stored.lack.get());
+        let suspended = usize::from(lack >> SUSPENDED_AT & 3).checked_sub(1);
         Root {
             rank: Rank { epoch: stored.epoch.get(), sequence: stored.sequence.get() },
-            seats: SeatNames(stored.seats.map(name)),
+            seats: SeatNames(seats),
+            suspension: suspended.map(|at| Suspension { seat: seats[at], is_firm: lack & FIRM != 0 }),
             manifest: stored.manifest.get(),
             replay: LogPosition {
                 run: stored.replay_run.get(),
@@ -281,8 +303,8 @@ impl From<&StoredRoot> for Root {
                 colocated_segments: (counts >> COLOCATED_AT) as u32 & MOST_COLOCATED,
                 shares_a_host: counts >> 63 == 1,
                 reading: Reading::of(counts),
-                has_lone_batch: stored.lack.get() & LONE_BATCH != 0,
-                lack: match stored.lack.get() & !LONE_BATCH {
+                has_lone_batch: lack & LONE_BATCH != 0,
+                lack: match lack % (1 << SUSPENDED_AT) {
                     0 => Lack::None,
                     1 => Lack::Several,
                     code => Lack::On(MemberId(code - 2)),

@@ -139,7 +139,11 @@ impl Run<'_> {
 
 /// A second guard, under which breaking this rule does no harm.
 fn cover_of(rule: &str) -> Option<&'static str> {
-    (rule == "S7.victim").then_some("S8.replay")
+    match rule {
+        "S7.victim" => Some("S8.replay"),
+        "C14.ignored" => Some("C14.counts"),
+        _ => None,
+    }
 }
 
 /// All that must be broken to expose the rule.

@@ -89,6 +89,8 @@ struct Pipe {
     reader_closed: bool,
     ended: bool,
     reset: bool,
+    /// The reset says that nobody listened.
+    refused: bool,
 }
 
 #[derive(Default)]
@@ -222,6 +224,7 @@ impl Network {
         let pipe = &mut pipes[sending ^ 1];
         let count = pipe.arrived.len().min(buffer.capacity() - buffer.len());
         match count {
+            _ if pipe.reset && pipe.refused => return Err(ErrorKind::ConnectionRefused.into()),
             _ if pipe.reset => return Err(ErrorKind::ConnectionReset.into()),
             0 if !pipe.ended => return Err(ErrorKind::WouldBlock.into()),
             _ => buffer.extend_from_slice(&pipe.arrived[..count]),
@@ -357,6 +360,7 @@ impl State {
                 }
                 None => {
                     pipe.reader_closed = true;
+                    self.pipes[id ^ 1].refused = true;
                     self.send(world, id ^ 1, Packet::Reset);
                 }
             },
@@ -408,6 +412,7 @@ impl Pipe {
             reader_closed: false,
             ended: false,
             reset: false,
+            refused: false,
         }
     }
 

@@ -13,6 +13,7 @@ mod rot;
 mod runs;
 mod seats;
 mod stranding;
+mod suspensions;
 mod witnesses;
 
 use std::rc::Rc;
@@ -48,6 +49,12 @@ pub enum Drill {
     ForgottenRoot,
     /// A drill: an old disk forgets an heir's first promise before its second is answered
     ForgottenPromise,
+    /// A drill: one memory node stays down, while the others restart in turn
+    RestartBesideTheDead,
+    /// A drill: an owner suspends a seat that an heir reaches, and an old disk forgets that heir
+    WronglySuspended,
+    /// A drill: only one seat hears that a suspension is being lifted, and it forgets that
+    LiftedInPart,
     /// A drill: a seat that is declared lost is taken by an heir, while the owner replaces it
     TwoMajorities,
     /// A drill: any memory node dies at any step of a seat's move, and often the owner too
@@ -84,6 +91,8 @@ pub enum Drill {
     ManySmallDeletes,
     /// A drill: a member loses a write before any check has covered it
     UncheckedNewcomer,
+    /// A drill: a restarted member begins to lag while its copies are being checked
+    LaggingCheck,
     /// A drill: a busy owner is deposed, and not yet fenced
     DeposedWriter,
     /// A drill: a log is handed over just after a rollback
@@ -125,8 +134,10 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
+            LaggingCheck => Some(2),
             LargeIndex => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
+            RestartBesideTheDead | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
             _ => Some(1),
         }
@@ -176,6 +187,9 @@ impl Drill {
             Drill::ForgottenRoot => told(seats::forgotten_root(cluster).await),
             Drill::ForgottenPromise => told(seats::forgotten_promise(cluster).await),
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
+            Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
+            Drill::WronglySuspended => told(suspensions::wrongly_suspended(cluster).await),
+            Drill::LiftedInPart => told(suspensions::lifted_in_part(cluster).await),
             Drill::TwoMajorities => told(seats::two_majorities(cluster).await),
             Drill::LossInAMove => told(members::loss_in_a_move(cluster).await),
             Drill::SplitInAMove => told(members::split_in_a_move(cluster).await),
@@ -188,6 +202,7 @@ impl Drill {
             Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),
             Drill::AnswerAfterTheCut => told(runs::answer_after_the_cut(cluster).await),
             Drill::UncheckedNewcomer => told(runs::unchecked_newcomer(cluster).await),
+            Drill::LaggingCheck => told(runs::lagging_check(cluster).await),
             Drill::BatchInFlight => told(runs::batch_in_flight(cluster).await),
             Drill::NoRoomToSettle => told(room::no_room_to_settle(cluster).await),
             Drill::NoRoomAfterACut => told(room::no_room_after_a_cut(cluster).await),

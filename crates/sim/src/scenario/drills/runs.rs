@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tenure_host::sleep;
 use tenure_partition::{Error, survey};
+use tenure_pool::{Health, MemberId};
 
 use super::actor::Outcome;
 use super::puppet::Puppet;
@@ -93,6 +94,30 @@ pub async fn unchecked_newcomer(cluster: &Rc<Cluster>) -> Outcome {
         return Err("the pool was called whole, although a write has one copy".into());
     }
     read_afresh(cluster, &[&owner]).await
+}
+
+/// C13: on a narrow link it is the check that makes the member lag, so one that gave up then would never end.
+pub async fn lagging_check(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, node) = (Puppet::owner(cluster).await?, cluster.memory_nodes().swap_remove(0));
+    node.kill(&cluster.world, Death::Kill);
+    sleep(Duration::from_secs(1)).await;
+    cluster.trusts_every_seat().await?;
+    // A check does give way to a cycle that is due.
+    owner.order(async |stage| stage.partition()?.cycle().await).await?;
+    owner.cut_for(0, Duration::from_millis(400));
+    let check = owner.order(async |stage| {
+        stage.partition()?.check_copies().await?;
+        match stage.actor.pool.health(MemberId(0)) {
+            Health::Lagging => Ok(()),
+            _ => Err(Error::TimedOut("the member to lag during the check")),
+        }
+    });
+    check.await?;
+    sleep(Duration::from_secs(1)).await;
+    if !survey(&cluster.open_pool().await?).await.is_whole() {
+        return Err("the check was not recorded".into());
+    }
+    Ok(())
 }
 
 /// C8 and C13: a batch in flight reached only the second copy. The first has lost nothing, and needs no repair.
