@@ -27,6 +27,9 @@ The bytes that the new owner gets are those of a plain transaction, on a connect
 | Give them a map that never changes | A reconnection drops the watch too. |
 | Send them to the any-key port | It was believed safe, because a freeze gave an error. A restart behind the same address loses the update. |
 | Refuse `WATCH` unless a library is known to be safe | redis-py with a health check has a safe library's name, and every hand-written client would lose `WATCH`. |
-| Close a connection whose first request after its greeting is `PING`, then `MULTI` | redis-py would raise an error only if it had watched, and else retry. But `ping()` and then a pipeline is common, and a client with no retries would fail. |
 
-No rule within one node can work: a program that calls `ping()` and then commits a plain transaction sends the same bytes as one whose watch was dropped. Only the record in the pool could, at the costs above. It has not been built.
+One was built, as [`close-after-ping.patch`](../../experiments/close-after-ping.patch): a redis-py connection that begins with `PING` is closed at its first unwatched `EXEC`. The library then reports a conflict if it had watched,
+and otherwise retries. It saved the update in 3 runs of 3. But a client made by `from_url` has no retries, and `ping()` followed by a plain transaction failed 10 times of 10, with no fault at all. That is a far more common program, so it did not land.
+
+**No rule that ignores the library can work.** Take two clients that watch a key and lose their node. One does not notice, and commits. The other notices, gives up, and later sends the same commands as a plain transaction.
+Every node gets the same bytes from both, so even a record in the pool must treat them alike. The first must fail, so the second would too, for as long as any watch may last.

@@ -6,5 +6,5 @@
 - **Cause.** It splits each address of the push at the first colon, so no IPv6 address can be written there. Nothing else that a node can send makes it fetch a map, except a redirect. After a close it waits 5 s, and fails what it has queued.
 - **Fix.** A leaver stays while node-redis is connected, for up to 35 s, and no longer 2 s. The client disconnects once a redirect has told it. That serves RESP2 too, which has no push.
 - **Cost.** Such a leave takes 35 s if a client is idle.
-- **Left.** A client that is idle for all that time, and sends within 5 s of the close: `leave_on_ipv6`. Nodes that advertise host names avoid it.
+- **Left.** A client that is idle for all that time, and sends within 5 s of the close: `leave_on_ipv6`. The push can carry host names, which was tried only on IPv4.
 - **Test.** `serving::libraries::a_leaver_stays_for_a_node_redis_that_it_cannot_tell`, which fails without the fix.

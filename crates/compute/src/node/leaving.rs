@@ -77,12 +77,13 @@ async fn wait_for_clients(worker: &Rc<Worker>, began: Instant) {
         sleep(QUIET).await;
         silence =
             if worker.counters.cluster_requests.get() == before { silence + QUIET } else { Duration::ZERO };
+        left_map_at = left_map_at.or_else(|| (!is_in_map(worker)).then(now));
         let clients = worker.clients.all();
         let is_connected = clients.iter().any(|connection| connection.follows_map.get());
         let is_quiet = silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET }
-            && !clients.iter().any(|connection| is_watching(connection) || has_yet_to_learn(connection));
+            && !clients.iter().any(|connection| is_watching(connection))
+            && !(left_map_at.is_some() && clients.iter().any(|connection| has_yet_to_learn(connection)));
 
-        left_map_at = left_map_at.or_else(|| (!is_in_map(worker)).then(now));
         map_life = map_life.max(worker.clients.longest_map_life());
         let may_go = now() >= began + notice && (is_quiet || now() >= deadline);
         if may_go && left_map_at.is_some() && !std::mem::replace(&mut has_asked_others, true) {
