@@ -39,6 +39,8 @@ struct Record {
     may_appeal: bool,
     /// It was trusted again while half of its witnesses missed it, and they still do.
     has_returned: bool,
+    /// Clients brought that about, and count as its own meanwhile: they fall silent again while they wait for others.
+    has_won_appeal: bool,
 }
 
 pub struct Reachability {
@@ -76,7 +78,9 @@ impl Reachability {
             .filter(|it| !ring.contains_key(it.0))
             .for_each(|it| it.1.doubted_since = None);
         let trusted = Vec::from_iter(ring.keys().copied().filter(|&node| self.is_trusted(node)));
-        let (is_any_trusted, evidence) = (!trusted.is_empty(), Testimony::new(reports, trusted));
+        let has_won_appeal = |node| self.records.get(&node).is_some_and(|record| record.has_won_appeal);
+        let (is_any_trusted, evidence) =
+            (!trusted.is_empty(), Testimony::new(reports, trusted, has_won_appeal));
         // In a fleet that owns nothing, no node accepts connections yet.
         let is_founding = !workers.iter().any(|(&cell, worker)| worker.is_alive() && owns(cell));
         for (&node, &address) in &ring {
@@ -95,9 +99,11 @@ impl Reachability {
                     doubted_since: None,
                     may_appeal: record.standing == Standing::Trusted && !is_final,
                     has_returned: record.has_returned || record.standing == Standing::Unreachable,
+                    has_won_appeal: record.may_appeal && own.is_near_clients,
                 };
             }
             record.has_returned &= is_half(own.missed_by.len(), witnesses);
+            record.has_won_appeal &= record.has_returned;
         }
 
         // If none is trusted, the untried are. The unreachable stay so in the plan even while they must own the keys.
@@ -390,6 +396,18 @@ mod tests {
         assert_eq!(rig.after(9000, &all, &[], finds), [Unreachable, Active, Active]);
         assert_eq!(rig.after(1000, &all, &[0], finds), [Active, Unreachable, Unreachable]);
         assert_eq!(rig.after(9000, &all, &[], finds), [Active, Unreachable, Unreachable]);
+    }
+
+    #[test]
+    fn one_visit_settles_an_appeal() {
+        let (mut rig, all, finds) = (Rig::new(3), [0, 1, 2], |from, to| Some(from != 0 && to != 0));
+        rig.after(500, &all, &[], finds);
+        assert_eq!(rig.after(500, &all, &[0], finds), [Active; 3]);
+        assert_eq!(rig.after(9000, &all, &[], finds), [Active, Unreachable, Unreachable]);
+
+        // If that visit misled, the clients of the other side have their turn.
+        rig.after(500, &all, &[1], finds);
+        assert_eq!(rig.after(9000, &all, &[], finds), [Unreachable, Active, Active]);
     }
 
     #[test]

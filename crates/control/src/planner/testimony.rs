@@ -34,14 +34,18 @@ pub struct Testimony {
 }
 
 impl Testimony {
-    pub fn new<'a>(reports: impl Iterator<Item = &'a Report>, trusted: Vec<NodeId>) -> Testimony {
+    pub fn new<'a>(
+        reports: impl Iterator<Item = &'a Report>,
+        trusted: Vec<NodeId>,
+        had_clients: impl Fn(NodeId) -> bool,
+    ) -> Testimony {
         let mut testimony = Testimony::default();
         let nodes = &mut testimony.nodes;
         for report in reports {
             let witness = report.identity.node;
             let own = nodes.entry(witness.into()).or_default();
             own.reaches.extend(&report.reach.reached);
-            own.has_clients |= report.has_clients;
+            own.has_clients |= report.has_clients || had_clients(witness);
             own.is_near_clients = own.has_clients;
             own.is_strained |= report.effort.is_strained() && report.requests_per_second > 0;
             own.lateness = own.lateness.max(Duration::from_millis(report.lateness_ms.into()));
