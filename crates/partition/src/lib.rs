@@ -40,8 +40,8 @@ mod space;
 pub use authority::{Offer, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check};
 pub use copies::{
-    Progress, RepairError, Wholeness, declare_lost, drain, insist_on_room_at, repair, replace_empty_disks,
-    survey,
+    Progress, RepairError, Wholeness, declare_lost, drain, insist_on_room_after_moves, insist_on_room_at,
+    repair, replace_empty_disks, survey,
 };
 pub use cycle::Urgency;
 pub use error::Error;

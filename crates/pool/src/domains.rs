@@ -144,12 +144,6 @@ impl Pool {
         !domains.spans_hosts && domains.sites.values().all(is_elsewhere)
     }
 
-    /// The active members that this process looks for on the host of `address`, whatever the directory says.
-    pub fn members_beside(&self, address: &str) -> Vec<MemberId> {
-        let is_beside = |member| self.address(member).is_some_and(|own| host_of(&own) == host_of(address));
-        self.members().into_iter().filter(|&member| self.is_active(member) && is_beside(member)).collect()
-    }
-
     /// A member without which all the others would be on one host, where no write is acknowledged.
     pub fn lone_member(&self) -> Option<MemberId> {
         let active = Vec::from_iter(self.members().into_iter().filter(|&member| self.is_active(member)));

@@ -11,7 +11,7 @@ use crate::init::prepare;
 use crate::line::REFUSAL_LIFE;
 use crate::member::Member;
 use crate::membership::{announce, copy_directory, revised};
-use crate::records::{NOTE_BYTES, Point, Stage};
+use crate::records::{Entry, NOTE_BYTES, Point, Stage};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
 /// Takes a refused member's old or empty disk as the truth, and begins a new history.
@@ -174,6 +174,18 @@ impl Pool {
             member.relocate(address);
         }
         Ok(())
+    }
+
+    /// A private handle on the pool as it would be if every member had moved to where this process looks for it.
+    pub fn as_reached(&self) -> Pool {
+        let private = Pool::new(*self.layout(), &self.0.secrets);
+        for member in self.0.members.borrow().values() {
+            private.learn(
+                member.id,
+                Entry { address: member.address().to_string(), ..member.entry.borrow().clone() },
+            );
+        }
+        private
     }
 
     /// A private handle on the pool as it would be if the member were declared lost.

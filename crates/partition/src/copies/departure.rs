@@ -106,10 +106,7 @@ pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminEr
     if pool.layout().copies == 1 || !pool.is_second_host(address) {
         return Ok(());
     }
-    // Members that move there together have their moves recorded one by one.
-    let moved = pool.members_beside(address).into_iter().map(|member| u64::from(pool.segment_count(member)));
-    let segments = moved.sum::<u64>().max(pool.segment_count_at(address).await?.into());
-    let bytes = segments * u64::from(pool.layout().segment_bytes);
+    let bytes = u64::from(pool.segment_count_at(address).await?) * u64::from(pool.layout().segment_bytes);
     let active = pool.members().into_iter().filter(|&member| pool.is_active(member));
     if bytes >= room::room_for_two_copies(pool, active) {
         return Ok(());
@@ -122,6 +119,27 @@ pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminEr
              second by adding a node with a --size of {} MiB or more",
             live.div_ceil(1 << 20),
             ((live as f64 / FULLEST_SECOND_HOST) as u64 + pool.segment_address(MemberId(0), 1)).div_ceil(1 << 20)
+        )))
+    })
+}
+
+/// Copies never share a host, so a move can shrink a pool. Members that move together are judged together.
+pub async fn insist_on_room_after_moves(pool: &Pool) -> Result<(), AdminError> {
+    let room = |pool: &Pool| {
+        room::room_for_two_copies(pool, pool.members().into_iter().filter(|&member| pool.is_active(member)))
+    };
+    let after = room(&pool.as_reached());
+    if pool.layout().copies == 1 || after >= room(pool) {
+        return Ok(());
+    }
+    let most = (after as f64 * FULLEST_SECOND_HOST) as u64;
+    live_bytes_beyond(pool, most).await?.map_or(Ok(()), |live| {
+        Err(AdminError::Invalid(format!(
+            "every write needs a second host, so this move would leave room for {} MiB, and the pool holds {} MiB; nothing \
+             was changed. Run the node where it was, and first add one outside the largest host. Or move more nodes at \
+             once, with their new addresses in --pool",
+            most >> 20,
+            live.div_ceil(1 << 20)
         )))
     })
 }

@@ -18,7 +18,9 @@ use tenure_host::hooks;
 use tenure_pool::{MemberId, Pool};
 
 pub(crate) use self::check::Checks;
-pub use self::departure::{declare_lost, drain, insist_on_room_at, replace_empty_disks};
+pub use self::departure::{
+    declare_lost, drain, insist_on_room_after_moves, insist_on_room_at, replace_empty_disks,
+};
 pub(crate) use self::pace::Pace;
 pub use self::repair::{Progress, RepairError, repair};
 pub use self::survey::{Wholeness, survey};

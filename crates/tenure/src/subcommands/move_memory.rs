@@ -21,7 +21,7 @@ pub struct Args {
 pub fn run(mut args: Args) -> Result<()> {
     args.pool.pool.push(args.address.clone());
     args.pool.with_pool(async move |pool| {
-        let check = async || tenure_partition::insist_on_room_at(&pool, &args.address).await;
+        let check = async || tenure_partition::insist_on_room_after_moves(&pool).await;
         let member =
             args.patience.retry(async || tenure_pool::set_address(&pool, &args.address, check).await).await?;
         Ok(writeln!(io::stdout(), "Memory node {member} is now at {}.", args.address)?)

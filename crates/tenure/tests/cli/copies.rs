@@ -337,6 +337,21 @@ fn a_move_to_a_second_host_that_could_not_hold_a_copy_of_everything_is_refused()
 }
 
 #[test]
+fn a_move_that_leaves_one_of_two_hosts_too_small_is_refused() {
+    let mut site = Site::new(&[1, 1, 2, 2], 16, "");
+    site.write(0..3600);
+    site.start_on(3, 1);
+    fails(
+        &site.line(&format!("move-memory --address {}", site.memory[3].address)),
+        "move more nodes at once",
+    );
+    site.start_on(2, 1);
+    [2, 3].into_iter().for_each(|member| site.move_to(member, 1));
+    site.restart_compute();
+    site.write(0..3600);
+}
+
+#[test]
 fn members_that_move_together_are_made_to_find_each_other() {
     let mut site = Site::new(&[1, 2, 3], 16, "");
     let former = site.line("move-memory");
