@@ -1,10 +1,12 @@
-"""Step 2 of an upgrade from 0.3.0, for a pool that once had a disk replaced. The first memory node gets the new release.
+"""An upgrade from 0.3.0, for a pool that once had a disk replaced. The compute nodes get the new release, as the changelog says,
+and then the first memory node. --memory-first leaves the compute nodes as they are, and is expected to fail.
 
 Right: its /ready passes, since a rolling update waits for that. --control replaces no disk. TENURE_0_3_0 names the old program.
 """
 
 import contextlib
 import os
+import sys
 import urllib.request
 
 from harness.checks import Failure, check, expect, judge, wait_for
@@ -24,6 +26,12 @@ def case(lab, control):
         expect(pool.do("repair"), 0, "repair")
     pool.await_safe()
 
+    if "--memory-first" not in sys.argv:
+        pool.stop_compute()
+        lab.binary = new
+        pool.start_compute()
+        pool.await_safe()
+
     node, metrics = pool.memory[0], text(free_address())
     node.kill()
     node.command = [new, *node.command[1:], "--metrics-listen", metrics]
@@ -33,7 +41,7 @@ def case(lab, control):
     with contextlib.suppress(Failure):
         took = wait_for(lambda: opener.open(f"http://{metrics}/ready", timeout=2), "ready", 20)
     seen = "had not passed after 20 s" if took is None else f"passed after {took:.1f} s"
-    return judge(took is not None, f"0.3.0's status was ok and safe, and the upgraded node's /ready {seen}")
+    return judge(took is not None, f"status was ok and safe, and the upgraded node's /ready {seen}")
 
 
 main(case)
