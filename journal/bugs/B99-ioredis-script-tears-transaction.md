@@ -1,4 +1,4 @@
-Status: open. It showed in 3 runs of 3 on `8dd6fd5`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
+Status: fixed. [The cause and the fix](B99-script-lost-to-a-redirect.md) have their own page. It showed in 3 runs of 3 on `8dd6fd5`, and not on 0.3.0 (2 runs).
 
 # B99: after a join, ioredis's transactions with a script are applied in part
 

@@ -75,12 +75,12 @@ fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves(
                         let wire = wires.entry(*owner).or_insert_with(|| Wire::connect(*owner));
                         let reply = wire.call(&format!("INCR k{key}"));
                         let Some(target) = moved_to(&reply) else { return Some(reply) };
-                        let is_first = redirected.insert((*owner, key));
-                        // A key that has come back is served only on a new connection.
-                        if std::mem::replace(owner, target) == target {
-                            assert!(!is_first && wire.is_closed(), "redirected to itself");
-                            wires.remove(owner);
-                            redirected.retain(|&(node, _)| node != target);
+                        let asked = std::mem::replace(owner, target);
+                        assert_ne!(asked, target, "redirected to itself");
+                        // A key that has come back is served only on a new connection. No other may close.
+                        if !redirected.insert((asked, key)) {
+                            wires.remove(&asked);
+                            redirected.retain(|&(node, _)| node != asked);
                         }
                         None
                     });
