@@ -29,6 +29,10 @@ const TAKEN_FOR_IOREDIS: Bytes = Bytes::from_static(
     b"-ERR this client gives no name and greets as ioredis does, which drops a WATCH unnoticed and would lose updates; \
       use SET with IFEQ, or a script (EVAL); if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name\r\n",
 );
+const TAKEN_FOR_GLIDE: Bytes = Bytes::from_static(
+    b"-ERR this client greets as GLIDE does, which drops a WATCH unnoticed and would lose updates; use SET with IFEQ, \
+      or a script (EVAL); if it is not GLIDE, use RESP2, or do not begin with PING, READONLY or INFO REPLICATION\r\n",
+);
 
 /// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
 /// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
@@ -39,7 +43,15 @@ pub fn prohibition(connection: &Connection) -> Option<Bytes> {
         || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
         || session.is_node_redis() && is_cluster
         || session.is_redis_py() && session.habit == Habit::ChecksHealth;
-    drops_watches.then(|| if session.library.is_empty() { TAKEN_FOR_IOREDIS } else { UNSAFE_LIBRARY })
+    drops_watches.then(|| {
+        if session.library.is_empty() {
+            TAKEN_FOR_IOREDIS
+        } else if session.is_glide() && !session.is_library(&["glide"]) {
+            TAKEN_FOR_GLIDE
+        } else {
+            UNSAFE_LIBRARY
+        }
+    })
 }
 
 pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
