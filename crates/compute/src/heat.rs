@@ -79,6 +79,8 @@ struct Tally {
 #[derive(Default)]
 pub struct Heat {
     is_visited: Cell<bool>,
+    /// For the control plane, which resets it.
+    pub has_given_a_map: Cell<bool>,
     until_sample: Cell<u32>,
     tally: RefCell<Tally>,
     /// The slots of the keys that were above [`SHARING_RATE`] in the last window.
@@ -94,7 +96,7 @@ impl Heat {
         }
     }
 
-    /// A client has asked for a key or a slot map. Not sampled, since one is proof that clients reach this node.
+    /// A client has asked for a key. Not sampled, since one is proof that clients reach this node.
     #[inline]
     pub fn note_visit(&self) {
         self.is_visited.set(true);

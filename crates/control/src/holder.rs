@@ -38,8 +38,13 @@ pub trait Holder: 'static {
     /// or forwarded them. Requests from peers and siblings do not count. Only the busiest few matter.
     fn take_slot_requests(&self) -> Vec<(u16, u32)>;
 
-    /// Whether a client has asked this worker for a key or a slot map since the last call.
-    fn take_client_visit(&self) -> bool {
+    /// Whether a client has asked this worker for a key since the last call.
+    fn take_key_visit(&self) -> bool {
+        false
+    }
+
+    /// Whether one has asked it for a slot map, unless that may have been a monitor on this machine.
+    fn take_map_visit(&self) -> bool {
         false
     }
 

@@ -7,7 +7,7 @@ use tenure_host::{Instant, now, time_behind};
 use tenure_pool::{PartitionId, Pool};
 
 use crate::board::cell::REPORT_BYTES;
-use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, Rate, Report};
+use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, Rate, Report, Visits};
 use crate::holder::Holder;
 use crate::shared::Shared;
 use crate::succession::timing::{BEAT, LONGEST};
@@ -81,7 +81,8 @@ pub struct Meter {
     looked_at: Instant,
     behind_when_looked: u64,
     busy_at: Option<Instant>,
-    visited_at: Option<Instant>,
+    key_visit_at: Option<Instant>,
+    map_visit_at: Option<Instant>,
     /// Each slot's requests since the last report.
     slots: BTreeMap<u16, u32>,
     traffic: Gauge,
@@ -100,13 +101,14 @@ fn micros_behind() -> u64 {
 impl Meter {
     pub fn new(pool: &Pool) -> Meter {
         let (traffic, behind) = (Gauge::new(pool_bytes(pool)), Gauge::new(micros_behind()));
-        let (busy_at, visited_at, slots, gauges) = Default::default();
+        let (busy_at, key_visit_at, map_visit_at, slots, gauges) = Default::default();
         Meter {
             sampled_at: now(),
             looked_at: now(),
             behind_when_looked: behind.count,
             busy_at,
-            visited_at,
+            key_visit_at,
+            map_visit_at,
             slots,
             traffic,
             behind,
@@ -178,10 +180,14 @@ impl Meter {
         if report.requests_per_second > 0 || !report.busy_slots.is_empty() {
             self.busy_at = Some(now());
         }
-        if holder.take_client_visit() {
-            self.visited_at = Some(now());
-        }
-        report.has_clients = self.visited_at.is_some_and(|then| then.elapsed() < VISIT);
+        self.key_visit_at = holder.take_key_visit().then(now).or(self.key_visit_at);
+        self.map_visit_at = holder.take_map_visit().then(now).or(self.map_visit_at);
+        let is_recent = |visit: Option<Instant>| visit.is_some_and(|then| then.elapsed() < VISIT);
+        report.visits = match (is_recent(self.map_visit_at), is_recent(self.key_visit_at)) {
+            (true, _) => Visits::Maps,
+            (false, true) => Visits::Keys,
+            (false, false) => Visits::None,
+        };
     }
 }
 

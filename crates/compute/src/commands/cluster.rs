@@ -24,7 +24,7 @@ pub fn answer(worker: &Worker, connection: &Connection, request: &Request) -> By
     let protocol = connection.session.borrow().protocol;
     let map = |form| {
         if !may_be_a_local_monitor(worker, connection) {
-            worker.heat.note_visit();
+            worker.heat.has_given_a_map.set(true);
         }
         encoded_map(worker, form, protocol, connection)
     };

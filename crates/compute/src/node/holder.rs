@@ -50,8 +50,12 @@ impl Holder for StoreHolder {
         self.heat.take_slot_requests()
     }
 
-    fn take_client_visit(&self) -> bool {
+    fn take_key_visit(&self) -> bool {
         self.heat.take_visit()
+    }
+
+    fn take_map_visit(&self) -> bool {
+        self.heat.has_given_a_map.take()
     }
 
     fn has_bound_its_address(&self) -> bool {

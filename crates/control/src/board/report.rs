@@ -71,6 +71,16 @@ pub struct Dispute {
     pub is_here: bool,
 }
 
+/// What clients have lately asked a worker for. Its rates cannot say: they count expiry and other nodes' requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Visits {
+    None,
+    /// Perhaps only from its own machine.
+    Keys,
+    /// As clients do whose requests fail elsewhere.
+    Maps,
+}
+
 /// The order of the fields is the stored format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -96,8 +106,7 @@ pub struct Report {
     /// The seats of some partition that it owns are out of its reach.
     pub lacks_seats: bool,
     pub reach: Reach,
-    /// Clients have lately reached it. Its rates cannot say: they count expiry and other nodes' requests, and no maps.
-    pub has_clients: bool,
+    pub visits: Visits,
 }
 
 impl Report {
@@ -118,7 +127,7 @@ impl Report {
             busiest: Vec::new(),
             lacks_seats: false,
             reach: Reach::default(),
-            has_clients: false,
+            visits: Visits::None,
         }
     }
 

@@ -99,7 +99,7 @@ impl Reachability {
                     doubted_since: None,
                     may_appeal: record.standing == Standing::Trusted && !is_final,
                     has_returned: record.has_returned || record.standing == Standing::Unreachable,
-                    has_won_appeal: record.may_appeal && own.is_near_clients,
+                    has_won_appeal: record.may_appeal && own.is_near_seekers,
                 };
             }
             record.has_returned &= is_half(own.missed_by.len(), witnesses);
@@ -170,7 +170,7 @@ impl Reachability {
             Standing::Unreachable if conviction.is_some() || record.has_returned => {
                 (record.standing, Duration::ZERO)
             }
-            Standing::Unreachable if is_missed && record.may_appeal && own.is_near_clients => {
+            Standing::Unreachable if is_missed && record.may_appeal && own.is_near_seekers => {
                 (Standing::Trusted, confirmed)
             }
             Standing::Unreachable if own.is_vouched_for || has_only_clients => (Standing::Trusted, REDEEMED),
@@ -187,7 +187,7 @@ impl Reachability {
         if own.is_reached() {
             // It may be on an island with those that reach it. But a witness that is only short of CPU misses it too.
             let across =
-                accusers.filter(|&(it, is_heard)| it.is_near_clients && !it.is_strained && !is_heard);
+                accusers.filter(|&(it, is_heard)| it.is_near_seekers && !it.is_strained && !is_heard);
             return (!own.is_near_clients && is_half(across.count(), witnesses)).then_some(Duration::ZERO);
         }
         let delay = |(it, is_heard): (&Evidence, bool)| {
@@ -227,6 +227,7 @@ mod tests {
 
     use super::*;
     use crate::Effort;
+    use crate::board::report::Visits;
     use crate::planner::fleet::Fleet;
     use crate::reach::Reach;
     use crate::worker::tests::worker;
@@ -235,6 +236,8 @@ mod tests {
         reachability: Reachability,
         published: Workers,
         strained: Vec<CellId>,
+        /// Of the nodes that have clients.
+        visits: Visits,
         now: Instant,
     }
 
@@ -246,6 +249,7 @@ mod tests {
                 reachability: Reachability::new(&published),
                 published,
                 strained: Vec::new(),
+                visits: Visits::Maps,
                 now: Instant(0),
             }
         }
@@ -268,10 +272,11 @@ mod tests {
                     others.map(|&to| NodeId(to.into()).into()).collect()
                 };
                 let reach = Reach { reached: found(true), missed: found(false) };
+                let visits = if busy.contains(&from) { self.visits } else { Visits::None };
                 let effort = Effort::strained_if(self.strained.contains(&from));
                 let plain = Report::new(worker(from, Active).identity);
                 // Expiry makes requests on every node.
-                Report { reach, has_clients: busy.contains(&from), effort, requests_per_second: 1, ..plain }
+                Report { reach, visits, effort, requests_per_second: 1, ..plain }
             };
             let reports = Vec::from_iter(nodes.iter().map(report));
             for _ in 0..ms / 100 {
@@ -396,6 +401,15 @@ mod tests {
         assert_eq!(rig.after(9000, &all, &[], finds), [Unreachable, Active, Active]);
         assert_eq!(rig.after(1000, &all, &[0], finds), [Active, Unreachable, Unreachable]);
         assert_eq!(rig.after(9000, &all, &[], finds), [Active, Unreachable, Unreachable]);
+    }
+
+    #[test]
+    fn a_lone_node_whose_clients_ask_only_for_keys_neither_deposes_two_nor_appeals() {
+        let (mut rig, all, finds) = (Rig::new(3), [0, 1, 2], |from, to| Some(from != 0 && to != 0));
+        rig.visits = Visits::Keys;
+        assert_eq!(rig.after(9000, &all, &[0], finds), [Active; 3]);
+        assert_eq!(rig.after(500, &all, &[], finds), [Unreachable, Active, Active]);
+        assert_eq!(rig.after(9000, &all, &[0], finds), [Unreachable, Active, Active]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::board::report::Report;
+use crate::board::report::{Report, Visits};
 use crate::reach::Tag;
 use crate::worker::NodeId;
 
@@ -17,6 +17,8 @@ pub struct Evidence {
     pub has_clients: bool,
     /// It has clients, or a chain leads to it from a node that has.
     pub is_near_clients: bool,
+    /// The same, of clients that ask for maps. Only those show that clients are looking for keys on its side.
+    pub is_near_seekers: bool,
     pub is_strained: bool,
     pub lateness: Duration,
 }
@@ -37,7 +39,7 @@ impl Testimony {
     pub fn new<'a>(
         reports: impl Iterator<Item = &'a Report>,
         trusted: Vec<NodeId>,
-        had_clients: impl Fn(NodeId) -> bool,
+        had_seekers: impl Fn(NodeId) -> bool,
     ) -> Testimony {
         let mut testimony = Testimony::default();
         let nodes = &mut testimony.nodes;
@@ -45,7 +47,8 @@ impl Testimony {
             let witness = report.identity.node;
             let own = nodes.entry(witness.into()).or_default();
             own.reaches.extend(&report.reach.reached);
-            own.has_clients |= report.has_clients || had_clients(witness);
+            own.is_near_seekers |= report.visits == Visits::Maps || had_seekers(witness);
+            own.has_clients |= report.visits == Visits::Keys || own.is_near_seekers;
             own.is_near_clients = own.has_clients;
             own.is_strained |= report.effort.is_strained() && report.requests_per_second > 0;
             own.lateness = own.lateness.max(Duration::from_millis(report.lateness_ms.into()));
@@ -57,6 +60,8 @@ impl Testimony {
             }
         }
         let with_clients = nodes.iter().filter(|(_, it)| it.has_clients).map(|(&tag, _)| tag).collect();
+        let with_seekers = nodes.iter().filter(|(_, it)| it.is_near_seekers).map(|(&tag, _)| tag).collect();
+        testimony.spread(with_seekers, |it| &mut it.is_near_seekers);
         testimony.spread(with_clients, |it| &mut it.is_near_clients);
         testimony.spread(trusted.into_iter().map(Tag::from).collect(), |it| &mut it.is_vouched_for);
         testimony
