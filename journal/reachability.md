@@ -4,7 +4,7 @@ Beats show that a node reaches the pool. They say nothing of its advertised addr
 Clients cannot report, so other nodes stand in for them. [The rule](../docs/control-plane.md#nodes-that-cannot-be-reached) is in the manual. These were the choices; the other sides were reasoned through, not built.
 
 - **Who looks.** Heirs already keep channels to the owners that they watch. But a joiner owns nothing, and a node that loses its keys would lose its watchers, be forgotten, and get keys again.
-  So witnesses come from a ring by node id, which no move changes. That is also why two nodes cannot depose each other in turn: no verdict changes who looks, and a deposed node is no longer believed.
+  So witnesses come from a ring by node id, which no move changes. No verdict changes who looks, and a deposed node is no longer believed.
 - **New connections, not pings.** A proxy that stops listening, a full accept queue and a name that is pointed elsewhere all leave old connections working.
   The cost is twelve connections a second to each node, which show in `total_connections_received`. The handshake exists already, and names the node that it wants.
 - **None reaches it, or most fail.** With a majority rule, a fleet split into equal halves that clients both reach would drain half of its nodes, and fewer witnesses would have to be starved at once.

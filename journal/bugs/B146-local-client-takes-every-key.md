@@ -9,6 +9,8 @@
   In `conviction`, one accuser is half of two witnesses, so it deposes two nodes that reach each other.
 - **Fix.** Only requests for maps let a minority depose nodes that reach each other, or win an appeal. Clients send those when their requests fail elsewhere, and those from a node's own machine do not count.
   Requests for keys still protect a node, and decide between two. To ignore local ones would blind a node whose clients come through a proxy on its machine.
+- **Result.** The script `local_client_takes_every_key` saw no healthy node deposed, in three runs. Its clients waited 5.1 to 5.2 s, and 3.1 s with no local client:
+  the cut node keeps its own keys until a time-out of 3 s has sent one of them to the others for a map.
 - **Cost.** Where all clients use the any-key port, two of three that are cut off together keep their keys.
 - **What remains**, by reasoning. A cluster client that is cut off with the node, and has another address, looks like B116's. The healthy nodes then win their keys back by appeal.
 - **Test.** `a_lone_node_whose_clients_ask_only_for_keys_neither_deposes_two_nor_appeals`.

@@ -333,8 +333,8 @@ mod tests {
     #[test]
     fn an_unreachable_node_has_keys_only_while_it_is_alone() {
         let mut rig = Rig::new(2);
-        rig.after(700, &[0, 1], &[], |_, to| Some(to == 0));
-        rig.after(9000, &[1], &[], |_, _| None);
+        assert_eq!(rig.after(700, &[0, 1], &[], |_, to| Some(to == 0)), [Active, Unreachable]);
+        assert_eq!(rig.after(9000, &[1], &[], |_, _| None), [Unreachable]);
         assert_eq!(rig.receivers(), [1]);
         assert_eq!(rig.after(9000, &[1, 2], &[], |_, _| Some(false)), [Unreachable, Active]);
         assert_eq!(rig.receivers(), [2]);
