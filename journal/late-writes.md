@@ -40,7 +40,7 @@ If the key has been written since by another way, the write goes back (`worker/r
 | Option | Why not, or what it costs |
 |---|---|
 | Only look at the client as the order leaves | Built, and kept. Alone it left 1 write of 243 undone, since sockets queue too. |
-| Send back every write whose key was written meanwhile | None would reach a hot key. So one under 100 ms old is exempt, and so is a slot's second try. |
+| Send back every write whose key was written meanwhile | None would reach a hot key. So one under 40 ms old is exempt, and so is a slot's second try. |
 | Hold the key at the owner until the sender confirms | It would cover hot keys too, but a slow link would then stop the key for everyone. On paper. |
 | Drop and restart, as for a silence | Under overload each hot key would have the whole channel sent again. On paper. |
 
@@ -49,7 +49,7 @@ If the key has been written since by another way, the write goes back (`worker/r
 - The first write after 150 ms of quiet takes 0.5 ms longer, or 3 ms if 1,200 bytes came with it, or up to 50 ms if its client goes on sending fast. Reads and busy connections pay nothing.
 - The first forwarded write after 150 ms of quiet on its channel is sent twice, and so are the orders that follow it within a round trip.
 - That write also waits for a reading of the pool's clocks, 100 ms at most ([B137](bugs/B137-woken-machine-forwards.md)).
-- Each write notes its keys in a table of 768 KiB a thread. A forwarded write that is over 100 ms old, to a key that others write, crosses twice and stalls its lane meanwhile. Throughput was not measured.
+- Each write notes its keys in a table of 768 KiB a thread. A forwarded write that is over 40 ms old, to a key that others write, crosses twice and stalls its lane meanwhile. Throughput was not measured.
 - No write crosses a link that stalls for 150 ms in every round trip. Those get `TRYAGAIN` after 3 s.
 - A client that is quiet, writes, and closes without waiting for the reply gets `TRYAGAIN`, or never hears of it.
 
@@ -58,4 +58,4 @@ If the key has been written since by another way, the write goes back (`worker/r
 No node can tell these from a client that is still waiting: a hang-up that is later than the wait or never comes; a client's link that delays everything evenly, with no silence;
 and a connection's first request, if the connection is itself made late. A library that waits for the reply to a greeting cannot meet the last.
 Between nodes, a write to a contended key is trusted on its second crossing unless that meets a silence. `tests/known-bugs/run BINARY B75` shows this and the first.
-By the code, a write's age counts from when its node took it, so one that waited over 100 ms in its client's socket can pass for young.
+By the code, a write's age counts from when its node took it, so one that waited over 160 ms in its client's socket can pass for young.

@@ -54,6 +54,8 @@ pub struct Operation {
     pub is_in_doubt: bool,
     /// Its slot has had a write sent back for another client's. See `worker::recent_writes`.
     pub is_contended: bool,
+    /// When its client was last seen there, by the clock of the node that it is on its way to.
+    pub seen_at: Option<Instant>,
     /// Of a write from another node.
     pub permit: Option<Permit>,
     /// Of a client's request.
@@ -92,6 +94,7 @@ impl Operation {
             held_since: None,
             is_in_doubt: false,
             is_contended: false,
+            seen_at: None,
             permit: None,
             timing: Timing::default(),
             reply: None,

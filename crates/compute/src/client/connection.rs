@@ -181,6 +181,7 @@ impl Connection {
 
     pub fn raise_barrier(&self) {
         self.barrier.set(true);
+        self.lateness.has_met_barrier.set(true);
     }
 
     /// Runs `call` again when every earlier request has been answered.

@@ -71,9 +71,12 @@ pub async fn flush(worker: &Rc<Worker>, connection: &Rc<Connection>, call: &Call
 
 /// Returns only when every delete that it began has its answer, or one could land after the client's next write.
 async fn flush_all(worker: &Rc<Worker>, connection: &Rc<Connection>) -> Replied {
-    let (began, failures, client) = (now(), RefCell::new(Vec::new()), connection.clone());
+    let (failures, client, lateness) = (RefCell::new(Vec::new()), connection.clone(), &connection.lateness);
+    // Until then a hang-up is a half-close. After a silence none is. See `serving::late`.
+    let is_doubted = now() < lateness.doubted_until.get();
+    let trusted_until = now() + HALF_CLOSE.saturating_sub(lateness.waited.get()) * u32::from(!is_doubted);
     let is_given_up =
-        Rc::new(move || client.is_stale.get() || client.has_hung_up() && began.elapsed() > HALF_CLOSE);
+        Rc::new(move || client.is_stale.get() || client.has_hung_up() && now() >= trusted_until);
     let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
     let flush_one = async |partition| {
         let mut next_hash = Some(0);

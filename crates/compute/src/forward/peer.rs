@@ -24,8 +24,8 @@ use crate::channel::fence::Witness;
 use crate::channel::message::{Message, Order};
 use crate::channel::window::{WINDOW_BYTES, long_bytes};
 use crate::flight::{Charge, Flight, OPERATION_BYTES};
-use crate::operation::Channel;
-use crate::routing::{self, HALF_CLOSE};
+use crate::operation::{Channel, Origin};
+use crate::routing::{self, BEFORE_ANY_TIME_OUT, HALF_CLOSE};
 use crate::worker::Worker;
 
 /// A node that owes answers is given up after this much silence...
@@ -144,9 +144,9 @@ async fn send(worker: &Worker, channel: &Channel, stream: &Stream) -> Result<Nev
 /// Says what is known of a write's client as the order leaves, which may be seconds after it was queued.
 #[inline]
 fn vouch_for(worker: &Worker, channel: &Channel, order: &mut Order) {
-    let pending = channel.pending.borrow();
+    let mut pending = channel.pending.borrow_mut();
     let Some((_, Pending::One(write))) =
-        pending.get(order.id as usize).filter(|_| order.work.access() != Access::Read)
+        pending.get_mut(order.id as usize).filter(|_| order.work.access() != Access::Read)
     else {
         return;
     };
@@ -154,8 +154,15 @@ fn vouch_for(worker: &Worker, channel: &Channel, order: &mut Order) {
         // So it is asked for again, and refused in its order.
         order.permit = None;
     } else if let Some(permit) = order.permit.as_mut().filter(|_| !write.is_contended) {
-        let (seen_at, youth) = (channel.clock.get(), write.timing.began() + HALF_CLOSE - now());
-        permit.witness = Some(Witness { seen_at, young_until: seen_at + youth });
+        let age = write.timing.began().elapsed();
+        // One that has closed its half could give up unseen.
+        let has_hung_up =
+            || matches!(&write.origin, Origin::Client(connection, _) if connection.has_hung_up());
+        let seen_at =
+            write.seen_at.filter(|_| age >= HALF_CLOSE && has_hung_up()).unwrap_or(channel.clock.get());
+        write.seen_at = Some(seen_at);
+        permit.witness =
+            Some(Witness { seen_at, young_until: seen_at + BEFORE_ANY_TIME_OUT.saturating_sub(age) });
     }
 }
 

@@ -32,6 +32,7 @@ pub fn settle(worker: &Worker, mut operation: Box<Operation>, answer: Answer) {
     lanes.note_back(partition);
     if matches!(answer, Answer::Returned) {
         hooks::probe("compute: work came back from the wrong place");
+        operation.seen_at = None;
         return lanes.stall(partition, Some(operation));
     }
     if not_applied {

@@ -29,6 +29,8 @@ const OUTAGE: Duration = Duration::from_secs(1);
 const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
 /// A client may close its sending half along with its requests. One that has also waited this long has given up.
 pub const HALF_CLOSE: Duration = Duration::from_millis(100);
+/// A request can be taken 160 ms late unnoticed, and a client may time out after 200 ms. So none does for this long.
+pub const BEFORE_ANY_TIME_OUT: Duration = Duration::from_millis(40);
 const TICK: Duration = Duration::from_millis(1);
 const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
 pub const STALE: Bytes = Bytes::from_static(
@@ -131,14 +133,19 @@ pub(super) fn reason_to_give_up(
     }
     let timed_out_at = worker.lanes.with(operation.partition, |lane| lane.timed_out_at);
     let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
-    // An owner asks again for a write that follows a silence, and the round trip is too short for a client to have given up.
-    let is_fresh = || outlook.is_expected_soon && now < operation.timing.began() + HALF_CLOSE;
+    // An owner asks again for a write that follows a silence. That may be too quick for a client to have given up. If not,
+    // the owner can still tell whether the key has been written since the first copy left.
+    let is_fresh = |connection| {
+        let is_guarded = operation.seen_at.is_some() || !operation.writes();
+        outlook.is_expected_soon
+            && (now < operation.timing.began() + HALF_CLOSE || is_guarded && has_closed_early(connection))
+    };
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
         Origin::Client(connection, _)
             if connection.is_closed()
                 || connection.has_hung_up()
-                    && (!outlook.is_expected_here && !is_fresh() || held >= HALF_CLOSE) =>
+                    && (!outlook.is_expected_here && !is_fresh(connection) || held >= HALF_CLOSE) =>
         {
             connection.is_stale.update(|is_stale| is_stale || held >= HALF_CLOSE);
             return Some(Answer::Refused(explain_wait(worker, operation.partition)));
@@ -174,7 +181,7 @@ fn is_overtaken(read: &Operation) -> bool {
 /// Whether its hang-up, and so all its requests, had come before the client could have timed out.
 pub fn has_closed_early(connection: &Connection) -> bool {
     let busy_since = connection.lateness.busy_since.get().max(connection.opened);
-    connection.hung_up_at().is_some_and(|at| at < busy_since + HALF_CLOSE)
+    connection.hung_up_at().is_some_and(|at| at < busy_since + BEFORE_ANY_TIME_OUT)
 }
 
 /// Of a write that has not left this node: whether its client is known to have gone on without it.

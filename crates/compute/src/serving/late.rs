@@ -31,26 +31,47 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// Whether the request that has just been read must wait. If so, it is parked.
 #[inline]
 pub(super) fn holds(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request) -> bool {
-    let (lateness, now) = (&connection.lateness, latest_reading());
-    if now >= connection.latest.get().began().max(connection.opened) + SILENCE
-        && !has_closed_early(connection)
+    let lateness = &connection.lateness;
+    let is_first = !lateness.has_followers.replace(connection.input.borrow().bytes() > 0);
+    if is_first {
+        lateness.waited.take();
+        lateness.has_met_barrier.take();
+    }
+    let is_held = holds_again(worker, connection, request);
+    let now = lateness.looked_at.get();
+    if is_first
+        && now >= lateness.doubted_until.get()
+        && !connection.owes_replies()
+        && connection.hung_up_at().is_none()
     {
+        lateness.busy_since.set(now);
+    }
+    if is_held {
+        worker.counters.commands.add();
+    }
+    is_held
+}
+
+/// As [`holds`], for one that was parked. Its client may have given up meanwhile.
+#[inline]
+pub(super) fn holds_again(worker: &Rc<Worker>, connection: &Rc<Connection>, request: &Request) -> bool {
+    let (lateness, now) = (&connection.lateness, latest_reading());
+    // Waits at barriers add up, since a client's patience may be for its whole pipeline.
+    let silence = now - lateness.looked_at.replace(now).max(connection.opened) + lateness.waited.get();
+    if lateness.has_met_barrier.take() {
+        lateness.waited.set(silence);
+    }
+    if silence >= SILENCE && !has_closed_early(connection) {
+        lateness.waited.take();
         lateness.doubted_until.set(now + AFTERMATH);
         lateness.wants_a_wait.set(true);
     }
-    if now >= lateness.doubted_until.get() {
-        if !connection.owes_replies() && connection.hung_up_at().is_none() {
-            lateness.busy_since.set(now);
-        }
-        return false;
-    }
-    if notice_hang_up(connection) || !lateness.wants_a_wait.get() {
+    if now >= lateness.doubted_until.get() || notice_hang_up(connection) || !lateness.wants_a_wait.get() {
         return false;
     }
     let Some(call) = Call::new(request.clone()).ok().filter(|call| may_write(connection, call)) else {
         return false;
     };
-    worker.counters.commands.add();
     lateness.wants_a_wait.set(false);
     lateness.is_waiting.set(true);
     connection.parked.set(Some(Box::new(call)));
@@ -87,6 +108,7 @@ async fn wait_for_hang_up(worker: Rc<Worker>, connection: Rc<Connection>, mut ne
         new_bytes = received().saturating_sub(before);
     }
     notice_hang_up(&connection);
+    connection.lateness.looked_at.set(now());
     connection.lateness.is_waiting.set(false);
     worker.clients.want_visit(&connection);
 }

@@ -62,7 +62,9 @@ fn visit(worker: &Rc<Worker>, connection: &Rc<Connection>, time_slice: &TimeSlic
         let mut most_bytes = None;
         if connection.takes_requests() {
             if let Some(call) = connection.parked.take() {
-                commands::run(worker, connection, *call);
+                if !late::holds_again(worker, connection, call.request()) {
+                    commands::run(worker, connection, *call);
+                }
                 pacing::end_request(connection);
                 continue;
             }

@@ -68,7 +68,8 @@ fn a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool() {
     cluster.await_plan();
     let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
     let pipeline = encode(&Vec::from_iter((0..1500).map(|key| format!("SET {key} 1"))));
-    for (hang_up_ms, is_given_up) in [(0, false), (250, true)] {
+    // A time-out of 200 ms looks like the second if the node was 120 ms late in taking the pipeline.
+    for (hang_up_ms, is_given_up) in [(0, false), (80, true), (250, true)] {
         memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
         let mut wire = cluster.connect(0);
         wire.stream.write_all(&pipeline).unwrap();
@@ -152,6 +153,52 @@ fn writes_cross_a_slow_link_to_a_key_that_others_keep_writing() {
         assert_eq!(forwarded.join().unwrap().iter().find(|reply| error_code(reply).is_some()), None);
     });
     assert_eq!(direct.call(&format!("GET {key}")), bulk(count.to_string()));
+}
+
+#[test]
+fn what_waited_behind_other_requests_does_not_run_once_its_client_has_gone() {
+    let (cluster, port, link) = gateway_with_threads(1);
+    let (far, mut direct) = (key_beyond_link(&cluster), cluster.connect(1));
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let near = keys.find(|key| direct.named_for(key) == Some(cluster.address(1))).unwrap();
+    let [get, watch, set] = [format!("GET {far}"), format!("WATCH {far}"), format!("SET {near} old")];
+    // The last has no single wait that is long.
+    let cases = [(400, &[&get, "FLUSHALL"][..]), (400, &[&get, "TIME", &set]), (120, &[&get, &watch, &set])];
+    for (delay_ms, pipeline) in cases {
+        *link.delay.lock().unwrap() = Duration::from_millis(delay_ms);
+        let mut wire = Wire::connect(port);
+        wire.stream.write_all(&encode(pipeline)).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(direct.call(&format!("SET {near} new")), ok());
+        while wire.receive().is_ok() {}
+        assert_eq!(direct.call(&format!("GET {near}")), bulk("new"), "after {pipeline:?}");
+        *link.delay.lock().unwrap() = Duration::ZERO;
+        assert_eq!(Wire::connect(port).call(&get), bulk("first"));
+    }
+}
+
+#[test]
+fn a_half_closed_write_outlasts_a_slow_owner_unless_its_key_is_written_meanwhile() {
+    let (cluster, port, link) = gateway_with_threads(1);
+    let (key, mut direct) = (key_beyond_link(&cluster), cluster.connect(2));
+    for expected in ["delayed", "new"] {
+        thread::sleep(Duration::from_millis(100));
+        assert_eq!(Wire::connect(port).call(&format!("SET {key} first")), ok());
+        *link.stalls_at.lock().unwrap() = Some(b"delayed");
+        let (mut wire, stalled) = (Wire::connect(port), link.stalled.load(SeqCst));
+        wire.stream.write_all(&encode(&[format!("SET {key} delayed")])).unwrap();
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        eventually("the link stalls", || link.stalled.load(SeqCst) > stalled);
+        *link.stalls_at.lock().unwrap() = None;
+        thread::sleep(Duration::from_millis(200));
+        if expected == "new" {
+            assert_eq!(direct.call(&format!("SET {key} new")), ok());
+        }
+        link.deliver_and_go_on();
+        assert_eq!(wire.receive().unwrap() == ok(), expected == "delayed");
+        assert_eq!(direct.call(&format!("GET {key}")), bulk(expected));
+    }
 }
 
 #[test]
