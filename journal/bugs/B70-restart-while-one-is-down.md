@@ -19,6 +19,8 @@ It is void if B or C is declared lost, and is lifted before any seat moves. It t
 | as soon as it is missed | served | keys wait for C, even after a short pause of A |
 | **at once if its port is closed or its disk refused, and otherwise after 30 s** | served, once A is suspended | served, unless A was silent for 30 s |
 
+The last column also holds if only the owner is cut off from A. `status` then says already that no node is safe to stop.
+
 A node whose process has ended comes back untrusted, so suspending it gives up nothing. The same goes for a dead machine, but only time hints at that.
 
 **Still waits**, as before, until A returns or is declared lost:
@@ -29,7 +31,19 @@ A node whose process has ended comes back untrusted, so suspending it gives up n
 **Cost.** Each partition with a seat on a node that stops writes four more roots. The trade above is the only loss of availability.
 
 **Tests.** `two_memory_nodes_restart_in_turn_while_the_third_is_down`, on real processes under the audit's load. The model suspends any seat at any time, with an old disk from any moment, and breaks under each of five flaws.
-The drills are `restart-beside-the-dead`, `wrongly-suspended` and `lifted-in-part`, with five sabotages.
+The drills are `restart-beside-the-dead`, `wrongly-suspended` and `lifted-in-part`, with five sabotages. `restart_while_one_is_down --silent` shows what is left.
+
+The model was also checked once at larger sizes. It has no lost seats and no moves; those have only the simulator.
+
+| Owners | Begins | Steps of suspension | Restarts | Million states |
+|---|---|---|---|---|
+| 2 | with none | 4 | 1 | 41 |
+| 2 | with none | 2 | 2 | 33 |
+| 2 | firm | 3 | 2 | 55 |
+| 3 | firm | 2 | 1 | 71 |
+| 3 | firm | 0 | 2 | 9 |
+
+Three owners that begin with none and take two steps did not finish in six minutes. A build that suspended any seat that lagged passed 882 seeds of `contest` and 400 of `rollbacks`.
 
 **Earlier ideas that were unsafe.** Comparing counts of mutations: the old owner sees on B all that it ever saw there. Having B prove that its boot continues the last: a snapshot of a disk is what a crash would have left.
 Trusting a closed port as proof that A's boot has ended: a firewall can close it.
