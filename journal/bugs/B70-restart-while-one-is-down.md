@@ -17,15 +17,17 @@ It is void if B or C is declared lost, and is lifted before any seat moves. It t
 |---|---|---|
 | never | keys wait for A | served |
 | as soon as it is missed | served | keys wait for C, even after a short pause of A |
-| **at once if its port is closed or its disk refused, and otherwise after 30 s** | served, once A is suspended | served, unless A was silent for 30 s |
-
-The last column also holds if only the owner is cut off from A. `status` then says already that no node is safe to stop.
+| **when other owners miss it too: at once if its port is closed or its disk refused, and otherwise after 30 s** | served, once A is suspended | served, unless A was silent for 30 s |
 
 A node whose process has ended comes back untrusted, so suspending it gives up nothing. The same goes for a dead machine, but only time hints at that.
 
+**A regression, found by a fault test of the first version.** A firewall rejected one compute node's connections to A, so that node suspended it at once. Then B died, and its partitions stopped, though every other node reached A and C.
+An owner that is cut off already marks its root's check as unfinished. So a worker now reads the roots of up to 32 partitions with a seat on A, and suspends nothing while another owner's is finished.
+If all the owners of A's seats are cut off from it, as a lone compute node can be, they still take it for stopped. The drill is `missed-by-one`.
+
 **Still waits**, as before, until A returns or is declared lost:
 
-- B restarts before the suspension is firm. That is about 0.1 s after A's port closes, or a little over 30 s after it falls silent, or a proxy in front of it begins to drop connections. It takes an owner that is running.
+- B restarts before the suspension is firm. That is up to about a second after A's port closes, or a little over 30 s after it falls silent, or a proxy in front of it begins to drop connections. It takes an owner that is running.
 - B and C restart together. Letting them vouch for each other would be safe with one old disk, but would serve two old disks that A knows to be old.
 
 **Cost.** Each partition with a seat on a node that stops writes four more roots. The trade above is the only loss of availability.

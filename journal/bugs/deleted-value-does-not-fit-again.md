@@ -23,4 +23,6 @@ whose last segment has only deleted values.
 In the second row one node of three ended a segment or two short. The likely reason is that the delete's own log segment and the next index may go to any pair. So the patch only moves the edge, and it changes how every full pool
 claims and cuts. It was not kept.
 
+`tests/known-bugs/bugs/deleted_value_does_not_fit.py` shows it.
+
 Lending the difference from the reserve would take the room that deletes are promised. A margin for large puts would only move the edge too, since small puts would fill it.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tenure_host::now;
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
-use crate::authority::Authority;
+use crate::authority::{Authority, Hearsay};
 use crate::copies::Pace;
 use crate::cycle::Cleaner;
 use crate::format::place::{Segment, SegmentCopy};
@@ -30,6 +30,7 @@ pub struct Site {
     pub(crate) segments: Rc<Segments>,
     pub(crate) space: Rc<Space>,
     pub(crate) leases: Leases,
+    pub(crate) hearsay: Rc<Hearsay>,
     pub(crate) repair_pace: Pace,
 }
 
@@ -40,6 +41,7 @@ impl Site {
             space: Space::start(segments.clone()),
             segments,
             leases,
+            hearsay: Rc::default(),
             repair_pace: Pace::default(),
         })
     }

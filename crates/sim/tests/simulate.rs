@@ -76,6 +76,7 @@ const SABOTAGES: &[&str] = &[
     "C13.unheard",
     "C13.unpublished",
     "C14",
+    "C14.alone",
     "C14.counts",
     "C14.firm",
     "C14.ignored",

@@ -13,12 +13,13 @@ use smallvec::SmallVec;
 use tenure_host::{Instant, Signal, hooks, now, timeout};
 use tenure_pool::{Health, Lease, Leases, Members, Moment, PartitionId, Pool};
 
+use super::Hearsay;
 use super::quorum::Held;
-use crate::Error;
 use crate::format::opening::Opening;
 use crate::format::root::{LogPosition, Rank, Root, Run, SeatName};
 use crate::format::seat::Bid;
 use crate::segments::Segments;
+use crate::{Error, Site};
 
 /// One of the seats that the root names, or that a move needs or will need.
 pub(super) struct Place {
@@ -34,6 +35,7 @@ pub(crate) struct Authority {
     pub bid: Bid,
     pub(super) segments: Rc<Segments>,
     pub(super) leases: Leases,
+    pub(super) hearsay: Rc<Hearsay>,
     pub(super) places: RefCell<Vec<Place>>,
     /// The seat that is being primed.
     pub(super) incoming: Cell<Option<SeatName>>,
@@ -56,8 +58,7 @@ pub(crate) struct Authority {
 impl Authority {
     /// For a worker that has chosen `root` (C3), and settled its log up to `saved` (C8).
     pub fn new(
-        segments: Rc<Segments>,
-        leases: Leases,
+        site: &Site,
         id: PartitionId,
         (bid, root, held): (Bid, Root, Vec<Held>),
         saved: LogPosition,
@@ -69,9 +70,10 @@ impl Authority {
         let authority = Rc::new(Authority {
             id,
             bid,
-            majority: segments.pool.majority(),
-            segments,
-            leases,
+            majority: site.segments.pool.majority(),
+            segments: site.segments.clone(),
+            leases: site.leases.clone(),
+            hearsay: site.hearsay.clone(),
             places: RefCell::default(),
             incoming: Cell::default(),
             stray_since: Cell::default(),

@@ -5,10 +5,11 @@
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
 //! - `moving` takes a seat to another memory node.
-//! - `suspension` does without a seat whose memory node has stopped.
+//! - `suspension` does without a seat whose memory node has stopped, if `hearsay` agrees.
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
 mod handover;
+mod hearsay;
 mod held;
 mod inspect;
 mod mending;
@@ -22,6 +23,7 @@ mod upkeep;
 mod witnesses;
 
 pub use self::handover::{Offer, Offering};
+pub(crate) use self::hearsay::Hearsay;
 pub(crate) use self::held::Authority;
 pub use self::inspect::{SeatState, read_seats};
 pub(crate) use self::mending::SeizedSeats;

@@ -220,13 +220,7 @@ impl Partition {
         Rc::new(Partition {
             id,
             site: site.clone(),
-            authority: Authority::new(
-                site.segments.clone(),
-                site.leases.clone(),
-                id,
-                choice,
-                replay.position,
-            ),
+            authority: Authority::new(site, id, choice, replay.position),
             log: log.into(),
             index: index.into(),
             cleaner: Default::default(),

@@ -70,12 +70,17 @@ impl Authority {
         self.note_places_changed();
     }
 
-    /// A seat that merely lags or is briefly silent keeps its vote, which is needed if another fails before it is back.
+    /// A seat that lags, is briefly silent or is missed only here keeps its vote, which is needed if another fails.
     fn seat_to_suspend(&self, root: &Root) -> Option<SeatName> {
         let stopped = root.seats.iter().find(|name| self.pool().has_stopped(name.member))?;
         let can_vote = |name| self.held_in_reach(name).is_some_and(|held| held.sighting.is_trusted());
         let has_voters = root.seats.iter().all(|name| name == stopped || can_vote(name));
-        (has_voters && self.needs_suspension(stopped) && !hooks::sabotaged("C14")).then_some(stopped)
+        let is_agreed = || {
+            self.hearsay.do_others_miss(self.pool(), self.leases.cell(), stopped.member)
+                || hooks::sabotaged("C14.alone")
+        };
+        (has_voters && self.needs_suspension(stopped) && is_agreed() && !hooks::sabotaged("C14"))
+            .then_some(stopped)
     }
 
     /// Until the seat is held again. A move takes all three seats' votes into account, so it comes first.

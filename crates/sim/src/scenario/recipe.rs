@@ -327,6 +327,7 @@ impl Recipe {
             "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
             "C14" => Recipe::Drill(Drill::RestartBesideTheDead),
+            "C14.alone" => Recipe::Drill(Drill::MissedByOne),
             "C14.firm" | "C14.ignored" => Recipe::Drill(Drill::WronglySuspended),
             "C14.counts" | "C14.lifted" => Recipe::Drill(Drill::LiftedInPart),
             "C3.any" => Recipe::Drill(Drill::ForgottenRoot),

@@ -51,6 +51,8 @@ pub enum Drill {
     ForgottenPromise,
     /// A drill: one memory node stays down, while the others restart in turn
     RestartBesideTheDead,
+    /// A drill: one owner of two misses a memory node, and fails with another
+    MissedByOne,
     /// A drill: an owner suspends a seat that an heir reaches, and an old disk forgets that heir
     WronglySuspended,
     /// A drill: only one seat hears that a suspension is being lifted, and it forgets that
@@ -137,7 +139,7 @@ impl Drill {
             LaggingCheck => Some(2),
             LargeIndex => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
-            RestartBesideTheDead | WronglySuspended | LiftedInPart => Some(2),
+            RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
             _ => Some(1),
         }
@@ -161,7 +163,7 @@ impl Drill {
         };
         let (segments, partitions) = match self {
             Drill::CutFrees => (stranding::SEGMENTS, 1),
-            Drill::SweptCheckpoint => (SEGMENTS, 2),
+            Drill::SweptCheckpoint | Drill::MissedByOne => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
@@ -188,6 +190,7 @@ impl Drill {
             Drill::ForgottenPromise => told(seats::forgotten_promise(cluster).await),
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
+            Drill::MissedByOne => told(suspensions::missed_by_one(cluster).await),
             Drill::WronglySuspended => told(suspensions::wrongly_suspended(cluster).await),
             Drill::LiftedInPart => told(suspensions::lifted_in_part(cluster).await),
             Drill::TwoMajorities => told(seats::two_majorities(cluster).await),

@@ -70,6 +70,27 @@ pub async fn restart_beside_the_dead(cluster: &Rc<Cluster>) -> Outcome {
     read_afresh(cluster, &[&owner]).await
 }
 
+/// One owner misses a memory node that another reaches. It fails with a second, and its heir needs the first.
+pub async fn missed_by_one(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, neighbour) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    let [missed, failing, _] = draw_parts(cluster);
+    let own_the_next = neighbour.order(async |stage| {
+        let partition = stage.actor.site.take_over(1, u32::MAX).await?;
+        sleep(NOTICE).await;
+        partition.check_copies().await?;
+        sleep(NOTICE).await;
+        Ok(())
+    });
+    own_the_next.await?;
+    owner.cut_from(&[missed]);
+    sleep(LONG_SILENCE).await;
+    owner.tend_a_while().await?;
+    owner.write().await?;
+    owner.kill();
+    cluster.afflict(&cluster.memory_nodes()[failing], Ailment::Dead(Death::Kill));
+    read_afresh(cluster, &[]).await
+}
+
 /// Only the owner misses a seat. An heir takes that one and a second, which may not have heard of the suspension, and
 /// which then forgets the heir.
 pub async fn wrongly_suspended(cluster: &Rc<Cluster>) -> Outcome {
@@ -78,6 +99,9 @@ pub async fn wrongly_suspended(cluster: &Rc<Cluster>) -> Outcome {
     let node = cluster.memory_nodes().swap_remove(forgetful);
     owner.cut_from(&[missed]);
     sleep(LONG_SILENCE).await;
+    // This asks whether others miss it too, and the next suspends it.
+    owner.tend().await?;
+    sleep(NOTICE / 3).await;
     if cluster.world.dice.one_in(2) {
         owner.cut_from(&[forgetful]);
     }
