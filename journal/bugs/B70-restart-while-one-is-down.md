@@ -21,13 +21,14 @@ It is void if B or C is declared lost, and is lifted before any seat moves. It t
 
 A node whose process has ended comes back untrusted, so suspending it gives up nothing. The same goes for a dead machine, but only time hints at that.
 
-**A regression, found by a fault test of the first version.** A firewall rejected one compute node's connections to A, so that node suspended it at once. Then B died, and its partitions stopped, though every other node reached A and C.
+**A regression, found by a fault test of the first version (B150).** A firewall rejected one compute node's connections to A, so that node suspended it at once. Then B died, and its partitions stopped, though every other node reached A and C.
 An owner that is cut off already marks its root's check as unfinished. So a worker now reads the roots of up to 32 partitions with a seat on A, and suspends nothing while another owner's is finished.
+One look was not enough: the script still failed in one run of two, most likely because checks are also unfinished just after a partition's first writes. Now they must stay so for 0.6 s.
 If all the owners of A's seats are cut off from it, as a lone compute node can be, they still take it for stopped. The drill is `missed-by-one`.
 
 **Still waits**, as before, until A returns or is declared lost:
 
-- B restarts before the suspension is firm. That is up to about a second after A's port closes, or a little over 30 s after it falls silent, or a proxy in front of it begins to drop connections. It takes an owner that is running.
+- B restarts before the suspension is firm. That is one to two seconds after A's port closes, or a little over 30 s after it falls silent, or a proxy in front of it begins to drop connections. It takes an owner that is running.
 - B and C restart together. Letting them vouch for each other would be safe with one old disk, but would serve two old disks that A knows to be old.
 
 **Cost.** Each partition with a seat on a node that stops writes four more roots. The trade above is the only loss of availability.

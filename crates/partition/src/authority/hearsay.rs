@@ -19,11 +19,13 @@ const SAMPLE: usize = 32;
 const PAUSE: Duration = Duration::from_millis(200);
 /// For an inquiry, and then for its answer to be used.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A check is also unfinished for a moment after a partition's first writes, so all must stay so for this long.
+const STEADY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
 enum Inquiry {
     Running,
-    Ended { at: Instant, is_missed: bool },
+    Ended { at: Instant, missed_since: Option<Instant> },
 }
 
 /// One worker's.
@@ -33,12 +35,17 @@ pub(crate) struct Hearsay(RefCell<BTreeMap<MemberId, Inquiry>>);
 impl Hearsay {
     /// False until that has been seen, so the caller keeps asking. `cell` is this worker's.
     pub fn do_others_miss(self: &Rc<Self>, pool: &Pool, cell: Option<u32>, member: MemberId) -> bool {
-        match self.0.borrow().get(&member) {
+        let since = match self.0.borrow().get(&member).copied() {
             Some(Inquiry::Running) => return false,
-            Some(Inquiry::Ended { at, is_missed: true }) if at.elapsed() < PATIENCE => return true,
-            Some(Inquiry::Ended { at, .. }) if at.elapsed() < PAUSE => return false,
-            _ => {}
-        }
+            Some(Inquiry::Ended { at, missed_since }) if at.elapsed() < PATIENCE => {
+                let is_steady = missed_since.is_some_and(|since| at - since >= STEADY);
+                if is_steady || at.elapsed() < PAUSE {
+                    return is_steady;
+                }
+                missed_since
+            }
+            _ => None,
+        };
         self.0.borrow_mut().insert(member, Inquiry::Running);
         let (hearsay, pool) = (self.clone(), pool.clone());
         spawn(async move {
@@ -47,7 +54,8 @@ impl Hearsay {
             let answers =
                 timeout(PATIENCE, join_all(sample.map(|&id| is_heard_by_owner(&pool, cell, member, id))));
             let is_missed = answers.await.is_some_and(|answers| !answers.contains(&Some(true)));
-            hearsay.0.borrow_mut().insert(member, Inquiry::Ended { at: now(), is_missed });
+            let missed_since = is_missed.then(|| since.unwrap_or_else(now));
+            hearsay.0.borrow_mut().insert(member, Inquiry::Ended { at: now(), missed_since });
         });
         false
     }

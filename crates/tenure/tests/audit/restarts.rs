@@ -55,7 +55,7 @@ fn two_memory_nodes_restart_in_turn_while_the_third_is_down() {
     trial.fleet.kill(nodes[0]).unwrap();
     for victims in [vec![nodes[1]], [vec![nodes[2]], trial.compute_nodes()].concat()] {
         await_service(&recording);
-        // Owners take up to a second to agree that the first has stopped.
+        // Owners take over a second to agree that the first has stopped.
         sleep(Duration::from_secs(3));
         let began = recording.now();
         victims.iter().for_each(|&node| trial.fleet.kill(node).unwrap());

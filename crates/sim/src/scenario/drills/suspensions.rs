@@ -23,7 +23,7 @@ fn draw_parts(cluster: &Cluster) -> [usize; 3] {
 
 impl Puppet {
     async fn tend_a_while(&self) -> Outcome {
-        for _ in 0..3 {
+        for _ in 0..6 {
             sleep(NOTICE / 2).await;
             self.tend().await?;
         }
@@ -99,7 +99,9 @@ pub async fn wrongly_suspended(cluster: &Rc<Cluster>) -> Outcome {
     let node = cluster.memory_nodes().swap_remove(forgetful);
     owner.cut_from(&[missed]);
     sleep(LONG_SILENCE).await;
-    // This asks whether others miss it too, and the next suspends it.
+    // These two ask whether others miss it too, and the next suspends it.
+    owner.tend().await?;
+    sleep(NOTICE * 4 / 3).await;
     owner.tend().await?;
     sleep(NOTICE / 3).await;
     if cluster.world.dice.one_in(2) {
