@@ -28,7 +28,7 @@ If all the owners of A's seats are cut off from it, as a lone compute node can b
 
 **Still waits**, as before, until A returns or is declared lost:
 
-- B restarts before the suspension is firm. That is one to two seconds after A's port closes, or a little over 30 s after it falls silent, or a proxy in front of it begins to drop connections. It takes an owner that is running.
+- B restarts before the suspension is firm. That is one to two seconds after A's port closes, or about 40 s after it falls silent (the 30 s count from the first failed reconnection), or a proxy in front of it begins to drop connections. It takes an owner that is running.
 - B and C restart together. Letting them vouch for each other would be safe with one old disk, but would serve two old disks that A knows to be old.
 
 **Cost.** Each partition with a seat on a node that stops writes four more roots. The trade above is the only loss of availability.
