@@ -19,3 +19,10 @@ say which are silent.
 **Not changed.** A takeover that lasts over 200 ms while a link is silent is still marked. Until the log is read, nobody knows which members it needs.
 
 **Test.** `a_paused_memory_node_makes_no_owner_depose_another` in the audit.
+
+## A receiver that waited for its giver
+
+That test failed once in CI: one partition was taken, in 2 ms, from an owner that was serving it, 1.5 s into a pause. A receiver counted its wait for the giver, which can be a second
+of a cycle, as time in which it could not serve. So beside a silent link it marked the partition, and an heir could act on that mark as soon as the seats named the receiver.
+The count now begins when the seats have been given. The logs name no moves, so that this was the failure in CI is inferred; the false mark is shown by
+`a_receiver_that_waits_for_its_giver_beside_a_silent_memory_node_is_not_stuck` in `tenure-store`.

@@ -55,7 +55,13 @@ impl<O: Operation> Store<O> {
             return Err(Error::TimedOut("its index to load").into());
         }
         let (ownership, bytes_read) = (self.expect(id)?, offering.bytes_read());
-        self.welcome(&ownership, offering.receive(now() + patience, is_wanted).await)?;
+        // This is asked at each look at the seats, until they have been given. That wait is no failure to serve, and a
+        // mark for it would call an heir just as the partition arrived.
+        let goes_on_waiting = || {
+            ownership.able_tick.set(shared.tick.get());
+            is_wanted()
+        };
+        self.welcome(&ownership, offering.receive(now() + patience, goes_on_waiting).await)?;
         Ok(bytes_read as u64)
     }
 

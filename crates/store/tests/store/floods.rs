@@ -1,11 +1,12 @@
-//! More uncached reads than the memory nodes can answer in several seconds.
+//! More uncached reads than the memory nodes can answer in several seconds, and handovers that are held up.
 
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use tenure_store::{Outcome, Refusal};
+use tenure_host::sleep;
+use tenure_store::{Outcome, Refusal, Standing};
 
-use crate::rig::{Rig, Worker, eventually, with_pool};
+use crate::rig::{Rig, Worker, eventually, with_members, with_pool};
 
 const KEYS: u32 = 4000;
 const VALUE_BYTES: usize = 4000;
@@ -65,5 +66,27 @@ fn nothing_is_read_for_clients_that_were_refused() {
         // This read is behind whatever is left of the flood.
         eventually("a read", async || owner.get(KEYS - 1).await.is_ok()).await;
         assert!(bytes_read(&owner) < before + FLOOD_BYTES * 2 / 3);
+    });
+}
+
+/// An heir would act on its mark the moment that the seats name it, although it then serves.
+#[test]
+fn a_receiver_that_waits_for_its_giver_beside_a_silent_memory_node_is_not_stuck() {
+    with_members(3, 100, 1, async |mut rig| {
+        let (giver, receiver) = (rig.owner(0, 0).await, rig.worker(1, 0).await);
+        let patience = Duration::from_secs(20);
+        let give_late = async {
+            eventually("the offer", async || receiver.store.standing(0) == Standing::Arriving).await;
+            rig.nodes[2].stop();
+            let _mute = std::net::TcpListener::bind(rig.nodes[2].address()).unwrap();
+            eventually("the silence", async || receiver.pool.has_silent_link()).await;
+            for _ in 0..5 {
+                sleep(Duration::from_millis(100)).await;
+                assert_eq!(receiver.store.stuck(), []);
+            }
+            giver.store.hand_over(0, patience).await
+        };
+        let (received, given) = join(receiver.store.receive(0, patience, || true), give_late).await;
+        assert_eq!((received.map(drop), given), (Ok(()), Ok(())));
     });
 }
