@@ -1,4 +1,4 @@
-Status: open. It is a regression, and no fix has been tried.
+Status: partly fixed. One run of 15 still waited over 5 s.
 
 # B123: shrinking from 96 compute nodes to 24 makes requests wait over 5 s
 
@@ -11,4 +11,32 @@ Status: open. It is a regression, and no fix has been tried.
   | 24 to 96, then 4 killed (K29) | 9.0, 9.6, 10.6 s | 9.4 s, 4.0 s, and 3 requests that failed |
 
   No other request failed.
-- **Cause.** Not traced, nor narrowed to a commit. Suspects are the slower moves of B49's fix, and the connections that nodes now make to check each other (B51), on saturated cores.
+- **One cause** is [K29](K29-growing-on-busy-cores.md)'s, and is fixed: busy memory nodes were taken for failing ones.
+- **What is left.** With 100 processes on 16 cores, a memory node is sometimes so short of CPU that one turn takes it 200 ms. That is often so before any node leaves.
+  Appends then take most of a second, a move stops its keys for as long, and clients' queues grow.
+- **Not found:** a commit that made it worse. Runs of one build differ by three times or more.
+
+| Build | Longest wait of each run, s |
+|---|---|
+| `8dd6fd5` again | 1.3, 2.3, 3.4, 3.9 |
+| Before the fix, traced | 3.7, 4.2, 5.5, 7.9 |
+| Fixed, by the very command | 2.2, 2.8, 3.2, 4.1, **5.6** |
+| Fixed, traced or in runs of 14 s | 1.2, 1.4, 1.8, 2.0, 2.2, 2.3, 2.7, 2.7, 4.4, 4.9 |
+| Fixed, with `--memory-cores 4` | 0.6, 0.6, 0.6, 0.7 |
+
+No request failed in any of these.
+
+## What did not help
+
+| Tried, beside the fix | Longest waits, s |
+|---|---|
+| No verdict of lag under 3 s | 1.2, 8.7, 8.8, 9.0 |
+| Giving partitions to nodes whose beats are late, so that fewer moves are withdrawn | 2.5, 3.2, 3.5, 4.0 |
+| Applying more of a commit in each long turn of a memory node (`experiments/longer-slices-when-behind.patch`) | 2.9, 3.0, 3.5, 3.7, alternating with 1.2, 1.8, 2.2, 2.3 without |
+
+B49's windows and B51's connections were the first guesses. No traced node missed another. The windows were not varied.
+
+## Also seen
+
+- Nodes pass in and out of the planner's list of late ones, and each change withdraws their moves: up to 50 in a run.
+- Now and then a receiver is given a partition, runs out of time to append its last batch again, and has to take it over from itself.

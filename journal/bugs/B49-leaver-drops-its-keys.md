@@ -19,6 +19,7 @@
 - **Still open.** The other four had 36 to 98 failed requests, with waits of up to 6.3 s, on cores that other clusters shared. The one whose logs were kept had no takeover or release.
   Six writes got "timed out waiting for memory nodes that keep answering", and 42 requests met a closed connection. The same load gave the same two errors once before any node had left,
   so the suspect is appends that are cut again and again while full links make each node lag in turn. `tests/known-bugs/run BINARY B49` shows it now and then.
+  It still does since [fewer nodes are found to lag](K29-growing-on-busy-cores.md): 72 requests of 98,499 failed, and none waited over 2.2 s.
 - **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it`, `a_leaver_is_emptied_even_if_every_move_takes_far_longer_than_usual` and `congestion::tests` in `tenure-control`.
 
 ## A check that never ended
