@@ -32,8 +32,16 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) const NO_ROOM: Error =
+    pub const NO_ROOM: Error =
         Error::TimedOut("the cleaner to make room; if this lasts, add two memory nodes");
+    pub(crate) const SLOW_POOL: Error =
+        Error::TimedOut("memory nodes, which have room but answer slowly; look at their links and disks");
+    pub(crate) const LONG_TAIL: Error = Error::TimedOut("a checkpoint");
+
+    /// S10: whether tombstones may go where a batch of puts has failed with this.
+    pub fn is_lack_of_room(&self) -> bool {
+        [Error::Full, Error::NO_ROOM, Error::LONG_TAIL].contains(self)
+    }
 
     pub(crate) fn damaged(partition: PartitionId, what: impl Display) -> Error {
         Error::Damaged { partition, what: what.to_string().into(), members: Members::new() }

@@ -23,15 +23,24 @@ impl<O: Operation> Ownership<O> {
         spawn(async move {
             while let Some(writes) = ownership.launch() {
                 count(&ownership.pool_work, WORK_OF_A_WRITE * writes.len());
+                let has_puts = writes.iter().any(|write| write.value.is_some());
+                ownership.queues.borrow_mut().bars_puts = has_puts && ownership.is_short_of_room();
                 ownership.admit_crowded_out(&partition);
                 let appended = ownership.append(&partition, &writes).await;
                 drop(writes);
+                if has_puts {
+                    ownership.note_puts(&appended);
+                }
+                let has_failed = appended.is_err();
                 match appended {
                     Ok(()) => ownership.acknowledge(&partition),
                     Err(error) => ownership.recover_from(error),
                 }
                 if !ownership.cycling.get() && partition.tail_urgency().is_due() {
                     ownership.start_cycle();
+                }
+                if ownership.queues.borrow().bars_puts {
+                    ownership.lift_bar(&partition, has_failed).await;
                 }
             }
             ownership.committing.set(false);

@@ -14,6 +14,7 @@ use tenure_host::{hooks, now, spawn, timeout};
 use tenure_partition::{Partition, Value};
 
 use crate::clock::Origin;
+use crate::execute::has_put;
 use crate::job::Job;
 use crate::keys::{Change, Keys, Stored, entry_of};
 use crate::meter::{BUDGET_BYTES, BUDGET_TIME, CHEAP_BYTES, LENGTHY_TIME, Meter};
@@ -50,6 +51,10 @@ pub(crate) struct Executed {
 impl Executed {
     pub fn writes(&self) -> bool {
         !self.changes.is_empty()
+    }
+
+    pub fn puts(&self) -> bool {
+        has_put(&self.changes)
     }
 }
 

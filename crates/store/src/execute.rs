@@ -22,6 +22,8 @@ pub(crate) enum Delay {
     Costly,
     /// S11: it goes by the time, which has not been confirmed since it arrived.
     Time,
+    /// S10: it is a put, and the staged batch takes only tombstones.
+    Barred,
 }
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
@@ -149,6 +151,11 @@ impl<O: Operation> Ownership<O> {
         if is_unchanged {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
+        if queues.bars_puts && has_put(changes) {
+            job.puts = true;
+            job.work.forget_reply();
+            return Err(Delay::Barred);
+        }
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
         Ok(if self.stage(queues, job, changes, origin) { Dependency::Staged } else { dependency })
     }
@@ -232,17 +239,22 @@ impl<O: Operation> Ownership<O> {
     }
 }
 
+pub(crate) fn has_put(changes: &[Change]) -> bool {
+    changes.iter().any(|change| matches!(change, Change::Put(_)))
+}
+
 #[inline]
 fn is_worth_sharing(value: &[u8]) -> bool {
     value.len() >= LONG_VALUE_BYTES || hooks::provoke("store: share a short value")
 }
 
 impl<O: Operation> Queues<O> {
-    /// Another write of a staged key replaces the first, so it always has room.
+    /// Another write of a staged key replaces the first, so it always has room unless it is barred.
     #[inline]
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
-        self.staged.bytes >= self.batch_bytes
-            && job.access != Access::Read
-            && (job.is_wide() || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
+        self.bars_puts && job.puts && job.refusal.is_none()
+            || self.staged.bytes >= self.batch_bytes
+                && job.access != Access::Read
+                && (job.is_wide() || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
     }
 }

@@ -13,7 +13,9 @@ use crate::upkeep::TICK;
 use crate::{Operation, Outcome, Refusal, Standing};
 
 /// How long a job that has not been sent may wait, in ticks.
-const UNSENT_PATIENCE: u32 = 20;
+pub(crate) const UNSENT_PATIENCE: u32 = 20;
+/// While puts wait for room. They are then refused apart, and a delete may have to outwait two batches of them.
+const PATIENCE_IN_SHORTAGE: u32 = 30;
 /// How long a job may wait for the outcome of its append.
 const SENT_PATIENCE: u32 = 42;
 /// An append that is cut off from its memory node can take seconds to end, while the heir serves.
@@ -37,6 +39,11 @@ impl<O: Operation> Ownership<O> {
         // These came after the batch left, and wrote nothing. They must not be answered ahead of the others.
         queues.held.extend(queues.flying.jobs.drain(queues.sent_jobs..));
         queues.staged.drain_into(&mut queues.held);
+        self.take_back_lines(queues);
+    }
+
+    /// Only those that wait in lines. No job that has been executed came after one of them on any key.
+    pub fn take_back_lines(self: &Rc<Self>, queues: &mut Queues<O>) {
         queues.lines.drain_into(&mut queues.held);
         queues.held.iter_mut().for_each(|job| job.work.forget_reply());
         queues.held.make_contiguous().sort_by_key(|job| job.serial);
@@ -84,7 +91,7 @@ impl<O: Operation> Ownership<O> {
             .into_iter()
             .chain(queues.lines.jobs())
             .chain(queues.unconfirmed.jobs.front());
-        let is_old = |tick| self.shared.tick.get().wrapping_sub(tick) > STUCK_AFTER;
+        let is_old = |tick| self.ticks_since(tick) > STUCK_AFTER;
         let is_held_up = matches!(queues.obstacle, Some(Error::Pool(_)))
             || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old);
         is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some())
@@ -93,8 +100,8 @@ impl<O: Operation> Ownership<O> {
 
     /// How long until the batch in flight would be refused, were it still unsent.
     pub fn patience_left(&self) -> Duration {
-        let (queues, tick) = (self.queues.borrow(), self.shared.tick.get());
-        let age = queues.flying.jobs.first().map_or(0, |job| tick.wrapping_sub(job.submitted_tick));
+        let age =
+            self.queues.borrow().flying.jobs.first().map_or(0, |job| self.ticks_since(job.submitted_tick));
         TICK * (UNSENT_PATIENCE.saturating_sub(age) + 1)
     }
 
@@ -105,8 +112,7 @@ impl<O: Operation> Ownership<O> {
     }
 
     fn refuse_overdue_by(self: &Rc<Self>, sent_patience: u32) {
-        let tick = self.shared.tick.get();
-        let age = |job: &Job<O>| tick.wrapping_sub(job.submitted_tick);
+        let age = |job: &Job<O>| self.ticks_since(job.submitted_tick);
         let (mut in_doubt, mut refused) = (Finished::new(), Finished::new());
         let sent_too_long =
             self.queues.borrow().flying.jobs.first().is_some_and(|job| age(job) > sent_patience);
@@ -123,16 +129,9 @@ impl<O: Operation> Ownership<O> {
             else {
                 return;
             };
-            let pool = &self.shared.pool;
-            let is_overdue = oldest > UNSENT_PATIENCE || sent_too_long;
-            let cause = match pool.seat_failure(self.id).map(Error::Pool).or(queues.obstacle.clone()) {
-                vague @ (None | Some(Error::TimedOut(_))) if is_overdue => {
-                    pool.silence(self.id).map(Error::Pool).or(vague)
-                }
-                cause => cause,
-            };
-            let cause = cause.unwrap_or(Error::TimedOut("the key's partition"));
-            let refusal = if cause == Error::Full { Refusal::Busy(cause) } else { Refusal::from(cause) };
+            let patience = if self.is_short_of_room() { PATIENCE_IN_SHORTAGE } else { UNSENT_PATIENCE };
+            let is_overdue = oldest > patience || sent_too_long;
+            let refusal = self.refusal_for(queues.obstacle.clone(), is_overdue);
             if !is_overdue && !matches!(refusal, Refusal::Broken(Error::Pool(_))) {
                 return;
             }
@@ -144,6 +143,19 @@ impl<O: Operation> Ownership<O> {
         };
         in_doubt.tell(&Outcome::Unknown);
         refused.tell(&Outcome::Refused(refusal));
+    }
+
+    /// Names what most likely keeps jobs waiting.
+    pub fn refusal_for(&self, obstacle: Option<Error>, is_overdue: bool) -> Refusal {
+        let pool = &self.shared.pool;
+        let cause = match pool.seat_failure(self.id).map(Error::Pool).or(obstacle) {
+            vague @ (None | Some(Error::TimedOut(_))) if is_overdue => {
+                pool.silence(self.id).map(Error::Pool).or(vague)
+            }
+            cause => cause,
+        };
+        let cause = cause.unwrap_or(Error::TimedOut("the key's partition"));
+        if cause == Error::Full { Refusal::Busy(cause) } else { Refusal::from(cause) }
     }
 
     /// Stops answering, at once. Whatever is in flight goes on.

@@ -37,7 +37,7 @@ pub(crate) struct Job<O> {
     pub firsts: Box<[u32]>,
     /// Set once it is decided that the job will not be applied. It still finishes in its turn.
     pub refusal: Option<Box<Refusal>>,
-    /// Its last execution stored a value.
+    /// Its last execution that changed anything stored a value.
     pub puts: bool,
     /// It is a client's read, and the cache has not yet been told of it.
     pub is_news: bool,

@@ -14,7 +14,7 @@
 //! (`outlet`).
 //!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
-//! refused (`holding`).
+//! refused (`holding`). While puts wait for room in the pool, deletes get batches of their own (`shortage`).
 
 mod batch;
 mod budget;
@@ -38,6 +38,7 @@ mod operation;
 mod outlet;
 mod ownership;
 mod room;
+mod shortage;
 mod stats;
 mod store;
 mod upkeep;

@@ -81,7 +81,7 @@ pub(crate) struct Lines<O> {
     lines: Slab<Line>,
     by_key: HashTable<u32>,
     waiting: Slab<Waiting<O>>,
-    /// Lines whose first job found the staged batch full, oldest first.
+    /// Lines whose first job found the staged batch full, or barred to it, oldest first.
     crowded_out: VecDeque<u32>,
     /// Lines whose first job waits for the time to be confirmed. While there are any, a task waits for that.
     untimed: Stirred,
@@ -224,6 +224,15 @@ impl<O: Operation> Lines<O> {
         self.waiting.iter().map(|(_, waiting)| &waiting.job)
     }
 
+    /// Those that are being loaded for or executed, and so do not just wait for other jobs.
+    pub fn busy_jobs(&self) -> impl Iterator<Item = &Job<O>> {
+        let is_busy = |waiting: &&Waiting<O>| {
+            waiting.costly.as_ref().is_some_and(|costly| costly.executed.is_none())
+                || waiting.lines.iter().any(|&line| self.lines[line as usize].loading)
+        };
+        self.waiting.iter().map(|(_, waiting)| waiting).filter(is_busy).map(|waiting| &waiting.job)
+    }
+
     /// Takes every job out. Loads that have started go on.
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         jobs.extend(self.waiting.drain().map(|waiting| waiting.job));
@@ -331,6 +340,11 @@ impl<O: Operation> Ownership<O> {
     pub fn admit_crowded_out(self: &Rc<Self>, partition: &Rc<Partition>) {
         self.run_jobs(|queues, finished| {
             queues.batch_bytes = partition.batch_bytes();
+            if queues.bars_puts {
+                // Any of them may be a delete. The puts come back, in the same order.
+                let stirred = queues.lines.crowded_out.drain(..).rev().collect();
+                return self.advance_all(partition, queues, stirred, finished);
+            }
             while queues.staged.bytes < queues.batch_bytes
                 && let Some(line) = queues.lines.crowded_out.pop_front()
             {
@@ -425,6 +439,7 @@ impl<O: Operation> Ownership<O> {
         let is_too_long = |&line: &u32| lines.lines[line as usize].left_out_bytes > 0;
         let missing = match delay {
             Delay::Loads(missing) if !joined.iter().any(is_too_long) => missing,
+            Delay::Barred => return lines.crowded_out.push_back(joined[0]),
             Delay::Time => return self.await_time(partition, lines, joined[0], job.arrived),
             _ => return lines.waiting[position].costly = Some(self.start_costly(partition, position)),
         };
@@ -465,7 +480,8 @@ impl<O: Operation> Ownership<O> {
 
     pub fn end_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize, executed: Executed) {
         self.run_jobs(|queues, finished| {
-            let Waiting { costly, lines, .. } = &mut queues.lines.waiting[position];
+            let Waiting { job, costly, lines, .. } = &mut queues.lines.waiting[position];
+            job.puts = executed.puts();
             costly.as_mut().expect("a job that is taken back loses its task").executed = Some(executed);
             let line = lines[0];
             self.advance(partition, queues, line, finished);

@@ -55,6 +55,8 @@ pub(crate) struct Queues<O> {
     pub flying: Batch<O>,
     /// From this many bytes, the staged batch takes no more keys.
     pub batch_bytes: usize,
+    /// The staged batch takes only tombstones. See [`crate::shortage`].
+    pub bars_puts: bool,
     /// The flying jobs before this position were there when the batch left; the rest only read.
     pub sent_jobs: usize,
     /// Why jobs are waiting, if that is known.
@@ -123,6 +125,7 @@ impl<O: Operation> Ownership<O> {
             staged: Batch::default(),
             flying: Batch::default(),
             batch_bytes: shared.pool.layout().segment_bytes as usize,
+            bars_puts: false,
             sent_jobs: 0,
             obstacle: None,
         };
@@ -161,6 +164,10 @@ impl<O: Operation> Ownership<O> {
         self.standing.set(standing);
         self.progressed.notify();
         self.shared.changed.notify();
+    }
+
+    pub fn ticks_since(&self, tick: u32) -> u32 {
+        self.shared.tick.get().wrapping_sub(tick)
     }
 
     /// What a key's version is filed under.

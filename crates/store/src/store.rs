@@ -69,6 +69,8 @@ pub(crate) struct Shared {
     pub permits: Rooms,
     /// When some costly job last made progress.
     pub costly_tick: Cell<u32>,
+    /// When some batch of puts last had to wait for room.
+    pub shortage_tick: Cell<Option<u32>>,
     /// Until then, no job that could take long is tried on the spot.
     pub wary_until: Cell<Instant>,
     pub outlet: Rc<Outlet>,
@@ -142,6 +144,7 @@ impl<O: Operation> Store<O> {
             lengthy: TimeSlice::default(),
             permits: Rooms::permits(),
             costly_tick: Cell::new(0),
+            shortage_tick: Cell::new(None),
             wary_until: Cell::default(),
             outlet: Rc::default(),
             copied_bytes: Cell::new(0),

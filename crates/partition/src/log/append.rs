@@ -293,7 +293,7 @@ impl Partition {
         while purpose == Purpose::Puts && self.tail_is_at_limit() {
             hooks::probe("log: puts were throttled by the tail's length");
             if now() >= deadline {
-                return Err(self.cleaner.borrow().last_failure().unwrap_or(Error::TimedOut("a checkpoint")));
+                return Err(self.cleaner.borrow().last_failure().unwrap_or(Error::LONG_TAIL));
             }
             sleep(Duration::from_millis(1)).await;
         }

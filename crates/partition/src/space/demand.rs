@@ -100,7 +100,7 @@ impl Partition {
         while !self.has_index_room(records) {
             hooks::probe("space: puts waited for room for their index");
             if now() >= deadline {
-                return Err(space.lack_of_pair(self.id).unwrap_or(Error::NO_ROOM));
+                return Err(space.explain(self.id, Error::NO_ROOM));
             }
             if self.demand.borrow().was_refused {
                 space.note_claim(1, 0)?;

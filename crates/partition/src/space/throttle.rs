@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::lock::Mutex;
 use tenure_host::{Instant, Signal, hooks, now, sleep, timeout};
-use tenure_pool::MemberId;
+use tenure_pool::{MemberId, PartitionId};
 
 use super::{Claimant, Claimed, Space};
 use crate::Error;
@@ -186,7 +186,14 @@ impl Space {
             Purpose::Relief => self.claim_all(claimant, count, deadline, |quota| quota.bundle).await,
             Purpose::Settling => self.claim_all(claimant, count, deadline, |_| usize::MAX).await,
         };
-        claimed.map_err(|error| self.lack_of_pair(claimant.partition).unwrap_or(error))
+        claimed.map_err(|error| self.explain(claimant.partition, error))
+    }
+
+    /// A wait for segments also runs out if the memory nodes are away, or too slow.
+    pub(super) fn explain(&self, partition: PartitionId, error: Error) -> Error {
+        let is_short = |member| self.is_tight(member) || self.is_starved(member);
+        let is_slow = error == Error::NO_ROOM && !self.preferred_members(partition).into_iter().any(is_short);
+        self.lack_of_pair(partition).unwrap_or(if is_slow { Error::SLOW_POOL } else { error })
     }
 
     async fn claim_all(
@@ -291,6 +298,17 @@ mod tests {
             assert!(began.elapsed() > PAUSE, "called full after {:?}", began.elapsed());
         };
         block_on(test).unwrap();
+    }
+
+    #[test]
+    fn a_claim_that_runs_out_of_time_blames_space_only_if_that_is_short() {
+        with_space(async |space, member| {
+            space.survey(member, 1).await.unwrap();
+            let late = async || space.claim_for_log(CLAIMANT, Purpose::Puts, 1, now()).await.err();
+            assert_eq!(late().await, Some(Error::SLOW_POOL));
+            space.knowledge(member).exhausted_at.set(Some(now()));
+            assert_eq!(late().await, Some(Error::NO_ROOM));
+        });
     }
 
     #[test]

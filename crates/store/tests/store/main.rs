@@ -9,6 +9,7 @@ mod losses;
 mod patience;
 mod pins;
 mod rig;
+mod shortage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
