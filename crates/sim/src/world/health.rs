@@ -19,6 +19,8 @@ pub struct Health {
     all_harmed_until: Cell<Option<Duration>>,
     /// The latest takeover from an owner that was harmed.
     succeeded_at: Cell<Option<Duration>>,
+    /// Each partition's latest takeover, from anybody.
+    taken_at: RefCell<BTreeMap<u64, Duration>>,
     pub takeovers_from_the_healthy: Cell<u64>,
 }
 
@@ -44,11 +46,12 @@ impl Health {
     pub fn read(&self, event: &tracing::Event<'_>, now: Duration) {
         let mut line = Line::default();
         event.record(&mut line);
-        let Line { is_takeover: true, from: Some(machine), is_from_itself } = line else { return };
+        let Line { is_takeover: true, from: Some(machine), is_from_itself, partition } = line else { return };
         let harmed_until = self.harmed_until.borrow().get(&machine).copied().max(self.all_harmed_until.get());
         let is_recent = |end: Option<Duration>| end.is_some_and(|end| now.saturating_sub(AFTERMATH) <= end);
+        let was_won = is_recent(self.taken_at.borrow_mut().insert(partition, now));
         // Two heirs of a failed owner can both lose their race. The one that the seats name then tries again.
-        let is_second_try = is_from_itself && is_recent(self.succeeded_at.get());
+        let is_second_try = is_from_itself && !was_won && is_recent(self.succeeded_at.get());
         if is_recent(harmed_until) {
             self.succeeded_at.set(Some(now));
         } else if !is_second_try {
@@ -62,12 +65,19 @@ struct Line {
     is_takeover: bool,
     from: Option<MachineId>,
     is_from_itself: bool,
+    partition: u64,
 }
 
 impl Visit for Line {
     fn record_str(&mut self, field: &Field, value: &str) {
         if let ("from", Ok(address)) = (field.name(), value.parse::<SocketAddrV4>()) {
             self.from = Some(MachineId(address.ip().to_bits() as u16));
+        }
+    }
+
+    fn record_u64(&mut self, field: &Field, value: u64) {
+        if field.name() == "partition" {
+            self.partition = value;
         }
     }
 

@@ -122,10 +122,14 @@ fn a_node_does_not_redirect_an_unknown_library_to_itself() {
     cluster.fleet.terminate(NodeId::Compute(2)).unwrap();
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(2)).unwrap().success());
     for (set, mut wire, node) in redirected {
-        let replies = wire.pipeline(&[&set, &set]).unwrap();
+        let has_come_back = || cluster.connect(node).call(&set) == ok();
+        let (had_come_back, replies) = (has_come_back(), wire.pipeline(&[&set, &set]).unwrap());
         assert!(
             replies.iter().all(|reply| moved_to(reply) == Some(cluster.address(1 - node))),
             "{replies:?}"
         );
+        if had_come_back && has_come_back() {
+            assert!(wire.is_closed(), "it would be sent round for ever");
+        }
     }
 }
