@@ -16,11 +16,9 @@ const MOST_MIB: u64 = 384;
 type Clients<'a> = Vec<(Wire, &'a [u8])>;
 
 fn start(threads: usize) -> Cluster {
-    let cluster = Cluster::start_with(|config| {
+    Cluster::start_with(|config| {
         (config.compute_nodes, config.threads, config.cache_bytes) = (1, threads, 16 << 20);
-    });
-    cluster.await_plan();
-    cluster
+    })
 }
 
 fn assert_stayed_small(cluster: &mut Cluster) {
