@@ -37,3 +37,34 @@ A fault test may not be eased. Somebody who wrote none of the changes compared e
 | `audit/owners`, `audit/clocks`, `refusals`, `readiness` | Stricter. |
 | `data/backup`, `check_locks.py`, `cluster.py`, `room.rs`, the control plane's tests | The same checks, on moved code or new types. Small jobs have their own room, so the probe of the shared one is larger. |
 | The audit's [model of locks](bugs/checker-keeps-a-lock-that-was-born-dead.md) | A lock goes only at a time that its request could have had. One that must have been dead can no longer be seen. |
+
+## Changes since `35b3e5e`
+
+A second reader compared these with their forms at that commit.
+
+| Test | Verdict |
+|---|---|
+| The simulator's count of needless takeovers | It was looser: any takeover from oneself was excused within 3 s of a succession. Now only that of a partition which nobody has yet won. |
+| `forwarding`, a client that follows redirects, and the audit's client | Both reconnect after any second redirect of a slot, as the manual now says, so nothing saw the close. `refusals` now requires it. |
+| `overload/flight` | The two forwarders are as strict as at `d813cbe`. With B110 fixed, a lone node's floods no longer wait for the plan. |
+| `an_unreachable_node_has_keys_only_while_it_is_alone` | It had stopped checking states, and does again. It and one other wait 700 ms, not 500, for the new rule against stale evidence. |
+| `refusals`, a slot that has come back | **Looser, with the promise.** ioredis is served behind its redirect, and any client's scan or flush passes one. |
+| The simulator's sweep | **Looser** where one lap takes over 60 s. No time is promised, and an unsound pool still fails at once. |
+| The simulator's `nodes-in-turn` | **One case fewer:** no node fails after the one with the old disk, which would be [two faults](bugs/K19-simulator-seeds.md). |
+| `ready_never_passes_in_upgrade` | It passes because its steps changed. The former ones are `--memory-first`. |
+| `audit/restarts`, two in turn, and the drills of suspensions | **Looser, with the promise:** they wait 3 s, not 1, and twice as many rounds, since owners now agree before they suspend. The manual says two seconds. |
+| `record/hot.go` | It took an `UNKNOWN` increment for refused, which was wrong. |
+| `outage_copies_values`, `readers_hold_up_forwarding` | Each was changed to show what a fix had left. Their first workloads have tests that must pass. |
+| The search for an order, closed ports, `bystanders`, `silence.rs`, the model of seats | As strict. The search's last stage is unchanged, and the test of `renew` went with that function. |
+| `check_copies`, `unreachable`, `check_locks.py`, `check_watches.py`, `scanning`, `addresses`, `late_writes`, `.ci/run` | Stricter. |
+
+## Scripts of fixed bugs
+
+Each deleted script was compared with the test that its bug names. These are back, because the test is weaker:
+
+| The test | Bugs |
+|---|---|
+| Only imitates the library | B73, B74, B75, B94, B96, B99 |
+| Has no real processes, or only one layer | B37, B49, B52, B53, B102, B110, B115, B116 |
+| Allows twice the wait, or any | B47, B113, B120 |
+| Lacks part of the load | B42 (long `MGET`s and a hang-up), B59 (clients, and names that lag) |
