@@ -23,6 +23,9 @@ more. The reserve list gains demands where it had padding.
 stopped for good after 3,000. A longer list is now [packed](../longer-reserve-lists.md) into the same 8 KiB, and a partition whose index no list could cover twice refuses puts with `OOM`. The same pool now takes
 2.0 million keys, and all were deleted. The difference is the room that is kept for so large an index. The test is `an_index_is_covered_twice_by_the_reserve_or_takes_no_more_puts`.
 
+**Still open, and not traced.** The same full pool was tried twice with one memory node killed. Once, deletes made no progress for 20 s after 13,000 keys, and the run ended there. The other run was
+stopped after about 100 s with no such pause. Before the fix they stopped with no node down.
+
 **Test.** The simulator's drill `large-index`, and the sabotage `S10.index`, which removes the demand.
 
 **A regression, found by an upgrade test.** A full pool that 0.3.0 wrote, with one large partition, refused every delete under the first version of this fix,
