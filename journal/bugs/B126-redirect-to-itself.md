@@ -1,6 +1,6 @@
 # B126: `MOVED` to the node itself makes redis-py 4.6 scan no keys, and gives coredis errors
 
-- **Status.** Fixed. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
+- **Status.** Fixed, except in a fleet that has shrunk to one node. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
 - **Found by** running libraries and versions that the manual does not name through a join and a leave, and reading how they handle `MOVED`.
 - **Shows as** `scan_iter()` ending with **0 keys of 100 and no error**, again and again, for redis-py 4.6.0 with its defaults and one thread.
   coredis 6.9.0 raises `Unable to map slot N to a primary node` (2 runs of 2; none on 0.3.0).
@@ -9,9 +9,11 @@
   redis-py marks the node as a replica, and leaves it out of commands to all primaries until it next fetches a map. If that node is the lister, nobody lists. coredis removes the slot's only node.
   valkey-py 6.2.0 has the same code, which redis-py 8.2.1 has mended. Versions that give their name are mostly spared, because `retire_barred_pools` closes their connections first.
 - **Fix.** The slot is `MOVED` to another node, which sends the client back to a new connection. Those are replies that any Valkey cluster gives. All of a pipeline takes the same way.
-  A node that is alone answers `TRYAGAIN`. go-redis is still redirected to the node itself, since it copes and has few redirects to spare.
-- **Cost.** One more redirect. In a fleet that has shrunk to one, a library that does not retry `TRYAGAIN` reports one error. The reply no longer shows that the connection will close, so the audit's client now
+  go-redis is still redirected to the node itself, since it copes and has few redirects to spare.
+- **Cost.** One more redirect. The reply no longer shows that the connection will close, so the audit's client now
   reconnects when one connection has redirected a slot twice.
+- **Left.** A node that is alone still redirects to itself. It first answered `TRYAGAIN`, which is an error in a planned leave, and failed `a_client_that_only_follows_redirects_…` in 1 run of 12.
+  Sending the client by way of the leaver, which is usually still there, was not tried.
 - **Tests.** `serving::refusals::a_node_does_not_redirect_an_unknown_library_to_itself`, which fails without the fix. The script `redirect_to_itself` passed 3 runs of 3.
 
 These were judged on paper:

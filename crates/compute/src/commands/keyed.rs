@@ -107,7 +107,8 @@ pub fn refusal(
 }
 
 /// For a slot that has come back, on a connection that is being closed. Some cluster clients take `TRYAGAIN` for an error.
-/// Others take a node that redirects to itself for a replica, and leave it out of scans. So another node sends them back.
+/// Others take a node that redirects to itself for a replica, and leave it out of scans. So another node, if there is one,
+/// sends them back.
 #[cold]
 fn way_back(worker: &Worker, connection: &Connection, slot: u16) -> Bytes {
     let (session, here) = (connection.session.borrow(), &worker.node.config.advertise);
@@ -119,7 +120,7 @@ fn way_back(worker: &Worker, connection: &Connection, slot: u16) -> Bytes {
     let (view, own) = (worker.placement.view(), worker.pool.partition_of(slot));
     let routes = (own..view.partitions() as u16).chain(0..own).filter_map(|partition| view.route(partition));
     let mut owners = routes.filter(|route| !route.failed).map(|route| &route.owner.identity.address);
-    owners.find(|&address| address != here).map_or(BEHIND_A_REFUSAL, |other| moved(worker, slot, other))
+    moved(worker, slot, owners.find(|&address| address != here).unwrap_or(here))
 }
 
 /// Runs a deferred command that reads or changes all the slots that it `covers`. It neither overtakes a refused

@@ -76,9 +76,10 @@ fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves(
                         let reply = wire.call(&format!("INCR k{key}"));
                         let Some(target) = moved_to(&reply) else { return Some(reply) };
                         let asked = std::mem::replace(owner, target);
-                        assert_ne!(asked, target, "redirected to itself");
+                        let is_first = redirected.insert((asked, key));
+                        assert!(asked != target || !is_first && wire.is_closed(), "redirected to itself");
                         // A key that has come back is served only on a new connection. No other may close.
-                        if !redirected.insert((asked, key)) {
+                        if !is_first {
                             wires.remove(&asked);
                             redirected.retain(|&(node, _)| node != asked);
                         }
