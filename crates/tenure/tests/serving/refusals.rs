@@ -94,7 +94,7 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
 
     let second = format!("SET {key} 2");
-    assert_eq!(error_code(&wires[0].call(&second)), Some("TRYAGAIN"), "there is no other node to go by");
+    assert_eq!(moved_to(&wires[0].call(&second)), Some(cluster.address(0)));
     assert!(wires[0].is_closed());
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), Value::Null);
     // Those libraries keep no order across a redirect, and would report a closed connection as an error.
