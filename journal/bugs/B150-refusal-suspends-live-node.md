@@ -1,6 +1,6 @@
 # B150: a firewall's refusal suspends a live memory node, so that one death stops keys
 
-- **Status.** Open, at `0afdc07`. It came with [B70](B70-restart-while-one-is-down.md)'s fix. 0.3.0 and `35b3e5e` do not show it.
+- **Status.** Fixed: a seat is suspended only if other owners miss its node too. The drill `missed-by-one` and the sabotage `C14.alone` test that. It came with [B70](B70-restart-while-one-is-down.md)'s fix. 0.3.0 and `35b3e5e` do not show it.
 - **Found by** reading that fix, and then refusing connections with a packet filter, on real processes.
 - **Shows as** `TRYAGAIN memory node 1 is unreachable` until that node returns or is declared lost, though nodes 0 and 2 never stopped and every compute node reaches them. Before node 1 died, one compute node's
   connections to node 0 had been refused for 1 s. Opening the firewall and killing that owner do not help. If all compute nodes are refused for 0.3 s, every key stops. No data is lost.

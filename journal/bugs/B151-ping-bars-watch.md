@@ -8,3 +8,4 @@
 - **Cause.** `Session::is_glide` takes any unknown name in RESP3 for GLIDE if a `PING` or `READONLY` follows the greeting within a second. A program's check of its server is the same bytes.
 - **Suggested fix.** Do not let `PING` alone bar `WATCH`, or require more of GLIDE's greeting. If it stays, the error and the manual should name the sign.
 - **Test.** `tests/known-bugs/run BINARY B151` (`ping_bars_watch`).
+- **Done so far.** The error now says what to change. Letting such clients watch would bring back silent lost updates for a renamed GLIDE, which is worse.
