@@ -33,3 +33,5 @@ records make larger indexes, so a full pool of those may still refuse some parti
 
 **Wrong guess.** Giving segments back only once half of the reserve was gone. Idle partitions kept the other half, and 2 seeds of 91 stopped for good. And counting a cycle's dead pages
 as repayment for survivors from another node, which left its new pages to take the room for deletes.
+
+**A later test** filled a pool whose reserve took 2,748 segments, and stopped a node. 8% of deletes still got `TRYAGAIN`, against 39% on 0.3.0, and 46% in a pool that 0.3.0 had filled before the upgrade.
