@@ -68,3 +68,5 @@ Each deleted script was compared with the test that its bug names. These are bac
 | Has no real processes, or only one layer | B37, B49, B52, B53, B102, B110, B115, B116 |
 | Allows twice the wait, or any | B47, B113, B120 |
 | Lacks part of the load | B42 (long `MGET`s and a hang-up), B59 (clients, and names that lag) |
+
+Of the 60 deleted scripts, 31 were run once on `0afdc07`, those of lost data first, and none showed its bug. That of B37 was stopped after 100 s with no verdict. The other 28 were not run.
