@@ -20,7 +20,7 @@ memory_pids=() compute_pids=()
 power_on() {
     mount -o loop "$disks/platter$1" "$disks/cache$1"
     mount -o "loop,$options" "$disks/cache$1/disk" "$disks/files$1"
-    "$binaries/tenure" memory --listen "127.0.0.1:710$1" --dir "$disks/files$1/node" --size 128MiB \
+    "$binaries/tenure" memory --listen "127.0.0.1:710$1" --dir "$disks/files$1/node" --size 128MiB --allow-volatile \
         >>"$work/memory$1.log" 2>&1 &
     memory_pids[$1]=$!
 }
@@ -65,6 +65,7 @@ stall() {
 
 ip link set lo up
 # On tmpfs, a shutdown or a freeze that misses its mount fails, and cannot reach a real disk.
+# Memory nodes see through the loop devices to it, and so need --allow-volatile.
 mkdir "$disks"
 mount -t tmpfs none "$disks"
 for node in "${memory[@]}"; do
