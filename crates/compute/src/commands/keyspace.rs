@@ -124,5 +124,6 @@ pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
 
 async fn another_lists(worker: &Rc<Worker>, connection: &Connection) -> bool {
     let drops_nodes = connection.session.borrow().is_ioredis();
-    !worker.control.lists_keys().await && (!drops_nodes || elders::one_lists(worker).await)
+    !worker.control.lists_keys().await
+        && (!drops_nodes || elders::one_lists(worker, connection.address).await)
 }

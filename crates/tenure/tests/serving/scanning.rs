@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -199,6 +199,73 @@ fn a_library_that_drops_a_node_when_its_connection_ends_still_finds_every_key() 
         }
         assert!(listed(&mut kept).contains(&names()), "after a restart");
     }
+}
+
+/// A cluster client that has a connection to each node, from an address of its own, and never opens another.
+struct Ioredis(Vec<Wire>);
+
+impl Ioredis {
+    fn connect(cluster: &mut Cluster, host: u8) -> Ioredis {
+        let connect = |node| {
+            let mut wire = Wire::connect_from([127, 0, 0, host].into(), node).unwrap();
+            assert_eq!(wire.call("CLIENT SETINFO LIB-NAME ioredis"), ok());
+            wire
+        };
+        Ioredis(cluster.fleet.compute_addresses().into_iter().map(connect).collect())
+    }
+
+    /// The places of the connections that list, each of which lists every key.
+    fn listers(&mut self) -> Vec<usize> {
+        let lists = |wire: &mut Wire| {
+            let keys = finish(wire, "SCAN", "0", "COUNT 10000");
+            assert!(keys.is_empty() || keys == names());
+            !keys.is_empty()
+        };
+        (0..self.0.len()).filter(|&place| lists(&mut self.0[place])).collect()
+    }
+
+    fn take_lister(&mut self) -> Wire {
+        let place = self.listers()[0];
+        self.0.remove(place)
+    }
+}
+
+fn reset(wire: Wire) {
+    socket2::SockRef::from(&wire.stream).set_linger(Some(Duration::ZERO)).unwrap();
+}
+
+#[test]
+fn a_library_that_drops_a_living_lister_still_finds_every_key() {
+    let (mut cluster, _) = filled();
+    (0..3).for_each(|_| join(&mut cluster));
+    let closed_by_the_node = |mut wire: Wire| {
+        wire.stream.write_all(b"*x\r\n").unwrap();
+        assert!(wire.receive().is_ok() && wire.is_closed());
+    };
+    let killed = |mut wire: Wire| {
+        let kill = format!("CLIENT KILL ADDR {}", wire.stream.local_addr().unwrap());
+        assert_eq!(Wire::connect(wire.stream.peer_addr().unwrap()).call(&kill), Value::Integer(1));
+        assert!(wire.is_closed());
+    };
+    let timed_out = |mut wire: Wire| {
+        wire.stream.write_all(&b"SCAN 0 COUNT 10000 MATCH none\r\n".repeat(10)).unwrap();
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        while wire.receive().is_ok() {}
+    };
+    let ends: [fn(Wire); 4] = [closed_by_the_node, killed, timed_out, reset];
+    for (host, end) in (2..).zip(ends) {
+        let mut client = Ioredis::connect(&mut cluster, host);
+        for _ in 0..3 {
+            end(client.take_lister());
+            assert!(!client.listers().is_empty(), "from host {host}");
+        }
+    }
+    // A client that ends in good order costs its successors nothing, and one that dies costs them a few repeats.
+    let usual = Ioredis::connect(&mut cluster, 10).listers();
+    Ioredis::connect(&mut cluster, 10).0.iter_mut().for_each(|wire| assert_eq!(wire.call("QUIT"), ok()));
+    assert_eq!(Ioredis::connect(&mut cluster, 10).listers(), usual);
+    Ioredis::connect(&mut cluster, 10).0.into_iter().for_each(reset);
+    assert!(Ioredis::connect(&mut cluster, 10).listers().len() > usual.len());
 }
 
 #[test]
