@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tenure_commands::Call;
+use tenure_host::Instant;
 use tenure_resp::Protocol;
 use tenure_scripts::Precompiled;
 
@@ -54,6 +55,8 @@ pub enum Habit {
     AsksForNotices,
     /// Its ready check, or its mix of lower and upper case.
     GreetsAsIoredis,
+    /// No library that needs to be known has that in its greeting, so what follows is the program's.
+    PingsInLowerCase,
 }
 
 #[derive(Default)]
@@ -67,11 +70,18 @@ pub struct Session {
     pub habit: Habit,
     /// How many requests it began with that were parts of a greeting.
     pub greetings: u64,
+    pub greeted_at: Option<Instant>,
     /// Wants to be told where the slots went when the node leaves. See `node::leaving`.
     pub awaits_announcement: bool,
 }
 
 impl Session {
+    /// For `RESET`. The library is the same as before.
+    pub fn reset(&mut self) {
+        let Session { library, library_version, habit, .. } = std::mem::take(self);
+        *self = Session { library, library_version, habit, ..Session::default() };
+    }
+
     pub fn user(&self) -> &'static str {
         if self.role == Role::Admin { "admin" } else { "default" }
     }

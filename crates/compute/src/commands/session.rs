@@ -86,7 +86,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
 }
 
 pub fn reset(worker: &Worker, connection: &Connection) -> Bytes {
-    connection.session.take();
+    connection.session.borrow_mut().reset();
     connection.refusals.borrow_mut().take_failed_watch();
     log_out(worker, connection);
     Bytes::from_static(b"+RESET\r\n")

@@ -44,6 +44,28 @@ fn a_greeting_shows_which_clients_may_not_watch_whatever_their_names() {
 }
 
 #[test]
+fn a_slow_greeting_or_a_reset_lets_no_client_watch_that_may_not() {
+    let cluster = Cluster::start(1, 1);
+    let renamed = "CLIENT SETINFO LIB-NAME dispatch";
+    // What comes before a pause, what comes after it, and whether the client may watch.
+    let cases: [(&[&str], &[&str], bool); 7] = [
+        (&[], &["info"], false),
+        (&["hello 3"], &["info"], false),
+        (&[], &["HELLO 3", renamed, "PING"], false),
+        (&["CLIENT SETINFO LIB-NAME ioredis"], &["RESET"], false),
+        (&["info"], &["RESET"], false),
+        (&["ping"], &["info"], true),
+        (&["HELLO 3", renamed], &["PING"], true),
+    ];
+    let mut wires = cases.map(|(before, ..)| greeted(&cluster, 0, before));
+    std::thread::sleep(Duration::from_millis(1200));
+    let outcomes = cases.iter().zip(&mut wires).map(|((_, after, _), wire)| {
+        wire.pipeline(&[after, &WATCHED[..]].concat()).unwrap()[after.len()] == ok()
+    });
+    assert_eq!(Vec::from_iter(outcomes), cases.map(|(.., may_watch)| may_watch));
+}
+
+#[test]
 fn a_flush_does_not_take_a_script_from_a_client_that_sends_it_once() {
     const BY_NAME: &str = "EVALSHA 930269f31393d0be681588b6ab08dccee7d6bb67 0";
     let cluster = Cluster::start(1, 1);
