@@ -49,6 +49,10 @@ pub trait Keyspace {
     fn delete(&mut self, key: usize);
     /// Two executions get the same one only if the key was not written between them.
     fn version(&self, key: usize) -> u128;
+    /// Whether `version`, which the key no longer has, is known to have been ended by a request for that key.
+    fn was_written_since(&self, _key: usize, _version: u128) -> bool {
+        false
+    }
     fn max_value_bytes(&self) -> usize;
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
     fn must_stop(&mut self, _held_bytes: usize) -> bool {

@@ -374,6 +374,10 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.load_version(key)
     }
 
+    fn was_written_since(&self, key: usize, version: u128) -> bool {
+        self.keys.has_ended_load_version(key, version)
+    }
+
     fn max_value_bytes(&self) -> usize {
         self.max_value_bytes
     }

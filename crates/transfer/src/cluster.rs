@@ -131,9 +131,18 @@ impl Cluster {
     /// Runs one command for each slot, written by `queue(index, connection)`, and returns the replies in order.
     /// Redirects, passing refusals and unknown outcomes are retried; other error replies are returned.
     pub fn pipeline(&mut self, slots: &[u16], queue: impl Fn(usize, &mut Connection)) -> Result<Vec<Value>> {
-        let mut replies = vec![None; slots.len()];
-        self.retry(|cluster| cluster.attempt(slots, &queue, &mut replies))?;
-        Ok(replies.into_iter().flatten().collect())
+        Ok(self.pipeline_with_doubts(slots, queue)?.into_iter().map(|(reply, _)| reply).collect())
+    }
+
+    /// As [`Self::pipeline`], and tells of each command whether an earlier try may have been applied.
+    pub fn pipeline_with_doubts(
+        &mut self,
+        slots: &[u16],
+        queue: impl Fn(usize, &mut Connection),
+    ) -> Result<Vec<(Value, bool)>> {
+        let (mut replies, mut open_tries) = (vec![None; slots.len()], vec![0; slots.len()]);
+        self.retry(|cluster| cluster.attempt(slots, &queue, &mut replies, &mut open_tries))?;
+        Ok(replies.into_iter().flatten().zip(open_tries.into_iter().map(|tries| tries > 0)).collect())
     }
 
     fn attempt(
@@ -141,6 +150,7 @@ impl Cluster {
         slots: &[u16],
         queue: &impl Fn(usize, &mut Connection),
         replies: &mut [Option<Value>],
+        open_tries: &mut [u32],
     ) -> Result<()> {
         let (map, mut by_node) = (self.map().clone(), BTreeMap::<&str, Vec<usize>>::new());
         for index in (0..slots.len()).filter(|&index| replies[index].is_none()) {
@@ -152,7 +162,10 @@ impl Cluster {
         let mut trouble = None;
         batches.retain(|(node, indices)| {
             let sent = self.using(node, |connection| {
-                indices.iter().for_each(|&index| queue(index, connection));
+                for &index in indices {
+                    queue(index, connection);
+                    open_tries[index] += 1;
+                }
                 connection.flush()
             });
             sent.map_err(|error| trouble = Some(error)).is_ok()
@@ -161,7 +174,11 @@ impl Cluster {
             let received = self.using(&node, |connection| {
                 let mut outcome = Ok(());
                 for index in indices {
-                    match connection.receive()? {
+                    let reply = connection.receive()?;
+                    if !matches!(&reply, Value::Error(text) if text.starts_with(b"UNKNOWN")) {
+                        open_tries[index] -= 1;
+                    }
+                    match reply {
                         Value::Error(text) if RETRIED_ERRORS.iter().any(|code| text.starts_with(code)) => {
                             outcome = Err(anyhow!("{node} answered: {}", printable(&text)));
                         }

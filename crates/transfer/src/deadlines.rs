@@ -20,8 +20,7 @@ pub(crate) struct SourceTime {
 impl SourceTime {
     /// Leaves each key the time that it had left at the source. False if the two clocks were read too far apart.
     pub fn translate(&self, records: &mut [Record], cluster: &mut Cluster) -> Result<bool> {
-        let reply = cluster.pipeline(&[0], |_, connection| connection.queue(&["TIME"]))?;
-        let lag_ms = unix_ms(&reply[0]).context("the reply to TIME is malformed")? - self.unix_ms;
+        let lag_ms = time_of(cluster)? - self.unix_ms;
         let apart_ms = self.asked.elapsed().as_millis() as i64;
         if apart_ms > AGREEMENT_MS {
             return Ok(false);
@@ -33,6 +32,12 @@ impl SourceTime {
         }
         Ok(true)
     }
+}
+
+/// In Unix milliseconds.
+pub(crate) fn time_of(cluster: &mut Cluster) -> Result<i64> {
+    let reply = cluster.pipeline(&[0], |_, connection| connection.queue(&["TIME"]))?;
+    unix_ms(&reply[0]).context("the reply to TIME is malformed")
 }
 
 fn unix_ms(time: &Value) -> Option<i64> {

@@ -10,6 +10,7 @@ use tenure_resp::Value;
 
 use crate::cluster::Cluster;
 use crate::connection::printable;
+use crate::doubts::{Doubts, LEFT_ALONE};
 use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::{Omission, Record};
@@ -19,7 +20,7 @@ use crate::writing::write;
 pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
     let mut cluster = Cluster::open(options.endpoint()?)?;
     let version =
-        cluster.pipeline(&[0], |_, connection| connection.queue(&["COMMAND", "INFO", "TENURE.VERSION"]))?;
+        cluster.pipeline(&[0], |_, connection| connection.queue(&["COMMAND", "INFO", "TENURE.DIGEST"]))?;
     ensure!(
         version != [Value::Array(vec![Value::Null])],
         "the cluster runs an earlier release; upgrade it first"
@@ -29,7 +30,8 @@ pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &
 }
 
 pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
-    let replies = write(cluster, &Vec::from_iter(keys), |index, _| vec![b"TENURE.UNLOAD", &keys[index]])?;
+    let replies =
+        write(cluster, &Vec::from_iter(keys), None, |index, _| vec![b"TENURE.UNLOAD", &keys[index]])?;
     for (key, reply) in keys.iter().zip(replies) {
         match reply {
             Value::Status(_) => {}
@@ -53,6 +55,8 @@ pub(crate) enum Existing {
     Kept,
     /// It had none. So one that is there when a write is repeated has that write, or an application's later one.
     Unexpected,
+    /// It is an earlier copy. Nothing else uses the cluster, so any write may be repeated.
+    Followed,
 }
 
 pub(crate) struct Loader {
@@ -68,12 +72,14 @@ impl Loader {
         Loader { pace, omitted: AtomicU64::new(0), existing, present: AtomicU64::new(0) }
     }
 
-    /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
+    /// Returns the keys that are over a limit, or that were left in doubt. Any other refusal, such as a full pool, is an error.
     pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
         let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
         let (keys, numbers): (Vec<_>, Vec<_>) =
             records.iter().map(|record| (&record.key, numbers(record))).unzip();
-        let replies = write(cluster, &keys, |index, is_repeat| {
+        let doubts = (self.existing != Existing::Followed)
+            .then(|| Doubts::new(&records, self.existing == Existing::Replaced));
+        let replies = write(cluster, &keys, doubts, |index, is_repeat| {
             let keeps =
                 self.existing == Existing::Kept || (self.existing == Existing::Unexpected && is_repeat);
             let command = if keeps { "TENURE.LOADNX" } else { "TENURE.LOAD" };
@@ -93,7 +99,7 @@ impl Loader {
             };
             match refusal {
                 None => loaded.push(record),
-                Some(reason) if is_over_a_limit(&reason) => {
+                Some(reason) if is_over_a_limit(&reason) || reason == LEFT_ALONE => {
                     omissions.push(Omission { key: record.key, reason });
                 }
                 Some(reason) => bail!("cannot write \"{}\": {reason}", record.key.escape_ascii()),

@@ -62,7 +62,11 @@ pub fn run(args: Args) -> Result<()> {
     let mut copier = Copier::new(open_destination(&args.options, args.overwrite, advice)?, nodes);
 
     let mut databases = copier.databases()?;
-    let existing = if args.overwrite || args.follow { Existing::Replaced } else { Existing::Unexpected };
+    let existing = match (args.overwrite, args.follow) {
+        (true, _) => Existing::Replaced,
+        (_, true) => Existing::Followed,
+        _ => Existing::Unexpected,
+    };
     let loader = Loader::new(Pace::new(args.options.rate, databases.remove("db0").unwrap_or(0)), existing);
     name_databases(&databases, &loader)?;
     let Some(cut_over) = cut_over else {

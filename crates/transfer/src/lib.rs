@@ -11,6 +11,7 @@ mod connection;
 mod copier;
 mod deadlines;
 mod destination;
+mod doubts;
 mod follow;
 pub mod import;
 mod listing;

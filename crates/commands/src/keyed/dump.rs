@@ -5,6 +5,7 @@
 //! up can never land on a later one, wherever it was held meanwhile.
 
 use tenure_resp::{Reply, Request};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{integer, store};
 use crate::failure::{Failure, Outcome};
@@ -22,6 +23,23 @@ pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> 
     reply.integer(entry.deadline_ms.unwrap_or(0) as i64);
     reply.bulk(entry.value);
     Ok(())
+}
+
+/// Answers `[deadline, digest]`, or null. It counts as an update, since a read may precede a write that is being saved.
+pub(crate) fn digest(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+    let Some(entry) = keys.get(0) else {
+        reply.null();
+        return Ok(());
+    };
+    reply.array(2);
+    reply.integer(entry.deadline_ms.unwrap_or(0) as i64);
+    reply.bulk(digest_of(entry.kind, entry.value));
+    Ok(())
+}
+
+/// What `TENURE.DIGEST` gives for a stored value.
+pub fn digest_of(kind: u8, value: &[u8]) -> String {
+    format!("{:x}", xxh3_128_with_seed(value, kind.into()))
 }
 
 /// `TENURE.VERSION key`. It needs no old value, and so counts as an overwrite.
@@ -65,7 +83,12 @@ fn check_version(request: &Request, index: usize, keys: &Scope<'_>) -> Outcome {
     match request.argument_count() - index {
         0 => Ok(()),
         1 if request.argument(index) == version_text(keys).as_bytes() => Ok(()),
-        1 => Err(Failure::Changed),
+        1 => {
+            let text = str::from_utf8(request.argument(index)).ok();
+            let version = text.and_then(|text| u128::from_str_radix(text, 16).ok());
+            let was_written = version.is_some_and(|version| keys.was_written_since(0, version));
+            Err(if was_written { Failure::Written } else { Failure::Changed })
+        }
         _ => Err(Failure::Syntax),
     }
 }

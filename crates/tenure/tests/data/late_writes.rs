@@ -2,13 +2,15 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::process::{Child, Stdio};
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tenure_conformance::{Connection, Server};
-use tenure_fleet::{Client, Config, Fleet, Port};
+use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 use tenure_resp::Value;
 
 use crate::{Cluster, TENURE, assert_ends};
@@ -17,11 +19,11 @@ const KEYS: [&str; 3] = ["{trip}a", "{trip}b", "{trip}c"];
 
 /// The node's side of a connection that the tool has lost, and what the tool last sent on it.
 type Held = Arc<Mutex<Option<(TcpStream, Vec<u8>)>>>;
-type Application = fn(&mut Connection);
+/// The same, for a test that acts while the tool learns nothing. That lasts until it drops the last of these.
+type Lost = (TcpStream, Vec<u8>, Sender<()>);
 
 /// One node, which clients reach through a relay. That keeps back the first writes, and breaks their sender's connection.
-/// With an `application`, they go through instead, and it acts on them before their sender learns anything.
-fn behind_a_relay(application: Option<Application>) -> (Cluster, Held) {
+fn behind_a_relay(lost: Option<Sender<Lost>>) -> (Cluster, Held) {
     let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
     let mut fleet =
         Fleet::start(Config { compute_nodes: 0, ..Config::new(TENURE, directory.path()) }).unwrap();
@@ -31,13 +33,17 @@ fn behind_a_relay(application: Option<Application>) -> (Cluster, Held) {
     let node =
         fleet.add_compute_with(&["--advertise", &advertised, "--any-key-listen", &any_key_address]).unwrap();
     let (node, holder) = (fleet.address(node).unwrap(), held.clone());
-    let gateway = any_key.address;
     thread::spawn(move || {
         for near in relay.incoming().flatten() {
-            let holder = holder.clone();
-            thread::spawn(move || carry(near, node, &holder, application.map(|act| (gateway, act))));
+            let (holder, lost) = (holder.clone(), lost.clone());
+            thread::spawn(move || carry(near, node, &holder, lost));
         }
     });
+    await_ready(&mut fleet, node);
+    (Cluster { fleet, any_key, directory }, held)
+}
+
+fn await_ready(fleet: &mut Fleet, node: SocketAddr) {
     let is_ready = || {
         Ok::<_, anyhow::Error>(Client::connect(node)?.fields(&["CLUSTER", "INFO"])?["cluster_state"] == "ok")
     };
@@ -45,15 +51,9 @@ fn behind_a_relay(application: Option<Application>) -> (Cluster, Held) {
         assert!(fleet.crashed().is_empty());
         thread::sleep(Duration::from_millis(20));
     }
-    (Cluster { fleet, any_key, directory }, held)
 }
 
-fn carry(
-    mut near: TcpStream,
-    node: SocketAddr,
-    held: &Held,
-    application: Option<(SocketAddr, Application)>,
-) -> io::Result<()> {
+fn carry(mut near: TcpStream, node: SocketAddr, held: &Held, lost: Option<Sender<Lost>>) -> io::Result<()> {
     let (mut far, mut chunk) = (TcpStream::connect(node)?, vec![0; 1 << 16]);
     let (mut replies, mut back) = (far.try_clone()?, near.try_clone()?);
     thread::spawn(move || io::copy(&mut replies, &mut back));
@@ -61,11 +61,10 @@ fn carry(
         let (sent, mut held) = (&chunk[..length], held.lock().unwrap());
         if held.is_none() && sent.windows(5).any(|word| word == b"saved") {
             near.shutdown(Shutdown::Both)?;
-            if let Some((gateway, act)) = application {
-                far.write_all(sent)?;
-                let mut connection = Connection::open(gateway);
-                while connection.say(&format!("EXISTS {}", KEYS.join(" "))) != Value::Integer(3) {}
-                act(&mut connection);
+            if let Some(lost) = lost {
+                let (acting, has_acted) = channel();
+                lost.send((far.try_clone()?, sent.to_vec(), acting)).unwrap();
+                _ = has_acted.recv();
             }
             *held = Some((far, sent.to_vec()));
             return Ok(());
@@ -144,25 +143,109 @@ fn a_tools_versions_break_no_watch() {
     assert_eq!(application.say("EXEC"), Value::Array(Vec::new()));
 }
 
-fn assert_lost_replies_undo_nothing(flags: &[&str]) {
-    let source = Cluster::start(8);
-    save_keys(&mut source.connect());
-    assert_ends(&source.run(&["backup", "file"]), 0, "Saved 3 keys");
-    let (cluster, _) = behind_a_relay(Some(|application| drop(application.say("SET {trip}a newer"))));
-    let file = source.directory.path().join("file");
-    assert_ends(&cluster.run(&[&["restore", file.to_str().unwrap()], flags].concat()), 0, " 3 keys");
-    assert_eq!(cluster.connect().say("GET {trip}a"), Value::Bulk("newer".into()), "it was undone");
+/// A restore whose first writes get no reply, and which learns nothing more until [`Self::finish`].
+struct Unanswered {
+    cluster: Cluster,
+    restore: Child,
+    lost: Lost,
+    _source: Cluster,
 }
+
+impl Unanswered {
+    /// The cluster has run `before`.
+    fn start(flags: &[&str], before: &[&str]) -> Unanswered {
+        let source = Cluster::start(8);
+        save_keys(&mut source.connect());
+        assert_ends(&source.run(&["backup", "file"]), 0, "Saved 3 keys");
+        let ((sender, lost), file) = (channel(), source.directory.path().join("file"));
+        let (cluster, _) = behind_a_relay(Some(sender));
+        before.iter().for_each(|command| drop(cluster.connect().say(command)));
+        let mut restore = cluster.command(&[&["restore", file.to_str().unwrap()], flags].concat());
+        let restore = restore.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let lost = lost.recv_timeout(Duration::from_secs(30)).unwrap();
+        Unanswered { cluster, restore, lost, _source: source }
+    }
+
+    /// The writes apply, and then the application runs `commands`.
+    fn apply(mut self, commands: &[&str]) -> Unanswered {
+        self.lost.0.write_all(&self.lost.1).unwrap();
+        while values(&self.cluster) != ["saved"; 3] {}
+        commands.iter().for_each(|command| drop(self.cluster.connect().say(command)));
+        self
+    }
+
+    fn crash_owner(mut self) -> Unanswered {
+        let (fleet, node) = (&mut self.cluster.fleet, NodeId::Compute(0));
+        fleet.restart(node).unwrap();
+        await_ready(fleet, fleet.address(node).unwrap());
+        self
+    }
+
+    /// The keys then have `expected`, and the restore fails if it names any as `left_out`.
+    #[track_caller]
+    fn finish(self, expected: [&str; 3], left_out: &[&str]) {
+        drop(self.lost);
+        let output = self.restore.wait_with_output().unwrap();
+        assert_eq!(values(&self.cluster), expected, "it was undone, or not restored");
+        match left_out.len() {
+            0 => assert_ends(&output, 0, " 3 keys"),
+            count => assert_ends(&output, 1, &format!("{count} keys were left out")),
+        }
+        let named = String::from_utf8_lossy(&output.stdout);
+        let mut named = Vec::from_iter(named.lines().filter_map(|line| line.split('"').nth(1)));
+        named.sort();
+        assert_eq!(named, left_out);
+    }
+}
+
+/// Empty for a key that is absent.
+fn values(cluster: &Cluster) -> [String; 3] {
+    let reply = cluster.connect().say(&format!("MGET {}", KEYS.join(" ")));
+    let values = reply.as_array().unwrap_or_else(|| panic!("{reply:?}"));
+    [0, 1, 2].map(|key| values[key].as_text().unwrap_or_default().to_owned())
+}
+
+const OLD_VALUES: [&str; 1] = ["MSET {trip}a old {trip}b old {trip}c old"];
 
 #[test]
 fn a_restore_that_lost_its_replies_does_not_undo_what_came_after() {
-    assert_lost_replies_undo_nothing(&[]);
-    assert_lost_replies_undo_nothing(&["--only-missing"]);
+    for flags in [&[][..], &["--only-missing"]] {
+        Unanswered::start(flags, &[]).apply(&["SET {trip}a newer"]).finish(["newer", "saved", "saved"], &[]);
+    }
+}
+
+#[test]
+fn a_restore_that_lost_its_replies_does_not_bring_back_a_deleted_key() {
+    for flags in [&[][..], &["--only-missing"], &["--overwrite"]] {
+        Unanswered::start(flags, &[]).apply(&["DEL {trip}b"]).finish(["saved", "", "saved"], &KEYS[1..2]);
+    }
+}
+
+#[test]
+fn a_restore_that_overwrites_and_lost_its_replies_does_not_undo_what_came_after() {
+    let restore = Unanswered::start(&["--overwrite"], &OLD_VALUES);
+    restore.apply(&["SET {trip}a newer", "SET {trip}b old"]).finish(["newer", "old", "saved"], &KEYS[..2]);
+}
+
+#[test]
+fn nor_does_it_if_the_owner_has_crashed_since() {
+    let restore = Unanswered::start(&["--overwrite"], &OLD_VALUES);
+    let restore = restore.apply(&["SET {trip}a newer", "DEL {trip}b"]).crash_owner();
+    restore.finish(["newer", "", "saved"], &KEYS[..2]);
+}
+
+#[test]
+fn writes_that_a_crashed_owner_never_ran_are_repeated() {
+    let restore = Unanswered::start(&["--overwrite"], &["SET {trip}a old", "SET {trip}b old PX 1500"]);
+    let restore = restore.crash_owner();
+    while values(&restore.cluster) != ["old", "", ""] {}
+    restore.finish(["saved"; 3], &[]);
 }
 
 /// See `journal/bugs/B01-late-writes-of-tools.md`.
 #[test]
 #[should_panic(expected = "it was undone")]
-fn a_restore_that_overwrites_and_lost_its_replies_does_not_undo_what_came_after() {
-    assert_lost_replies_undo_nothing(&["--overwrite"]);
+fn a_restore_does_not_undo_a_return_to_the_old_state_around_a_crash() {
+    let restore = Unanswered::start(&["--overwrite"], &[]).apply(&["DEL {trip}b"]).crash_owner();
+    restore.finish(["saved", "", "saved"], &KEYS[1..2]);
 }
