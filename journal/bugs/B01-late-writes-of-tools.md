@@ -24,14 +24,35 @@ wrote nothing, and with a listing of the partition. A job that loses most of its
 
 A write whose reply was lost was also repeated over what an application had written since. In a cluster that was empty, a repetition now leaves a key that exists.
 
+## Repetitions
+
+With `--overwrite`, a write whose reply was lost was still repeated, even if it had applied and an application had since written the key. In every mode, the repetition brought back a key that had been deleted.
+
+- **Fix.** The tool counts the tries that got no reply, or `UNKNOWN`. If such a write's version has ended, it can no longer apply, and the tool looks at the key (`transfer/src/doubts.rs`):
+
+  | The key | Then |
+  |---|---|
+  | Holds what was sent, or that has expired | Done |
+  | Exists, without `--overwrite` | Kept, as before |
+  | Is as it was before, or that has expired, and its owner knows of no write | Repeated. This is an ordinary crash. |
+  | Anything else | Left alone and named, and the tool exits 1 |
+
+  An owner knows of a write if it issued the version in this stay of the partition, and has not aged it out. So a lost connection alone hides nothing, not even a `DEL`.
+  A damaged value is a state like any other, so it can still be overwritten. `--follow` repeats every write, since nothing else may use its cluster.
+- **Why exit 1.** A changed key may be the application's `HSET` on top of the old value, with the restored one never applied.
+- **A trap.** A read may precede a write that is being saved, and would show the old value after the tool's own write. So `TENURE.DIGEST` counts as an update.
+- **Costs.** With `--overwrite`, a third round trip, in which owners read every old value. It was not timed against the old code. An update that wrote nothing, or an expiry, also counts as a known write, and so can have a key named needlessly.
+- **Tests.** In `data::late_writes`, `..._does_not_bring_back_a_deleted_key`, `a_restore_that_overwrites_and_lost_its_replies_...` and `nor_does_it_if_the_owner_has_crashed_since` fail without the fix.
+  The first two also fail with the comparison alone. `writes_that_a_crashed_owner_never_ran_are_repeated` guards the ordinary case. Six restores of 150,000 keys, through 14 kills and freezes of compute and memory nodes, all exited 0 with no key wrong.
+
 ## What is left
 
-With `--overwrite`, a write whose reply was lost is repeated, even if it had applied and an application has since written the key. `a_restore_that_overwrites_and_lost_its_replies_does_not_undo_what_came_after` shows it, and is expected to fail.
-The restore might as well have reached that key later, so only an application that had already read the restored value can tell. These were worked out, and none was built:
+The reply is lost, the write had applied, an application puts the key back exactly as it was (usually a `DEL` of a key that was absent), and the owner has changed or has issued over 112,000 versions since.
+Then the write is repeated. `a_restore_does_not_undo_a_return_to_the_old_state_around_a_crash` shows it, and is expected to fail. Once a checkpoint has dropped the tombstone, the pool is the same as if the write had never come.
+The restore might as well have reached that key later, so only an application that had already seen the restored value can tell.
 
 | Option | Why not |
 |---|---|
 | Never repeat, and exit 1 | Every crash of an owner would fail the restore. |
-| The owner remembers which versions its loads used | It dies with the owner, and a batch that is lost in a cut would be reported as applied. |
-| Put a digest of the old value in the version, and repeat only if that still stands | Every old value must be read, so a damaged one could not be overwritten. It misses an application that deletes a key which was absent before. |
+| The heir looks for the key in the log | A restore starts a checkpoint with every twentieth of the keys, so it would often have no answer. |
 | Write a marker key with each load | It is exact, but users would see the markers, and a stopped restore would leave them. |
