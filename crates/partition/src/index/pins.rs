@@ -85,10 +85,12 @@ impl Partition {
         if !self.use_pin(id).is_some_and(|held| Rc::ptr_eq(&held, &pin)) {
             return Ok(None);
         }
-        if let Ok((_, None)) = page {
+        // Drains and repairs keep only what the present checkpoint needs. Real damage shows under the next pin.
+        let is_lost = page.is_err() && !Rc::ptr_eq(&pin.checkpoint, &self.index.borrow().checkpoint);
+        if is_lost || matches!(page, Ok((_, None))) {
             self.cleaner.borrow_mut().pins.holders.remove(&id);
         }
-        page.map(Some)
+        if is_lost { Ok(None) } else { page.map(Some) }
     }
 
     fn use_pin(&self, id: u64) -> Option<Rc<Pin>> {

@@ -1,5 +1,5 @@
 use std::fs;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tenure_conformance::Server;
 use tenure_fleet::{Client, NodeId, Reply};
 use tenure_resp::Value;
 
-use crate::{Cluster, assert_ends};
+use crate::{Cluster, TENURE, assert_ends};
 
 /// Writes 4,004 keys of every sort, and returns their names.
 fn fill(cluster: &Cluster) -> Vec<String> {
@@ -67,6 +67,23 @@ fn a_backup_outlives_every_node_that_it_began_with() {
     sleep(Duration::from_secs(4));
     (0..3).for_each(|node| cluster.fleet.kill(NodeId::Compute(node)).unwrap());
     assert_ends(&backup.wait_with_output().unwrap(), 0, "Saved 4,004 keys");
+}
+
+/// B159. A drain copies only what a root names, and so leaves behind what a snapshot still reads.
+#[test]
+fn a_snapshot_begins_again_once_its_memory_nodes_have_been_drained() {
+    let mut cluster = Cluster::with_memory_nodes(1, 5);
+    fill(&cluster);
+    let mut connection = cluster.connect();
+    let mut page = |cursor: &str| connection.ask(&["TENURE.SNAPSHOT", "0", "7", cursor, "16"]).value;
+    let Value::Integer(cursor) = page("0").as_array().unwrap()[0] else { panic!("no cursor") };
+    for member in 0..2 {
+        let drain = ["repair", "--pool", &cluster.fleet.pool(), "--drain", &member.to_string()];
+        assert_ends(&Command::new(TENURE).args(drain).output().unwrap(), 0, "");
+        cluster.fleet.kill(NodeId::Memory(member)).unwrap();
+    }
+    assert_eq!(page(&cursor.to_string()), Value::Null);
+    assert_ends(&cluster.run(&["backup", "saved"]), 0, "Saved 4,004 keys");
 }
 
 #[test]

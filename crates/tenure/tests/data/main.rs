@@ -24,9 +24,14 @@ struct Cluster {
 
 impl Cluster {
     fn start(partitions: u32) -> Cluster {
+        Cluster::with_memory_nodes(partitions, 3)
+    }
+
+    fn with_memory_nodes(partitions: u32, memory_nodes: usize) -> Cluster {
         let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
         let init_flags = vec![format!("--partitions={partitions}")];
-        let mut fleet = Fleet::start(Config { init_flags, ..Config::new(TENURE, directory.path()) }).unwrap();
+        let config = Config { init_flags, memory_nodes, ..Config::new(TENURE, directory.path()) };
+        let mut fleet = Fleet::start(config).unwrap();
         fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
         fleet.wait_until_ready().unwrap();
         Cluster { fleet, any_key, directory }
