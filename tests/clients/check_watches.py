@@ -26,7 +26,7 @@ from traffic import Send, through_driver
 
 # "checking" is redis-py with a health check, which its cluster client ignores. "unnamed" is ioredis that gives no name,
 # "unready" its plain client with no ready check either, and "renamed" GLIDE under another name.
-NODE = ("ioredis", "unnamed", "unready", "node-redis", "GLIDE", "renamed")
+NODE = ("ioredis", "unnamed", "unready", "node-redis", "GLIDE", "renamed", "renamed-resp2")
 DRIVERS = {
     "redis-py": [sys.executable, "tests/clients/watch.py", "0"],
     "checking": [sys.executable, "tests/clients/watch.py", "2"],
@@ -38,7 +38,7 @@ REFUSED = {
     ("node-redis", "cluster"),
     ("checking", "single"),
     ("unready", "single"),
-    *itertools.product(("ioredis", "unnamed", "GLIDE", "renamed"), ("cluster", "single")),
+    *itertools.product(("ioredis", "unnamed", "GLIDE", "renamed", "renamed-resp2"), ("cluster", "single")),
 }
 # For libraries to notice a closed connection, and to open another.
 RECONNECTION_SECONDS = 3

@@ -1,6 +1,6 @@
 // One watched update, for check_watches.py. Usage: node watch.js LIBRARY cluster|single HOST:PORT
 import { createInterface } from "node:readline";
-import { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } from "@valkey/valkey-glide";
+import { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger, ProtocolVersion } from "@valkey/valkey-glide";
 import { Cluster, Redis } from "ioredis";
 import { createClient, createCluster } from "redis";
 
@@ -18,9 +18,10 @@ const libraries = {
   unnamed: (key) => libraries.ioredis(key, { disableClientInfo: true }),
   unready: (key) => libraries.ioredis(key, { disableClientInfo: true, enableReadyCheck: false }),
   renamed: (key) => libraries.GLIDE(key, "dispatch"),
-  async GLIDE(key, libName) {
+  "renamed-resp2": (key) => libraries.GLIDE(key, "billing", ProtocolVersion.RESP2),
+  async GLIDE(key, libName, protocol) {
     Logger.init("off");
-    const options = { addresses: [{ host, port: Number(port) }], requestTimeout: 5000, libName };
+    const options = { addresses: [{ host, port: Number(port) }], requestTimeout: 5000, libName, protocol };
     const client = await (isCluster ? GlideClusterClient : GlideClient).createClient(options);
     await client.watch([key]);
     return () => client.exec(new (isCluster ? ClusterBatch : Batch)(true).set(key, "mine"), true);

@@ -1,5 +1,6 @@
 """redis-py 4.6.0, with its defaults and one thread, increments a key of the lister. A node joins and takes the key, and
 leaves again, with one `INCR` after each. Then the program calls `scan_iter()`. It needs pip, to fetch that version.
+--alone: the fleet has one node before and after. --paused: so, and the program is paused for 0.5 s during its last `INCR`.
 
 Right: the scan lists all 100 keys, or fails. --control leaves out the `INCR` between the join and the leave.
 """
@@ -7,6 +8,7 @@ Right: the scan lists all 100 keys, or fails. --control leaves out the `INCR` be
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 from bugs.scan_after_redirect import KEYS, fill, join, steps
@@ -34,10 +36,11 @@ for key in map(str.strip, sys.stdin):
 def case(lab, control):
     if not LIBRARY.exists():
         subprocess.run([sys.executable, "-m", "pip", "install", "-q", "--target", LIBRARY, "redis==4.6.0"], check=True)
-    cluster = Cluster(lab)
+    pauses = "--paused" in sys.argv
+    cluster = Cluster(lab, compute=1) if pauses or "--alone" in sys.argv else Cluster(lab)
     keys = cluster.keys_on(lister := fill(cluster), 300)
     command = sys.executable, "-c", PROGRAM, str(LIBRARY), *map(str, lister.address)
-    step = steps(lab.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    step = steps(program := lab.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
     step(keys[0])
     joiner, taken = join(cluster, keys)
     if not control:
@@ -45,6 +48,9 @@ def case(lab, control):
     joiner.signal(signal.SIGTERM)
     time.sleep(2)
     check(owner_in(cluster.slots(lister), taken[0]) == lister.address, "the key went to another node")
+    if pauses:
+        threading.Timer(0.05, program.send_signal, [signal.SIGSTOP]).start()
+        threading.Timer(0.55, program.send_signal, [signal.SIGCONT]).start()
     step(taken[0])
     scans = [step() for _ in range(3)]
     return judge(all(isinstance(scan, str) or scan == KEYS for scan in scans), f"scans of {KEYS} keys gave {scans}")

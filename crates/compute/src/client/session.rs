@@ -105,15 +105,28 @@ impl Session {
     /// These scan the owner of the first slot that is left, and then take all that node's slots for done, whatever it
     /// listed. So their maps give slot 0 to the lister, and any node serves them that slot.
     pub fn scans_from_first_slot(&self) -> bool {
-        self.is_glide()
+        self.is_glide() || self.has_unknown_name() && self.checks_as_glide()
     }
 
-    /// A program can give GLIDE any name.
+    /// A program can give GLIDE any name. In RESP2, too many others begin with a `PING`.
     pub fn is_glide(&self) -> bool {
-        let greets_so = self.name == "glide_management_connection"
-            || matches!(self.habit, Habit::AsksRole | Habit::ChecksOnce | Habit::ChecksTwice)
-                && self.protocol == Protocol::Resp3;
-        self.is_library(&["glide"]) || greets_so && !self.library.is_empty() && !self.is_library(&NAMES)
+        let greets_so = self.is_glides_manager()
+            || self.habit == Habit::AsksRole
+            || self.checks_as_glide() && self.protocol == Protocol::Resp3;
+        self.is_library(&["glide"]) || greets_so && self.has_unknown_name()
+    }
+
+    /// Its cluster client opens such a connection to each node, beside the one for keys.
+    pub fn is_glides_manager(&self) -> bool {
+        self.name == "glide_management_connection"
+    }
+
+    fn checks_as_glide(&self) -> bool {
+        matches!(self.habit, Habit::ChecksOnce | Habit::ChecksTwice)
+    }
+
+    pub fn has_unknown_name(&self) -> bool {
+        !self.library.is_empty() && !self.is_library(&NAMES) && !self.is_library(&["glide"])
     }
 
     /// It can be set to give no name.

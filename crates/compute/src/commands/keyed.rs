@@ -1,7 +1,6 @@
 //! The way in for everything that belongs to a slot.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::{Access, Call};
@@ -108,7 +107,7 @@ pub fn refusal(
 
 /// For a slot that has come back, on a connection that is being closed. Some cluster clients take `TRYAGAIN` for an error.
 /// Others take a node that redirects to itself for a replica, and leave it out of scans. So another node, if there is one,
-/// sends them back.
+/// sends them back. If not, their next try must fail, which makes them fetch a map.
 #[cold]
 fn way_back(worker: &Worker, connection: &Connection, slot: u16) -> Bytes {
     let (session, here) = (connection.session.borrow(), &worker.node.config.advertise);
@@ -120,7 +119,9 @@ fn way_back(worker: &Worker, connection: &Connection, slot: u16) -> Bytes {
     let (view, own) = (worker.placement.view(), worker.pool.partition_of(slot));
     let routes = (own..view.partitions() as u16).chain(0..own).filter_map(|partition| view.route(partition));
     let mut owners = routes.filter(|route| !route.failed).map(|route| &route.owner.identity.address);
-    moved(worker, slot, owners.find(|&address| address != here).unwrap_or(here))
+    let other = owners.find(|&address| address != here);
+    connection.retirement.awaits_resend.set(other.is_none());
+    moved(worker, slot, other.unwrap_or(here))
 }
 
 /// Runs a deferred command that reads or changes all the slots that it `covers`. It neither overtakes a refused
@@ -176,7 +177,7 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
             worker.control.doubt(worker.pool.partition_of(slot));
             let stays = work.is_keyless()
                 || is_watching(connection, work)
-                || is_scanning(connection)
+                || worker.node.sweepers.includes(connection)
                 || slot == 0 && connection.session.borrow().scans_from_first_slot()
                 || worker.owes_announcement(connection)
                 || connection.burst.keeps(slot)
@@ -220,10 +221,4 @@ fn is_worth_sharing(worker: &Worker, slot: u16, call: &Call) -> bool {
 /// make the client fetch the whole map.
 fn is_watching(connection: &Connection, work: &Work) -> bool {
     work.is_watched_transaction() || connection.session.borrow().watched_slot().is_some()
-}
-
-/// A program that scans each node takes a node's keys for its own, and follows no redirect when it uses them there.
-fn is_scanning(connection: &Connection) -> bool {
-    const LONGEST_USE_OF_A_PAGE: Duration = Duration::from_secs(30);
-    connection.listed_at.get().is_some_and(|at| at.elapsed() < LONGEST_USE_OF_A_PAGE)
 }

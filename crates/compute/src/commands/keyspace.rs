@@ -15,7 +15,7 @@ use super::keyed::in_order;
 use super::pages::{Position, Query, first_slot, read_page};
 use super::{elders, pages};
 use crate::client::{Connection, Port};
-use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless};
+use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless, has_closed_early};
 use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
@@ -59,14 +59,17 @@ pub async fn flush(worker: &Rc<Worker>, connection: &Rc<Connection>, call: &Call
     if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
         return Err(SYNTAX_ERROR);
     }
-    // S3: `TRYAGAIN` would say that nothing was changed.
-    let flush = flush_all(worker, connection).map_err(|error| {
-        let error = String::from_utf8_lossy(&error);
-        let (code, cause) = error.trim_end().split_once(' ').unwrap_or_default();
-        let code = if code == "-UNKNOWN" { "UNKNOWN" } else { "ERR" };
-        worker.encode_error(format_args!("{code} the flush stopped part-way; for one partition, {cause}"))
-    });
+    let flush = flush_all(worker, connection).map_err(|error| worker.encode_error(stopped_part_way(&error)));
     in_order(connection, true, |_| true, flush).await
+}
+
+/// S3: it must not say, by `TRYAGAIN` or in words, that nothing was changed. That holds only for its last step.
+fn stopped_part_way(error: &[u8]) -> String {
+    let error = String::from_utf8_lossy(error);
+    let (code, cause) = error.trim_end().split_once(' ').unwrap_or_default();
+    let code = if code == "-UNKNOWN" { "UNKNOWN" } else { "ERR" };
+    let cause = cause.replace("; nothing was changed", "").replace("nothing was changed: ", "");
+    format!("{code} the flush stopped part-way; for one partition, {cause}")
 }
 
 /// Returns only when every delete that it began has its answer, or one could land after the client's next write.
@@ -75,8 +78,9 @@ async fn flush_all(worker: &Rc<Worker>, connection: &Rc<Connection>) -> Replied 
     // Until then a hang-up is a half-close. After a silence none is. See `serving::late`.
     let is_doubted = now() < lateness.doubted_until.get();
     let trusted_until = now() + HALF_CLOSE.saturating_sub(lateness.waited.get()) * u32::from(!is_doubted);
-    let is_given_up =
-        Rc::new(move || client.is_stale.get() || client.has_hung_up() && now() >= trusted_until);
+    let is_given_up = Rc::new(move || {
+        client.is_stale.get() || client.has_hung_up() && now() >= trusted_until && !has_closed_early(&client)
+    });
     let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
     let flush_one = async |partition| {
         let mut next_hash = Some(0);
@@ -117,7 +121,7 @@ pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
     }
     let (keys, next) = query.walk(worker, pages::partitions_from(worker, from.partition), from).await?;
     if !keys.is_empty() {
-        connection.listed_at.set(Some(tenure_host::now()));
+        worker.node.sweepers.note_page(connection);
     }
     Ok(pages::reply(worker, connection, next.map(cursor_text), &keys))
 }
@@ -126,4 +130,17 @@ async fn another_lists(worker: &Rc<Worker>, connection: &Connection) -> bool {
     let drops_nodes = connection.session.borrow().is_ioredis();
     !worker.control.lists_keys().await
         && (!drops_nodes || elders::one_lists(worker, connection.address).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_that_stops_never_says_that_nothing_was_changed() {
+        for refusal in [&crate::routing::STALE[..], b"-TRYAGAIN nothing was changed: it is silent\r\n"] {
+            let error = stopped_part_way(refusal);
+            assert!(error.starts_with("ERR the flush stopped") && !error.contains("nothing"), "{error}");
+        }
+    }
 }

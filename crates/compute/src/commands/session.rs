@@ -108,7 +108,11 @@ pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> By
                 Some(connection.session.borrow().name.as_bytes()).filter(|name| !name.is_empty()),
             );
         }),
-        (b"setname", [name]) => set(|session| &mut session.name, name),
+        (b"setname", [name]) => {
+            let reply = set(|session| &mut session.name, name);
+            worker.node.glide_names.learn_from(&connection.session.borrow());
+            reply
+        }
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-name") => {
             set(|session| &mut session.library, text)
         }

@@ -83,7 +83,7 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     if pending.crosses_slots {
         return reject(worker, connection, Rejection::CrossSlot);
     }
-    if watch_has_failed && let Some(error) = watch::prohibition(connection) {
+    if watch_has_failed && let Some(error) = watch::prohibition(worker, connection) {
         // A null would have it try again for ever, if it overlooked the error in a pipeline.
         return replies::answer_now(worker, connection, error);
     }

@@ -31,22 +31,23 @@ const TAKEN_FOR_IOREDIS: Bytes = Bytes::from_static(
 );
 const TAKEN_FOR_GLIDE: Bytes = Bytes::from_static(
     b"-ERR this client greets as GLIDE does, which drops a WATCH unnoticed and would lose updates; use SET with IFEQ, \
-      or a script (EVAL); if it is not GLIDE, use RESP2, or do not begin with PING, READONLY or INFO REPLICATION\r\n",
+      or a script (EVAL); if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY\r\n",
 );
 
 /// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
 /// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
-pub fn prohibition(connection: &Connection) -> Option<Bytes> {
+pub fn prohibition(worker: &Worker, connection: &Connection) -> Option<Bytes> {
     let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
+    let is_glide = session.is_glide() || is_cluster && worker.node.glide_names.has_that_of(&session);
     let drops_watches = session.is_ioredis()
-        || session.is_glide()
+        || is_glide
         || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
         || session.is_node_redis() && is_cluster
         || session.is_redis_py() && session.habit == Habit::ChecksHealth;
     drops_watches.then(|| {
         if session.library.is_empty() {
             TAKEN_FOR_IOREDIS
-        } else if session.is_glide() && !session.is_library(&["glide"]) {
+        } else if is_glide && !session.is_library(&["glide"]) {
             TAKEN_FOR_GLIDE
         } else {
             UNSAFE_LIBRARY
@@ -63,7 +64,7 @@ pub async fn watch(worker: &Rc<Worker>, connection: &Connection, call: &Call) ->
     };
     let Err(error) = outcome else { return Ok(OK) };
     {
-        let is_prohibited = prohibition(connection).is_some();
+        let is_prohibited = prohibition(worker, connection).is_some();
         let pending = &mut connection.session.borrow_mut().transaction;
         // A client that has seen an error knows that it watches nothing. But a program that has always been allowed to
         // watch may never look at the reply.
@@ -87,7 +88,7 @@ async fn add(
     call: &Call,
     work: Work,
 ) -> Result<(), Bytes> {
-    prohibition(connection).map_or(Ok(()), Err)?;
+    prohibition(worker, connection).map_or(Ok(()), Err)?;
     let versions = ask(worker, slot, work).await?;
     let versions = versions.as_bytes().filter(|versions| versions.len() == call.key_count() * VERSION_BYTES);
     let mut versions = &versions.ok_or(MALFORMED_REPLY)?[..];

@@ -1,7 +1,9 @@
 //! What a node's threads have in common.
 
+mod glide_names;
 mod servers;
 pub mod slow_log;
+mod sweepers;
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -12,8 +14,10 @@ use tenure_pool::Pool;
 use tenure_scripts::Library;
 use tenure_verbs::LoginDelays;
 
+use self::glide_names::GlideNames;
 use self::servers::Servers;
 use self::slow_log::SlowLog;
+use self::sweepers::Sweepers;
 use crate::channel::fence::Fences;
 use crate::config::Config;
 
@@ -34,6 +38,8 @@ pub(crate) struct Shared {
     pub scripts: Library,
     pub login_delays: LoginDelays,
     pub slow_log: SlowLog,
+    pub glide_names: GlideNames,
+    pub sweepers: Sweepers,
     pub handle: Handle,
     has_successor: AtomicBool,
     /// Threads that have not yet reached each stage of leaving.
@@ -59,6 +65,8 @@ impl Shared {
             clients: AtomicUsize::new(0),
             login_delays: LoginDelays::default(),
             slow_log: SlowLog::default(),
+            glide_names: GlideNames::default(),
+            sweepers: Sweepers::default(),
             still_handing_over: AtomicUsize::new(config.threads),
             still_needed: AtomicUsize::new(config.threads),
             still_draining: AtomicUsize::new(config.threads),

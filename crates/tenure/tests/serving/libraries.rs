@@ -1,7 +1,7 @@
 //! What nodes do for particular client libraries, whose bytes these tests send. `tests/clients` runs the real ones.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
@@ -44,6 +44,37 @@ fn a_greeting_shows_which_clients_may_not_watch_whatever_their_names() {
 }
 
 #[test]
+fn a_renamed_glide_may_not_watch_in_resp2() {
+    let cluster = Cluster::start(1, 2);
+    let may_watch = |version: &str, check: &str| {
+        let greeting =
+            ["CLIENT SETINFO LIB-NAME dispatch", &format!("CLIENT SETINFO LIB-VER {version}"), check];
+        greeted(&cluster, 0, &greeting).call("WATCH k") == ok()
+    };
+    assert!(!may_watch("1", "INFO REPLICATION"));
+    assert!(may_watch("1", "PING"));
+    assert!(!may_watch("1", "CLIENT SETNAME glide_management_connection"));
+    assert!((0..8).all(|_| !may_watch("1", "PING")));
+    assert!(may_watch("2", "PING"));
+}
+
+/// redis-py 4.6 takes a node that redirects to itself for a replica, until a request fails and it fetches a map.
+#[test]
+fn a_node_that_is_alone_fails_the_try_that_follows_a_redirect_to_itself() {
+    let (mut cluster, key) = with_a_key_elsewhere();
+    let (mut wire, set) = (cluster.connect(0), format!("SET {key} 1"));
+    assert_eq!(moved_to(&wire.call(&set)), Some(cluster.address(1)));
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+    eventually("the key has come back", || cluster.connect(0).call(&set) == ok());
+    let began = Instant::now();
+    assert_eq!(moved_to(&wire.call(&set)), Some(cluster.address(0)));
+    assert!(wire.is_closed());
+    // The reply takes 100 ms, and the close as long again. Timing both holds however late this thread is to see the reply.
+    assert!(began.elapsed() >= Duration::from_millis(195), "a pool would renew the connection unnoticed");
+}
+
+#[test]
 fn a_slow_greeting_or_a_reset_lets_no_client_watch_that_may_not() {
     let cluster = Cluster::start(1, 1);
     let renamed = "CLIENT SETINFO LIB-NAME dispatch";
@@ -58,7 +89,7 @@ fn a_slow_greeting_or_a_reset_lets_no_client_watch_that_may_not() {
         (&["HELLO 3", renamed], &["PING"], true),
     ];
     let mut wires = cases.map(|(before, ..)| greeted(&cluster, 0, before));
-    std::thread::sleep(Duration::from_millis(1200));
+    thread::sleep(Duration::from_millis(1200));
     let outcomes = cases.iter().zip(&mut wires).map(|((_, after, _), wire)| {
         wire.pipeline(&[after, &WATCHED[..]].concat()).unwrap()[after.len()] == ok()
     });

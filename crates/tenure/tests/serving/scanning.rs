@@ -293,6 +293,43 @@ fn keys_can_be_deleted_where_they_were_listed() {
 }
 
 #[test]
+fn keys_that_a_pool_has_listed_can_be_deleted_on_any_of_its_connections() {
+    let (cluster, mut any_key) = filled();
+    let lister = (0..3).map(|node| cluster.address(node)).find(|node| !listed_by([node]).is_empty()).unwrap();
+    let connect = |host: u8| {
+        let mut wire = Wire::connect_from([127, 0, 0, host].into(), lister).unwrap();
+        assert_eq!(wire.call("CLIENT SETINFO LIB-NAME go-redis"), ok());
+        wire
+    };
+    let keys = finish(&mut connect(2), "SCAN", "0", "COUNT 10000");
+    let for_each = |command| Vec::from_iter(keys.iter().map(|key| format!("{command} {key}")));
+    eventually("other clients are redirected", || {
+        connect(3).pipeline(&for_each("GET")).unwrap().iter().any(|reply| error_code(reply) == Some("MOVED"))
+    });
+    assert_eq!(connect(2).pipeline(&for_each("DEL")).unwrap(), vec![Value::Integer(1); KEYS]);
+    assert_eq!(insist(&mut any_key, "DBSIZE"), Value::Integer(0));
+}
+
+#[test]
+fn a_long_flush_runs_to_its_end_if_a_half_close_came_with_it() {
+    let cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.init_flags) = (1, vec!["--partitions=16".to_owned()]);
+        config.memory_flags = vec!["--delay=10ms".to_owned()];
+    });
+    let mut other = cluster.connect(0);
+    // One partition's keys are deleted page after page.
+    let pairs = String::from_iter((0..KEYS).map(|key| format!(" {{one}}{key} v")));
+    assert_eq!(insist(&mut other, &format!("MSET{pairs}")), ok());
+    let mut wire = cluster.connect(0);
+    // The request and the half-close leave together.
+    socket2::SockRef::from(&wire.stream).set_tcp_cork(true).unwrap();
+    wire.stream.write_all(b"FLUSHALL\r\n").unwrap();
+    wire.stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(wire.receive().unwrap(), ok());
+    assert_eq!(insist(&mut other, "DBSIZE"), Value::Integer(0));
+}
+
+#[test]
 fn a_library_that_skips_departed_nodes_is_sent_to_the_lister_first() {
     let (mut cluster, _) = filled();
     // The lister may have the first slots anyway, so it changes several times.
@@ -330,7 +367,7 @@ fn a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_t
         cluster.fleet.add_compute().unwrap();
         let running = BTreeSet::from_iter(cluster.fleet.compute_addresses());
         eventually("the map names the joiner, and not the dead node", || mapped_by(survivor) == running);
-        for (for_maps, for_keys) in [(named, named), (&for_maps, &for_keys)] {
+        for (for_maps, for_keys) in [(named, named), (&for_maps, &for_keys), (&for_maps, &for_keys[1..])] {
             let first = connect(survivor, for_maps).call("CLUSTER SLOTS").as_array().unwrap()[0].clone();
             let port = first.as_array().unwrap()[2].as_array().unwrap()[1].as_integer().unwrap() as u16;
             let mut wire =
