@@ -1,6 +1,6 @@
 # B126: `MOVED` to the node itself makes redis-py 4.6 scan no keys, and gives coredis errors
 
-- **Status.** Fixed, except in a fleet that has shrunk to one node. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
+- **Status.** Fixed, except for a client that stalls in a fleet that has shrunk to one node. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
 - **Found by** running libraries and versions that the manual does not name through a join and a leave, and reading how they handle `MOVED`.
 - **Shows as** `scan_iter()` ending with **0 keys of 100 and no error**, again and again, for redis-py 4.6.0 with its defaults and one thread.
   coredis 6.9.0 raises `Unable to map slot N to a primary node` (2 runs of 2; none on 0.3.0).
@@ -12,9 +12,11 @@
   go-redis is still redirected to the node itself, since it copes and has few redirects to spare.
 - **Cost.** One more redirect. The reply no longer shows that the connection will close, so the audit's client now
   reconnects when one connection has redirected a slot twice.
-- **Left.** A node that is alone still redirects to itself. It first answered `TRYAGAIN`, which is an error in a planned leave, and failed `a_client_that_only_follows_redirects_…` in 1 run of 12.
-  Sending the client by way of the leaver, which is usually still there, was not tried.
-- **Tests.** `serving::refusals::a_node_does_not_redirect_an_unknown_library_to_itself`, which fails without the fix. The script `redirect_to_itself` passed 3 runs of 3.
+- **A node that is alone** must redirect to itself. It then keeps the connection open for 100 ms, and takes no request. redis-py resends on it, fails, fetches a map and tries again, all unseen by the program.
+  Before, its pool found the connection closed and renewed it, so the wrong map stayed. That costs 100 ms. `redirect_to_itself --alone` showed the bug, and shows it no more.
+- **What failed.** `TRYAGAIN` is an error in a planned leave, and failed `a_client_that_only_follows_redirects_…` in 1 run of 12. The way by the leaver was judged on paper: it may have gone by then.
+- **Left.** A client that takes over 100 ms to resend (`redirect_to_itself --paused`). By the code, so is one whose threads hand it another pooled connection.
+- **Tests.** `serving::refusals::a_node_does_not_redirect_an_unknown_library_to_itself`, and `serving::libraries::a_node_that_is_alone_fails_the_try_that_follows_a_redirect_to_itself`, which fail without their fixes. The script `redirect_to_itself` passed 3 runs of 3.
 
 These were judged on paper:
 

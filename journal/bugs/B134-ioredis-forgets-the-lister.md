@@ -11,8 +11,10 @@
 - **Fix.** A node tells ioredis "no keys" only if an **elder** will list: a node that has had slots since before this one did, and has just answered. Any map that names this process names its elders,
   and their connections have not ended. The elder is the lister, or else one with a lower id, which follows the same rule. With none, the node lists everything (`commands/elders.rs`).
 - **Cost.** While the lister is younger than other nodes, several list for ioredis: by arithmetic about the logarithm of their number, so four of 24. Each `SCAN 0` from ioredis takes one more round trip.
-- **Left.** A living lister's connection can end too: a network resets it, or the node closes it for want of buffers. No other node can know, and only listing everything everywhere would cover that.
-  So can a node restart before ioredis has ever connected to it. The next redirect mends both. `ioredis_forgets_lister --reset` shows the first.
+- **Left.** A living lister's connection can end too. It now [tells the others](B152-paused-lister-is-forgotten.md) if it saw that. These stay, and the next redirect mends each:
+  a proxy closes an idle connection in good order (`ioredis_forgets_lister --idle`); the lister never hears of the end; it sees the client under another address than the others do;
+  the connections to four particular nodes end, and not all; or a node restarts before ioredis has ever connected to it. Only the first was shown.
+  There, the lister gets just what it gets when a program exits, and the others just what a client with a whole map sends. So only repeats for nearly every ioredis would cover it.
 - **Test.** `serving::scanning::a_library_that_drops_a_node_when_its_connection_ends_still_finds_every_key`, which fails without the fix.
 
 These were judged on paper:

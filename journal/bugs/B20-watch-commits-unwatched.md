@@ -10,8 +10,11 @@
   ioredis with no name is known by the `info` that it sends at once. redis-py with `health_check_interval` is known by a `PING` before its greeting. redis-rs's `ConnectionManager` in RESP3 is known by name.
 - **Costs.** Programs that watch through those libraries must change, also those that used node-redis's node clients safely.
 - **Two more** are known by their greetings now (`commands/greeting.rs`): ioredis with neither a name nor a ready check, by its mix of lower and upper case in RESP3, and GLIDE under another name, in RESP3.
-- **Still open,** since they give no sign: redis-py with `health_check_interval` **and a password**, which then greets first; that ioredis in RESP2, or as a cluster client with no password; that GLIDE in RESP2; node-redis's plain client with `WATCH` through
-  `sendCommand`; and a program that overlooks the refusal, if its node then restarts. `tests/known-bugs/run BINARY B20` shows the first four.
+- **That GLIDE in RESP2** is known too. Its plain client sends `INFO REPLICATION`. Its cluster client sends only a `PING`, as too many others do. But it opens a second connection with a fixed name,
+  so a node learns from that which library name and version are GLIDE's (`shared/glide_names.rs`). If it reconnects to a restarted node without that second one, it may watch there meanwhile. That was not tried.
+- **Still open,** since they give no sign: redis-py with `health_check_interval` **and a password**, which then greets first; that ioredis in RESP2, or as a cluster client with no password; node-redis's plain client with `WATCH` through
+  `sendCommand`; and a program that overlooks the refusal, if its node then restarts. `tests/known-bugs/run BINARY B20` shows the first three.
+  Their requests were recorded. Up to the `WATCH`, redis-py's and node-redis's are byte for byte those of their safe set-ups. ioredis sends `auth` and `watch`, as any client that writes in lower case does. So the argument below applies.
 - **Test.** `tests/clients/check_watches.py`: six libraries on both ports, through a restart, a join and a kill. On 0.3.0 it reports 16 lost updates, and four on `35b3e5e`.
   Its redis-py with a health check was made by `from_url`, which never reconnects, so it could not lose one. Now it can.
   It replaces a check of ioredis through a join, which passed only while its map stayed old.

@@ -8,3 +8,5 @@
 - **Elsewhere.** `MOVED` was lifted in the same way. The simulator excused a repeated command that overtook a refused one; it now fails if a connection ever serves a key that it has refused.
 - **Tests.** `serving::refusals`: all three.
 - **A wrong guess** was to answer a slot that has come back with `TRYAGAIN`.
+- **Left.** ioredis, node-redis and GLIDE send later commands to the new owner before they resend a redirected one. The new owner gets two plain commands, in the order in which it runs them, so no node can see it.
+  Only never redirecting would prevent it, and then they would keep a leaver in their maps. `redirect_reorders` shows each within two joins, and none without joins.

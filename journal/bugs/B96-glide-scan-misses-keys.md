@@ -11,5 +11,5 @@
 - **Costs.** GLIDE's requests for one slot in 16,384 take an extra hop, and wait for a takeover when the lister dies.
 - **Under another `libName`** it still missed keys, and committed unwatched. It is now known by its greeting: the name of the connection that fetches its maps, and in RESP3 the `PING` or `INFO REPLICATION` that follows an unknown name.
   A client that is mistaken for it loses `WATCH`, and an extra hop for slot 0.
-- **Left,** by the code: in RESP2 only its maps are right. A request for slot 0 in mid-scan is then redirected, which takes that slot from the lister.
-- **Test.** `serving::scanning::a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there`, which fails without either fix.
+- **In RESP2** only its maps were right: a request for slot 0 was redirected, which took that slot from the lister. That `PING` now counts in RESP2 too, for slot 0 alone and not for `WATCH`.
+- **Test.** `serving::scanning::a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there`, which fails without each of the fixes.

@@ -2,7 +2,9 @@
 //!
 //! Some libraries send a whole pipeline again if its end is redirected or unanswered, and its front then runs twice.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, now};
@@ -27,6 +29,8 @@ pub struct Burst {
     pub is_pipelined: Cell<bool>,
     pub has_pipelined: Cell<bool>,
     pub redirected: Cell<Option<(u16, Instant)>>,
+    /// The nodes that its client's map is taken to name.
+    pub mapped: RefCell<Option<Rc<BTreeSet<String>>>>,
 }
 
 impl Burst {

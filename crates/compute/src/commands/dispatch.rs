@@ -8,8 +8,8 @@ use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, pages, scripts, server, session,
-    transaction, watch,
+    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, pages, pipelines, scripts, server,
+    session, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::flight::OPERATION_BYTES;
@@ -71,6 +71,9 @@ fn run_server_command(worker: &Rc<Worker>, connection: &Rc<Connection>, command:
         return replies::answer_now(worker, connection, refusal);
     }
     greeting::note(connection, command, request);
+    if command == Ping {
+        pipelines::note_ping(worker, connection);
+    }
     let reply = match command {
         Asking | Echo | Ping | ReadMode | Select => {
             encode(worker, connection, |reply| server::answer_stateless(command, request, reply))

@@ -172,7 +172,11 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
     }
     worker.counters.cluster_requests.add();
     connection.follows_map.set(true);
-    match routing::redirect(worker, slot, connection.address) {
+    let elsewhere = routing::redirect(worker, slot, connection.address);
+    if pipelines::takes_news(worker, connection, slot, work) {
+        return Some(moved(worker, slot, elsewhere.as_deref().unwrap_or(&worker.node.config.advertise)));
+    }
+    match elsewhere {
         Some(address) => {
             worker.control.doubt(worker.pool.partition_of(slot));
             let stays = work.is_keyless()

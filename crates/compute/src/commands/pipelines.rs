@@ -2,6 +2,7 @@
 //!
 //! Their pipelines are forwarded, and they learn of moves from their other requests. A leaver has to send them away.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::now;
@@ -28,6 +29,31 @@ pub fn note(connection: &Connection, slot: u16, work: &Work) {
         burst.is_pipelined.set(is_pipelined);
         burst.has_pipelined.update(|has| has || is_pipelined);
     }
+}
+
+/// Blocking redis-rs pings each node whenever it has fetched a map.
+pub fn note_ping(worker: &Worker, connection: &Connection) {
+    if connection.session.borrow().is_blocking_redis_rs() {
+        connection.burst.mapped.replace(Some(worker.placement.addresses()));
+    }
+}
+
+/// Whether that request must be redirected, even to this node, because blocking redis-rs's map names a node that has gone.
+/// It would call that address for ever, since only a redirect makes it fetch a map. It is told once, in case this is a share
+/// of a pipeline after all.
+#[inline]
+pub fn takes_news(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> bool {
+    let names_a_gone_node = |mapped: &mut Rc<_>| {
+        let present = worker.placement.addresses();
+        !Rc::ptr_eq(mapped, &present) && !present.is_superset(mapped) && worker.placement.view().is_complete()
+    };
+    !connection.burst.is_pipelined.get()
+        && connection
+            .burst
+            .mapped
+            .borrow_mut()
+            .take_if(|it| !work.is_keyless() && names_a_gone_node(it) && !connection.burst.keeps(slot))
+            .is_some()
 }
 
 /// Whether to forward that request. If not, it must be redirected.

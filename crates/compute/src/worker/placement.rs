@@ -28,6 +28,8 @@ pub struct Placement {
     changes: RefCell<Vec<Changes>>,
     /// See `commands::elders`. `None` until this node has slots.
     elders: RefCell<Option<BTreeSet<NodeId>>>,
+    /// Of the view, once they have been asked for.
+    addresses: RefCell<Option<Rc<BTreeSet<String>>>>,
 }
 
 impl Placement {
@@ -36,6 +38,7 @@ impl Placement {
             view: RefCell::new(view),
             changes: RefCell::new(vec![Changes::default(); partitions]),
             elders: RefCell::default(),
+            addresses: RefCell::default(),
         }
     }
 
@@ -47,6 +50,14 @@ impl Placement {
     #[inline]
     pub fn changes(&self, partition: PartitionId) -> Changes {
         self.changes.borrow()[usize::from(partition)]
+    }
+
+    /// Of the nodes that have slots.
+    pub fn addresses(&self) -> Rc<BTreeSet<String>> {
+        let view = self.view();
+        let routes = (0..view.partitions() as u16).filter_map(|partition| view.route(partition));
+        let collect = || Rc::new(routes.map(|route| route.owner.identity.address.clone()).collect());
+        self.addresses.borrow_mut().get_or_insert_with(collect).clone()
     }
 
     pub fn is_elder(&self, node: NodeId) -> bool {
@@ -70,6 +81,7 @@ impl Placement {
         if Rc::ptr_eq(&old, &new) {
             return false;
         }
+        self.addresses.take();
         let (mut changes, now) = (self.changes.borrow_mut(), now());
         for (partition, changes) in (0..).zip(changes.iter_mut()) {
             let (before, after) = (old.route(partition), new.route(partition));

@@ -150,6 +150,29 @@ fn pipelines_are_forwarded_for_libraries_that_would_report_their_redirects() {
 }
 
 #[test]
+fn blocking_redis_rs_is_redirected_once_when_its_map_names_a_node_that_has_gone() {
+    const GREETING: [&str; 3] = ["CLIENT SETINFO LIB-NAME redis-rs", "PING", "PING"];
+    let mut cluster = Cluster::start(1, 1);
+    let never_knew = &mut greeted(&cluster, 0, &GREETING);
+    let joiner = cluster.fleet.add_compute().unwrap();
+    cluster.wait_until_all_have_slots();
+    let [knew, has_learnt] = &mut [(); 2].map(|()| greeted(&cluster, 0, &GREETING));
+    let redirects = |wire: &mut Wire, commands: &[&str]| {
+        wire.pipeline(commands).unwrap().iter().filter_map(moved_to).count()
+    };
+    assert_eq!(redirects(knew, &["GET a", "GET b"]), 0);
+    cluster.fleet.kill(joiner).unwrap();
+    eventually("the map has one node", || {
+        let info = cluster.connect(0).call("CLUSTER INFO");
+        ["cluster_state:ok", "cluster_size:1\r"].iter().all(|line| info.as_text().unwrap().contains(line))
+    });
+    has_learnt.call("PING");
+    assert_eq!([never_knew, has_learnt].map(|wire| redirects(wire, &["GET a"])), [0, 0]);
+    let requests: [&[&str]; 3] = [&["GET a", "GET b"], &["GET a"], &["GET b"]];
+    assert_eq!(requests.map(|commands| redirects(knew, commands)), [0, 1, 0]);
+}
+
+#[test]
 fn a_leaver_stays_for_a_node_redis_that_it_cannot_tell() {
     let (mut cluster, key) = with_a_key_elsewhere();
     let mut quiet = greeted(&cluster, 1, &["CLIENT SETINFO LIB-NAME node-redis"]);
