@@ -3,7 +3,6 @@ rolling update, and the scan goes on a second after it has gone.
 
 Whether it shows depends on who inherits the lister's slots, so there are up to twelve rounds.
 --kill: the lister is killed instead, in a fleet of 20, and nobody joins meanwhile.
---renamed: GLIDE has another name and speaks RESP2, and reads a key of slot 0 in mid-scan.
 Right: "the result is complete, or some call fails". --control: another node goes.
 """
 
@@ -23,12 +22,10 @@ from harness.script import main
 KEYS = 3000
 PROGRAM = """
 import { once } from "node:events";
-import { GlideClusterClient, ClusterScanCursor, Logger, ProtocolVersion } from "@valkey/valkey-glide";
+import { GlideClusterClient, ClusterScanCursor, Logger } from "@valkey/valkey-glide";
 Logger.init("off");
-const [host, port, libName] = process.argv.slice(2), seen = new Set();
-const options = { addresses: [{ host, port: +port }], requestTimeout: 5000 }, KEY_OF_SLOT_0 = "3560";
-if (libName) Object.assign(options, { libName, protocol: ProtocolVersion.RESP2 });
-const client = await GlideClusterClient.createClient(options);
+const [host, port] = process.argv.slice(2), seen = new Set();
+const client = await GlideClusterClient.createClient({ addresses: [{ host, port: +port }], requestTimeout: 5000 });
 let cursor = new ClusterScanCursor(), keys, error = null;
 async function scanUntil(count) {
   while (!cursor.isFinished() && seen.size < count) {
@@ -37,7 +34,6 @@ async function scanUntil(count) {
   }
 }
 await scanUntil(300);
-if (libName) await client.get(KEY_OF_SLOT_0);
 console.log("paused");
 await once(process.stdin, "data");
 await scanUntil(Infinity).catch((failure) => (error = String(failure)));
@@ -64,7 +60,7 @@ def case(lab, control):
     for number in range(1, 13):
         lister = next(node for node in cluster.live() if cluster.ask(node, "SCAN", 0)[0] != b"0")
         seed, bystander, *_ = (node for node in reversed(cluster.live()) if node is not lister)
-        program = node_program(lab, PROGRAM, *map(str, seed.address), "dispatch" * ("--renamed" in sys.argv))
+        program = node_program(lab, PROGRAM, *map(str, seed.address))
         assert program.stdout.readline() == "paused\n"
         victim = bystander if control else lister
         if not kills:

@@ -2,6 +2,7 @@
 client is idle. With --pipelined the client has also sent one pipeline at the start, and two nodes join afterwards.
 
 Right: 6 s later its single commands succeed, at least from the third round on. --control: no node goes.
+--one-node: it sends only the keys of the node that goes.
 """
 
 import signal
@@ -26,6 +27,9 @@ def case(lab, control):
         print(step, file=client.stdin, flush=True)
         return int(client.stdout.readline())
 
+    singles = "singles"
+    if "--one-node" in sys.argv:
+        singles = " ".join(cluster.keys_on(cluster.compute[1], 100))
     expect(failures("pipe" if "--pipelined" in sys.argv else "singles"), 0, "failures at the start")
     if not control:
         cluster.compute[1].signal(signal.SIGTERM if "--leave" in sys.argv else signal.SIGKILL)
@@ -33,7 +37,7 @@ def case(lab, control):
     if "--pipelined" in sys.argv:
         cluster.add(), cluster.add()
     time.sleep(6)
-    rounds = [failures("singles") for _ in range(6)]
+    rounds = [failures(singles) for _ in range(6)]
     return judge(not any(rounds[2:]), f"in rounds of 100 single commands, these many failed: {rounds}")
 
 

@@ -1,5 +1,5 @@
 """A client watches a driver. A rival books the driver, and is acknowledged. The node restarts, and then the first client
-sends its transaction. A flag picks the client, which is set up so that no node can recognise it:
+sends its transaction. A flag picks the client, which is set up to be hard to recognise:
 
 --ioredis     has `disableClientInfo: true`, `enableReadyCheck: false` and RESP2
 --glide       has another `libName`, and RESP2

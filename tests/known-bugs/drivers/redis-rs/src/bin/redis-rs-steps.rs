@@ -1,5 +1,5 @@
 //! redis-rs-steps ADDRESS: a default blocking client. For each line, `pipe` or `singles`, it increments 100 keys, and prints
-//! how many of them failed.
+//! how many of them failed. Any other line names the keys for single commands.
 use redis::{cluster::*, cmd};
 
 fn main() {
@@ -8,14 +8,16 @@ fn main() {
         ClusterClient::new([format!("redis://{address}")]).unwrap().get_connection().unwrap();
     let keys = Vec::from_iter((0..100).map(|n| format!("key:{n}")));
     for line in std::io::stdin().lines() {
-        let failed = if line.unwrap() == "pipe" {
+        let line = line.unwrap();
+        let failed = if line == "pipe" {
             let mut pipe = cluster_pipe();
             for key in &keys {
                 pipe.incr(key, 1);
             }
             pipe.exec(&mut connection).map_or(keys.len(), |()| 0)
         } else {
-            keys.iter().filter(|key| cmd("INCR").arg(key).exec(&mut connection).is_err()).count()
+            let keys = if line == "singles" { keys.join(" ") } else { line };
+            keys.split(' ').filter(|key| cmd("INCR").arg(key).exec(&mut connection).is_err()).count()
         };
         println!("{failed}");
     }
