@@ -2,7 +2,7 @@
 
 The steps must end in a sound pool with every key. From then on each key must keep its value, through the stop of any node.
 Settings are those of `operators`, and: single (1 for a pool of one copy), tls (1), before (steps of `operators` that may come
-before each loss), and disks (as empty,old).
+before each loss), disks (as empty,old), and gap (seconds after each kill, so that the first victim is suspended).
 """
 
 import json
@@ -85,6 +85,7 @@ class Losses(Operator):
         judge, load.judge = load.judge, lambda *_: None
         for node in victims:
             node.kill()
+            time.sleep(float(SET.get("gap", "0")))
         if is_stopped:
             self.stop_compute()
         for node, kind in zip(victims, kinds):
