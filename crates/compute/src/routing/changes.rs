@@ -11,10 +11,10 @@ use crate::worker::{ThreadMessage, Worker};
 
 /// Keeps routing up to date with the plan and with the worker's own store.
 pub async fn follow_changes(worker: Rc<Worker>) {
-    let (mut served, mut arrivals) = (Vec::new(), 0);
+    let (mut served, mut held, mut arrivals) = (Vec::new(), Vec::new(), 0);
     loop {
         let changes = (worker.control.changed().notified(), worker.store.changed().notified());
-        publish_served(&worker, &mut served);
+        publish_served(&worker, &mut served, &mut held);
         if worker.placement.follow(worker.control.view(), &worker.pool) {
             worker.maps.forget();
             worker.placement.revise_elders(worker.node.id());
@@ -44,9 +44,11 @@ fn retire_barred_pools(worker: &Worker) {
     }
 }
 
-/// `served` is what this worker published last.
-fn publish_served(worker: &Worker, served: &mut Vec<PartitionId>) {
+/// `served` and `held` are what this worker published last.
+fn publish_served(worker: &Worker, served: &mut Vec<PartitionId>, held: &mut Vec<PartitionId>) {
     let mut serving = worker.store.held();
+    worker.node.holders.publish(worker.thread, held, &serving);
+    held.clone_from(&serving);
     serving.retain(|&partition| {
         matches!(worker.store.standing(partition), Standing::Serving | Standing::Leaving)
     });

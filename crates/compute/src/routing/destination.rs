@@ -20,12 +20,15 @@ pub struct Outlook {
 /// The address that a cluster client must be sent to, or `None` if its request is admitted here.
 ///
 /// It is always the node that this worker's slot map names for that client, and is believed to serve.
+///
+/// A partition that is arriving is not redirected. Other nodes may learn of the move first and send clients here, and a
+/// connection that sent them back could never serve the slot (see `client::refusals`).
 #[inline]
 pub fn redirect(worker: &Worker, slot: u16, client: IpAddr) -> Option<Ref<'_, str>> {
     let partition = worker.pool.partition_of(slot);
     let is_here = worker.node.servers.thread_of(partition).is_some();
     let view = worker.placement.view();
-    if is_here && view.relays(slot).is_empty() {
+    if (is_here || worker.node.holders.thread_of(partition).is_some()) && view.relays(slot).is_empty() {
         return None;
     }
     let address = Ref::filter_map(view, |view| elsewhere(worker, view, slot, is_here, client)).ok()?;

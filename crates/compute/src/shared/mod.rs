@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     /// Of the pool that the first thread found. Addresses can change hands before the next one looks.
     pub pool_id: OnceLock<u128>,
     pub servers: Servers,
+    /// As `servers`, but from when a partition begins to arrive.
+    pub holders: Servers,
     pub fences: Fences,
     /// Partitions that its threads have lost without handing them over. See `worker::waking`.
     pub losses: AtomicU64,
@@ -57,6 +59,7 @@ impl Shared {
             id: OnceLock::new(),
             pool_id: OnceLock::new(),
             servers: Servers::default(),
+            holders: Servers::default(),
             fences: Fences::default(),
             losses: AtomicU64::new(0),
             planner,

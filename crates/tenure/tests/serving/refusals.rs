@@ -107,6 +107,31 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), bulk("2"));
 }
 
+/// The receiver is far from the pool, so the giver learns of each move first. A client that was sent back would find
+/// its connection barred from the slot, and lose it with whatever else was under way there.
+#[test]
+fn a_receiver_does_not_send_back_the_clients_that_the_giver_sends_it() {
+    let mut cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.cuttable_links) = (1, true);
+        config.init_flags = vec!["--partitions".into(), "8".into()];
+    });
+    let (mut giver, mut keys) = (cluster.connect(0), Vec::from_iter((0..32).map(|key| format!("k{key}"))));
+    keys.iter().for_each(|key| assert_eq!(giver.call(&format!("SET {key} 1")), ok()));
+    let receiver = cluster.fleet.add_compute().unwrap();
+    cluster.wait_until_all_have_slots();
+    cluster.await_plan();
+    let mut wire = cluster.connect(1);
+
+    cluster.fleet.slow(receiver, Duration::from_millis(50)).unwrap();
+    cluster.fleet.terminate(NodeId::Compute(0)).unwrap();
+    eventually("every key has moved", || {
+        let moved = keys.extract_if(.., |key| giver.named_for(key) == Some(cluster.address(1)));
+        let reads = Vec::from_iter(moved.map(|key| format!("GET {key}")));
+        assert_eq!(wire.pipeline(&reads).unwrap(), vec![bulk("1"); reads.len()]);
+        keys.is_empty()
+    });
+}
+
 /// Some libraries would take it for a replica from then on, and leave it out of their scans.
 #[test]
 fn a_node_does_not_redirect_an_unknown_library_to_itself() {
