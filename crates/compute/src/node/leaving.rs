@@ -75,10 +75,11 @@ async fn wait_for_clients(worker: &Rc<Worker>, began: Instant) {
     while !worker.node.has_successor() {
         let before = worker.counters.cluster_requests.get();
         sleep(QUIET).await;
-        silence =
-            if worker.counters.cluster_requests.get() == before { silence + QUIET } else { Duration::ZERO };
-        left_map_at = left_map_at.or_else(|| (!is_in_map(worker)).then(now));
         let clients = worker.clients.all();
+        let is_silent = worker.counters.cluster_requests.get() == before
+            && !clients.iter().any(|connection| is_kept_waiting(connection));
+        silence = if is_silent { silence + QUIET } else { Duration::ZERO };
+        left_map_at = left_map_at.or_else(|| (!is_in_map(worker)).then(now));
         let is_connected = clients.iter().any(|connection| connection.follows_map.get());
         let is_quiet = silence >= if is_connected { QUIET_WHILE_CONNECTED } else { QUIET }
             && !clients.iter().any(|connection| is_watching(connection))
@@ -108,6 +109,13 @@ async fn longest_map_life_elsewhere(worker: &Rc<Worker>) -> Duration {
         slots.map(|slot| timeout(OTHERS_PATIENCE, ask(worker, slot, Work::Listing(Listing::MapLife))));
     let seconds = join_all(questions).await.into_iter().filter_map(|answer| answer?.ok()?.as_integer());
     Duration::from_secs(seconds.max().unwrap_or(0) as u64).min(LONGEST_MAP_LIFE)
+}
+
+/// Its silence does not show that it has moved on: it may send its next key here as soon as it has its answer.
+fn is_kept_waiting(connection: &Connection) -> bool {
+    connection.follows_map.get()
+        && connection.output.borrow().awaits_answers()
+        && connection.latest.get().began().elapsed() >= QUIET
 }
 
 /// A client that lost its connection might send its transaction elsewhere, unwatched.

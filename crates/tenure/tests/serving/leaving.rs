@@ -1,8 +1,10 @@
 //! How long a leaving node stays for its clients. `tests/clients` shows that the real libraries need no more.
 
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use tenure_fleet::NodeId;
+use tenure_resp::Value;
 
 use crate::support::*;
 
@@ -43,4 +45,35 @@ fn a_leaving_node_outlives_the_map_of_a_quiet_go_redis() {
     assert!(wire.is_closed());
     assert!(began.elapsed() >= Duration::from_secs(10));
     assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
+}
+
+/// A client that waits for an answer sends nothing, and has yet to see a redirect.
+#[test]
+fn a_leaving_node_stays_to_redirect_a_client_that_it_has_kept_waiting() {
+    let mut cluster = Cluster::start(1, 1);
+    let leaver = cluster.fleet.add_compute().unwrap();
+    cluster.wait_until_all_have_slots();
+    cluster.await_plan();
+    let (mut keys, mut key) = ((0..).map(|key| format!("k{key}")), String::new());
+    let mut wire = cluster.connect(1);
+    eventually("the leaver has a key", || {
+        key = keys.next().unwrap();
+        wire.named_for(&key) == Some(cluster.address(1))
+    });
+    let script = format!("EVAL for\ti=1,1e7\tdo\tend;return(redis.call('INCR',KEYS[1])) 1 {key}");
+    let timings = (1..=3).map(|count| {
+        let began = Instant::now();
+        assert_eq!(wire.call(&script), Value::Integer(count));
+        began.elapsed()
+    });
+    let count = Duration::from_secs(6).div_duration_f32(timings.min().unwrap()).ceil() as usize;
+
+    let mut wires = Vec::from_iter((0..count).map(|_| cluster.connect(1)));
+    wires.iter_mut().for_each(|wire| wire.stream.write_all(&encode(&[&script])).unwrap());
+    cluster.fleet.terminate(leaver).unwrap();
+    wires.iter_mut().for_each(|wire| drop(wire.receive().unwrap()));
+    for wire in &mut wires {
+        let reply = wire.call(&format!("GET {key}"));
+        assert!(moved_to(&reply) == Some(cluster.address(0)) || matches!(reply, Value::Bulk(_)), "{reply:?}");
+    }
 }
