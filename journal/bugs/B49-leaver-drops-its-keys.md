@@ -16,10 +16,9 @@
   supervisor it would fail requests for nothing. Taking leavers in turn is not needed once waiting is harmless.
 - **Costs.** A leave has no upper bound. One whose partitions nobody can take stays until a second signal, and says so every 20 s. The units and manifests now allow 300 s.
 - **Afterwards** 22 nodes of 24 left a slow pool with no failure, in 4 runs of 4. On full links the six left in 12 to over 20 s, and 4 runs of 8 had no failure, with waits of up to 2.5 s.
-- **Still open.** The other four had 36 to 98 failed requests, with waits of up to 6.3 s, on cores that other clusters shared. The one whose logs were kept had no takeover or release.
-  Six writes got "timed out waiting for memory nodes that keep answering", and 42 requests met a closed connection. The same load gave the same two errors once before any node had left,
-  so the suspect is appends that are cut again and again while full links make each node lag in turn. `tests/known-bugs/run BINARY B49` shows it now and then.
-  It still does since [fewer nodes are found to lag](K29-growing-on-busy-cores.md): 72 requests of 98,499 failed, and none waited over 2.2 s.
+- **What was left.** The other four had 36 to 98 failed requests, with waits of up to 6.3 s, on cores that other clusters shared. Most met a closed connection, which was
+  [B164](B164-receiver-sends-clients-back.md). In one run six writes got "timed out waiting for memory nodes that keep answering", as the same load had before any node left.
+  That is a write which full links kept from being saved for 2 s. It was in none of the runs that traced B164.
 - **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it`, `a_leaver_is_emptied_even_if_every_move_takes_far_longer_than_usual` and `congestion::tests` in `tenure-control`.
 
 ## A check that never ended
