@@ -176,6 +176,21 @@ class Outages(steps.Steps):
     def step_restore(self):
         self.step_backup(is_restored=True)
 
+    def step_keep(self):
+        """Takes a backup for `reload`."""
+        self.step_backup()
+        (self.lab.folder / "backup").rename(self.lab.folder / "kept")
+
+    def step_reload(self):
+        """Flushes, and restores that backup. The load is paused from then on."""
+        self.load.is_paused = True
+        self.step_excuse()
+        path, node = self.lab.folder / "kept", self.live()[0]
+        self.ask(node, "FLUSHALL")
+        self.lab.run(self.lab.binary, "restore", str(path), "--cluster", text(node.listen))
+        found = records(path)
+        self.load.may |= {key: {int(found[key].split(b"/")[1]) if key in found else 6} for key in self.load.may}
+
     def step_outages(self, seconds):
         deadline = now() + float(seconds)
         while now() < deadline and not self.faults:
