@@ -49,6 +49,8 @@ pub(crate) struct Cleaner {
     ended_at: Instant,
     allowance: Allowance,
     failure: Option<Error>,
+    /// The cycle before failed in the same way.
+    failed_again: bool,
     /// The last cycle had more victims than it could take.
     left_victims: bool,
     sat_out: bool,
@@ -68,6 +70,7 @@ impl Default for Cleaner {
             ended_at: now(),
             allowance: Allowance::default(),
             failure: None,
+            failed_again: false,
             left_victims: false,
             sat_out: false,
             met_unreadable: false,
@@ -104,8 +107,16 @@ impl Cleaner {
         self.sat_out
     }
 
+    fn note_end(&mut self, failure: Option<Error>) {
+        self.failed_again = failure == self.failure;
+        (self.ended_at, self.failure) = (now(), failure);
+    }
+
+    /// For puts that wait for a cycle. Clients do not retry a member's refusal, so it is given only once the next cycle
+    /// has failed to go round that member.
     pub fn last_failure(&self) -> Option<Error> {
-        self.failure.clone()
+        let is_refusal = |failure: &Error| matches!(failure, Error::Pool(cause) if cause.is_permanent());
+        self.failure.clone().filter(|failure| self.failed_again || !is_refusal(failure))
     }
 }
 
@@ -156,8 +167,7 @@ impl Partition {
         if is_repair {
             self.site.repair_pace.note_cycle(began, copied, now());
         }
-        let mut cleaner = self.cleaner.borrow_mut();
-        (cleaner.ended_at, cleaner.failure) = (now(), outcome.clone().err());
+        self.cleaner.borrow_mut().note_end(outcome.clone().err());
         outcome
     }
 
@@ -191,5 +201,27 @@ impl Partition {
             end: if self.open_cursor().is_some() { log.end } else { log.end.without_copies() },
             records: log.records,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_pool::{PoolError, Refusal};
+
+    use super::*;
+
+    #[test]
+    fn puts_are_told_of_a_refused_member_only_once_two_cycles_have_met_it() {
+        let refused = PoolError::Refused { member: MemberId(2), address: "".into(), refusal: Refusal::Lost };
+        let (refused, full) = (Some(Error::Pool(refused)), Some(Error::Full));
+        let failures = [refused.clone(), refused.clone(), None, refused.clone(), full.clone()];
+        let told = tenure_host::os::block_on(async {
+            let mut cleaner = Cleaner::default();
+            failures.map(|failure| {
+                cleaner.note_end(failure);
+                cleaner.last_failure()
+            })
+        });
+        assert_eq!(told.unwrap(), [None, refused, None, None, full]);
     }
 }
