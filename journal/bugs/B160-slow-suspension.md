@@ -1,6 +1,6 @@
 # B160: suspensions come later than the manual says, and a restart meanwhile stops every key
 
-- **Status.** Open. It is what [B70](B70-restart-while-one-is-down.md)'s fix leaves, beyond its stated limits. 0.3.0 suspends nothing, so it is no regression.
+- **Status.** The first cause is fixed, and the second is open. It is what [B70](B70-restart-while-one-is-down.md)'s fix leaves, beyond its stated limits. 0.3.0 suspends nothing, so it is no regression.
 - **Found by** fault testing of that fix with more partitions, and with compute nodes that restart.
 - **Shows as** no key being served until the first memory node returns, when a second restarts well after the stated time.
 
@@ -19,5 +19,6 @@
   - No owner suspends anything until all 32 sampled partitions of the *other* owners have marked their checks (`hearsay.rs`). A mark is made by `start_check`, which a worker runs for at most `MOST_CHECKS`, 32, partitions in a tick of 100 ms.
     So the wait is about 1 s, and 1 s more for every 320 partitions of a thread. By that rule, 16,384 partitions on three threads need 18 s.
   - A silent node's 30 s count from each worker's own first failure (`failing_since`). A compute node that starts meanwhile begins again. The load `suspensions` met this too (seed 9105, `memory_faults=silent`).
-- **Suggested fix.** Mark the root in `tend` as soon as `is_cut_off`, since that needs no read and no place among the checks. For the second cause, accept another owner's firm suspension of the same node as proof of a long absence. Or state both limits.
-- **Script.** `slow_suspension`, and `slow_suspension --silent`.
+- **Fix.** An owner marks its root in `tend`, as soon as it is cut off, since that needs no read and no place among the checks. Marks are still taken back by checks, at 320 a second.
+- **Not built.** For the second cause, another owner's firm suspension could count as proof of a long absence. That changes when a paused node loses its vote, which is the trade in B70, and there was no time to test it.
+- **Tests.** The drill `missed-by-one` requires the mark with no check, and failed 6 seeds of 6 without the fix. `slow_suspension --silent` shows what is left.

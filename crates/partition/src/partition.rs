@@ -139,6 +139,7 @@ impl Partition {
         self.tend_log();
         self.tend_demand();
         self.tend_reading();
+        self.tend_check();
         self.authority.follow_directory();
     }
 

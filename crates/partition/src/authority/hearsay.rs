@@ -71,5 +71,7 @@ async fn is_heard_by_owner(
     let other =
         pool.seats(id).into_iter().find(|&other| other != member && pool.health(other) == Health::Sound)?;
     let seat = Sighting::read(pool, id, other, &pool.link(other, Lane::Request).await.ok()?).await.ok()?.seat;
-    Some(Some(seat.promise.lease?.word) != cell && seat.root?.check.boots != 0)
+    // Its seat may have yet to move there.
+    let root = seat.root.filter(|root| root.seats.members().contains(&member))?;
+    Some(Some(seat.promise.lease?.word) != cell && root.check.boots != 0)
 }

@@ -194,7 +194,7 @@ impl Authority {
         self.saved.set(saved);
         self.amend(|root| {
             root.run = run;
-            root.check.extend_to(run.start);
+            root.check.extend_to(run.start, run.boots, &self.segments.pool);
         })
     }
 

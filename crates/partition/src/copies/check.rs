@@ -18,7 +18,7 @@ use crate::format::footer::Footer;
 use crate::format::header::{HEADER_BYTES, Header};
 use crate::format::place::{Location, Segment, UNIT};
 use crate::format::record::{self, Kind, Record};
-use crate::format::root::{CopyCheck, Lack};
+use crate::format::root::{Boots, CopyCheck, Lack};
 use crate::log::LogSegment;
 use crate::{Error, Partition};
 
@@ -53,12 +53,16 @@ impl CopyCheck {
         (0..256).map(MemberId).filter(move |&member| self.has(member))
     }
 
-    /// For a root that is about to name this segment. A check says nothing of a member that it did not look at.
-    pub(crate) fn extend_to(&mut self, segment: Segment) {
-        for member in segment.members() {
+    /// For a root that is about to name this segment, which was written in `boots`. A member that held nothing before has
+    /// nothing else to be checked, so a finished check covers it for as long as that boot lasts.
+    pub(crate) fn extend_to(&mut self, segment: Segment, boots: Boots, pool: &Pool) {
+        for (member, boot) in segment.members().into_iter().zip(boots) {
             if !self.has(member) && !hooks::sabotaged("C13.newcomer") {
+                let present = |member| pool.boot(member);
+                let stays_current =
+                    self.is_current(present, pool) && present(member) == Some(boot) && !is_gone(pool, member);
                 self.add(member);
-                self.boots = 0;
+                self.boots = if stays_current { hash_of_checked(self.members(), present, pool) } else { 0 };
             }
         }
     }
@@ -102,6 +106,14 @@ impl Partition {
             || self.is_cut_off(recorded)
             || index.checkpoint.segments().chain(log.chain.segments()).any(is_new);
         may_differ && (self.unchecked_members().next().is_some() || self.copy_check() != recorded)
+    }
+
+    /// C14: other owners wait to see this before they suspend a seat, so it does not wait for its turn to be checked.
+    pub(crate) fn tend_check(&self) {
+        let check = self.authority.root().check;
+        if check.boots != 0 && self.is_cut_off(check) && self.is_log_published() {
+            self.authority.amend(|root| root.check.boots = 0);
+        }
     }
 
     /// Checks the copies on each member that has restarted, and records in the root what lacks one. It must not run

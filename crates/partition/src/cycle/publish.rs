@@ -80,7 +80,9 @@ impl Partition {
         claimed.iter_mut().for_each(Claimed::keep);
         let rank = self.authority.amend(|root| {
             (root.manifest, root.replay) = (first_part, snapshot.end);
-            claimed.iter().for_each(|claimed| root.check.extend_to(claimed.cursor().segment));
+            for at in claimed.iter().map(Claimed::cursor) {
+                root.check.extend_to(at.segment, at.boots, &self.segments().pool);
+            }
         });
         if !hooks::sabotaged("C11.sent") {
             self.authority.counted(rank).await?;

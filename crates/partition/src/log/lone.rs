@@ -119,7 +119,7 @@ impl Partition {
         let rank = self.authority.amend(|root| {
             root.run.end = Some(replay.position);
             if let Some(other) = other {
-                root.check.extend_to(replay.position.segment);
+                root.check.extend_to(replay.position.segment, root.run.boots, &self.segments().pool);
                 root.check.has_lone_batch = true;
                 (root.check.lack, root.check.boots) = (root.check.lack.and(Lack::On(other)), 0);
                 root.check.single_copy_bytes +=

@@ -53,6 +53,8 @@ pub enum Drill {
     RestartBesideTheDead,
     /// A drill: one owner of two misses a memory node, and fails with another
     MissedByOne,
+    /// A drill: a memory node stops while another owner's seat has yet to move to it
+    StoppedInADrain,
     /// A drill: an owner suspends a seat that an heir reaches, and an old disk forgets that heir
     WronglySuspended,
     /// A drill: only one seat hears that a suspension is being lifted, and it forgets that
@@ -136,7 +138,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
-            LaggingCheck => Some(2),
+            LaggingCheck | StoppedInADrain => Some(2),
             LargeIndex => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
@@ -149,6 +151,7 @@ impl Drill {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
         setup.members = match self {
             Drill::TwoLosses => 3,
+            Drill::StoppedInADrain => 5,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
             Drill::StaleDeclaration | Drill::UnpublishedDeclaration => 4,
             Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
@@ -163,7 +166,7 @@ impl Drill {
         };
         let (segments, partitions) = match self {
             Drill::CutFrees => (stranding::SEGMENTS, 1),
-            Drill::SweptCheckpoint | Drill::MissedByOne => (SEGMENTS, 2),
+            Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
@@ -191,6 +194,7 @@ impl Drill {
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
             Drill::MissedByOne => told(suspensions::missed_by_one(cluster).await),
+            Drill::StoppedInADrain => told(suspensions::stopped_in_a_drain(cluster).await),
             Drill::WronglySuspended => told(suspensions::wrongly_suspended(cluster).await),
             Drill::LiftedInPart => told(suspensions::lifted_in_part(cluster).await),
             Drill::TwoMajorities => told(seats::two_majorities(cluster).await),

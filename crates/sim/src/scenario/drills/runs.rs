@@ -88,6 +88,9 @@ pub async fn unchecked_newcomer(cluster: &Rc<Cluster>) -> Outcome {
     // A compute node would compete with the puppets for the partition.
     nodes[0].ailment.take();
     cluster.end_faults();
+    if survey(&cluster.open_pool().await?).await.unchecked > 0 {
+        return Err("the partition was called unchecked, although no member has restarted".into());
+    }
     cluster.replace_disk(&nodes[2], old_copy);
     cluster.trusts_every_seat().await?;
     if survey(&cluster.open_pool().await?).await.is_whole() {

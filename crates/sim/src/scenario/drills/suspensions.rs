@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::sleep;
+use tenure_partition::{drain, survey};
 
 use super::actor::Outcome;
 use super::puppet::Puppet;
@@ -22,6 +23,20 @@ fn draw_parts(cluster: &Cluster) -> [usize; 3] {
 }
 
 impl Puppet {
+    /// It owns the second partition, and has checked it.
+    async fn neighbour(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
+        let neighbour = Puppet::start(cluster).await?;
+        let own_the_next = neighbour.order(async |stage| {
+            let partition = stage.actor.site.take_over(1, u32::MAX).await?;
+            sleep(NOTICE).await;
+            partition.check_copies().await?;
+            sleep(NOTICE).await;
+            Ok(())
+        });
+        own_the_next.await?;
+        Ok(neighbour)
+    }
+
     async fn tend_a_while(&self) -> Outcome {
         for _ in 0..6 {
             sleep(NOTICE / 2).await;
@@ -72,23 +87,38 @@ pub async fn restart_beside_the_dead(cluster: &Rc<Cluster>) -> Outcome {
 
 /// One owner misses a memory node that another reaches. It fails with a second, and its heir needs the first.
 pub async fn missed_by_one(cluster: &Rc<Cluster>) -> Outcome {
-    let (owner, neighbour) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    let (owner, _neighbour) = (Puppet::owner(cluster).await?, Puppet::neighbour(cluster).await?);
     let [missed, failing, _] = draw_parts(cluster);
-    let own_the_next = neighbour.order(async |stage| {
-        let partition = stage.actor.site.take_over(1, u32::MAX).await?;
-        sleep(NOTICE).await;
-        partition.check_copies().await?;
-        sleep(NOTICE).await;
-        Ok(())
-    });
-    own_the_next.await?;
+    owner.order(async |stage| stage.partition()?.check_copies().await).await?;
     owner.cut_from(&[missed]);
     sleep(LONG_SILENCE).await;
     owner.tend_a_while().await?;
+    if survey(&cluster.open_pool().await?).await.unchecked != 1 {
+        return Err("the owner's root does not show that it misses a seat".into());
+    }
     owner.write().await?;
     owner.kill();
     cluster.afflict(&cluster.memory_nodes()[failing], Ailment::Dead(Death::Kill));
     read_afresh(cluster, &[]).await
+}
+
+/// A neighbour that has no seat on the stopped node yet cannot miss it, and must not be taken to hear it.
+pub async fn stopped_in_a_drain(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, _neighbour) = (Puppet::owner(cluster).await?, Puppet::neighbour(cluster).await?);
+    let (pool, nodes) = (cluster.open_pool().await?, cluster.memory_nodes());
+    let (own, before) = (pool.seats(0), pool.seats(1));
+    drain(&pool, *before.iter().find(|member| !own.contains(member)).ok_or("all seats are shared")?).await?;
+    let pool = cluster.open_pool().await?;
+    let stopped = pool.seats(1).into_iter().find(|member| own.contains(member) && !before.contains(member));
+    let stopped = stopped.filter(|_| pool.seats(0) == own).ok_or("the drain dealt the seats otherwise")?;
+    cluster.afflict(&nodes[usize::from(stopped.0)], Ailment::Dead(Death::Kill));
+    owner.tend_a_while().await?;
+    let restarted = own.iter().find(|&&member| member != stopped).expect("there are three seats");
+    nodes[usize::from(restarted.0)].kill(&cluster.world, Death::Kill);
+    sleep(Duration::from_secs(1)).await;
+    owner.tend_a_while().await?;
+    owner.write().await?;
+    Ok(owner.read().await?)
 }
 
 /// Only the owner misses a seat. An heir takes that one and a second, which may not have heard of the suspension, and
