@@ -7,8 +7,10 @@
 //!   arrive, and runs a write only if its sender had heard of its partition's arrival.
 //!
 //! A permit is looked at when the write is executed, since it may wait in a lane, a mailbox and the store.
+//!
+//! Between the threads of one node a write needs no permit, since they can tell each other whose clients have hung up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, Weak};
@@ -44,12 +46,24 @@ pub struct Witness {
     pub young_until: Instant,
 }
 
+type Sessions = Arc<Mutex<BTreeSet<u64>>>;
+
+/// While this lasts, all threads know that a session's client has hung up.
+pub struct HangUp(Sessions, u64);
+
+impl Drop for HangUp {
+    fn drop(&mut self) {
+        self.0.lock().expect("no holder panics").remove(&self.1);
+    }
+}
+
 /// One for each node, because a worker's channels may reach different threads.
 pub struct Fences {
     newest_channels: Mutex<BTreeMap<u128, Weak<AtomicU64>>>,
     arrivals: AtomicU64,
     /// The count at each partition's latest arrival.
     arrived: Box<[AtomicU64]>,
+    hung_up: Sessions,
 }
 
 impl Default for Fences {
@@ -58,6 +72,7 @@ impl Default for Fences {
             newest_channels: Mutex::default(),
             arrivals: AtomicU64::new(0),
             arrived: (0..SLOTS).map(|_| AtomicU64::new(0)).collect(),
+            hung_up: Sessions::default(),
         }
     }
 }
@@ -77,6 +92,15 @@ impl Fences {
     pub fn note_arrival(&self, partition: PartitionId) {
         let count = self.arrivals.fetch_add(1, SeqCst) + 1;
         self.arrived[usize::from(partition)].fetch_max(count, SeqCst);
+    }
+
+    pub fn note_hang_up(&self, session: u64) -> HangUp {
+        self.hung_up.lock().expect("no holder panics").insert(session);
+        HangUp(self.hung_up.clone(), session)
+    }
+
+    pub fn has_hung_up(&self, session: u64) -> bool {
+        self.hung_up.lock().expect("no holder panics").contains(&session)
     }
 
     pub fn arrivals(&self) -> u64 {

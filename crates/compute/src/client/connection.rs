@@ -146,6 +146,10 @@ impl Connection {
         self.stream.borrow().as_ref()?.hung_up_at()
     }
 
+    pub fn wake_at_hang_up(&self, waker: &Waker) {
+        self.stream.borrow().iter().for_each(|stream| stream.wake_at_hang_up(waker));
+    }
+
     pub fn acknowledge(&self) {
         self.stream.borrow().iter().for_each(Stream::acknowledge);
     }

@@ -14,7 +14,7 @@ mod wire;
 
 use std::rc::Rc;
 
-use tenure_host::spawn;
+use tenure_host::{now, spawn};
 
 use crate::routing;
 use crate::worker::channels::Dial;
@@ -22,7 +22,7 @@ use crate::worker::{ThreadMessage, Worker};
 
 pub use handshake::{authenticate as authenticate_peer, greet, is_hello, leads_to_another_node};
 pub use peer::{admit as admit_peer, serve as serve_peer};
-pub use receive::receive;
+pub use receive::receive_from_sibling;
 
 pub fn start(worker: &Rc<Worker>) {
     start_sibling_channels(worker);
@@ -38,7 +38,12 @@ fn start_sibling_channels(worker: &Rc<Worker>) {
             let mut batch = Vec::new();
             loop {
                 channel.next_batch(&mut batch).await;
-                postbox.send(batch.drain(..).map(|message| ThreadMessage::Forwarded { from, message }));
+                let posted = now();
+                postbox.send(batch.drain(..).map(|message| ThreadMessage::Forwarded {
+                    from,
+                    posted,
+                    message,
+                }));
             }
         });
     }

@@ -2,7 +2,8 @@
 
 use std::rc::Rc;
 
-use tenure_host::{hooks, spawn};
+use tenure_commands::Access;
+use tenure_host::{Instant, hooks, latest_reading, spawn};
 
 use super::{cut_off, flow};
 use crate::channel::message::{Message, Order};
@@ -13,6 +14,23 @@ use crate::replies::settle;
 use crate::routing;
 use crate::work::Answer;
 use crate::worker::Worker;
+
+/// A write goes back if it has waited so long that its client, which has hung up, may have gone on through this thread.
+#[inline]
+pub fn receive_from_sibling(worker: &Rc<Worker>, thread: u16, posted: Instant, message: Message) {
+    let channel = worker.channels.sibling(thread);
+    if latest_reading() >= posted + routing::HALF_CLOSE
+        && let Message::Order(order) = &message
+        && order.work.access() != Access::Read
+        && worker.node.fences.has_hung_up(order.session)
+    {
+        hooks::probe("compute: a write waited between threads until its client had gone");
+        let (partition, replies) = (worker.pool.partition_of(order.slot), &worker.clients.flight.replies);
+        let requester = Requester::new(channel, order.id, order.generation);
+        return requester.answer(partition, order.session, Answer::Returned, replies);
+    }
+    receive(worker, channel, message, None)
+}
 
 /// `wire_bytes`: its length, if it came from another node.
 pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wire_bytes: Option<usize>) {

@@ -95,8 +95,8 @@ async fn read_inbox(worker: Rc<Worker>, mailbox: Mailbox<ThreadMessage>) {
                 time_slice.next().await;
             }
             match item {
-                ThreadMessage::Forwarded { from, message } => {
-                    forward::receive(&worker, worker.channels.sibling(from), message, None)
+                ThreadMessage::Forwarded { from, posted, message } => {
+                    forward::receive_from_sibling(&worker, from, posted, message)
                 }
                 ThreadMessage::Run(callback) => callback(&worker),
             }

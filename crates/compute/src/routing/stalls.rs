@@ -140,14 +140,17 @@ pub(super) fn reason_to_give_up(
         outlook.is_expected_soon
             && (now < operation.timing.began() + HALF_CLOSE || is_guarded && has_closed_early(connection))
     };
+    // It may have come back from a long wait elsewhere, which `held` does not count.
+    let is_given_up = operation.writes() && is_given_up(worker, operation);
     let patience = match &operation.origin {
         // It may have sent the request elsewhere since, and newer ones after it.
         Origin::Client(connection, _)
             if connection.is_closed()
+                || is_given_up
                 || connection.has_hung_up()
                     && (!outlook.is_expected_here && !is_fresh(connection) || held >= HALF_CLOSE) =>
         {
-            connection.is_stale.update(|is_stale| is_stale || held >= HALF_CLOSE);
+            connection.is_stale.update(|is_stale| is_stale || is_given_up || held >= HALF_CLOSE);
             return Some(Answer::Refused(explain_wait(worker, operation.partition)));
         }
         // A request for a watched slot cannot be tried again, so it gets the full wait.

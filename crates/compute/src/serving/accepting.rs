@@ -10,7 +10,7 @@ use std::time::Duration;
 use tenure_host::{Listener, Stream, next_turn, sleep, spawn};
 
 use super::overflow::turn_away;
-use super::{anonymous, overflow};
+use super::{anonymous, late, overflow};
 use crate::client::{Connection, Port};
 use crate::commands;
 use crate::worker::Worker;
@@ -59,7 +59,9 @@ async fn pass_on_events(worker: Rc<Worker>, connection: Rc<Connection>) {
     commands::log_out(&worker, &connection);
     // By then it is known whether the client has already hung up.
     next_turn().await;
+    connection.wake_at_hang_up(&poll_fn(|context| Poll::Ready(context.waker().clone())).await);
     poll_fn(|context| {
+        late::tell_siblings_of_hang_up(&worker, &connection);
         if connection.is_closed() {
             return Poll::Ready(());
         }

@@ -45,7 +45,7 @@ const GATHER_PATIENCE: Duration = Duration::from_secs(2);
 type Callback = Box<dyn FnOnce(&Rc<Worker>) + Send>;
 
 pub enum ThreadMessage {
-    Forwarded { from: u16, message: Message },
+    Forwarded { from: u16, posted: Instant, message: Message },
     Run(Callback),
 }
 

@@ -234,3 +234,65 @@ fn a_write_that_was_held_up_between_nodes_does_not_run_once_its_client_has_gone(
         assert!(reply != ok() || value == bulk("new"), "it went back to {value:?}");
     }
 }
+
+#[test]
+fn a_write_that_queues_between_threads_does_not_run_once_its_client_has_gone() {
+    let cluster = Cluster::start(1, 2);
+    cluster.await_plan();
+    let connect_to = |thread: i64| loop {
+        let mut wire = cluster.connect(0);
+        if wire.call("CLIENT ID").as_integer().unwrap() % 2 == thread {
+            return wire;
+        }
+    };
+    // Each search of this hash takes the key's thread far longer than it takes the other to pass the request on.
+    let fields = String::from_iter((0..16_000).map(|field| format!(" {field:05} v")));
+    assert_eq!(cluster.connect(0).call(&format!("HSET {{k}}hash{fields}")), Value::Integer(16_000));
+    let searches = ["HGET {k}hash other"; 190];
+    // One of them is not the key's.
+    for thread in 0..2 {
+        let mut others = Vec::from_iter((0..96).map(|_| connect_to(thread)));
+        // A connection may have more requests under way once it has had short replies.
+        others.iter_mut().for_each(|other| drop(other.pipeline(&["STRLEN k"; 100]).unwrap()));
+        let (mut wire, mut direct) = (connect_to(thread), connect_to(1 - thread));
+        others.iter_mut().for_each(|other| other.stream.write_all(&encode(&searches)).unwrap());
+        thread::sleep(Duration::from_millis(50));
+        wire.stream.write_all(&encode(&["SET k delayed"])).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(direct.call("SET k new"), ok());
+
+        while wire.receive().is_ok() {}
+        assert_eq!(direct.call("GET k"), bulk("new"));
+        for mut other in others {
+            searches.iter().for_each(|_| assert_eq!(other.receive().unwrap(), Value::Null));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_may_yet_land_bars_its_connections_listings_only_until_it_cannot() {
+    let mut cluster = Cluster::start(1, 1);
+    let (_, port) = cluster.add_with_port("--any-key-listen");
+    cluster.await_plan();
+    let (mut wire, owner) = (Wire::connect(port), cluster.address(0));
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let key = keys.find(|key| cluster.connect(0).named_for(key) == Some(owner)).unwrap();
+    assert_eq!(wire.call(&format!("SET {key} 1")), ok());
+    let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
+    memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
+    wire.stream.write_all(&encode(&[format!("SET {key} 2")])).unwrap();
+    thread::sleep(Duration::from_millis(300));
+    let owner = cluster.node_at(owner);
+    cluster.fleet.kill(owner).unwrap();
+    let reply = wire.receive().unwrap();
+    assert!(matches!(&reply, Value::Error(text) if text.ends_with(b"may yet be")), "{reply:?}");
+
+    memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
+    eventually("the keys are served", || Wire::connect(port).call("SCAN 0").as_array().is_some());
+    eventually("so is this one", || Wire::connect(port).call(&format!("GET {key}")).as_text().is_some());
+    // A listing that is refused would end the connection, so there is only one try.
+    thread::sleep(Duration::from_secs(1));
+    let reply = wire.call("SCAN 0");
+    assert!(reply.as_array().is_some(), "{reply:?}");
+}
