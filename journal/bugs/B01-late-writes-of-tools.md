@@ -43,7 +43,7 @@ With `--overwrite`, a write whose reply was lost was still repeated, even if it 
 - **A trap.** A read may precede a write that is being saved, and would show the old value after the tool's own write. So `TENURE.DIGEST` counts as an update.
 - **Costs.** With `--overwrite`, a third round trip, in which owners read every old value. It was not timed against the old code. An update that wrote nothing, or an expiry, also counts as a known write, and so can have a key named needlessly.
 - **Tests.** In `data::late_writes`, `..._does_not_bring_back_a_deleted_key`, `a_restore_that_overwrites_and_lost_its_replies_...` and `nor_does_it_if_the_owner_has_crashed_since` fail without the fix.
-  The first two also fail with the comparison alone. `writes_that_a_crashed_owner_never_ran_are_repeated` guards the ordinary case. Six restores of 150,000 keys, through 14 kills and freezes of compute and memory nodes, all exited 0 with no key wrong.
+  The first two also fail with the comparison alone. `writes_that_a_crashed_owner_never_ran_are_repeated` guards the ordinary case. Six restores of 150,000 keys, through 13 kills and freezes of compute and memory nodes, all exited 0 with no key wrong.
 
 ## What is left
 

@@ -12,4 +12,8 @@
 - **What failed.** The sender's look alone left 1 of 243 undone.
 - **Test.** `given_up::late::a_write_that_queues_for_a_narrow_link_does_not_run_once_its_client_has_gone`, with the queue in the node and in the sockets.
   `writes_cross_a_slow_link_to_a_key_that_others_keep_writing` guards against the fix starving a hot key.
-- **Left.** `late_write_lands --between-nodes`.
+- **Left.** `late_write_lands --between-nodes`: a write to a key that others keep writing is trusted on its second crossing.
+- **Why no small fix is left.** News of a hang-up crosses the same link, behind the write. So when the write arrives, and the key has been written since it left, the owner cannot tell another client's write from this client's next.
+  It can run it, which is the bug. It can send it back every time, and then no write reaches a busy key over a slow link, nor many others under overload, since the table confuses keys.
+  Or it can stop the key for everyone during a round trip of that link, which lets one slow node stall a healthy owner's busiest keys. More tries only move the limit.
+- **Between the threads of one node,** a client's own write had no such guard: [B162](B162-write-passed-between-threads.md).

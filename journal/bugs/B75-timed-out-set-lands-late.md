@@ -8,3 +8,6 @@
 - **Elsewhere.** The first copy can also be held up between two nodes. The owner returns writes that follow a silence on their channel, and their sender drops those whose clients have gone (`channel/silence.rs`).
 - **Tests.** `serving::given_up::late`: all three.
 - **A mistake in the first version** hid a write that was waiting in this way from the judgement after a pause. B3's test caught it.
+- **Left.** `late_write_lands`: the hang-up is further behind the write than the wait, or never comes.
+- **Why no more can be done.** Up to the moment when the hang-up arrives, the node has seen exactly what a live client sends after a pause: the same bytes, at the same times. It must answer that client, and so must run this write.
+  A longer wait only moves the limit, and every quiet client pays it. Refusing a write whose key was written during the silence would refuse most writes of quiet clients. A cure needs a request id or a deadline from the client, and RESP has neither.

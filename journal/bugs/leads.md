@@ -125,8 +125,6 @@ Seen, and not traced:
 By the code:
 
 - A giver waits 1 s for a running cycle, so a very large, busy partition may never be handed over.
-- A client's write that waits between two threads of its own node can be passed by one that comes to the second thread directly.
-- `has_untaken_input` ignores a connection that awaits a pass, so a leaver may take it for idle.
 
 Not tried: wrong clocks and scans in splits under the new checkers; Jedis and Lettuce; `accept-loss` after real losses where seats have left their first host; tools under TLS; slow uploaders and relays at the limits of memory.
 
