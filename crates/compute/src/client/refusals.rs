@@ -29,8 +29,8 @@ pub struct Refusals {
     past: FxHashMap<u16, bool>,
     /// The latest `TRYAGAIN`, which may name a cause.
     hint: Option<Bytes>,
-    /// A write of unknown outcome may yet land. Its owner orders later commands on its key behind it, but no listing.
-    pub has_open_write: bool,
+    /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing.
+    pub open_writes: u32,
     /// A `WATCH` that failed.
     failed_watch: Option<Ticket>,
 }

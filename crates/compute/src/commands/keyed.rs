@@ -29,7 +29,7 @@ pub fn run(worker: &Rc<Worker>, connection: &Rc<Connection>, call: Call) {
 #[inline]
 pub fn admit(worker: &Rc<Worker>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
     let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(worker, slot, call))
-        && !connection.refusals.borrow().has_open_write;
+        && connection.refusals.borrow().open_writes == 0;
     // A question orders its reads only against the session that it is asked in. So one is shared between
     // connections only if each has nothing else under way, and starts nothing until the answer.
     let session = if may_share && connection.is_alone() {
@@ -139,7 +139,7 @@ pub async fn in_order(
     let is_barred = {
         let refusals = connection.refusals.borrow();
         let is_exempt = refusals.are_all_redirects() || forgets_node;
-        refusals.has_open_write || !is_exempt && refusals.bars_sweep(is_write, covers)
+        refusals.open_writes > 0 || !is_exempt && refusals.bars_sweep(is_write, covers)
     };
     let outcome = if is_write && connection.is_stale.get() {
         Err(routing::STALE)

@@ -91,8 +91,8 @@ async fn flush_all(worker: &Rc<Worker>, connection: &Rc<Connection>) -> Replied 
                 may_go_on()?;
                 page.keys.insert(0, Bytes::from_static(b"DEL"));
                 let delete = Call::new(Request::from_arguments(&page.keys)).expect("DEL takes any keys");
-                ask_unless(worker, first_slot(worker, partition), Work::Call(delete), is_given_up.clone())
-                    .await?;
+                let (session, slot) = (connection.session_id, first_slot(worker, partition));
+                ask_unless(worker, session, slot, Work::Call(delete), is_given_up.clone()).await?;
             }
             next_hash = page.next_hash;
         }

@@ -17,15 +17,17 @@ pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, By
     ask_in(worker, tenure_host::random() as u64, slot, work, Awaited::default()).await
 }
 
-/// As [`ask`], for a write that must not land once its client has gone on without it.
+/// As [`ask`], for a write that must not land once its client has gone on without it. Other threads know that
+/// client by its `session`.
 pub async fn ask_unless(
     worker: &Rc<Worker>,
+    session: u64,
     slot: u16,
     work: Work,
     is_given_up: Rc<dyn Fn() -> bool>,
 ) -> Result<Value, Bytes> {
     let awaited = Awaited { is_given_up: Some(is_given_up), ..Awaited::default() };
-    ask_in(worker, tenure_host::random() as u64, slot, work, awaited).await
+    ask_in(worker, session, slot, work, awaited).await
 }
 
 async fn ask_in(
