@@ -249,9 +249,11 @@ fn a_write_that_queues_between_threads_does_not_run_once_its_client_has_gone() {
     let fields = String::from_iter((0..16_000).map(|field| format!(" {field:05} v")));
     assert_eq!(cluster.connect(0).call(&format!("HSET {{k}}hash{fields}")), Value::Integer(16_000));
     let searches = ["HGET {k}hash other"; 190];
+    // Until it is cached, they would wait in the store, which keeps the order.
+    cluster.connect(0).pipeline(&searches).unwrap();
     // One of them is not the key's.
     for thread in 0..2 {
-        let mut others = Vec::from_iter((0..96).map(|_| connect_to(thread)));
+        let mut others = Vec::from_iter((0..64).map(|_| connect_to(thread)));
         // A connection may have more requests under way once it has had short replies.
         others.iter_mut().for_each(|other| drop(other.pipeline(&["STRLEN k"; 100]).unwrap()));
         let (mut wire, mut direct) = (connect_to(thread), connect_to(1 - thread));
