@@ -92,17 +92,20 @@ impl Table {
 
 #[cfg(test)]
 mod tests {
+    use tenure_host::os::block_on;
+
     use super::*;
 
     #[test]
     fn only_a_version_that_was_forgotten_is_known_to_have_ended() {
-        let mut table = Table::new(2);
+        let new = || block_on(async { Table::new(2) }).unwrap();
+        let mut table = new();
         let [kept, written] = [1, 2].map(|identity| table.of(Some(identity)));
         table.age();
         table.forget(2);
         assert!(table.has_ended(2, written, 0) && !table.has_ended(1, kept, 0));
         assert!(!table.has_ended(2, written, table.issued()), "it is from an earlier stay");
-        assert!(!table.has_ended(2, Table::new(2).of(Some(2)), 0), "it is another worker's");
+        assert!(!table.has_ended(2, new().of(Some(2)), 0), "it is another worker's");
         [3, 4].into_iter().for_each(|identity| _ = table.of(Some(identity)));
         table.age();
         assert!(!table.has_ended(1, kept, 0), "it has aged");
