@@ -15,6 +15,7 @@ Clients cannot report, so other nodes stand in for them. [The rule](../docs/cont
 - **Clients are counted where they connect** ([B114](bugs/B114-slow-verdict-between-two.md), [B120](bugs/B120-cut-in-a-fleet-of-two.md)). Only keys and maps count, since health checks send `PING` and `INFO`.
 - **Believe the majority, and allow one appeal.** Clients with time-outs of 3 s say nothing until after the verdict. To wait for them would double their wait in the usual case, of one isolated node.
   Unlimited appeals would let one idle client that polls maps move the keys of a healthy, split fleet for ever.
+- **Clients that wait protect, and never accuse** ([B156](bugs/B156-island-takes-every-key.md)). A node cannot tell a client that waits from one that was cut off from it.
 - **Only trusted witnesses give or take keys** ([B116](bugs/B116-joiners-depose-the-good-node.md)). Trust spreads from the nodes that have keys, in the direction of the connection: nodes behind NAT reach out, and are not reached.
   The price: good joiners cannot rescue a fleet whose every node is cut from them, until those nodes are stopped. That looks exactly like a wrong subnet.
 - **Handover, not takeover.** The node still reaches the pool, so the planner drains it as it does a leaver. Nothing is fenced, and a wrong verdict fails no request.

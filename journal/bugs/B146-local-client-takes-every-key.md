@@ -13,4 +13,4 @@
   the cut node keeps its own keys until a time-out of 3 s has sent one of them to the others for a map.
 - **Cost.** Where all clients use the any-key port, two of three that are cut off together keep their keys.
 - **What remains**, by reasoning. A cluster client that is cut off with the node, and has another address, looks like B116's. The healthy nodes then win their keys back by appeal.
-- **Test.** `a_lone_node_whose_clients_ask_only_for_keys_neither_deposes_two_nor_appeals`.
+- **Test.** `a_lone_node_whose_clients_ask_only_for_keys_wins_its_own_back_and_deposes_nobody`. Since [B156](B156-island-takes-every-key.md), requests for keys can win an appeal.

@@ -81,6 +81,8 @@ pub struct Heat {
     is_visited: Cell<bool>,
     /// For the control plane, which resets it.
     pub has_given_a_map: Cell<bool>,
+    /// Likewise: a client's request had to go to another node.
+    pub has_passed_on: Cell<bool>,
     until_sample: Cell<u32>,
     tally: RefCell<Tally>,
     /// The slots of the keys that were above [`SHARING_RATE`] in the last window.

@@ -48,6 +48,11 @@ pub trait Holder: 'static {
         false
     }
 
+    /// Whether it has had a client's request to pass on to another node.
+    fn take_passed_on(&self) -> bool {
+        false
+    }
+
     /// Whether no other process can have the advertised address while this one runs, as it can a name or a proxy's.
     fn has_bound_its_address(&self) -> bool {
         true

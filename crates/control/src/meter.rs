@@ -16,6 +16,8 @@ use crate::succession::timing::{BEAT, LONGEST};
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
 /// A client's visit counts for this long. One from before a cut must have lapsed when that is judged, 1.4 s on.
 const VISIT: Duration = Duration::from_millis(750);
+/// The longest that a client waits for a request that is passed on.
+const WAIT: Duration = Duration::from_secs(5);
 /// The weight of the newest sample in a running mean. There is one for each report.
 const SMOOTHING: f32 = 0.16;
 /// A partition's load has surged if it has doubled, and grown by this share of its worker's...
@@ -83,6 +85,7 @@ pub struct Meter {
     busy_at: Option<Instant>,
     key_visit_at: Option<Instant>,
     map_visit_at: Option<Instant>,
+    passed_on_at: Option<Instant>,
     /// Each slot's requests since the last report.
     slots: BTreeMap<u16, u32>,
     traffic: Gauge,
@@ -101,7 +104,7 @@ fn micros_behind() -> u64 {
 impl Meter {
     pub fn new(pool: &Pool) -> Meter {
         let (traffic, behind) = (Gauge::new(pool_bytes(pool)), Gauge::new(micros_behind()));
-        let (busy_at, key_visit_at, map_visit_at, slots, gauges) = Default::default();
+        let (busy_at, key_visit_at, map_visit_at, passed_on_at, slots, gauges) = Default::default();
         Meter {
             sampled_at: now(),
             looked_at: now(),
@@ -109,6 +112,7 @@ impl Meter {
             busy_at,
             key_visit_at,
             map_visit_at,
+            passed_on_at,
             slots,
             traffic,
             behind,
@@ -182,11 +186,13 @@ impl Meter {
         }
         self.key_visit_at = holder.take_key_visit().then(now).or(self.key_visit_at);
         self.map_visit_at = holder.take_map_visit().then(now).or(self.map_visit_at);
+        self.passed_on_at = holder.take_passed_on().then(now).or(self.passed_on_at);
         let is_recent = |visit: Option<Instant>| visit.is_some_and(|then| then.elapsed() < VISIT);
         report.visits = match (is_recent(self.map_visit_at), is_recent(self.key_visit_at)) {
             (true, _) => Visits::Maps,
             (false, true) => Visits::Keys,
-            (false, false) => Visits::None,
+            _ if self.passed_on_at.is_some_and(|then| then.elapsed() < WAIT) => Visits::Waiting,
+            _ => Visits::None,
         };
     }
 }

@@ -58,6 +58,10 @@ impl Holder for StoreHolder {
         self.heat.has_given_a_map.take()
     }
 
+    fn take_passed_on(&self) -> bool {
+        self.heat.has_passed_on.take()
+    }
+
     fn has_bound_its_address(&self) -> bool {
         !self.node.config.advertise_is_indirect
     }

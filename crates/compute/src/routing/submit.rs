@@ -60,6 +60,7 @@ pub fn way_for(worker: &Rc<Worker>, partition: PartitionId) -> Option<Way> {
         Some(thread) => Some(Way::Through(worker.channels.sibling(thread).clone())),
         None if worker.has_unjudged_pause() => None,
         None => {
+            worker.heat.has_passed_on.set(true);
             let try_receiver = worker.lanes.with(partition, |lane| lane.try_receiver);
             let node = remote_server(worker, partition, try_receiver)?;
             worker.channels.peer(node, &worker.placement).map(Way::Through)

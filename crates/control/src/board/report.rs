@@ -79,6 +79,8 @@ pub enum Visits {
     Keys,
     /// As clients do whose requests fail elsewhere.
     Maps,
+    /// Nothing just now, but they may be waiting for requests that it had to pass on.
+    Waiting,
 }
 
 /// The order of the fields is the stored format.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks};
 
 use super::testimony::{Evidence, Testimony};
-use crate::board::report::Report;
+use crate::board::report::{Report, Visits};
 use crate::plan::Workers;
 use crate::reach::{PERIOD, WITNESSES};
 use crate::worker::{CellId, NodeId, State, Worker};
@@ -39,8 +39,8 @@ struct Record {
     may_appeal: bool,
     /// It was trusted again while half of its witnesses missed it, and they still do.
     has_returned: bool,
-    /// Clients brought that about, and count as its own meanwhile: they fall silent again while they wait for others.
-    has_won_appeal: bool,
+    /// The visits that brought that about. They count meanwhile: clients fall silent again while they wait for others.
+    won_appeal_by: Option<Visits>,
 }
 
 pub struct Reachability {
@@ -78,17 +78,16 @@ impl Reachability {
             .filter(|it| !ring.contains_key(it.0))
             .for_each(|it| it.1.doubted_since = None);
         let trusted = Vec::from_iter(ring.keys().copied().filter(|&node| self.is_trusted(node)));
-        let has_won_appeal = |node| self.records.get(&node).is_some_and(|record| record.has_won_appeal);
-        let (is_any_trusted, evidence) =
-            (!trusted.is_empty(), Testimony::new(reports, trusted, has_won_appeal));
+        let appellants = |node| self.records.get(&node).and_then(|record| record.won_appeal_by);
+        let (is_any_trusted, evidence) = (!trusted.is_empty(), Testimony::new(reports, trusted, appellants));
         // In a fleet that owns nothing, no node accepts connections yet.
         let is_founding = !workers.iter().any(|(&cell, worker)| worker.is_alive() && owns(cell));
         for (&node, &address) in &ring {
             let witnesses = ring.values().filter(|&&other| other != address).take(WITNESSES).count();
             let (standing, patience) = self.verdict(node, &evidence, witnesses, is_founding, is_any_trusted);
             let own = evidence.of(node);
-            let is_final = !own.is_reached()
-                && own.missed_by.iter().any(|&it| self.is_trusted(it) && evidence.of(it).has_clients);
+            let is_final = !own.is_reached() && self.has_accuser_with_clients(own, &evidence);
+            let appeal = self.appeal(own, &evidence);
             let record = self.records.entry(node).or_default();
             if standing == record.standing {
                 record.doubted_since = None;
@@ -99,11 +98,11 @@ impl Reachability {
                     doubted_since: None,
                     may_appeal: record.standing == Standing::Trusted && !is_final,
                     has_returned: record.has_returned || record.standing == Standing::Unreachable,
-                    has_won_appeal: record.may_appeal && own.is_near_seekers,
+                    won_appeal_by: appeal.filter(|_| record.may_appeal),
                 };
             }
             record.has_returned &= is_half(own.missed_by.len(), witnesses);
-            record.has_won_appeal &= record.has_returned;
+            record.won_appeal_by = record.won_appeal_by.filter(|_| record.has_returned);
         }
 
         // If none is trusted, the untried are. The unreachable stay so in the plan even while they must own the keys.
@@ -140,6 +139,19 @@ impl Reachability {
         self.standing(node) == Standing::Trusted
     }
 
+    fn has_accuser_with_clients(&self, own: &Evidence, evidence: &Testimony) -> bool {
+        own.missed_by.iter().any(|&it| self.is_trusted(it) && evidence.of(it).has_clients)
+    }
+
+    /// The visits that speak for a deposed node. Those for keys only undo a verdict that no client supports.
+    fn appeal(&self, own: &Evidence, evidence: &Testimony) -> Option<Visits> {
+        if own.is_near_seekers {
+            return Some(Visits::Maps);
+        }
+        let is_unopposed = !own.is_reached() && !self.has_accuser_with_clients(own, evidence);
+        (own.has_clients && is_unopposed).then_some(Visits::Keys)
+    }
+
     /// The standing that the evidence supports, and for how long it must do so.
     fn verdict(
         &self,
@@ -170,7 +182,9 @@ impl Reachability {
             Standing::Unreachable if conviction.is_some() || record.has_returned => {
                 (record.standing, Duration::ZERO)
             }
-            Standing::Unreachable if is_missed && record.may_appeal && own.is_near_seekers => {
+            Standing::Unreachable
+                if is_missed && record.may_appeal && self.appeal(own, evidence).is_some() =>
+            {
                 (Standing::Trusted, confirmed)
             }
             Standing::Unreachable if own.is_vouched_for || has_only_clients => (Standing::Trusted, REDEEMED),
@@ -192,9 +206,10 @@ impl Reachability {
         }
         let delay = |(it, is_heard): (&Evidence, bool)| {
             let meets_a_third = !it.reaches.is_empty() || it.reached_by.iter().any(|&other| other != node);
+            let is_as_used = it.has_clients || !own.has_clients && (it.is_awaited || !own.is_awaited);
             match (it.has_clients, own.has_clients) {
                 (true, false) => Some(Duration::ZERO),
-                (one, other) if one == other && meets_a_third => Some(Duration::ZERO),
+                _ if is_as_used && meets_a_third => Some(Duration::ZERO),
                 // The node may have reached its witness just before a cut, and not have tried since.
                 _ => is_heard.then_some(PERIOD),
             }
@@ -227,7 +242,6 @@ mod tests {
 
     use super::*;
     use crate::Effort;
-    use crate::board::report::Visits;
     use crate::planner::fleet::Fleet;
     use crate::reach::Reach;
     use crate::worker::tests::worker;
@@ -404,12 +418,38 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_node_whose_clients_ask_only_for_keys_neither_deposes_two_nor_appeals() {
+    fn a_lone_node_whose_clients_ask_only_for_keys_wins_its_own_back_and_deposes_nobody() {
         let (mut rig, all, finds) = (Rig::new(3), [0, 1, 2], |from, to| Some(from != 0 && to != 0));
         rig.visits = Visits::Keys;
         assert_eq!(rig.after(9000, &all, &[0], finds), [Active; 3]);
         assert_eq!(rig.after(500, &all, &[], finds), [Unreachable, Active, Active]);
+        assert_eq!(rig.after(9000, &all, &[0, 1], finds), [Unreachable, Active, Active]);
+        assert_eq!(rig.after(500, &all, &[0], finds), [Active; 3]);
+        assert_eq!(rig.after(9000, &all, &[], finds), [Active; 3]);
+        assert_eq!(rig.after(9000, &all, &[0], finds), [Active; 3]);
+
+        // If those requests misled, the first client of the other side settles it.
+        rig.after(500, &all, &[1], finds);
         assert_eq!(rig.after(9000, &all, &[0], finds), [Unreachable, Active, Active]);
+    }
+
+    #[test]
+    fn requests_for_keys_do_not_win_back_the_keys_of_an_island() {
+        let (mut rig, all, finds) = (Rig::new(3), [0, 1, 2], |from, to| Some(from != 0 && to != 0));
+        rig.after(500, &all, &[0], finds);
+        rig.visits = Visits::Keys;
+        assert_eq!(rig.after(9000, &all, &[1], finds), [Active, Unreachable, Unreachable]);
+    }
+
+    #[test]
+    fn clients_that_wait_protect_a_node_from_those_that_have_none_and_depose_nobody() {
+        let after = |nodes: &[_], waiting: &[_]| {
+            let mut rig = Rig { visits: Visits::Waiting, ..Rig::new(nodes.len() as CellId) };
+            rig.after(9000, nodes, waiting, |from, to| Some(from != 0 && to != 0))
+        };
+        assert_eq!(after(&[0, 1, 2], &[0]), [Active; 3]);
+        assert_eq!(after(&[0, 1, 2], &[0, 1]), [Unreachable, Active, Active]);
+        assert_eq!(after(&[0, 1], &[1]), [Active; 2]);
     }
 
     #[test]
@@ -441,12 +481,12 @@ mod tests {
     /// Every cut of up to three nodes, and a sample for four, under clients that come and go.
     #[test]
     fn no_cut_deposes_a_node_more_than_twice() {
-        for count in 2..=4 {
+        for (count, visits) in (2..=4).flat_map(|count| [(count, Visits::Maps), (count, Visits::Keys)]) {
             let all = Vec::from_iter(0..count);
             for links in (0..1_u32 << (count * (count - 1))).step_by(if count < 4 { 1 } else { 11 }) {
                 let finds =
                     |from, to| Some(links >> (from * (count - 1) + to - u32::from(to > from)) & 1 == 0);
-                let (mut rig, mut depositions) = (Rig::new(count), vec![0; all.len()]);
+                let (mut rig, mut depositions) = (Rig { visits, ..Rig::new(count) }, vec![0; all.len()]);
                 let (mut before, mut dice) = (vec![Active; all.len()], links + 1);
                 for _ in 0..20 {
                     dice = dice.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);

@@ -15,6 +15,8 @@ pub struct Evidence {
     /// A chain of connections leads to it from a trusted node.
     pub is_vouched_for: bool,
     pub has_clients: bool,
+    /// Its clients may be silent only because they wait for it. So may those that were cut off from it.
+    pub is_awaited: bool,
     /// It has clients, or a chain leads to it from a node that has.
     pub is_near_clients: bool,
     /// The same, of clients that ask for maps. Only those show that clients are looking for keys on its side.
@@ -39,7 +41,7 @@ impl Testimony {
     pub fn new<'a>(
         reports: impl Iterator<Item = &'a Report>,
         trusted: Vec<NodeId>,
-        had_seekers: impl Fn(NodeId) -> bool,
+        appellants: impl Fn(NodeId) -> Option<Visits>,
     ) -> Testimony {
         let mut testimony = Testimony::default();
         let nodes = &mut testimony.nodes;
@@ -47,8 +49,10 @@ impl Testimony {
             let witness = report.identity.node;
             let own = nodes.entry(witness.into()).or_default();
             own.reaches.extend(&report.reach.reached);
-            own.is_near_seekers |= report.visits == Visits::Maps || had_seekers(witness);
-            own.has_clients |= report.visits == Visits::Keys || own.is_near_seekers;
+            let has = |visits| report.visits == visits || appellants(witness) == Some(visits);
+            own.is_near_seekers |= has(Visits::Maps);
+            own.has_clients |= has(Visits::Keys) || own.is_near_seekers;
+            own.is_awaited |= has(Visits::Waiting);
             own.is_near_clients = own.has_clients;
             own.is_strained |= report.effort.is_strained() && report.requests_per_second > 0;
             own.lateness = own.lateness.max(Duration::from_millis(report.lateness_ms.into()));
