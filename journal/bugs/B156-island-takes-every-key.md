@@ -15,6 +15,7 @@
   And the appeal alone: the good node would lose its keys for seconds, and might get others back.
 - **Cost.** A node that is cut off alone, and had passed requests on, keeps its keys until a witness has a client, or for 5 s after it has given those requests up.
   One with a client on its own machine can win its share back once, until a witness has a client.
-- **What remains**, by reasoning. If both sides have clients, the majority wins. A new planner does not know that a node may appeal.
+- **What remains.** A node that needs the appeal gets a share back, which need not hold the keys that it had: `island_takes_every_key --late`.
+  By reasoning: if both sides have clients, the majority wins, and a new planner does not know that a node may appeal.
 - **Tests.** `clients_that_wait_protect_a_node_from_those_that_have_none_and_depose_nobody`, `a_lone_node_whose_clients_ask_only_for_keys_wins_its_own_back_and_deposes_nobody`
   and `requests_for_keys_do_not_win_back_the_keys_of_an_island`. The second replaces B146's test, whose last line required this bug. Only the script `island_takes_every_key` checks that real nodes report waiting.

@@ -2,9 +2,11 @@
 soon waits for the other two. Another reads one of the third node's own keys, every two seconds.
 
 Right: the third node goes on serving its own keys. The control cuts off only one node.
+With --late, no client comes until 4 s into the cut. The third node then wins back a share, which need not hold the keys that it had.
 """
 
 import random
+import sys
 import time
 
 from harness.checks import Crew, judge
@@ -13,6 +15,7 @@ from harness.protocol import Pinned, refused
 from harness.script import main, unshare
 
 SECONDS = 20
+LATE = "--late" in sys.argv
 
 
 def case(lab, control):
@@ -30,10 +33,12 @@ def case(lab, control):
         return reply
 
     with Crew() as crew:
-        crew.repeat(lambda: read(busy, f"key:{random.randrange(1000)}"), 0.01)
+        if not LATE:
+            crew.repeat(lambda: read(busy, f"key:{random.randrange(1000)}"), 0.01)
         time.sleep(2)
         before = fleet.share(good, good)
         fleet.maroon(*(node.listen for node in cut[: 1 if control else 2]))
+        time.sleep(4 if LATE else 0)
         crew.repeat(lambda: replies.append(read(light, own)), 2)
         time.sleep(SECONDS)
     return judge(
