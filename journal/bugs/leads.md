@@ -141,3 +141,26 @@ What held:
 
 Seen with `cuts`: two silent cuts within a second gave waits of 5.1 s, and three faults at once twice stopped keys until they healed (`SEED=1`, round 7; `SEED=7 THREADS=2`, round 4).
 Idle TLS nodes used 1.5 to 2% of a core, on a debug build. Tuned redis-py applied an `INCR` twice in five pipelines on a busy disk, probably by its documented resend after a time-out.
+
+## After the last round of fixes
+
+Seen at `b754243`, on a busy machine, and not traced:
+
+- Libraries with the manual's 200 ms time-outs applied 65 of 253,000 operations twice with no compute node failing, mostly as a memory node froze or restarted. The likely cause is their resend after a time-out. With defaults none did.
+- In nearly full pools, five runs of `storm` had waits of 5 to 19 s. Most look like puts that wait for room. In `suspensions` seed 9301 all partitions stalled at a restart, which four more tries did not repeat.
+- Under overload through the any-key port, forwarded writes were sent about three times each, and small ones waited 2.9 s, against 0.4 s on 0.3.0.
+- With `--delay 100ms` on the memory nodes, writes of 200 KB completed about a fifth as often as on 0.3.0, in one comparison.
+- `status` counts a partition as served while its owner refuses its keys for want of seats. `ok` is false then.
+- After a freeze, `TRYAGAIN … may have given up` reaches node-redis's programs, and transactions of redis-py and go-redis. Tuned GLIDE's batches reported `MOVED` twice after a kill.
+
+Not tried: packed reserve lists under faults; `import --follow` through a suspension; repairs of partitions over 60 MB.
+
+What held:
+
+| Load | Counts |
+|---|---|
+| `storm`, `suspensions` | 21 runs and 4.6 million requests, all linearizable; 9.3 million through relays |
+| `outages` | 26 runs, 750 steps, 3.1 million requests |
+| Pools and backups of `e19b724`, `062b37b`, 0.2.2 and 0.3.0 | All opened whole after a kill in mid-write; all but `062b37b` were also tried full, and with a node down |
+| Five libraries with their defaults | 99,483 operations: no update lost, and 2 applied twice, at a kill |
+| Beside Valkey 9.1 | 330,013 commands, which differed in one null `EXEC` that a move allows |

@@ -15,7 +15,7 @@ use super::keyed::in_order;
 use super::pages::{Position, Query, first_slot, read_page};
 use super::{elders, pages};
 use crate::client::{Connection, Port};
-use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless, has_closed_early};
+use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless};
 use crate::work::{Listing, Work};
 use crate::worker::Worker;
 
@@ -76,11 +76,11 @@ fn stopped_part_way(error: &[u8]) -> String {
 async fn flush_all(worker: &Rc<Worker>, connection: &Rc<Connection>) -> Replied {
     let (failures, client, lateness) = (RefCell::new(Vec::new()), connection.clone(), &connection.lateness);
     // Until then a hang-up is a half-close. After a silence none is. See `serving::late`.
+    // Not even one that came with the request counts for longer: it may be a close, and the client writing elsewhere.
     let is_doubted = now() < lateness.doubted_until.get();
     let trusted_until = now() + HALF_CLOSE.saturating_sub(lateness.waited.get()) * u32::from(!is_doubted);
-    let is_given_up = Rc::new(move || {
-        client.is_stale.get() || client.has_hung_up() && now() >= trusted_until && !has_closed_early(&client)
-    });
+    let is_given_up =
+        Rc::new(move || client.is_stale.get() || client.has_hung_up() && now() >= trusted_until);
     let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
     let flush_one = async |partition| {
         let mut next_hash = Some(0);
