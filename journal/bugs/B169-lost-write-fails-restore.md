@@ -1,6 +1,6 @@
 # B169: a lost connection makes a restore leave out keys that nobody wrote
 
-- **Status.** Open. It came with the fix of [B1's repetitions](B01-late-writes-of-tools.md#repetitions), which names it as a cost. The code before it exits 0 with every key, and 0.3.0 lacks the check. Nothing is silent, and a second run mends it.
+- **Status.** Open. It came with the fix of [B1's repetitions](B01-late-writes-of-tools.md#repetitions), which names it as a cost. The code before it exits 0 with every key, and 0.3.0 lacks the check. Nothing is silent, and a second run mends it. The fix stays, because the bug that it replaced undid applications' writes silently.
 - **Found by** reading that fix, and then silencing one of the tool's connections with a relay. Random cuts did not show it.
 - **Shows as** exit 1, with up to a batch of keys missing and each said to have "changed since", though no client wrote anything. Two runs of two, in each of two ways:
   1. `--overwrite` loses its requests, and the old values expire during the 6 s that it waits. A cache is the usual case.
