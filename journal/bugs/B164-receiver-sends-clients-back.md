@@ -6,7 +6,7 @@
   Other nodes sent clients to it, and it answered `MOVED` to the giver. A connection never serves a slot that it has redirected, so the client's next try had it closed.
   The requests that shared the connection, and crossed that close, were lost. The 100 ms in which a giver forwards instead assume that all nodes learn of a plan together.
 - **Fix.** A node does not redirect a partition that one of its threads holds or is receiving. The request is forwarded or held, as on the any-key port. The store knows this before it posts an offer, so it needs no clock.
-- **Evidence.** A traced build admitted 17 requests in one run that would have been sent back. Four runs of four then had no failure, and waits of up to 2.3 s.
+- **Evidence.** A traced build admitted 17 requests in one run that would have been sent back. Seven runs of seven then had no failure, and waits of up to 2.3 s.
 - **Cost.** A client with a wrong map is not corrected by a node while that node receives or takes over the slot.
 - **Wrong guess.** Appends that are cut again and again on full links.
 - **Options.** The plan's target would need no new table, but it is withdrawn while an offer can still be accepted, which is common on narrow links.

@@ -118,13 +118,13 @@ Seen, and not traced:
 - With one memory node 300 ms away, `repair` fails and blames compute nodes or space (2 runs). At 500 ms a second compute node got slots only after 40 to 50 s.
 - Two or three writes got `UNKNOWN` around drains, in one run of two.
 - With one copy, `check` named the same member again after `accept-loss` had exited 0, beside a paused rival (6 rounds of 7).
-- A leave under 60 heavy scripts closed five connections with a script unanswered. After a stall of 2 s under heavy writes, a `SET` of 300 KB waited 5.5 s.
+- After a stall of 2 s under heavy writes, a `SET` of 300 KB waited 5.5 s.
 - A memory node that restarts on an empty directory passes `/ready` at once, and so does one whose pool has a `host_warning`.
 - `SCRIPT` with a wrong subcommand is queued in `MULTI`, where Valkey refuses it. `EVAL_RO` runs a `#!lua` script without `no-writes` until its first write.
 
 By the code:
 
-- A giver waits 1 s for a running cycle, so a very large, busy partition may never be handed over.
+- A giver waits 1 s for a running cycle, so a very large, busy partition may be slow to hand over. One of a million keys, under steady writes on links of 50 and 8 Mbit/s, took 3 and 22 s.
 
 Not tried: wrong clocks and scans in splits under the new checkers; Jedis and Lettuce; `accept-loss` after real losses where seats have left their first host; tools under TLS; slow uploaders and relays at the limits of memory.
 
