@@ -9,6 +9,7 @@
 - **Cause.** The blocking client fetches a map only after `MOVED`. After a refused connection it tries the same address again (`RetryMethod::Reconnect`).
   And since B77's fix, `pipelines::keeps` forwards the single commands of a connection that `has_pipelined`, so no living node ever redirects it.
 - **Fix.** The library pings every node after it has fetched a map. So at a `PING` a node notes who has slots. Once one of those has gone, it redirects that connection's next lone request, if need be to itself (`pipelines::takes_news`).
-- **Cost.** That request takes 100 ms and a new connection. If it was a share of a pipeline, that pipeline fails: once a connection, and only while the client's map names a node that has gone.
+- **Cost.** That request takes 100 ms and a new connection.
+- **Undone.** At first a connection that had pipelined was told too, which failed its pipelines for good (B170). So such a client still does not recover (`rs_sync_keeps_gone_node --pipelined`).
 - **Left.** Commands for the gone node's keys fail until the client sends one to a living node, since no node hears from it before (`rs_sync_keeps_gone_node --one-node`). By the code, a pool that pings at each checkout hides the old map.
 - **Test.** `serving::libraries::blocking_redis_rs_is_redirected_once_when_its_map_names_a_node_that_has_gone`, which fails without the fix. The script `rs_sync_keeps_gone_node` uses the real library.

@@ -39,8 +39,8 @@ pub fn note_ping(worker: &Worker, connection: &Connection) {
 }
 
 /// Whether that request must be redirected, even to this node, because blocking redis-rs's map names a node that has gone.
-/// It would call that address for ever, since only a redirect makes it fetch a map. It is told once, in case this is a share
-/// of a pipeline after all.
+/// It would call that address for ever, since only a redirect makes it fetch a map. One that has sent a pipeline is never told:
+/// a lone request may be a pipeline's share, whose redirect fetches no map and ends the forwarding of the rest.
 #[inline]
 pub fn takes_news(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> bool {
     let names_a_gone_node = |mapped: &mut Rc<_>| {
@@ -48,6 +48,7 @@ pub fn takes_news(worker: &Worker, connection: &Connection, slot: u16, work: &Wo
         !Rc::ptr_eq(mapped, &present) && !present.is_superset(mapped) && worker.placement.view().is_complete()
     };
     !connection.burst.is_pipelined.get()
+        && !connection.burst.has_pipelined.get()
         && connection
             .burst
             .mapped
