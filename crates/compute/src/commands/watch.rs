@@ -29,6 +29,10 @@ const TAKEN_FOR_IOREDIS: Bytes = Bytes::from_static(
     b"-ERR this client gives no name and greets as ioredis does, which drops a WATCH unnoticed and would lose updates; \
       use SET with IFEQ, or a script (EVAL); if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name\r\n",
 );
+const TAKEN_FOR_NODE_REDIS: Bytes = Bytes::from_static(
+    b"-ERR this client gives no name and greets as node-redis does, whose cluster client drops a WATCH unnoticed and would \
+      lose updates; use SET with IFEQ, or a script (EVAL); if it is not node-redis, send CLIENT SETINFO LIB-NAME with its name\r\n",
+);
 const TAKEN_FOR_GLIDE: Bytes = Bytes::from_static(
     b"-ERR this client greets as GLIDE does, which drops a WATCH unnoticed and would lose updates; use SET with IFEQ, \
       or a script (EVAL); if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY\r\n",
@@ -39,13 +43,16 @@ const TAKEN_FOR_GLIDE: Bytes = Bytes::from_static(
 pub fn prohibition(worker: &Worker, connection: &Connection) -> Option<Bytes> {
     let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
     let is_glide = session.is_glide() || is_cluster && worker.node.glide_names.has_that_of(&session);
+    let may_be_node_redis = session.library.is_empty() && session.habit == Habit::AsksForNotices;
     let drops_watches = session.is_ioredis()
         || is_glide
         || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
-        || session.is_node_redis() && is_cluster
+        || (session.is_node_redis() || may_be_node_redis) && is_cluster
         || session.is_redis_py() && session.habit == Habit::ChecksHealth;
     drops_watches.then(|| {
-        if session.library.is_empty() {
+        if may_be_node_redis {
+            TAKEN_FOR_NODE_REDIS
+        } else if session.library.is_empty() {
             TAKEN_FOR_IOREDIS
         } else if is_glide && !session.is_library(&["glide"]) {
             TAKEN_FOR_GLIDE

@@ -28,6 +28,8 @@ fn a_greeting_shows_which_clients_may_not_watch_whatever_their_names() {
         &["HELLO 3", renamed, "INFO REPLICATION"],
     ];
     ioredis_and_glide.iter().for_each(|greeting| assert!(!commits(greeting), "{greeting:?}"));
+    let nameless_node_redis = ["HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip"];
+    assert!(!commits(&nameless_node_redis));
     let others: [&[&str]; 8] = [
         &["INFO"],
         &["get k", "info"],
