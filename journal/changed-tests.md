@@ -58,6 +58,22 @@ A second reader compared these with their forms at that commit.
 | The search for an order, closed ports, `bystanders`, `silence.rs`, the model of seats | As strict. The search's last stage is unchanged, and the test of `renew` went with that function. |
 | `check_copies`, `unreachable`, `check_locks.py`, `check_watches.py`, `scanning`, `addresses`, `late_writes`, `.ci/run` | Stricter. |
 
+## Changes since `b754243`
+
+A second reader compared these, up to `aeddc4e`, with their forms at that commit, or with their first forms. None was deleted.
+
+| Test | Verdict |
+|---|---|
+| `reachability`, a lone node whose clients ask only for keys | **Reversed, with the rule.** It had to stay deposed, and now wins its share back ([B156](bugs/B156-island-takes-every-key.md)). It must still depose nobody. |
+| `scanning`, a long flush that comes with a half-close | **Reversed, with its fix.** It had to finish, and now must stop with an error. The script `half_close_stops_flush` keeps the former demand, and [B158](bugs/B158-half-close-stops-flush.md) is open. |
+| `libraries`, blocking redis-rs whose map names a node that has gone | **One case reversed.** A connection that has pipelined had to be redirected once, and now must not be (B170). `rs_sync_keeps_gone_node --pipelined` shows the cost. |
+| `late_writes` | Stricter. The test with `--overwrite` that was expected to panic must now pass. The one that replaces it would also accept a key that was not restored, since one message covers both. |
+| The drills `unchecked-newcomer` and `missed-by-one` | Stricter: each has one more assertion. |
+| `no_cut_deposes_a_node_more_than_twice` | Stricter: clients may also ask only for keys. It does not try clients that wait. |
+| Greetings in `libraries`, scans by slots, `check_watches.py`, `forward/wire.rs` | Each has one more case. |
+| `audit-power.sh` | The same checks. `--allow-volatile` only lets it start on its disks in memory. |
+| `ioredis_forgets_lister`, `redirect_to_itself`, `losses`, the cluster of `tests/data` | New options, with the defaults as before. |
+
 ## Scripts of fixed bugs
 
 Each deleted script was compared with the test that its bug names. These are back, because the test is weaker:

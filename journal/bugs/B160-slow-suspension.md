@@ -20,5 +20,7 @@
     So the wait is about 1 s, and 1 s more for every 320 partitions of a thread. By that rule, 16,384 partitions on three threads need 18 s.
   - A silent node's 30 s count from each worker's own first failure (`failing_since`). A compute node that starts meanwhile begins again. The load `suspensions` met this too (seed 9105, `memory_faults=silent`).
 - **Fix.** An owner marks its root in `tend`, as soon as it is cut off, since that needs no read and no place among the checks. Marks are still taken back by checks, at 320 a second.
+- **Cost.** Even a short outage now marks every partition, so the pool is called safe later. With 2,048 mostly empty partitions for each thread, that took 7.6 s after a pause of 1.5 s, against 1.8 s at `b754243`,
+  and about 8 s after a restart, against 3 s. That is one run of each build, in which no request failed or waited over 0.4 s.
 - **Not built.** For the second cause, another owner's firm suspension could count as proof of a long absence. That changes when a paused node loses its vote, which is the trade in B70, and there was no time to test it.
 - **Tests.** The drill `missed-by-one` requires the mark with no check, and failed 6 seeds of 6 without the fix. `slow_suspension --silent` shows what is left.
