@@ -164,3 +164,11 @@ What held:
 | Pools and backups of `e19b724`, `062b37b`, 0.2.2 and 0.3.0 | All opened whole after a kill in mid-write; all but `062b37b` were also tried full, and with a node down |
 | Five libraries with their defaults | 99,483 operations: no update lost, and 2 applied twice, at a kill |
 | Beside Valkey 9.1 | 330,013 commands, which differed in one null `EXEC` that a move allows |
+
+The last fixes were then tried on real processes: 47 restores and imports through faults, 35 rollbacks of disks under busy partitions, and about 1,900 scans. That found B169 to B172, and left these:
+
+- One deleted key came back, with exit 0, in 1 of 9 restores and imports beside an application. It fits what is left of B1, but was not traced.
+- By the code, B170 remains for a connection that has carried only one-command shares of pipelines, and a multi-slot `MGET` may use up B161's one redirect.
+- redis-rs, and redis-py with a health check, may be able to watch unsafely if their names are turned off.
+- B160's marks linger after an outage, so an owner that alone misses a node might suspend it meanwhile.
+- Nobody else has tried to break the fixes of B126, B155, B157, B163, B164 and B165 in their own cases.
