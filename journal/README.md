@@ -41,6 +41,7 @@ Read these first, in order.
 | [moving-a-seat](moving-a-seat.md) | Giving up a seat only once its replacement is trusted |
 | [last-batch-in-place](last-batch-in-place.md) | A takeover that needs no space |
 | [room-for-the-index](room-for-the-index.md) | What a full pool keeps for the largest partition's next cycle |
+| [longer-reserve-lists](longer-reserve-lists.md) | Keeping a large enough reserve on a large memory node |
 | [which-layout-to-believe](which-layout-to-believe.md) | Noticing a disk from before a migration |
 | [migration](migration.md) | Finding room for seats in an old pool, and a migration that can be raced or repeated |
 
@@ -56,6 +57,7 @@ Read these first, in order.
 | [request-order](request-order.md) | Keeping a pipeline in order through moves and refusals, and a watch on its connection |
 | [refusals-are-final](refusals-are-final.md) | Order for any sender, with no guess about what it has seen |
 | [given-up-writes](given-up-writes.md) | Making sure that a forwarded write cannot land late |
+| [late-writes](late-writes.md) | Refusing a write whose client has given up on it |
 | [threads](threads.md) | Messages or locks between a node's threads |
 | [allocator](allocator.md) | Keeping resident memory near the cache's budget |
 | [read-window](read-window.md) | Where a flood of uncached reads waits |
