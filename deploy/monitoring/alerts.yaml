@@ -90,8 +90,8 @@ groups:
         expr: sum by (job, namespace) (increase(tenure_unknown_outcomes_total[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Clients lost connections with writes in doubt.
-          description: They may have sent those writes twice.
+          summary: Clients got UNKNOWN, so their writes may or may not have been applied.
+          description: A client that sent one again without reading first may have applied it twice.
       - alert: TenureClientsTurnedAway
         expr: rate(tenure_rejected_connections_total[2m]) + rate(tenure_evicted_clients_total[2m]) > 0
         for: 5m
