@@ -54,6 +54,15 @@ impl Site {
         };
         for _ in 0..PRELOAD_ATTEMPTS {
             let (root, sightings) = read_root(pool, id).await?;
+            // An earlier attempt was given the partition, and then failed. Nobody is left to accept, so it takes a takeover.
+            let is_given = |Sighting { seat, .. }: &Sighting| {
+                seat.promise.bid.epoch == greatest_epoch(&sightings)
+                    && seat.promise.lease.is_some_and(|lease| Some(lease.word) == self.leases.cell())
+            };
+            if sightings.iter().any(is_given) {
+                hooks::probe("authority: the seats named a receiver before its offer");
+                return Err(Error::TimedOut("an owner other than this worker"));
+            }
             match preload(root).await {
                 Err(Error::Damaged { .. }) if read_root(pool, id).await?.0 != root => {
                     hooks::probe("authority: the giver's cleaner overtook a preload");

@@ -34,3 +34,19 @@ fn writes_of_many_keys_or_bytes_are_refused_in_time_and_never_land() {
         }
     });
 }
+
+/// Its first attempt failed after the giver had let go, and the plan has yet to follow.
+#[test]
+fn a_receiver_that_the_seats_already_name_does_not_wait_for_a_giver() {
+    with_pool(100, 1, async |rig| {
+        let (giver, receiver) = (rig.owner(0, 0).await, rig.worker(1, 0).await);
+        let patience = Duration::from_secs(20);
+        let (received, given) =
+            join(receiver.store.receive(0, patience, || true), giver.store.hand_over(0, patience)).await;
+        assert_eq!((received.map(drop), given), (Ok(()), Ok(())));
+        receiver.store.let_go(0);
+        let again = timeout(patience / 4, receiver.store.receive(0, patience, || true)).await;
+        let error = again.expect("it does not wait").unwrap_err();
+        assert!(error.to_string().contains("other than this worker"), "{error}");
+    });
+}

@@ -24,7 +24,7 @@ pub struct Args {
     /// Of all data. Two need three memory nodes or more; with one, a lost disk loses keys
     #[arg(long, value_name = "1|2", default_value_t = 2)]
     copies: u32,
-    /// The zone of each memory node, in the order of --pool. Copies go to different zones [default: each host is a zone]
+    /// The zone of each memory node, in the order of --pool. Copies share one only if no other is up with room [default: each host is a zone]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     zones: Vec<String>,
     /// The bits of each key's hash that the index keeps [default: 20 to 32, by partition size]

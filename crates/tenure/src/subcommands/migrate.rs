@@ -16,7 +16,7 @@ pub struct Args {
     /// Of all data. Two need three memory nodes or more [default: 2 for an earlier release's pool that has them]
     #[arg(long, value_name = "1|2", value_parser = clap::value_parser!(u32).range(1..=2))]
     copies: Option<u32>,
-    /// The zone of each memory node, in the order of --pool. Copies go to different zones [default: each host is a zone]
+    /// The zone of each memory node, in the order of --pool. Copies share one only if no other is up with room [default: each host is a zone]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     zones: Vec<String>,
     #[command(flatten)]
