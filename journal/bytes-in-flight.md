@@ -43,3 +43,5 @@ Peak resident memory of the largest node, with little cache, on a busy machine. 
 | 60 clients read 4 MB values, at 120 MB/s in all | | 270 |
 
 The manual's 768 MiB a thread is the sum of the limits, with a margin. No load here reached several limits at once. Throughput was not measured.
+
+The scripts of B42 to B44 and B47 also passed once at `b754243` with each compute node under `prlimit --data` of 1 GiB, the manifest's limit. No cgroup was tried.

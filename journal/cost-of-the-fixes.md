@@ -21,3 +21,22 @@ The second round of fixes, at `b662124` against `8dd6fd5`, measured in the same 
 
 Each multiplexed run was 3 to 10% below the one before it, so a cost of about that size is likely, though the ranges overlap. It was not traced to one fix. The pooled runs show no consistent difference.
 Forwarding through the any-key port, which changed most, was not measured.
+
+## All the fixes together
+
+At `aeddc4e` against `df359a6`, on the same kind of machine, in seven alternating pairs. A star marks a run from which the host withheld over 100 s of CPU.
+
+| Thousands a second | 0.3.0 | After |
+|---|---|---|
+| `--closed 32k` | 2,412, 2,274, 2,339, 896\*, 1,767, 2,302, 2,102 | 2,394, 2,310, 2,221\*, 1,235\*, 2,197, 1,981, 1,788 |
+| `--closed 2k --pooled` | 610, 567, 547, 541\*, 492, 560, 462 | 559, 578, 147\*, 259\*, 525, 587, 543 |
+
+Without the starred runs, the medians are 2,288 and 2,197 multiplexed, and 554 and 559 pooled. So multiplexed traffic may cost about 4%, which is within the noise.
+The last three pairs also recorded the longest multiplexed wait: 75 to 97 ms before, and 82, 381 and 406 ms after. That was not traced.
+
+They also ran the commands of [B123](bugs/B123-shrinking-waits-longer.md) and [K29](bugs/K29-growing-on-busy-cores.md). No request failed in either release.
+
+| Longest wait, in s | 0.3.0 | After |
+|---|---|---|
+| 96 nodes become 24 | 5.4, 1.8, 4.1 | 2.0, 0.9, **6.6** |
+| 24 become 96, and four are killed | 3.9, 3.5, 4.3 | 1.1, 1.5, 1.2 |

@@ -20,6 +20,9 @@ for copies in 2 1; do
     scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) 16
     scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 17
     scripts/audit-links.sh "$binaries" $((AUDIT_ROUNDS * 2)) "18 19"
-    scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 20
     scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 21
+done
+# Heavy packet loss makes clients wait too long (K13), so it comes last, where its failure hides no other.
+for copies in 2 1; do
+    AUDIT_COPIES=$copies scripts/audit-links.sh "$binaries" "$AUDIT_ROUNDS" 20
 done
