@@ -595,3 +595,31 @@ While a memory node is down, its keys wait and the 5 s do not apply. If its disk
 | **At most one machine's wall clock is wrong.** Only deadlines depend on it. | Keys expire early or late by the error of the vote. | `clocks` |
 | **Clients do not resend a write whose outcome is unknown.** Many libraries do. | It may apply twice. Turn such retries off, or use `SET … IFEQ` or `WATCH`. | The audit never resends. |
 | **Clients have a reply time-out, and then fetch the slot map from another node.** Some libraries' defaults do not. | A client may wait on a frozen node for longer than 5 s. | The audit's is 1 s. `tests/clients/run` |
+
+## The check of `aeddc4e` and `befe4a7`
+
+A model that had written none of the product ran release builds on four cores, with fresh seeds. The loads are in `tests/known-bugs/loads`.
+**No acknowledged write was lost, and no answer was wrong**, except where a library sent a write again. It found [B173](bugs/B173-moves-on-slow-links-fail-requests.md).
+All runs are of `aeddc4e` unless they say otherwise.
+
+| Promise | Run | Checked | Result |
+|---|---|---|---|
+| Writes survive, keys are linearizable, refusals change nothing, waits end in 5 s | `storm`, 5 seeds | 1,430,960 requests and 16 million on a hot key, through 293 events | Held. The longest wait was 4.4 s, in a tight pool |
+| The same | `storm` on `befe4a7`, 3 seeds, mostly leaves, restarts and power cuts | 1,201,535 requests, 175 events | Held |
+| The same, with one memory node away | `suspensions`, 3 seeds | 1,007,040 requests, 125 events | Held. Keys waited 7.7 s with a second node's disk old or lost, which is outside the promise |
+| One wrong clock expires no key early | `clocks` | 32,124 answers, 422 keys | Held |
+| One connection's order | `forwarding`, `order_chaos` | 198,265 requests; 56,006 appends | Held |
+| Scans, counts and deletes in a full pool | `sweeps`, `puts_hold_up_deletes --down` | 80,418 answers through 33 faults; 250 deletes | Held |
+| Cut-off nodes lose their keys, and no others do | `cuts`, `island_takes_every_key`, `slow_suspension` | 5 rounds; one run each | Held |
+| Libraries work with their defaults | redis-py, also with asyncio, ioredis, node-redis and GLIDE | 163,754 operations, 10 events | No error in joins, leaves or memory nodes' faults, but the refused `WATCH`. See below for the rest |
+| B164, B165: order, and no write twice, on a slow pool with slow scripts | `slow_moves`, 7 runs, one on `befe4a7` | 313,121 replies | Held. On narrow links requests failed (B173) |
+| B163: listings resume, and no open write lands after one | `open_writes` | 240 writes that "may yet" land, 16 connections | 12 counted again, and their 120 keys then stayed as they were. The 4 on the any-key port that had been refused a count were closed |
+| B157: a pooled sweep deletes every key | `drivers/go/sweep.go`, through 4 joins and 4 leaves | 25 sweeps of 600 keys | Held, with no error |
+| B155: a slow greeting gains no `WATCH` | ioredis 5 and 6 and iovalkey, on both ports, with stalls of 1.1 s, passwords, `RESET` and reconnections | 360 tries | All refused |
+| B126: scans are whole | `library_scans` with redis-py 4.6.0 and 8.2.1, through 3 joins and 4 leaves | 1,884 scans | None missed a key. One of 4.6.0's failed on a node that had gone |
+
+**Resent writes ran twice**, as [the manual](../docs/clients.md#resent-writes) warns. Default redis-py applied four twice when a compute node was killed, one of them a watched transaction that its program repeats on `WatchError`.
+It also did so with no fault, when scripts queued for longer than its time-out of 5 s: 2 during moves, and 18 under more load with no move. One ran four times. With a time-out of 30 s none did.
+After a kill and a pause, node-redis and GLIDE gave errors, and node-redis waited over 5 s. A paused node failed one transaction of each redis-py client with `TRYAGAIN`.
+
+Not repeated: upgrades, backups, torn disks, pools of one copy, and anything at full size. B126's fleet of one node was not tried.
