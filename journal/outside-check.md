@@ -619,7 +619,7 @@ All runs are of `aeddc4e` unless they say otherwise.
 | B126: scans are whole | `library_scans` with redis-py 4.6.0 and 8.2.1, through 3 joins and 4 leaves | 1,884 scans | None missed a key. One of 4.6.0's failed on a node that had gone |
 
 **Resent writes ran twice**, as [the manual](../docs/clients.md#resent-writes) warns. Default redis-py applied four twice when a compute node was killed, one of them a watched transaction that its program repeats on `WatchError`.
-It also did so with no fault, when scripts queued for longer than its time-out of 5 s: 2 during moves, and 18 under more load with no move. One ran four times. With a time-out of 30 s none did.
+It also did so with no fault, when scripts queued for longer than its time-out of 5 s: 2 during moves, and 18 under more load with no move. Some ran four times. With a time-out of 30 s none did.
 After a kill and a pause, node-redis and GLIDE gave errors, and node-redis waited over 5 s. A paused node failed one transaction of each redis-py client with `TRYAGAIN`.
 
 Not repeated: upgrades, backups, torn disks, pools of one copy, and anything at full size. B126's fleet of one node was not tried.
