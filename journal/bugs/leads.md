@@ -171,4 +171,4 @@ The last fixes were then tried on real processes: 47 restores and imports throug
 - By the code, B170 remains for a connection that has carried only one-command shares of pipelines, and a multi-slot `MGET` may use up B161's one redirect.
 - redis-rs, and redis-py with a health check, may be able to watch unsafely if their names are turned off.
 - B160's marks linger after an outage, so an owner that alone misses a node might suspend it meanwhile.
-- Nobody else has tried to break the fixes of B126, B155, B157, B163, B164 and B165 in their own cases.
+- Nobody else has tried to break B126's fix in a fleet of one node.
