@@ -74,12 +74,14 @@ impl Disk {
     pub fn first_entry(&self, stage: Stage, zone: Option<&str>) -> Entry {
         Entry {
             incarnation: 0,
+            returns: 0,
             revision: 0,
             stage,
             disk: self.identity(),
             size: self.size(),
             address: self.address.clone(),
             domain: domain_of(zone, &self.address),
+            has_plain_zone: true,
             departure: None,
         }
     }

@@ -1,6 +1,7 @@
 //! The pool's own stored records. Each is `stamp | body | zeros | checksum`, and a vacant one is a stamp
 //! and zeros. The superblock's version covers them all.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -177,11 +178,12 @@ impl Superblock {
 }
 
 /// One member's line in the directory. Every member has a copy, and the greatest copy is the truth.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
     /// Counts the disks that have been replaced and the losses that have been accepted.
     pub incarnation: u32,
-    /// It outranks the revision, so that no change of address undoes a departure.
+    /// Counts the drains that have been cancelled.
+    pub returns: u16,
     pub stage: Stage,
     pub revision: u32,
     pub disk: u128,
@@ -189,8 +191,26 @@ pub(crate) struct Entry {
     pub address: String,
     /// A hash of its zone's name, or else of its first host's. It orders the ring, and so never changes.
     pub domain: u32,
+    /// Formats before 4 hashed a zone's name as it was typed, with any spaces and capitals.
+    pub has_plain_zone: bool,
     /// Set when it begins to leave, or is lost and not replaced.
     pub departure: Option<Departure>,
+}
+
+impl Ord for Entry {
+    /// No change of address undoes a departure, and no cancelled drain undoes a loss.
+    fn cmp(&self, other: &Entry) -> Ordering {
+        let rank = |it: &Entry| (it.incarnation, it.stage == Stage::Lost, it.returns, it.stage, it.revision);
+        let rest = |it: &Entry| (it.domain, it.has_plain_zone, it.departure);
+        let [own, others] = [self, other].map(|it| (rank(it), it.disk, it.size, &it.address, rest(it)));
+        own.cmp(&others)
+    }
+}
+
+impl PartialOrd for Entry {
+    fn partial_cmp(&self, other: &Entry) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -217,7 +237,7 @@ pub(crate) struct Departure {
 
 pub(crate) fn domain_of(zone: Option<&str>, address: &str) -> u32 {
     let host = || tenure_host::host_and_port(address).map_or(address, |(host, _)| host);
-    checksum(zone.unwrap_or_else(host).as_bytes()) as u32
+    checksum(zone.map_or_else(|| host().into(), str::to_lowercase).as_bytes()) as u32
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -233,7 +253,9 @@ struct StoredEntry {
     domain: U32,
     departure_order: U16,
     departure_members: U16,
-    unused: U64,
+    returns: U16,
+    has_plain_zone: u8,
+    unused: [u8; 5],
 }
 
 impl Entry {
@@ -251,7 +273,9 @@ impl Entry {
             domain: self.domain.into(),
             departure_order: self.departure.map_or(0, |departure| departure.order).into(),
             departure_members: self.departure.map_or(0, |departure| departure.members).into(),
-            unused: U64::ZERO,
+            returns: self.returns.into(),
+            has_plain_zone: self.has_plain_zone.into(),
+            unused: FromZeros::new_zeroed(),
         };
         seal(&stored, ENTRY_BYTES)
     }
@@ -260,12 +284,14 @@ impl Entry {
         let stored: StoredEntry = unseal(record)?;
         Some(Entry {
             incarnation: stored.incarnation.get(),
+            returns: stored.returns.get(),
             revision: stored.revision.get(),
             stage: *STAGES.get(usize::from(stored.stage.get()))?,
             disk: stored.disk.get(),
             size: stored.size.get(),
             address: str::from_utf8(stored.address.get(..stored.address_length.get().into())?).ok()?.into(),
             domain: stored.domain.get(),
+            has_plain_zone: stored.has_plain_zone != 0,
             departure: (stored.departure_order != 0).then(|| Departure {
                 order: stored.departure_order.get(),
                 members: stored.departure_members.get(),
@@ -350,12 +376,14 @@ impl Entry {
     pub fn example() -> Entry {
         Entry {
             incarnation: 0,
+            returns: 0,
             revision: 0,
             stage: Stage::Active,
             disk: 0,
             size: 0,
             address: String::new(),
             domain: 0,
+            has_plain_zone: false,
             departure: None,
         }
     }
