@@ -32,6 +32,10 @@ impl Keyspace for Constant<'_> {
         0
     }
 
+    fn random(&self) -> u64 {
+        0
+    }
+
     fn max_value_bytes(&self) -> usize {
         1 << 20
     }

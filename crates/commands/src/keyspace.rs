@@ -1,18 +1,5 @@
 use bytes::{Bytes, BytesMut};
 
-/// The kinds of value. They are stored with it, so the numbers never change.
-pub const STRING: u8 = 0;
-pub const HASH: u8 = 1;
-
-/// The name that `TYPE` and `SCAN ... TYPE` use.
-pub fn kind_name(kind: u8) -> &'static str {
-    match kind {
-        STRING => "string",
-        HASH => "hash",
-        _ => "unknown",
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
     /// At most 15.
@@ -54,6 +41,8 @@ pub trait Keyspace {
         false
     }
     fn max_value_bytes(&self) -> usize;
+    /// For the commands that choose at random. Another execution may choose otherwise.
+    fn random(&self) -> u64;
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
     fn must_stop(&mut self, _held_bytes: usize) -> bool {
         false

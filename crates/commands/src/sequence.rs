@@ -32,6 +32,7 @@ pub struct Sequence {
     open_bytes: usize,
     /// The call has run, and this is left of its reply.
     unwritten: Option<Box<Unwritten>>,
+    has_run_alone: bool,
 }
 
 impl Sequence {
@@ -53,6 +54,20 @@ impl Sequence {
         }
         self.unwritten = None;
         Ok(())
+    }
+
+    /// Runs a call that is a whole request, and finishes.
+    pub fn run_alone(
+        &mut self,
+        call: &Call,
+        keys: &mut impl Keyspace,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Stopped> {
+        if !self.has_run_alone {
+            self.run(call, keys, 0, reply)?;
+            self.has_run_alone = true;
+        }
+        self.finish(keys, reply.position())
     }
 
     /// Puts what the keyspace lacks. No call may be unfinished. `held_bytes`: the reply so far.

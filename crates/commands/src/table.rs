@@ -149,10 +149,13 @@ pub fn commands() -> impl Iterator<Item = &'static Command> {
 }
 
 impl Command {
+    /// Enough for any command's number.
+    pub const NUMBER_BITS: u32 = 9;
+
     /// Its place among [`commands`].
     #[inline]
-    pub fn number(&'static self) -> u8 {
-        ((std::ptr::from_ref(self).addr() - TABLE.as_ptr().addr()) / size_of::<Command>()) as u8
+    pub fn number(&'static self) -> u16 {
+        ((std::ptr::from_ref(self).addr() - TABLE.as_ptr().addr()) / size_of::<Command>()) as u16
     }
 }
 
@@ -170,12 +173,12 @@ pub fn find_command(name: &[u8]) -> Option<&'static Command> {
     }
 }
 
-const BUCKET_COUNT: usize = 512;
-const EMPTY: u8 = u8::MAX;
+const BUCKET_COUNT: usize = 1024;
+const EMPTY: u16 = u16::MAX;
 
 /// An open-addressed index of the table's rows, built at compile time.
-static BUCKETS: [u8; BUCKET_COUNT] = {
-    assert!(ROWS.len() < EMPTY as usize);
+static BUCKETS: [u16; BUCKET_COUNT] = {
+    assert!(ROWS.len() <= 1 << Command::NUMBER_BITS);
     let mut buckets = [EMPTY; BUCKET_COUNT];
     let mut row = 0;
     while row < ROWS.len() {
@@ -183,7 +186,7 @@ static BUCKETS: [u8; BUCKET_COUNT] = {
         while buckets[bucket] != EMPTY {
             bucket = (bucket + 1) % BUCKET_COUNT;
         }
-        buckets[bucket] = row as u8;
+        buckets[bucket] = row as u16;
         row += 1;
     }
     buckets

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use tenure_commands::{Access, STRING};
+use tenure_commands::{Access, STRING, type_of};
 use tenure_host::{spawn, timeout};
 use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, Reply};
@@ -231,7 +231,7 @@ async fn run_listing(worker: &Worker, partition: PartitionId, listing: Listing) 
         }
         Listing::Scan { from_hash, count, kind } => {
             let (mut keys, next_hash) = worker.store.scan(partition, from_hash, count as usize).await?;
-            keys.retain(|(_, found)| kind.is_none_or(|kind| kind == *found));
+            keys.retain(|(_, found)| kind.is_none_or(|kind| kind == type_of(*found)));
             worker.encode(Protocol::Resp2, |reply| {
                 reply.array(3);
                 reply.integer(i64::from(worker.pool.layout().slots_of(partition).end - 1));

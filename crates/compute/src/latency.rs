@@ -12,14 +12,16 @@ use tenure_host::{Instant, latest_reading};
 pub const BUCKETS: usize = 19;
 pub const FIRST_BOUND: Duration = Duration::from_nanos(62_500);
 
-/// A request's command, in the low byte of the instant at which it was taken.
+/// A request's command, in the low bits of the instant at which it was taken.
 #[derive(Clone, Copy, Default)]
 pub struct Timing(u64);
+
+const NUMBER_MASK: u64 = (1 << Command::NUMBER_BITS) - 1;
 
 impl Timing {
     #[inline]
     pub fn begin(command: &'static Command) -> Timing {
-        Timing(latest_reading().0 & !0xff | u64::from(command.number()))
+        Timing(latest_reading().0 & !NUMBER_MASK | u64::from(command.number()))
     }
 
     pub fn command(self) -> &'static Command {
@@ -28,12 +30,12 @@ impl Timing {
 
     #[inline]
     pub fn began(self) -> Instant {
-        Instant(self.0 & !0xff)
+        Instant(self.0 & !NUMBER_MASK)
     }
 
     #[inline]
     fn number(self) -> usize {
-        usize::from(self.0 as u8)
+        (self.0 & NUMBER_MASK) as usize
     }
 }
 

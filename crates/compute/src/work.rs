@@ -275,11 +275,7 @@ impl Work {
             Work::Call(call) if call.is_light() => call.execute(keys, reply),
             Work::Call(call) => {
                 return in_slices(keys, reply, progress, |keys, reply, progress| {
-                    if progress.step == 0 {
-                        progress.sequence.run(call, keys, 0, reply)?;
-                        progress.step = 1;
-                    }
-                    progress.sequence.finish(keys, reply.position())
+                    progress.sequence.run_alone(call, keys, reply)
                 });
             }
             Work::Transaction(transaction) => {
@@ -380,6 +376,10 @@ impl Keyspace for StoreKeys<'_, '_> {
 
     fn max_value_bytes(&self) -> usize {
         self.max_value_bytes
+    }
+
+    fn random(&self) -> u64 {
+        seed()
     }
 
     fn must_stop(&mut self, held_bytes: usize) -> bool {

@@ -137,6 +137,10 @@ impl Keyspace for CheckedKeys<'_> {
         self.model.max_value_bytes
     }
 
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
     /// As often as a store may.
     fn must_stop(&mut self, _: usize) -> bool {
         self.has_just_stopped = !self.has_just_stopped;

@@ -7,6 +7,8 @@ pub enum Element<'a> {
     Status(&'a [u8]),
     Error(&'a [u8]),
     Integer(i64),
+    /// As it is written.
+    Double(&'a [u8]),
     Bulk(&'a [u8]),
     /// Without its format.
     Verbatim(&'a [u8]),
@@ -46,6 +48,7 @@ impl<'a> Element<'a> {
             (b'+', _) => Element::Status(text),
             (b'-', _) => Element::Error(text),
             (b':', _) => Element::Integer(parse_integer(text).ok_or(MalformedReply)?),
+            (b',', _) => Element::Double(text),
             (b'*', _) => Element::Array(length()?),
             (b'~', _) => Element::Set(length()?),
             (b'%', _) => Element::Map(length()?),

@@ -86,6 +86,14 @@ impl<'a> Reply<'a> {
         self.header(b"$", length);
     }
 
+    /// A floating-point number, given as its text.
+    pub fn double(&mut self, text: &str) {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => [b",", text.as_bytes(), b"\r\n"].iter().for_each(|piece| self.raw(piece)),
+        }
+    }
+
     #[inline]
     pub fn bulk_or_null(&mut self, content: Option<&[u8]>) {
         match content {

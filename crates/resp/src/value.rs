@@ -12,7 +12,7 @@ pub enum Value {
     Status(Bytes),
     Error(Bytes),
     Integer(i64),
-    /// Also a verbatim string, without its format.
+    /// Also a verbatim string, without its format, and a double, as it is written.
     Bulk(Bytes),
     /// Also a set, or a map's keys and values in turn.
     Array(Vec<Value>),
@@ -90,6 +90,7 @@ fn take_element(input: &mut BytesMut) -> Result<Option<Taken>, MalformedReply> {
         Element::Status(text) => Taken::Whole(Value::Status(Bytes::copy_from_slice(text))),
         Element::Error(text) => Taken::Whole(Value::Error(Bytes::copy_from_slice(text))),
         Element::Integer(number) => Taken::Whole(Value::Integer(number)),
+        Element::Double(text) => Taken::Whole(Value::Bulk(Bytes::copy_from_slice(text))),
         Element::Array(length) | Element::Set(length) => Taken::Aggregate(length),
         Element::Map(pairs) => Taken::Aggregate(pairs * 2),
         Element::Bulk(content) | Element::Verbatim(content) => {

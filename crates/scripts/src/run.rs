@@ -215,6 +215,10 @@ impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
         self.keys.max_value_bytes()
     }
 
+    fn random(&self) -> u64 {
+        self.keys.random()
+    }
+
     fn must_stop(&mut self, held_bytes: usize) -> bool {
         self.keys.must_stop(self.held_bytes + held_bytes)
     }

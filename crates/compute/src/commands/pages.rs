@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_commands::{HASH, Pattern, STRING};
+use tenure_commands::{Pattern, quote, type_named};
 use tenure_pool::PartitionId;
 use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
 
@@ -19,8 +19,6 @@ const MAX_PAGE_KEYS: i64 = 10_000;
 const FULL_PAGE_BYTES: usize = 1 << 20;
 /// One call looks no further for keys, so that it is quick in a nearly empty store too.
 const MAX_PAGE_PARTITIONS: usize = 64;
-/// No key has it.
-const NO_KIND: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Default)]
 pub struct Position {
@@ -118,15 +116,8 @@ impl<'a> Query<'a> {
 
 /// A misspelt name is an error, because an empty listing would pass for a complete one.
 fn kind_named(worker: &Worker, name: &[u8]) -> Result<u8, Bytes> {
-    match &name.to_ascii_lowercase()[..] {
-        b"string" => Ok(STRING),
-        b"hash" => Ok(HASH),
-        b"list" | b"set" | b"zset" | b"stream" => Ok(NO_KIND),
-        _ => {
-            let name = name[..name.len().min(128)].escape_ascii();
-            Err(worker.encode_error(format_args!("ERR unknown type name '{name}'")))
-        }
-    }
+    type_named(name)
+        .ok_or_else(|| worker.encode_error(format_args!("ERR unknown type name '{}'", quote(name))))
 }
 
 /// With no `cursor`, it is the last page.
