@@ -33,7 +33,7 @@ pub fn run_here(worker: &Rc<Worker>, operation: Box<Operation>) {
     let worker = worker.clone();
     spawn(async move {
         let most_bytes = match listing {
-            Listing::Count | Listing::MapLife | Listing::KeptBy(_) => 0,
+            Listing::Count | Listing::MapLife => 0,
             Listing::Scan { count, .. } => {
                 LONGEST_SCAN_BYTES.min(count as usize * worker.store.limits().key_bytes)
             }
@@ -223,11 +223,6 @@ async fn run_listing(worker: &Worker, partition: PartitionId, listing: Listing) 
             let lives = worker.gather(|worker| worker.clients.longest_map_life()).await;
             let life = lives.into_iter().flatten().max().unwrap_or_default();
             worker.encode(Protocol::Resp2, |reply| reply.integer(life.as_secs() as i64))
-        }
-        Listing::KeptBy(client) => {
-            let losses = worker.gather(move |worker| worker.clients.estranged.includes(client.into())).await;
-            let id = losses.filter(|losses| !losses.contains(&true)).map(|_| worker.node.id().to_string());
-            worker.encode(Protocol::Resp2, |reply| reply.bulk_or_null(id.as_ref().map(String::as_bytes)))
         }
         Listing::Scan { from_hash, count, kind } => {
             let (mut keys, next_hash) = worker.store.scan(partition, from_hash, count as usize).await?;

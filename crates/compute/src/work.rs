@@ -1,6 +1,5 @@
 //! What can be done on one partition. It is plain data, so it can be sent to whichever worker serves that.
 
-use std::net::Ipv6Addr;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -80,9 +79,6 @@ pub enum Listing {
     Count,
     /// Replies with the seconds for which clients of the partition's node keep a slot map. See `node::leaving`.
     MapLife,
-    /// Replies with the id of the partition's node, or null if an ioredis at this address may have dropped that node.
-    /// See `commands::elders`.
-    KeptBy(Ipv6Addr),
 }
 
 pub enum Step {

@@ -44,5 +44,5 @@ pub use inspect::{Overview, inspect};
 pub use planner::{PlannerHandle, PlannerThread};
 pub use reach::Reach;
 pub use shared::Stats;
-pub use view::{Node, Route, View};
+pub use view::{Lister, Node, Route, View};
 pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, State, Worker};

@@ -3,10 +3,12 @@
 //! A node cannot tell which map that is, how old, or how long the client pauses between two nodes. So the keys are not
 //! divided. One node, the **lister**, lists them all, and the others list none. Every map names a lister, because:
 //!
-//! - the lister keeps its post for as long as it has a slot, so joins and moves change nothing;
-//! - its successor is a node that the maps named already, and an address that has held the post lists for good;
-//! - a node lists nothing only if the seats show that the lister still has a slot, since maps follow the seats sooner
-//!   than the plan does. In any doubt it lists everything, which costs only repeats.
+//! - an address that has held the post lists for good, and the lister keeps it for as long as it has a slot;
+//! - no map is given out that lacks such an address: one that has lost everything is left a slot until it has a successor.
+//!
+//! Plans are not agreed on, so an appointment can be lost to a rival planner. Hence the successor is a node that the maps
+//! named already, and a node lists nothing only if the seats show that the lister still has a slot. In any doubt it lists
+//! everything, which costs only repeats.
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -9,7 +9,7 @@ use crate::plan::{Plan, Workers};
 use crate::worker::{CellId, NodeId, Worker};
 
 /// A compute process, as clients see it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Node {
     pub id: NodeId,
     /// A dead node and its restarted successor can have the same address.
@@ -28,6 +28,13 @@ pub struct Route<'a> {
     pub failed: bool,
     /// The receiver of a move under way.
     pub target: Option<&'a Worker>,
+}
+
+/// The node that lists all keys to clients that scan each node.
+pub struct Lister {
+    pub node: Node,
+    /// One that it has, or else the last that it was seen to have.
+    pub partition: PartitionId,
 }
 
 struct Roster {
@@ -61,20 +68,34 @@ pub struct View {
     roster: Rc<Roster>,
     /// The partitions whose owners this worker has found overdue.
     failed: BTreeSet<PartitionId>,
+    lister: Option<Rc<Lister>>,
 }
 
 impl View {
     pub(crate) fn new(plan: Plan) -> View {
-        View { roster: Rc::new(Roster::new(&plan.workers)), plan, failed: BTreeSet::new() }
+        View::with_roster(Rc::new(Roster::new(&plan.workers)), plan)
+    }
+
+    fn with_roster(roster: Rc<Roster>, plan: Plan) -> View {
+        let view = View { plan, roster, failed: BTreeSet::new(), lister: None };
+        let lister = view.plan.listers.present.and_then(|id| {
+            let is_its =
+                |&at: &PartitionId| view.route(at).is_some_and(|route| route.owner.identity.node == id);
+            let partition = (0..view.partitions() as PartitionId).find(is_its)?;
+            Some(Rc::new(Lister { node: view.node(id)?.clone(), partition }))
+        });
+        View { lister, ..view }
     }
 
     /// The view of a later plan, which shares what it can with this one.
     pub(crate) fn followed_by(&self, plan: Plan) -> View {
-        if Rc::ptr_eq(&plan.workers, &self.plan.workers) {
-            View { roster: self.roster.clone(), plan, failed: BTreeSet::new() }
+        let mut view = if Rc::ptr_eq(&plan.workers, &self.plan.workers) {
+            View::with_roster(self.roster.clone(), plan)
         } else {
             View::new(plan)
-        }
+        };
+        view.lister = view.lister.or_else(|| self.lister.clone());
+        view
     }
 
     pub(crate) fn with_failures(self, failed: BTreeSet<PartitionId>) -> View {
@@ -118,9 +139,14 @@ impl View {
         self.plan.workers.values().map(|worker| &**worker)
     }
 
-    /// The node that lists all keys to clients that scan each node.
-    pub fn lister(&self) -> Option<NodeId> {
-        self.plan.listers.present
+    /// The latest that was seen to have a partition. It may have lost them all since, and have no successor yet.
+    pub fn lister(&self) -> Option<&Lister> {
+        self.lister.as_deref()
+    }
+
+    /// Whether any node at this address lists all keys, now and later.
+    pub fn lists_keys(&self, address: &str) -> bool {
+        self.plan.listers.has_address(address)
     }
 
     /// As it was when all memory nodes last answered.

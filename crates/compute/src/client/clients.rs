@@ -9,7 +9,6 @@ use tenure_host::{Signal, Stream};
 use super::anonymous::AnonymousClients;
 use super::arena::Arena;
 use super::connection::Connection;
-use super::estranged::Estranged;
 use super::pauses::Pauses;
 use crate::flight::Flight;
 
@@ -37,7 +36,6 @@ pub struct Clients {
     pub most_bytes: usize,
     pub pauses: Pauses,
     pub anonymous: AnonymousClients,
-    pub estranged: Estranged,
 }
 
 impl Clients {
@@ -53,7 +51,6 @@ impl Clients {
             most_bytes,
             anonymous: AnonymousClients::default(),
             pauses: Pauses::default(),
-            estranged: Estranged::default(),
         }
     }
 
@@ -95,9 +92,7 @@ impl Clients {
 
     /// Closes at once. Returns the socket, for a caller that has another use for it.
     pub fn close(&self, connection: &Connection) -> Option<Stream> {
-        if self.connections.borrow_mut().remove(&connection.id).is_some() {
-            self.estranged.note_close(connection);
-        }
+        self.connections.borrow_mut().remove(&connection.id);
         self.anonymous.remove(connection);
         self.buffered_bytes.update(|bytes| bytes - connection.charged.take());
         let stream = connection.shut();

@@ -6,7 +6,6 @@ pub mod backlog;
 mod burst;
 mod clients;
 mod connection;
-mod estranged;
 mod input;
 mod lateness;
 mod map_life;

@@ -26,8 +26,6 @@ pub enum Stage {
 pub struct Retirement {
     pub stage: Cell<Stage>,
     pub is_attended: Cell<bool>,
-    /// It lingers, so that the client resends a request on it, and does not find it closed beforehand.
-    pub awaits_resend: Cell<bool>,
     withheld_since: Cell<Option<Instant>>,
 }
 

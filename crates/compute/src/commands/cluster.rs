@@ -9,6 +9,7 @@ use std::net::IpAddr;
 
 use bytes::{Bytes, BytesMut};
 use tenure_control::{Node, NodeId, View};
+use tenure_host::hooks;
 use tenure_resp::{Protocol, Reply, Request, key_slot};
 
 use super::common::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
@@ -57,18 +58,14 @@ fn encoded_map(worker: &Worker, form: Form, protocol: Protocol, connection: &Con
     let relay = |slot| Some((slot, view.relays(slot)[relay_for(view.relays(slot), slot, client)?]));
     let mut relays = BTreeMap::from_iter(view.hot_slots().filter_map(relay));
     if connection.session.borrow().scans_from_first_slot() {
-        let owns = |lister, partition| {
-            view.route(partition).is_some_and(|route| route.owner.identity.node == lister)
-        };
-        let lister = view.lister().filter(|&lister| (0..view.partitions() as u16).any(|it| owns(lister, it)));
-        relays.extend(lister.map(|lister| (0, lister)));
+        relays.extend(view.lister().map(|lister| (0, lister.node.id)));
     }
     let relays = relays.into_iter().collect();
     let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
     worker.maps.get_or_encode(key, |key| {
-        let mut ranges = ranges(worker, &view, &key.relays);
+        let mut ranges = ranges_with_lister(worker, &view, &key.relays);
         if form == Form::SlotsFromLister {
-            ranges.sort_by_key(|range| Some(range.node.id) != view.lister());
+            ranges.sort_by_key(|range| !view.lists_keys(&range.node.address));
         }
         let mut map = BytesMut::new();
         let reply = &mut Reply::new(&mut map, protocol);
@@ -114,6 +111,20 @@ struct Range<'a> {
     node: &'a Node,
 }
 
+/// A client may scan by a map at any later time, so each must name an address that lists. Maps follow the seats, and only a
+/// plan appoints a successor. Until then a lister that has lost everything is left one slot, so that a scan fails or is complete.
+fn ranges_with_lister<'a>(worker: &Worker, view: &'a View, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
+    let all = ranges(worker, view, relays);
+    if all.iter().any(|range| view.lists_keys(&range.node.address)) {
+        return all;
+    }
+    let Some(lister) = view.lister() else { return Vec::new() };
+    hooks::probe("compute: a map left a slot with a fallen lister");
+    let mut relays = BTreeMap::from_iter(relays.iter().copied());
+    relays.insert(worker.pool.layout().slots_of(lister.partition).start, lister.node.id);
+    ranges(worker, view, &Vec::from_iter(relays))
+}
+
 fn ranges<'a>(worker: &Worker, view: &'a View, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
     let mut ranges: Vec<Range<'a>> = Vec::new();
     let mut add = |slots: std::ops::Range<u16>, node: Option<&'a Node>| {
@@ -131,7 +142,8 @@ fn ranges<'a>(worker: &Worker, view: &'a View, relays: &[(u16, NodeId)]) -> Vec<
         let owner = view.route(partition).and_then(|route| view.node(route.owner.identity.node));
         while let Some(&(slot, relay)) = relays.next_if(|(slot, _)| *slot < slots.end) {
             add(slots.start..slot, owner);
-            add(slot..slot + 1, view.node(relay));
+            let lister = view.lister().map(|lister| &lister.node).filter(|lister| lister.id == relay);
+            add(slot..slot + 1, view.node(relay).or(lister));
             slots.start = slot + 1;
         }
         add(slots, owner);

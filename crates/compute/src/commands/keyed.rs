@@ -89,7 +89,7 @@ pub fn refusal(
         }
         Some(_) if refusals.has_only_redirected(slot) => {
             connection.retirement.want();
-            Some(way_back(worker, connection, slot))
+            detour(worker, slot).or(Some(BEHIND_A_REFUSAL))
         }
         Some(earlier) => {
             if refusals.is_past(slot) {
@@ -105,23 +105,16 @@ pub fn refusal(
     }
 }
 
-/// For a slot that has come back, on a connection that is being closed. Some cluster clients take `TRYAGAIN` for an error.
-/// Others take a node that redirects to itself for a replica, and leave it out of scans. So another node, if there is one,
-/// sends them back. If not, their next try must fail, which makes them fetch a map.
+/// Sends a client for a slot of this node's by way of another, if there is one, which sends it back. Some cluster clients
+/// take `TRYAGAIN` for an error. But none may be redirected to this node: some would take it for a replica, and leave it
+/// out of their scans.
 #[cold]
-fn way_back(worker: &Worker, connection: &Connection, slot: u16) -> Bytes {
-    let (session, here) = (connection.session.borrow(), &worker.node.config.advertise);
-    // It is known to cope, and has no redirects to spare.
-    if session.is_library(&["go-redis"]) {
-        return moved(worker, slot, here);
-    }
+fn detour(worker: &Worker, slot: u16) -> Option<Bytes> {
     // All of a pipeline must take the same way.
     let (view, own) = (worker.placement.view(), worker.pool.partition_of(slot));
     let routes = (own..view.partitions() as u16).chain(0..own).filter_map(|partition| view.route(partition));
     let mut owners = routes.filter(|route| !route.failed).map(|route| &route.owner.identity.address);
-    let other = owners.find(|&address| address != here);
-    connection.retirement.awaits_resend.set(other.is_none());
-    moved(worker, slot, other.unwrap_or(here))
+    owners.find(|&address| *address != worker.node.config.advertise).map(|other| moved(worker, slot, other))
 }
 
 /// Runs a deferred command that reads or changes all the slots that it `covers`. It neither overtakes a refused
@@ -134,7 +127,7 @@ pub async fn in_order(
     command: impl Future<Output = Replied>,
 ) -> Replied {
     let ticket = connection.last_ticket();
-    // It would leave a node whose connection has closed out of its scans, and fetch no map.
+    // It drops a node whose connection has closed, and fails what is unanswered if that was its last.
     let forgets_node = connection.port == Port::Cluster && connection.session.borrow().is_ioredis();
     let is_barred = {
         let refusals = connection.refusals.borrow();
@@ -173,8 +166,9 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
     worker.counters.cluster_requests.add();
     connection.follows_map.set(true);
     let elsewhere = routing::redirect(worker, slot, connection.address);
-    if pipelines::takes_news(worker, connection, slot, work) {
-        return Some(moved(worker, slot, elsewhere.as_deref().unwrap_or(&worker.node.config.advertise)));
+    if let Some(gone) = pipelines::take_news(worker, connection, slot, work) {
+        let onwards = elsewhere.map(|address| moved(worker, slot, &address)).or_else(|| detour(worker, slot));
+        return Some(onwards.unwrap_or_else(|| moved(worker, slot, &gone)));
     }
     match elsewhere {
         Some(address) => {
@@ -188,11 +182,15 @@ fn redirection(worker: &Worker, connection: &Connection, slot: u16, work: &Work)
                 || pipelines::keeps(worker, connection, slot, work);
             (!stays).then(|| moved(worker, slot, &address))
         }
-        None => worker.control.node_beyond_split(slot).map(|address| across_split(worker, slot, &address)),
+        None => {
+            let beyond = worker.control.node_beyond_split(slot);
+            beyond.filter(|it| *it != worker.node.config.advertise).map(|it| across_split(worker, slot, &it))
+        }
     }
 }
 
 fn moved(worker: &Worker, slot: u16, address: &str) -> Bytes {
+    debug_assert_ne!(address, worker.node.config.advertise, "no node redirects to itself");
     worker.counters.redirects.add();
     let (host, port) = host_and_port(address);
     worker.encode_error(format_args!("MOVED {slot} {host}:{port}"))

@@ -12,8 +12,8 @@ use tenure_resp::Request;
 
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::keyed::in_order;
+use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
-use super::{elders, pages};
 use crate::client::{Connection, Port};
 use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_unless};
 use crate::work::{Listing, Work};
@@ -126,10 +126,10 @@ pub async fn scan(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
     Ok(pages::reply(worker, connection, next.map(cursor_text), &keys))
 }
 
-async fn another_lists(worker: &Rc<Worker>, connection: &Connection) -> bool {
+/// Every map names a lister. But ioredis drops a node when its connection ends, and fetches no map, so it may keep any one.
+async fn another_lists(worker: &Worker, connection: &Connection) -> bool {
     let drops_nodes = connection.session.borrow().is_ioredis();
-    !worker.control.lists_keys().await
-        && (!drops_nodes || elders::one_lists(worker, connection.address).await)
+    !drops_nodes && !worker.control.lists_keys().await
 }
 
 #[cfg(test)]

@@ -6,7 +6,6 @@ mod cluster;
 mod cluster_scan;
 mod common;
 mod dispatch;
-mod elders;
 mod greeting;
 mod keyed;
 mod keyspace;

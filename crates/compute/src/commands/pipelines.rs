@@ -38,23 +38,19 @@ pub fn note_ping(worker: &Worker, connection: &Connection) {
     }
 }
 
-/// Whether that request must be redirected, even to this node, because blocking redis-rs's map names a node that has gone.
-/// It would call that address for ever, since only a redirect makes it fetch a map. One that has sent a pipeline is never told:
+/// An address in blocking redis-rs's map whose node has gone, if that request must be redirected for this. The library
+/// would call it for ever, since only a redirect makes it fetch a map. One that has sent a pipeline is never told:
 /// a lone request may be a pipeline's share, whose redirect fetches no map and ends the forwarding of the rest.
 #[inline]
-pub fn takes_news(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> bool {
-    let names_a_gone_node = |mapped: &mut Rc<_>| {
-        let present = worker.placement.addresses();
-        !Rc::ptr_eq(mapped, &present) && !present.is_superset(mapped) && worker.placement.view().is_complete()
-    };
-    !connection.burst.is_pipelined.get()
-        && !connection.burst.has_pipelined.get()
-        && connection
-            .burst
-            .mapped
-            .borrow_mut()
-            .take_if(|it| !work.is_keyless() && names_a_gone_node(it) && !connection.burst.keeps(slot))
-            .is_some()
+pub fn take_news(worker: &Worker, connection: &Connection, slot: u16, work: &Work) -> Option<String> {
+    let (burst, here) = (&connection.burst, &worker.node.config.advertise);
+    let mapped = &mut *burst.mapped.borrow_mut();
+    let (known, present) = (mapped.as_ref()?, worker.placement.addresses());
+    if Rc::ptr_eq(known, &present) || burst.has_pipelined.get() || work.is_keyless() || burst.keeps(slot) {
+        return None;
+    }
+    let gone = known.difference(&present).find(|&address| address != here)?.clone();
+    mapped.take_if(|_| worker.placement.view().is_complete()).map(|_| gone)
 }
 
 /// Whether to forward that request. If not, it must be redirected.

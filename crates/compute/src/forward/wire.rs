@@ -51,7 +51,6 @@ const COUNT: u8 = 5;
 const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
 const MAP_LIFE: u8 = 8;
-const KEPT_BY: u8 = 9;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
 const ARRIVALS: u8 = 66;
@@ -208,10 +207,6 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
         }
         Work::Listing(Listing::Count) => COUNT,
         Work::Listing(Listing::MapLife) => MAP_LIFE,
-        Work::Listing(Listing::KeptBy(client)) => {
-            output.put_u128_le(client.to_bits());
-            KEPT_BY
-        }
     }
 }
 
@@ -337,7 +332,6 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
         }
         COUNT => return Ok(Work::Listing(Listing::Count)),
         MAP_LIFE => return Ok(Work::Listing(Listing::MapLife)),
-        KEPT_BY => return Ok(Work::Listing(Listing::KeptBy(body.try_get_u128_le()?.into()))),
         _ => return Err(Malformed),
     };
     if work.key_count() == 0 { Err(Malformed) } else { Ok(work) }
@@ -387,7 +381,6 @@ mod tests {
             Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3 }),
             Work::Listing(Listing::Count),
             Work::Listing(Listing::MapLife),
-            Work::Listing(Listing::KeptBy(7.into())),
         ];
         let order = |work| {
             let witness = Some(Witness { seen_at: Instant(6), young_until: Instant(7) });

@@ -17,7 +17,6 @@ pub async fn follow_changes(worker: Rc<Worker>) {
         publish_served(&worker, &mut served, &mut held);
         if worker.placement.follow(worker.control.view(), &worker.pool) {
             worker.maps.forget();
-            worker.placement.revise_elders(worker.node.id());
             worker.store.clock().recall_one_machine(worker.control.view().is_pool_on_one_machine());
             worker.cut_off_until.take();
             connect_to_watched_nodes(&worker);

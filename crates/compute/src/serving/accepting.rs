@@ -36,11 +36,10 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
             let (stream, address) = next_connection(&listener).await;
             if worker.is_cut_off() {
                 worker.counters.rejected_connections.add();
-                worker.clients.estranged.add(address);
                 turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
                 continue;
             } else if overflow::is_full(worker) && !anonymous::make_room(worker) {
-                overflow::admit_if_peer(worker, &pending_callers, stream, address);
+                overflow::admit_if_peer(worker, &pending_callers, stream);
                 continue;
             }
             worker.node.clients.fetch_add(1, Ordering::Relaxed);

@@ -2,7 +2,6 @@
 //! get in all the same, so each caller's first request is read before it is turned away.
 
 use std::io::IoSlice;
-use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -28,7 +27,7 @@ pub fn is_full(worker: &Worker) -> bool {
     worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients || room() != Room::Ample
 }
 
-pub fn admit_if_peer(worker: &Rc<Worker>, pending_callers: &PendingCallers, stream: Stream, address: IpAddr) {
+pub fn admit_if_peer(worker: &Rc<Worker>, pending_callers: &PendingCallers, stream: Stream) {
     let (worker, stream) = (worker.clone(), Rc::new(stream));
     let introduction = pending_callers.attend(PATIENCE, identify_peer(worker.clone(), stream.clone()));
     spawn(async move {
@@ -36,7 +35,6 @@ pub fn admit_if_peer(worker: &Rc<Worker>, pending_callers: &PendingCallers, stre
             return forward::serve_peer(&worker, &stream).await;
         }
         worker.counters.rejected_connections.add();
-        worker.clients.estranged.add(address);
         turn_away(&stream, NO_ROOM);
     });
 }

@@ -109,10 +109,7 @@ async fn end(worker: &Worker, connection: &Rc<Connection>, is_quiet: bool) {
     connection.input.borrow_mut().drop_all();
     worker.clients.end(connection);
     worker.clients.want_visit(connection);
-    if !is_quiet
-        || connection.retirement.awaits_resend.get()
-        || connection.output.borrow().bytes() > FEW_BYTES
-    {
+    if !is_quiet || connection.output.borrow().bytes() > FEW_BYTES {
         connection.retirement.stage.set(Stage::Lingering);
         while connection.owes_replies() {
             sleep(LOOK).await;

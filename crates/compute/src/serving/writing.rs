@@ -69,7 +69,6 @@ fn write(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     if let Some(read) = due {
         routing::submit(worker, read);
     }
-    clients.estranged.note_write(connection);
     retiring::attend(worker, connection);
     if connection.withholds_replies() {
         return connection.retirement.note_withheld();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::{NodeId, View};
+use tenure_control::View;
 use tenure_host::{Instant, now};
 use tenure_pool::{PartitionId, Pool};
 
@@ -26,8 +26,6 @@ pub struct Changes {
 pub struct Placement {
     view: RefCell<Rc<View>>,
     changes: RefCell<Vec<Changes>>,
-    /// See `commands::elders`. `None` until this node has slots.
-    elders: RefCell<Option<BTreeSet<NodeId>>>,
     /// Of the view, once they have been asked for.
     addresses: RefCell<Option<Rc<BTreeSet<String>>>>,
 }
@@ -37,7 +35,6 @@ impl Placement {
         Placement {
             view: RefCell::new(view),
             changes: RefCell::new(vec![Changes::default(); partitions]),
-            elders: RefCell::default(),
             addresses: RefCell::default(),
         }
     }
@@ -58,21 +55,6 @@ impl Placement {
         let routes = (0..view.partitions() as u16).filter_map(|partition| view.route(partition));
         let collect = || Rc::new(routes.map(|route| route.owner.identity.address.clone()).collect());
         self.addresses.borrow_mut().get_or_insert_with(collect).clone()
-    }
-
-    pub fn is_elder(&self, node: NodeId) -> bool {
-        self.elders.borrow().as_ref().is_some_and(|elders| elders.contains(&node))
-    }
-
-    /// After a change of the view.
-    pub fn revise_elders(&self, me: NodeId) {
-        let (view, elders) = (self.view(), &mut *self.elders.borrow_mut());
-        let routes = (0..view.partitions() as u16).filter_map(|partition| view.route(partition));
-        let mapped = BTreeSet::from_iter(routes.map(|route| route.owner.identity.node));
-        match elders {
-            Some(elders) => elders.retain(|node| mapped.contains(node)),
-            None => *elders = (view.is_complete() && mapped.contains(&me)).then_some(mapped),
-        }
     }
 
     /// Adopts the control plane's view. Returns whether it was new.

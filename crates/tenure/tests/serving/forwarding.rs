@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tenure_fleet::NodeId;
+use tenure_fleet::{Client, NodeId};
 use tenure_resp::Value;
 
 use crate::order::Takeover;
@@ -74,10 +74,17 @@ fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves(
                     let reply = (0..4).find_map(|_| {
                         let wire = wires.entry(*owner).or_insert_with(|| Wire::connect(*owner));
                         let reply = wire.call(&format!("INCR k{key}"));
-                        let Some(target) = moved_to(&reply) else { return Some(reply) };
-                        let asked = std::mem::replace(owner, target);
+                        let (asked, is_refused) = (*owner, error_code(&reply) == Some("TRYAGAIN"));
+                        match moved_to(&reply) {
+                            Some(target) => *owner = target,
+                            None if !is_refused => return Some(reply),
+                            None => {}
+                        }
+                        assert!(is_refused || asked != *owner, "redirected to itself");
                         let is_first = redirected.insert((asked, key));
-                        assert!(asked != target || !is_first && wire.is_closed(), "redirected to itself");
+                        // Only a node that is alone has no other by which to send the client round.
+                        let is_alone = || Client::connect(asked).unwrap().slots().unwrap().len() == 1;
+                        assert!(!is_refused || !is_first && wire.is_closed() && is_alone(), "{reply:?}");
                         // A key that has come back is served only on a new connection. No other may close.
                         if !is_first {
                             wires.remove(&asked);

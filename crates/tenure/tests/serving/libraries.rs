@@ -1,7 +1,7 @@
 //! What nodes do for particular client libraries, whose bytes these tests send. `tests/clients` runs the real ones.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
@@ -60,20 +60,18 @@ fn a_renamed_glide_may_not_watch_in_resp2() {
     assert!(may_watch("2", "PING"));
 }
 
-/// redis-py 4.6 takes a node that redirects to itself for a replica, until a request fails and it fetches a map.
+/// redis-py 4.6 would take it for a replica, and leave it out of its scans.
 #[test]
-fn a_node_that_is_alone_fails_the_try_that_follows_a_redirect_to_itself() {
+fn a_node_that_is_alone_does_not_redirect_to_itself() {
     let (mut cluster, key) = with_a_key_elsewhere();
     let (mut wire, set) = (cluster.connect(0), format!("SET {key} 1"));
     assert_eq!(moved_to(&wire.call(&set)), Some(cluster.address(1)));
     cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
     eventually("the key has come back", || cluster.connect(0).call(&set) == ok());
-    let began = Instant::now();
-    assert_eq!(moved_to(&wire.call(&set)), Some(cluster.address(0)));
+    assert_eq!(error_code(&wire.call(&format!("SET {key} 2"))), Some("TRYAGAIN"));
     assert!(wire.is_closed());
-    // The reply takes 100 ms, and the close as long again. Timing both holds however late this thread is to see the reply.
-    assert!(began.elapsed() >= Duration::from_millis(195), "a pool would renew the connection unnoticed");
+    assert_eq!(cluster.connect(0).call(&format!("GET {key}")), bulk("1"));
 }
 
 #[test]
@@ -163,6 +161,7 @@ fn blocking_redis_rs_is_redirected_once_when_its_map_names_a_node_that_has_gone(
         wire.pipeline(commands).unwrap().iter().filter_map(moved_to).count()
     };
     assert_eq!(redirects(pipelines, &["GET a", "GET b"]), 0);
+    let gone = cluster.address(1);
     cluster.fleet.kill(joiner).unwrap();
     eventually("the map has one node", || {
         let info = cluster.connect(0).call("CLUSTER INFO");
@@ -170,7 +169,7 @@ fn blocking_redis_rs_is_redirected_once_when_its_map_names_a_node_that_has_gone(
     });
     has_learnt.call("PING");
     assert_eq!([never_knew, has_learnt].map(|wire| redirects(wire, &["GET a"])), [0, 0]);
-    assert_eq!(["GET a", "GET b"].map(|command| redirects(knew, &[command])), [1, 0]);
+    assert_eq!(["GET a", "GET b"].map(|command| moved_to(&knew.call(command))), [Some(gone), None]);
     // B170: this may be a pipeline's share.
     let requests: [&[&str]; 2] = [&["GET a", "GET b"], &["GET a"]];
     assert_eq!(requests.map(|commands| redirects(pipelines, commands)), [0, 0]);

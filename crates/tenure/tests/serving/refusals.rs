@@ -68,7 +68,7 @@ fn nothing_overtakes_a_refused_write_however_long_its_sender_stalls() {
         assert!(matches!(error_code(&reply), Some("TRYAGAIN" | "MOVED")), "{later} overtook");
         assert!(wire.is_closed(), "{later} is refused for good");
     }
-    // It would leave a node that had closed its connection out of its later scans.
+    // It would drop a node that had closed its connection.
     assert!(ioredis.call("SCAN 0").as_array().is_some());
 }
 
@@ -94,7 +94,7 @@ fn a_slot_that_has_come_back_is_not_served_behind_its_redirect() {
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
 
     let second = format!("SET {key} 2");
-    assert_eq!(moved_to(&wires[0].call(&second)), Some(cluster.address(0)));
+    assert_eq!(error_code(&wires[0].call(&second)), Some("TRYAGAIN"));
     assert!(wires[0].is_closed());
     assert_eq!(cluster.connect(0).call(&format!("GET {key}")), Value::Null);
     // Those libraries keep no order across a redirect, and would report a closed connection as an error.

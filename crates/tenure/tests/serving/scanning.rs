@@ -161,6 +161,34 @@ fn a_map_from_while_a_node_was_away_leads_to_every_key_after_its_return() {
     assert_eq!(listed_by(&map), names());
 }
 
+/// The lister wakes and gets keys back, so no plan ever shows it without any.
+#[test]
+fn a_map_from_an_heir_that_dies_before_it_can_plan_leads_to_every_key() {
+    for _ in 0..3 {
+        let mut cluster = Cluster::start_with(|config| {
+            (config.compute_nodes, config.init_flags) = (1, vec!["--partitions=16".to_owned()]);
+            config.memory_flags = vec!["--delay=10ms".to_owned()];
+        });
+        assert_eq!(insist(&mut cluster.connect(0), "SET trip 1"), ok());
+        join(&mut cluster);
+        let (lister, heir) = (cluster.address(0), cluster.address(1));
+        eventually("the first node alone lists", || {
+            [lister, heir].map(|it| listed_by([&it]).len()) == [1, 0]
+        });
+        let (mut client, began) = (Client::connect(heir).unwrap(), std::time::Instant::now());
+        cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
+        while client.slots().unwrap().iter().any(|range| range.owner != heir) {
+            assert!(began.elapsed() < PATIENCE, "the map still names the frozen node");
+        }
+        cluster.fleet.kill(NodeId::Compute(1)).unwrap();
+        cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
+        eventually("the first node has every slot", || mapped_by(lister) == BTreeSet::from([lister]));
+        cluster.fleet.restart(NodeId::Compute(1)).unwrap();
+        cluster.wait_until_all_have_slots();
+        assert_eq!(listed_by([&heir]), ["trip"]);
+    }
+}
+
 #[test]
 fn a_map_from_before_a_join_leads_to_every_key_under_a_new_planner() {
     let (mut cluster, _) = filled();
@@ -185,7 +213,7 @@ fn a_library_that_drops_a_node_when_its_connection_ends_still_finds_every_key() 
     let listed = |kept: &mut [(usize, Wire)]| {
         Vec::from_iter(kept.iter_mut().map(|(_, wire)| finish(wire, "SCAN", "0", "COUNT 10000")))
     };
-    assert_eq!(listed(&mut kept).concat(), names());
+    assert_eq!(listed(&mut kept), vec![names(); 4]);
     for turn in 0..2 {
         let lister = kept.iter().position(|(node, _)| !listed_by([&cluster.address(*node)]).is_empty());
         let lister = NodeId::Compute(kept.remove(lister.unwrap()).0);
@@ -252,20 +280,15 @@ fn a_library_that_drops_a_living_lister_still_finds_every_key() {
         wire.stream.shutdown(Shutdown::Write).unwrap();
         while wire.receive().is_ok() {}
     };
-    let ends: [fn(Wire); 4] = [closed_by_the_node, killed, timed_out, reset];
+    // To the node, a proxy that closes an idle connection looks like a program that exits.
+    let ends: [fn(Wire); 5] = [closed_by_the_node, killed, timed_out, reset, drop];
     for (host, end) in (2..).zip(ends) {
         let mut client = Ioredis::connect(&mut cluster, host);
-        for _ in 0..3 {
+        while client.0.len() > 1 {
             end(client.take_lister());
             assert!(!client.listers().is_empty(), "from host {host}");
         }
     }
-    // A client that ends in good order costs its successors nothing, and one that dies costs them a few repeats.
-    let usual = Ioredis::connect(&mut cluster, 10).listers();
-    Ioredis::connect(&mut cluster, 10).0.iter_mut().for_each(|wire| assert_eq!(wire.call("QUIT"), ok()));
-    assert_eq!(Ioredis::connect(&mut cluster, 10).listers(), usual);
-    Ioredis::connect(&mut cluster, 10).0.into_iter().for_each(reset);
-    assert!(Ioredis::connect(&mut cluster, 10).listers().len() > usual.len());
 }
 
 #[test]
