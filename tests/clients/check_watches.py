@@ -1,6 +1,7 @@
 """No library's watched transaction commits over a rival's write, whatever becomes of its connection.
 
 Start it with tests/clients/run. A library either watches safely, or is refused and told what to use instead.
+Under a name that begins with `watch:`, each that can be given one watches safely.
 """
 
 import argparse
@@ -25,20 +26,25 @@ from redis.crc import key_slot
 from traffic import Send, through_driver
 
 # "checking" is redis-py with a health check, which its cluster client ignores. "unnamed" is ioredis that gives no name,
-# "unready" its plain client with no ready check either, and "renamed" GLIDE under another name.
-NODE = ("ioredis", "unnamed", "unready", "node-redis", "GLIDE", "renamed", "renamed-resp2")
+# "unready" its plain client with no ready check either, and "renamed" GLIDE under another name. "late" is ioredis whose
+# program sets the name by a command, and "twice" ioredis that sends two WATCH commands.
+NODE = ("ioredis", "unnamed", "unready", "late", "twice", "node-redis", "GLIDE", "renamed", "renamed-resp2")
 DRIVERS = {
     "redis-py": [sys.executable, "tests/clients/watch.py", "0"],
     "checking": [sys.executable, "tests/clients/watch.py", "2"],
     "redis-rs": ["target/redis-rs/debug/redis-rs-watch"],
     "go-redis": ["target/go-redis/watch"],
 } | {name: ["node", "tests/clients/node/watch.js", name] for name in NODE}
+NAME = "watch:dispatch"
+# redis-rs has no option for a name.
+NAMED = [library for library in DRIVERS if library not in ("redis-rs", "late")]
 REFUSED = {
     ("redis-rs", "cluster"),
     ("node-redis", "cluster"),
     ("checking", "single"),
     ("unready", "single"),
-    *itertools.product(("ioredis", "unnamed", "GLIDE", "renamed", "renamed-resp2"), ("cluster", "single")),
+    *itertools.product(("ioredis", "unnamed", "late", "twice"), ("cluster", "single")),
+    *itertools.product(("GLIDE", "renamed", "renamed-resp2"), ("cluster", "single")),
 }
 # For libraries to notice a closed connection, and to open another.
 RECONNECTION_SECONDS = 3
@@ -64,7 +70,13 @@ def check_plain_use(cluster: Cluster, watchers: Watchers) -> list[str]:
         answer = send(f"watch {key}")
         if answer == "watching":
             answer = send(f"commit {key}")
-        if not ("IFEQ" in answer if name in REFUSED else answer == "committed" and call(cluster, "GET", key) == "mine"):
+        if name in REFUSED:
+            is_right = "IFEQ" in answer and "'watch:'" in answer
+        elif name[0] == f"twice as {NAME}":
+            is_right = "several WATCH" in answer and not call(cluster, "GET", key)
+        else:
+            is_right = answer == "committed" and call(cluster, "GET", key) == "mine"
+        if not is_right:
             faults.append(f"{name} with no rival: {answer}")
     return faults
 
@@ -101,6 +113,11 @@ def main() -> None:
             (library, mode): through_driver(stack, *DRIVERS[library], mode, address)
             for library, (mode, address) in itertools.product(DRIVERS, addresses.items())
             if (library, mode) != ("unready", "cluster")
+        }
+        watchers |= {
+            (f"{library} as {NAME}", mode): through_driver(stack, *DRIVERS[library], mode, address, NAME)
+            for library, (mode, address) in itertools.product(NAMED, addresses.items())
+            if library in DRIVERS
         }
 
         def restart() -> None:

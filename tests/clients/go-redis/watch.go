@@ -1,4 +1,4 @@
-// One watched update by go-redis, for check_watches.py. Usage: go-redis-watch cluster|single HOST:PORT
+// One watched update by go-redis, for check_watches.py. Usage: go-redis-watch cluster|single HOST:PORT [CLIENT_NAME]
 package main
 
 import (
@@ -18,6 +18,7 @@ func main() {
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		key, tries := strings.Fields(lines.Text())[1], 0
 		options := redis.UniversalOptions{Addrs: os.Args[2:3], IsClusterMode: os.Args[1] == "cluster"}
+		options.ClientName = strings.Join(os.Args[3:], "")
 		err := redis.NewUniversalClient(&options).Watch(ctx, func(tx *redis.Tx) error {
 			// The library may watch anew and call this again, and an application would then read the rival's value.
 			if tries++; tries > 1 {

@@ -22,6 +22,8 @@ pub enum Role {
     #[default]
     Anonymous,
     Client,
+    /// The default user of a node with no passwords, who may do what an admin may.
+    Unrestricted,
     Admin,
 }
 
@@ -65,6 +67,8 @@ pub struct Session {
     pub protocol: Protocol,
     pub transaction: Pending,
     pub name: String,
+    /// Whether it came in the library's greeting, which is repeated at a reconnection. A program's own command is not.
+    pub is_name_repeated: bool,
     pub library: String,
     pub library_version: String,
     pub habit: Habit,
@@ -80,6 +84,17 @@ impl Session {
     pub fn reset(&mut self) {
         let Session { library, library_version, habit, .. } = std::mem::take(self);
         *self = Session { library, library_version, habit, ..Session::default() };
+    }
+
+    /// Libraries give the name before their version, and before the requests that show their habits.
+    pub fn set_name(&mut self, name: String) {
+        self.is_name_repeated = self.library_version.is_empty() && self.habit == Habit::Unknown;
+        self.name = name;
+    }
+
+    /// Whether the client has declared, by its name, that it watches for every transaction.
+    pub fn always_watches(&self) -> bool {
+        self.name.starts_with("watch:")
     }
 
     pub fn user(&self) -> &'static str {
@@ -175,6 +190,8 @@ pub struct Pending {
     pub watched: Vec<(Bytes, u128)>,
     /// A further `WATCH` failed, so not all that the client means to watch is watched.
     pub is_watch_broken: bool,
+    /// How many `WATCH` commands have succeeded.
+    pub watches: usize,
     /// Present after `MULTI`.
     pub queued: Option<Vec<Call>>,
     pub precompiled: Precompiled,

@@ -18,7 +18,7 @@ pub fn log_out(worker: &Worker, connection: &Connection) {
     let role = match (config.passwords.is_empty(), config.admin_passwords.is_empty()) {
         (false, _) => Role::Anonymous,
         (true, false) => Role::Client,
-        (true, true) => Role::Admin,
+        (true, true) => Role::Unrestricted,
     };
     set_role(worker, connection, role);
 }
@@ -41,6 +41,7 @@ pub(super) fn log_in(
     let config = &worker.node.config;
     let is_admin = !config.has_passwords() || is_among(password, &config.admin_passwords);
     let role = match user {
+        b"default" if !config.has_passwords() => Role::Unrestricted,
         b"default" | b"admin" if is_admin => Role::Admin,
         b"default" if is_among(password, &config.passwords) => Role::Client,
         _ => {
@@ -87,7 +88,7 @@ pub(super) fn refusal(
         ServerCommand::Client if is(request, 1, "kill") => "client|kill",
         _ => return None,
     };
-    (connection.session.borrow().role != Role::Admin).then(|| {
+    (!matches!(connection.session.borrow().role, Role::Admin | Role::Unrestricted)).then(|| {
         worker.encode_error(format_args!(
             "NOPERM User default has no permissions to run the '{name}' command; \
              log in with a password from the node's --admin-password-file"

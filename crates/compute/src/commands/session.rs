@@ -80,7 +80,7 @@ fn apply_hello(worker: &Worker, connection: &Connection, request: &Request) -> R
     session.protocol = protocol;
     session.awaits_announcement &= protocol == Protocol::Resp3;
     if let Some(name) = name {
-        session.name = name;
+        session.set_name(name);
     }
     Ok(())
 }
@@ -93,11 +93,8 @@ pub fn reset(worker: &Worker, connection: &Connection) -> Bytes {
 }
 
 pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> Bytes {
-    let set = |field: fn(&mut Session) -> &mut String, text: &[u8]| {
-        label(worker, text)
-            .map(|text| *field(&mut connection.session.borrow_mut()) = text)
-            .err()
-            .unwrap_or(OK)
+    let set = |text: &[u8], keep: fn(&mut Session, String)| {
+        label(worker, text).map(|text| keep(&mut connection.session.borrow_mut(), text)).err().unwrap_or(OK)
     };
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
@@ -109,15 +106,19 @@ pub fn client(worker: &Worker, connection: &Connection, request: &Request) -> By
             );
         }),
         (b"setname", [name]) => {
-            let reply = set(|session| &mut session.name, name);
+            let reply = set(name, Session::set_name);
             worker.node.glide_names.learn_from(&connection.session.borrow());
             reply
         }
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-name") => {
-            set(|session| &mut session.library, text)
+            set(text, |session, text| {
+                // The greeting is still going on.
+                session.is_name_repeated |= session.library.is_empty();
+                session.library = text;
+            })
         }
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-ver") => {
-            set(|session| &mut session.library_version, text)
+            set(text, |session, text| session.library_version = text)
         }
         (b"maint_notifications", [switch, ..]) if takes_announcements(connection) => {
             connection.session.borrow_mut().awaits_announcement = switch.eq_ignore_ascii_case(b"on");

@@ -80,6 +80,10 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
     if pending.is_aborted {
         return reject(worker, connection, "EXECABORT Transaction discarded because of previous errors.");
     }
+    let breach = watch::breach(&connection.session.borrow(), &pending);
+    if let Some(error) = breach.filter(|_| !watch_has_failed) {
+        return reject(worker, connection, error);
+    }
     if pending.crosses_slots {
         return reject(worker, connection, Rejection::CrossSlot);
     }

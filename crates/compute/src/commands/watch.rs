@@ -5,7 +5,8 @@
 //! are forwarded. And a watch that cannot be honoured ends in a null `EXEC`, as a conflict does.
 //!
 //! Some libraries send `EXEC` on whichever connection is the slot's by then, and say nothing. No node can tell that from
-//! a transaction that was never watched, so they may not watch.
+//! a transaction that was never watched, so they may not watch, unless their name begins with `watch:`. That declares
+//! that each transaction has exactly one `WATCH`, so one that has none is known to have lost it.
 
 use std::rc::Rc;
 
@@ -15,33 +16,37 @@ use tenure_resp::Protocol;
 
 use super::common::{OK, Replied};
 use super::keyed;
-use crate::client::{Connection, Habit, Port};
+use crate::client::{Connection, Habit, Pending, Port, Session};
 use crate::replies::refuse;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::work::{VERSION_BYTES, Work};
 use crate::worker::Worker;
 
-const UNSAFE_LIBRARY: Bytes = Bytes::from_static(
-    b"-ERR this client library, as it is set up, drops a WATCH unnoticed when a node leaves or fails, and would lose updates; \
-      use SET with IFEQ, or a script (EVAL)\r\n",
-);
-const TAKEN_FOR_IOREDIS: Bytes = Bytes::from_static(
-    b"-ERR this client gives no name and greets as ioredis does, which drops a WATCH unnoticed and would lose updates; \
-      use SET with IFEQ, or a script (EVAL); if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name\r\n",
-);
-const TAKEN_FOR_NODE_REDIS: Bytes = Bytes::from_static(
-    b"-ERR this client gives no name and greets as node-redis does, whose cluster client drops a WATCH unnoticed and would \
-      lose updates; use SET with IFEQ, or a script (EVAL); if it is not node-redis, send CLIENT SETINFO LIB-NAME with its name\r\n",
-);
-const TAKEN_FOR_GLIDE: Bytes = Bytes::from_static(
-    b"-ERR this client greets as GLIDE does, which drops a WATCH unnoticed and would lose updates; use SET with IFEQ, \
-      or a script (EVAL); if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY\r\n",
-);
+const DANGER: &str = "drops a WATCH unnoticed when a node leaves or fails, and would lose updates";
+const REMEDY: &str = "watch with a client whose name, set in the library's options, begins with 'watch:'; \
+    or use SET with IFEQ, or a script (EVAL)";
+const NO_WATCH: &str = "EXECABORT Transaction discarded because this connection has no watch, though its name begins \
+    with 'watch:'; if the watch was lost with a connection, start again";
+const SEVERAL_WATCHES: &str = "EXECABORT Transaction discarded because it follows several WATCH commands, of which a \
+    reconnection could drop some; give all keys to one WATCH, and start again";
+
+/// Why a client that always watches may not commit this transaction, if it may not.
+pub fn breach(session: &Session, pending: &Pending) -> Option<&'static str> {
+    match pending.watches {
+        _ if !session.always_watches() => None,
+        0 => Some(NO_WATCH),
+        1 => None,
+        _ => Some(SEVERAL_WATCHES),
+    }
+}
 
 /// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
 /// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
 pub fn prohibition(worker: &Worker, connection: &Connection) -> Option<Bytes> {
     let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
+    if session.always_watches() && session.is_name_repeated {
+        return None;
+    }
     let is_glide = session.is_glide() || is_cluster && worker.node.glide_names.has_that_of(&session);
     let may_be_node_redis = session.library.is_empty() && session.habit == Habit::AsksForNotices;
     let drops_watches = session.is_ioredis()
@@ -50,15 +55,27 @@ pub fn prohibition(worker: &Worker, connection: &Connection) -> Option<Bytes> {
         || (session.is_node_redis() || may_be_node_redis) && is_cluster
         || session.is_redis_py() && session.habit == Habit::ChecksHealth;
     drops_watches.then(|| {
-        if may_be_node_redis {
-            TAKEN_FOR_NODE_REDIS
+        let (who, otherwise) = if session.always_watches() {
+            ("this client's name is no part of its greeting, so its library", "")
+        } else if may_be_node_redis {
+            (
+                "this client gives no name and greets as node-redis does, whose cluster client",
+                "; if it is not node-redis, send CLIENT SETINFO LIB-NAME with its name",
+            )
         } else if session.library.is_empty() {
-            TAKEN_FOR_IOREDIS
+            (
+                "this client gives no name and greets as ioredis does, which",
+                "; if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name",
+            )
         } else if is_glide && !session.is_library(&["glide"]) {
-            TAKEN_FOR_GLIDE
+            (
+                "this client greets as GLIDE does, which",
+                "; if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY",
+            )
         } else {
-            UNSAFE_LIBRARY
-        }
+            ("this client library, as it is set up,", "")
+        };
+        worker.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}{otherwise}"))
     })
 }
 
@@ -104,6 +121,7 @@ async fn add(
         .make_room(call.request().frame().len(), call.key_count())
         .map_err(|error| worker.encode_error(error))?;
     pending.touch(slot);
+    pending.watches += 1;
     for key in 0..call.key_count() {
         pending.watched.push((Bytes::copy_from_slice(call.key(key)), versions.get_u128_le()));
     }

@@ -127,3 +127,15 @@ fn connections_that_do_not_log_in_give_way_and_are_closed() {
     assert!(lapsed.is_closed());
     eventually("only the member is left", || member.counter("connected_clients") == 1);
 }
+
+#[test]
+fn with_no_passwords_every_connection_is_the_default_users() {
+    let cluster = Cluster::start(1, 1);
+    let (mut other, mut operator) = (cluster.connect(0), cluster.connect(0));
+    assert_eq!(other.call("AUTH default anything"), ok());
+    assert_eq!(other.call("CLIENT SETNAME other"), ok());
+    assert!(operator.call("CLIENT INFO").as_text().unwrap().contains(" user=default "));
+    assert_eq!(operator.call("CLIENT KILL USER admin"), Value::Integer(0));
+    assert_eq!(operator.call("CLIENT KILL USER default NAME other"), Value::Integer(1));
+    assert!(other.is_closed());
+}

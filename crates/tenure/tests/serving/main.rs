@@ -11,6 +11,7 @@ mod inspection;
 mod leaving;
 mod libraries;
 mod monitoring;
+mod named_watches;
 mod order;
 mod overload;
 mod protocol;
