@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 use tenure_fleet::NodeId;
+use tenure_resp::Value;
 
 use crate::support::*;
 
