@@ -13,6 +13,7 @@ use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool, Sharing};
 use crate::Error;
 use crate::authority::{Recovery, read_root, read_seats};
 use crate::format::header::{HEADER_BYTES, Header, State};
+use crate::format::manifest::KeyCounts;
 use crate::format::page::Entry;
 use crate::format::place::{Location, Segment, SegmentCopy};
 use crate::format::record::{Kind, Record};
@@ -193,7 +194,7 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                         report.space.entry(member.0).or_default().live_bytes += u64::from(holding.live_bytes);
                     }
                 }
-                report.checkpointed_keys += checkpoint.manifest.keys;
+                report.checkpointed_keys += u64::from(checkpoint.manifest.keys.visible);
                 report.logged_records += logged_records as u64;
             }
             Err(ref damage @ Error::Damaged { ref members, .. }) => {
@@ -350,7 +351,7 @@ async fn verify_records(
         .map(|&(slot, listing)| (replay.chain.locate(listing.pointer(slot)), listing.hash(), false));
     let mut records: Vec<_> = paged.chain(logged).collect();
     records.sort_unstable();
-    let mut keys = 0;
+    let mut keys = KeyCounts::default();
     // A copy may yet be sent a batch that is in flight, so what its reads find is kept apart.
     let unsaved = BTreeSet::from_iter(recovery.walks.iter().flat_map(Walk::unsaved));
     let in_flight = Vec::from_iter(records.extract_if(.., |(location, ..)| unsaved.contains(location)));
@@ -366,18 +367,20 @@ async fn verify_records(
         for (&(location, hash, is_paged), bytes) in records.iter().zip(read) {
             let is_sound = |record: &Record<'_>| {
                 record.value().is_some()
-                    && segments.geometry.hash(record.head.key).filed == hash
+                    && segments.geometry.hash(record.head.key, record.head.is_hidden).filed == hash
                     && (record.head.kind == Kind::Value || !is_paged)
             };
             let Some(record) = Record::decode_indexed(&bytes, location.place(id)).filter(is_sound) else {
                 *invalid = Some(location);
                 return Err(Error::damaged_at(id, location, "its record"));
             };
-            keys += u64::from(is_paged && record.head.starts_value());
+            if is_paged && record.head.starts_value() {
+                keys.add(record.head.is_hidden);
+            }
         }
     }
     match checkpoint.manifest.keys {
         counted if counted == keys || depth == Depth::Ends => Ok(()),
-        counted => Err(Error::damaged(id, format_args!("it counts {counted} keys but has {keys}"))),
+        counted => Err(Error::damaged(id, format_args!("it counts {counted} but has {keys}"))),
     }
 }

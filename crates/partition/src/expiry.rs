@@ -73,7 +73,7 @@ impl Partition {
             let Some(deadline_ms) = record.head.deadline_ms.filter(|_| record.head.starts_value()) else {
                 continue;
             };
-            if !self.may_be_current(record.head.key, segment.at(offset, 0)) {
+            if record.head.is_hidden || !self.may_be_current(record.head.key, segment.at(offset, 0)) {
                 continue;
             }
             if deadline_ms <= now_ms {

@@ -1,6 +1,7 @@
 //! Sizes that follow from the pool's layout, and the hash of keys.
 
 use siphasher::sip::SipHasher13;
+use tenure_host::hooks;
 use tenure_pool::Layout;
 
 use crate::format::header::HEADER_BYTES;
@@ -19,6 +20,8 @@ pub struct KeyHash {
     pub full: u64,
     /// The leading bits that the index files the key under; the rest are zero.
     pub filed: u32,
+    /// The key is in the namespace that no client can name.
+    pub is_hidden: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -37,9 +40,12 @@ impl Geometry {
         }
     }
 
-    pub fn hash(&self, key: &[u8]) -> KeyHash {
-        let full = self.hasher.hash(key);
-        KeyHash { full, filed: (full >> 32) as u32 & self.filed_mask }
+    /// S17: the same bytes differ in the leading bit, which every table keeps. So two keys that agree in hash and bytes
+    /// are one key, and nothing that files keys by hash needs to know of namespaces.
+    #[inline]
+    pub fn hash(&self, key: &[u8], is_hidden: bool) -> KeyHash {
+        let full = self.hasher.hash(key) ^ u64::from(is_hidden && !hooks::sabotaged("S17")) << 63;
+        KeyHash { full, filed: (full >> 32) as u32 & self.filed_mask, is_hidden }
     }
 
     /// Such that a value's fragments fit one page.

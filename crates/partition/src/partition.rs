@@ -61,7 +61,13 @@ impl Site {
     }
 
     pub fn hash(&self, key: &[u8]) -> KeyHash {
-        self.segments.geometry.hash(key)
+        self.hash_in(key, false)
+    }
+
+    /// S17: a hidden key is stored like any other, but is never listed, counted or searched for expiry.
+    #[inline]
+    pub fn hash_in(&self, key: &[u8], is_hidden: bool) -> KeyHash {
+        self.segments.geometry.hash(key, is_hidden)
     }
 
     pub fn limits(&self) -> Limits {

@@ -43,6 +43,11 @@ impl<O> Default for Batch<O> {
     }
 }
 
+#[inline]
+fn is_of(write: &Write, hash: KeyHash, key: &[u8]) -> bool {
+    write.hash.full == hash.full && write.key[..] == *key
+}
+
 impl<O: Operation> Batch<O> {
     #[inline]
     pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<&Write> {
@@ -50,7 +55,7 @@ impl<O: Operation> Batch<O> {
             return None;
         }
         let position =
-            self.positions.find(hash.full, |&position| self.writes[position as usize].key[..] == *key)?;
+            self.positions.find(hash.full, |&position| is_of(&self.writes[position as usize], hash, key))?;
         Some(&self.writes[*position as usize])
     }
 
@@ -63,7 +68,7 @@ impl<O: Operation> Batch<O> {
         let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
         let length = |value: &Option<Value>| value.as_ref().map_or(0, |value| value.bytes.len());
         self.bytes += length(&value);
-        match self.positions.find(hash.full, |&position| writes[position as usize].key[..] == *key) {
+        match self.positions.find(hash.full, |&position| is_of(&writes[position as usize], hash, key)) {
             Some(&position) => {
                 self.bytes -= length(&std::mem::replace(&mut writes[position as usize].value, value));
             }

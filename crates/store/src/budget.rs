@@ -55,7 +55,7 @@ impl Cache {
         for (_, footprint) in footprints {
             demand.fixed_bytes += footprint.fixed_bytes;
             demand.index_bytes += footprint.page_bytes;
-            demand.keys += footprint.keys;
+            demand.keys += footprint.keys + footprint.hidden_keys;
         }
         self.fixed_room = demand.fixed_bytes.max(self.fixed_room - self.fixed_room / FIXED_ROOM_DECAY);
         let shares = self.split.advise(Demand { fixed_bytes: self.fixed_room, ..demand });

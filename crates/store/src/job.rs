@@ -50,7 +50,7 @@ impl<O: Operation> Job<O> {
         let mut hash = |number| {
             let key = work.key(number);
             longest = longest.max(key.len());
-            site.hash(key)
+            site.hash_in(key, work.is_hidden(number))
         };
         let (hashes, firsts) = match work.key_count() {
             1 => (SmallVec::from_buf([hash(0)]), Box::default()),
@@ -124,7 +124,8 @@ impl<O: Operation> Job<O> {
 fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
     let mut met = HashTable::with_capacity(hashes.len());
     let first = |(number, hash): (usize, &KeyHash)| {
-        let is_same = |&other: &u32| work.key(other as usize) == work.key(number);
+        let is_same =
+            |&other: &u32| hashes[other as usize] == *hash && work.key(other as usize) == work.key(number);
         *met.entry(hash.full, is_same, |&other| hashes[other as usize].full).or_insert(number as u32).get()
     };
     hashes.iter().enumerate().map(first).collect()
@@ -151,6 +152,11 @@ impl<O: Operation> Operation for Work<O> {
             Work::Client(operation) => operation.key(number),
             Work::Touch(touch) => &touch.key,
         }
+    }
+
+    #[inline]
+    fn is_hidden(&self, number: usize) -> bool {
+        matches!(self, Work::Client(operation) if operation.is_hidden(number))
     }
 
     fn access(&self) -> Access {

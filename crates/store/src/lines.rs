@@ -112,9 +112,8 @@ impl<O: Operation> Lines<O> {
         if self.by_key.is_empty() {
             return None;
         }
-        self.by_key
-            .find(hash.full, |&line| self.lines[line as usize].key[..] == *key())
-            .map(|&line| line as usize)
+        let is_its = |line: &Line| line.hash.full == hash.full && line.key[..] == *key();
+        self.by_key.find(hash.full, |&line| is_its(&self.lines[line as usize])).map(|&line| line as usize)
     }
 
     #[inline]

@@ -19,6 +19,10 @@ pub trait Operation: 'static {
     fn key_count(&self) -> usize;
     /// A key may come more than once.
     fn key(&self, number: usize) -> &[u8];
+    /// S17: such a key is not the client's key of the same bytes, and is never listed or counted.
+    fn is_hidden(&self, _number: usize) -> bool {
+        false
+    }
     fn access(&self) -> Access;
     /// If not, [`Keys::get`] may give the key's kind and deadline with an empty value.
     fn needs_value(&self, _number: usize) -> bool {

@@ -45,6 +45,7 @@ pub struct Stats {
     pub partitions: u64,
     /// As of the partitions' checkpoints, like the next two.
     pub keys: u64,
+    /// Hidden ones too, since they count towards the limit.
     pub fullest_partition_keys: u64,
     pub live_bytes: u64,
     pub cache_budget_bytes: u64,
@@ -95,7 +96,11 @@ impl<O: Operation> Store<O> {
             segments_freed: written.segments_freed.get(),
             partitions: footprints.len() as u64,
             keys: total(|footprint| footprint.keys as usize),
-            fullest_partition_keys: footprints.iter().map(|(_, footprint)| footprint.keys).max().unwrap_or(0),
+            fullest_partition_keys: footprints
+                .iter()
+                .map(|(_, footprint)| footprint.keys + footprint.hidden_keys)
+                .max()
+                .unwrap_or(0),
             live_bytes: footprints.iter().map(|(partition, _)| partition.live_bytes()).sum(),
             cache_budget_bytes: cache.budget as u64,
             cache_value_bytes: cache.values.bytes() as u64,

@@ -4,9 +4,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_pool::{Lane, MemberId};
 
 use super::resolve::Draft;
+use crate::format::manifest::KeyCounts;
 use crate::format::page::Entry;
 use crate::format::place::Segment;
-use crate::format::record::{Kind, Record};
+use crate::format::record::{Head, Kind, Record};
 use crate::{Error, Partition};
 
 const RECORDS_AT_ONCE: usize = 1024;
@@ -20,8 +21,8 @@ pub(crate) struct Losses {
 impl Partition {
     /// Also counts the keys and live bytes afresh, since pages may have been dropped.
     pub(super) async fn drop_losses(&self, draft: &mut Draft, losses: &Losses) -> Result<(), Error> {
-        // Each readable entry, with its fragment if it is one.
-        let mut readable: Vec<(Entry, _)> = Vec::new();
+        // Each readable entry, with its fragment if it is one, and whether its key is hidden.
+        let mut readable: Vec<(Entry, _, _)> = Vec::new();
         let mut bytes_by_version = FxHashMap::<u64, usize>::default();
         let mut held = draft.entries.clone();
         held.retain(|entry| !losses.gone.contains(&draft.locate(entry.pointer).segment));
@@ -31,18 +32,18 @@ impl Partition {
             for ((&entry, location), bytes) in entries.iter().zip(locations).zip(records) {
                 let record = Record::decode(&bytes, location.place(self.id))
                     .filter(|record| record.head.kind == Kind::Value);
-                let Some((fragment, value)) =
-                    record.and_then(|record| Some((record.head.fragment, record.value()?)))
+                let Some((Head { fragment, is_hidden, .. }, value)) =
+                    record.and_then(|record| Some((record.head, record.value()?)))
                 else {
                     continue;
                 };
                 fragment.into_iter().for_each(|fragment| {
                     *bytes_by_version.entry(fragment.version).or_default() += value.len()
                 });
-                readable.push((entry, fragment));
+                readable.push((entry, fragment, is_hidden));
             }
         }
-        readable.retain(|(_, fragment)| {
+        readable.retain(|(_, fragment, _)| {
             fragment.is_none_or(|fragment| bytes_by_version[&fragment.version] == fragment.total as usize)
         });
 
@@ -54,11 +55,12 @@ impl Partition {
                 losses.member
             );
         }
-        draft.keys = readable
+        draft.keys = KeyCounts::default();
+        readable
             .iter()
-            .filter(|(_, fragment)| fragment.is_none_or(|fragment| fragment.offset == 0))
-            .count() as u64;
-        draft.entries = readable.into_iter().map(|(entry, _)| entry).collect();
+            .filter(|(_, fragment, _)| fragment.is_none_or(|fragment| fragment.offset == 0))
+            .for_each(|&(.., is_hidden)| draft.keys.add(is_hidden));
+        draft.entries = readable.into_iter().map(|(entry, ..)| entry).collect();
         draft.table.iter_mut().for_each(|holding| holding.live_bytes = 0);
         for Entry { pointer, .. } in &draft.entries {
             draft.table[pointer.slot as usize].live_bytes += pointer.length() as u32;

@@ -171,12 +171,12 @@ impl Partition {
         outcome
     }
 
-    /// The exact number of keys, counting those that have expired but are not yet deleted.
+    /// The exact number of visible keys, counting those that have expired but are not yet deleted.
     pub async fn key_count(&self) -> Result<u64, Error> {
         self.despite_cleaning(async || {
             let snapshot = self.snapshot();
             if snapshot.records == 0 {
-                return Ok(snapshot.checkpoint.manifest.keys);
+                return Ok(snapshot.checkpoint.manifest.keys.visible.into());
             }
             match self.tally(&snapshot).await? {
                 draft
@@ -185,7 +185,7 @@ impl Partition {
                 {
                     Err(Error::damaged(self.id, "a record moved"))
                 }
-                draft => Ok(draft.keys),
+                draft => Ok(draft.keys.visible.into()),
             }
         })
         .await

@@ -9,7 +9,7 @@ use super::resolve::Draft;
 use super::spool::Spool;
 use crate::Partition;
 use crate::format::header::HEADER_BYTES;
-use crate::format::manifest::{Holding, Manifest, PageRef};
+use crate::format::manifest::{Holding, KeyCounts, Manifest, PageRef};
 use crate::format::page::{self, Entry};
 use crate::format::place::{Location, Place, StoredLocation, UNIT};
 use crate::format::record::{Head, Kind, MARKER_BYTES};
@@ -98,7 +98,13 @@ impl Packed {
         self.pages.last().map_or(0, |page| page.slot as usize + 1)
     }
 
-    pub fn manifest(&mut self, mut table: Vec<Holding>, keys: u64, clock: u32, runs: &[Cursor]) -> Manifest {
+    pub fn manifest(
+        &mut self,
+        mut table: Vec<Holding>,
+        keys: KeyCounts,
+        clock: u32,
+        runs: &[Cursor],
+    ) -> Manifest {
         let first_slot = table.len() as u32;
         table.extend(runs[..self.page_runs()].iter().map(|run| Holding::empty(run.segment, clock)));
         table.shrink_to_fit();

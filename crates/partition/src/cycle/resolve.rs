@@ -8,7 +8,7 @@ use tenure_host::{TimeSlice, hooks, next_turn};
 
 use super::Snapshot;
 use crate::format::footer::Listing;
-use crate::format::manifest::Holding;
+use crate::format::manifest::{Holding, KeyCounts};
 use crate::format::page::{Entry, PAGE_ENTRIES};
 use crate::format::place::{Location, Pointer};
 use crate::format::record::{Kind, Record};
@@ -23,7 +23,7 @@ pub(super) struct Draft {
     /// The old table, then the log's segments, then the survivors'. Rows may have no live bytes.
     pub table: Vec<Holding>,
     pub entries: Vec<Entry>,
-    pub keys: u64,
+    pub keys: KeyCounts,
     /// The manifest's.
     pub clock: u32,
     /// Entries of the old checkpoint that died, each with its key's new pointer if that is known.
@@ -189,7 +189,7 @@ impl<'a> Merge<'a> {
         self.copy_old_until(group.old.start);
         self.copied = group.old.end;
         for newest in group.tail.iter().filter(|newest| !newest.deleted) {
-            self.draft.keys += 1;
+            self.draft.keys.add(newest.is_hidden);
             newest.pointers.iter().for_each(|&pointer| self.keep_logged(group.hash, pointer));
         }
         if !group.is_plain() {
@@ -198,11 +198,11 @@ impl<'a> Merge<'a> {
         if let [(slot, listing)] = *group.inherited
             && !listing.is_tombstone()
         {
-            self.draft.keys += u64::from(listing.starts_value());
-            self.keep_logged(group.hash, listing.pointer(slot));
+            self.keep_inherited(slot, listing);
         }
         for old in group.old.clone() {
-            self.drop_old(old, true, group.tail.first());
+            self.draft.keys.remove(group.tail[0].is_hidden);
+            self.drop_old(old, group.tail.first());
         }
     }
 
@@ -227,7 +227,6 @@ impl<'a> Merge<'a> {
                 earlier.is_none_or(|earlier| earlier.is_some() && earlier == version)
             });
             let lives = newest && !shadowed && head.is_none_or(|head| head.kind == Kind::Value);
-            let starts_value = head.is_none_or(|head| head.starts_value());
             if head.is_none() {
                 hooks::probe("cycle: a record's key was unreadable");
                 self.draft.unreadable = true;
@@ -235,8 +234,7 @@ impl<'a> Merge<'a> {
             if let Some(&(slot, listing)) = group.inherited.get(position) {
                 shadowed |= head.is_none();
                 if lives {
-                    self.draft.keys += u64::from(starts_value);
-                    self.keep_logged(group.hash, listing.pointer(slot));
+                    self.keep_inherited(slot, listing);
                 }
                 continue;
             }
@@ -245,7 +243,10 @@ impl<'a> Merge<'a> {
                 self.draft.entries.push(self.old[old]);
             } else {
                 let heir = group.tail.iter().find(|newest| head.is_some_and(|head| head.key == newest.key));
-                self.drop_old(old, starts_value, heir);
+                if head.is_none_or(|head| head.starts_value()) {
+                    self.draft.keys.remove(head.is_some_and(|head| head.is_hidden));
+                }
+                self.drop_old(old, heir);
             }
         }
     }
@@ -265,10 +266,16 @@ impl<'a> Merge<'a> {
         self.draft.entries.push(Entry { hash, pointer });
     }
 
-    fn drop_old(&mut self, old: usize, starts_value: bool, heir: Option<&Newest<'_>>) {
+    fn keep_inherited(&mut self, slot: u32, listing: Listing) {
+        if listing.starts_value() {
+            self.draft.keys.add(listing.is_hidden());
+        }
+        self.keep_logged(listing.hash(), listing.pointer(slot));
+    }
+
+    fn drop_old(&mut self, old: usize, heir: Option<&Newest<'_>>) {
         let pointer = self.old[old].pointer;
         self.draft.table[pointer.slot as usize].live_bytes -= pointer.length() as u32;
-        self.draft.keys = self.draft.keys.saturating_sub(starts_value.into());
         let heir = heir.filter(|heir| !heir.deleted).map(|heir| self.in_draft(heir.pointers[0]));
         self.draft.replaced.push((pointer, heir));
     }

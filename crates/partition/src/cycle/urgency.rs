@@ -35,7 +35,7 @@ impl Partition {
         let (index, log) = (self.index.borrow(), self.log.borrow());
         let segment_bytes = self.segments().geometry.segment_bytes;
         let (keys, holdings) =
-            (index.checkpoint.manifest.keys as usize, index.checkpoint.manifest.table.len());
+            (index.checkpoint.manifest.keys.all() as usize, index.checkpoint.manifest.table.len());
         let changes = (keys / KEYS_PER_CHANGE).min(MOST_CHANGES).max(segment_bytes / 512);
         let index_segments = index.checkpoint.page_bytes() / segment_bytes;
         let shares = [

@@ -175,7 +175,7 @@ impl Partition {
     fn live_ceiling(&self) -> f32 {
         let (manifest, geometry) = (&self.index.borrow().checkpoint.manifest, self.segments().geometry);
         let live_bytes: u64 = manifest.table.iter().map(|holding| u64::from(holding.live_bytes)).sum();
-        let usual_record = (live_bytes / manifest.keys.max(1)).min(geometry.largest_fragment() as u64);
+        let usual_record = (live_bytes / manifest.keys.all().max(1)).min(geometry.largest_fragment() as u64);
         MOST_LIVE_BAR.min(0.99 - usual_record as f32 / geometry.segment_bytes as f32)
     }
 

@@ -16,6 +16,7 @@ const TOMBSTONE: u8 = 1;
 const STARTS_VALUE: u8 = 2;
 const STARTS_BATCH: u8 = 4;
 const ENDS_BATCH: u8 = 8;
+const HIDDEN: u8 = 16;
 
 /// One record of a log segment.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -32,7 +33,8 @@ impl Listing {
         let flags = u8::from(head.kind == Kind::Tombstone) * TOMBSTONE
             + u8::from(head.starts_value()) * STARTS_VALUE
             + u8::from(head.starts_batch) * STARTS_BATCH
-            + u8::from(head.ends_batch) * ENDS_BATCH;
+            + u8::from(head.ends_batch) * ENDS_BATCH
+            + u8::from(head.is_hidden) * HIDDEN;
         Listing { hash: hash.into(), unit: pointer.unit.into(), class: pointer.class, flags }
     }
 
@@ -46,6 +48,10 @@ impl Listing {
 
     pub fn is_tombstone(self) -> bool {
         self.flags & TOMBSTONE != 0
+    }
+
+    pub fn is_hidden(self) -> bool {
+        self.flags & HIDDEN != 0
     }
 
     pub fn starts_value(self) -> bool {

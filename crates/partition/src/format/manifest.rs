@@ -3,7 +3,9 @@
 //! It is stored as a chain of records, each of which names the next in its key.
 
 use std::cell::Cell;
+use std::fmt;
 
+use tenure_host::hooks;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -41,9 +43,42 @@ pub struct PageRef {
     pub length: u16,
 }
 
+/// How many keys each namespace has (S17).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyCounts {
+    pub visible: u32,
+    pub hidden: u32,
+}
+
+impl KeyCounts {
+    pub fn all(self) -> u64 {
+        u64::from(self.visible) + u64::from(self.hidden)
+    }
+
+    pub fn add(&mut self, is_hidden: bool) {
+        *self.of(is_hidden) += 1;
+    }
+
+    /// An unreadable record's namespace is a guess, so the count may be zero already.
+    pub fn remove(&mut self, is_hidden: bool) {
+        let count = self.of(is_hidden);
+        *count = count.saturating_sub(1);
+    }
+
+    fn of(&mut self, is_hidden: bool) -> &mut u32 {
+        if is_hidden && !hooks::sabotaged("S17.count") { &mut self.hidden } else { &mut self.visible }
+    }
+}
+
+impl fmt::Display for KeyCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} keys and {} hidden ones", self.visible, self.hidden)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Manifest {
-    pub keys: u64,
+    pub keys: KeyCounts,
     /// Log segments that the partition has ever filled. It wraps.
     pub clock: u32,
     pub table: Vec<Holding>,
@@ -53,7 +88,8 @@ pub struct Manifest {
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct StoredCounts {
-    keys: U64,
+    keys: U32,
+    hidden_keys: U32,
     clock: U32,
     holdings: U32,
 }
@@ -85,7 +121,8 @@ impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(Manifest::length(self.table.len(), self.pages.len()));
         let holdings = (self.table.len() as u32).into();
-        bytes.extend(StoredCounts { keys: self.keys.into(), clock: self.clock.into(), holdings }.as_bytes());
+        let (keys, hidden_keys) = (self.keys.visible.into(), self.keys.hidden.into());
+        bytes.extend(StoredCounts { keys, hidden_keys, clock: self.clock.into(), holdings }.as_bytes());
         for holding in &self.table {
             bytes.extend(StoredSegment::from(holding.segment).as_bytes());
             let stored = StoredHolding {
@@ -126,7 +163,7 @@ impl Manifest {
             length: stored.length.get(),
         };
         pages.iter().all(|page| page.slot < counts.holdings).then(|| Manifest {
-            keys: counts.keys.get(),
+            keys: KeyCounts { visible: counts.keys.get(), hidden: counts.hidden_keys.get() },
             clock: counts.clock.get(),
             table,
             pages: pages.iter().map(page).collect(),

@@ -24,6 +24,9 @@ const FRAGMENT_BYTES: usize = 16;
 
 pub const LONGEST_HEAD_BYTES: usize = HEADER_BYTES + DEADLINE_BYTES + FRAGMENT_BYTES + (1 << KEY_LENGTH_BITS);
 
+/// In the byte of the kind.
+const IS_HIDDEN: u8 = 0x80;
+
 const VALUE_KIND_MASK: u8 = 0x0f;
 const HAS_DEADLINE: u8 = 0x10;
 const IS_FRAGMENT: u8 = 0x20;
@@ -64,6 +67,8 @@ pub struct Head<'a> {
     pub fragment: Option<Fragment>,
     pub starts_batch: bool,
     pub ends_batch: bool,
+    /// S17: the namespace of a value's or a tombstone's key.
+    pub is_hidden: bool,
     pub key: &'a [u8],
 }
 
@@ -76,6 +81,7 @@ impl<'a> Head<'a> {
             fragment: None,
             starts_batch: false,
             ends_batch: false,
+            is_hidden: false,
             key,
         }
     }
@@ -109,7 +115,8 @@ impl<'a> Head<'a> {
     fn encode_with(&self, value: &[u8], value_check: u32, place: Place, output: &mut BytesMut) {
         assert!(self.key.len() < 1 << KEY_LENGTH_BITS && value.len() < 1 << (32 - KEY_LENGTH_BITS));
         let start = output.len();
-        output.put_u64_le(u64::from(self.flags()) << 56 | (self.kind as u64) << 48);
+        let kind = self.kind as u8 | (u8::from(self.is_hidden) * IS_HIDDEN);
+        output.put_u64_le(u64::from(self.flags()) << 56 | u64::from(kind) << 48);
         output.put_u32_le((value.len() as u32) << KEY_LENGTH_BITS | self.key.len() as u32);
         output.put_u32_le(value_check);
         if let Some(deadline_ms) = self.deadline_ms {
@@ -149,7 +156,7 @@ impl<'a> Record<'a> {
         let flags = bytes[7];
         let key_at = HEADER_BYTES + extra_bytes(flags);
         let head = Head {
-            kind: *KINDS.get(usize::from(bytes[6]).checked_sub(1)?)?,
+            kind: *KINDS.get(usize::from(bytes[6] & !IS_HIDDEN).checked_sub(1)?)?,
             value_kind: flags & VALUE_KIND_MASK,
             deadline_ms: (flags & HAS_DEADLINE != 0).then(|| long(HEADER_BYTES)),
             fragment: (flags & IS_FRAGMENT != 0).then(|| Fragment {
@@ -159,6 +166,7 @@ impl<'a> Record<'a> {
             }),
             starts_batch: flags & STARTS_BATCH != 0,
             ends_batch: flags & ENDS_BATCH != 0,
+            is_hidden: bytes[6] & IS_HIDDEN != 0,
             key: &head_bytes[key_at..],
         };
         Some(Record {
@@ -281,6 +289,7 @@ mod tests {
             deadline_ms: Some(99),
             fragment: Some(Fragment { version: 7, total: 50, offset: 10 }),
             ends_batch: true,
+            is_hidden: true,
             ..Head::new(Kind::Value, b"trip:1")
         };
         let mut bytes = BytesMut::new();

@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
+use tenure_host::hooks;
 
 use super::Checkpoint;
 use crate::format::place::Location;
@@ -44,7 +45,7 @@ impl Window {
 }
 
 impl Partition {
-    /// About `count` keys whose hashes are at least `from_hash`, and the hash to go on from, if any.
+    /// About `count` visible keys whose hashes are at least `from_hash`, and the hash to go on from, if any.
     pub async fn list(&self, from_hash: u32, count: usize) -> Result<(Vec<Listed>, Option<u32>), Error> {
         self.despite_cleaning(async || {
             let checkpoint = self.index.borrow().checkpoint.clone();
@@ -60,7 +61,9 @@ impl Partition {
             let fits = within(LISTED_BYTES, |location| key_bytes.min(location.length as usize));
             let candidates = self.candidates(&checkpoint, window, logged, fits).await?;
             let heads = self.segments().read_heads(self.id, &candidates.locations).await?;
-            let listed = self.live_records(&candidates, &heads)?.into_iter().map(|(head, _)| Listed {
+            let live = self.live_records(&candidates, &heads)?.into_iter();
+            let visible = live.filter(|(head, _)| !head.is_hidden || hooks::sabotaged("S17.listed"));
+            let listed = visible.map(|(head, _)| Listed {
                 key: Bytes::copy_from_slice(head.key),
                 kind: head.value_kind,
                 deadline_ms: head.deadline_ms,

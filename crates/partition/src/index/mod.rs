@@ -72,8 +72,9 @@ impl Index {
 /// A partition's index, as the cache's budget sees it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Footprint {
-    /// As of the checkpoint.
+    /// These two are as of the checkpoint.
     pub keys: u64,
+    pub hidden_keys: u64,
     /// Memory that cannot be given up: the tail, the segment table and the page directory.
     pub fixed_bytes: usize,
     pub page_bytes: usize,
@@ -85,7 +86,7 @@ impl Partition {
     /// As of the checkpoint.
     #[inline]
     pub fn has_most_keys(&self) -> bool {
-        self.index.borrow().checkpoint.manifest.keys > MOST_KEYS
+        self.index.borrow().checkpoint.manifest.keys.all() > MOST_KEYS
     }
 
     /// Of one copy of the records, as of the checkpoint.
@@ -97,7 +98,8 @@ impl Partition {
     pub fn footprint(&self) -> Footprint {
         let Index { tail, inherited, checkpoint, shortcuts } = &*self.index.borrow();
         Footprint {
-            keys: checkpoint.manifest.keys,
+            keys: checkpoint.manifest.keys.visible.into(),
+            hidden_keys: checkpoint.manifest.keys.hidden.into(),
             fixed_bytes: size_of::<Partition>()
                 + tail.bytes()
                 + inherited.bytes()

@@ -146,7 +146,9 @@ impl Partition {
         let candidates = self.candidates(&pin.checkpoint, window, logged, fits).await?;
         let (records, _) = self.segments().read_many(self.id, &candidates.locations, Lane::Bulk).await?;
         let mut entries = Vec::new();
-        for (head, span) in self.live_records(&candidates, &records)? {
+        for (head, span) in
+            self.live_records(&candidates, &records)?.into_iter().filter(|(head, _)| !head.is_hidden)
+        {
             let locations = &candidates.locations[span.clone()];
             match self.judge(head.key, locations, &records[span.clone()], Order::NewestFirst) {
                 Verdict::Present(value) => entries.push((records[span.start].slice_ref(head.key), value)),

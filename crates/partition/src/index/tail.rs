@@ -4,16 +4,18 @@ use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 use tenure_cache::{allocated, prefetch};
 
+use crate::KeyHash;
 use crate::format::place::Pointer;
 
 const DELETED: u32 = 1 << 31;
 const HAD_VALUE: u32 = 1 << 30;
+const HIDDEN: u32 = 1 << 29;
 
 /// Sixteen bytes, because tails count against the cache's budget.
 #[derive(Clone, Copy)]
 struct Slot {
     hash: u32,
-    /// Where its key ends, below the two flags. The key starts where the previous slot's ends.
+    /// Where its key ends, below the flags. The key starts where the previous slot's ends.
     key_end_and_flags: u32,
     /// Of the first record.
     pointer: Pointer,
@@ -23,6 +25,7 @@ struct Slot {
 pub(crate) struct Newest<'a> {
     pub hash: u32,
     pub key: &'a [u8],
+    pub is_hidden: bool,
     pub deleted: bool,
     /// The older layers are known to hold a value for this key.
     pub had_value: bool,
@@ -47,7 +50,7 @@ fn spread(hash: u32) -> u64 {
 
 impl Slot {
     fn key_end(self) -> usize {
-        (self.key_end_and_flags & !(DELETED | HAD_VALUE)) as usize
+        (self.key_end_and_flags & !(DELETED | HAD_VALUE | HIDDEN)) as usize
     }
 }
 
@@ -97,8 +100,18 @@ impl Tail {
     }
 
     /// `had_value` is about the moment before this write, so it counts only for a key's first.
-    pub fn insert(&mut self, hash: u32, key: &[u8], deleted: bool, pointers: &[Pointer], had_value: bool) {
-        let index = self.index_of(hash, key).unwrap_or_else(|| self.add(hash, key, pointers[0], had_value));
+    pub fn insert(
+        &mut self,
+        hash: KeyHash,
+        key: &[u8],
+        deleted: bool,
+        pointers: &[Pointer],
+        had_value: bool,
+    ) {
+        let KeyHash { filed: hash, is_hidden, .. } = hash;
+        let index = self.index_of(hash, key);
+        let index =
+            index.unwrap_or_else(|| self.add(Newest { hash, key, is_hidden, deleted, had_value, pointers }));
         self.set(index, deleted, pointers);
     }
 
@@ -126,21 +139,25 @@ impl Tail {
             assert!(earlier.is_none_or(|earlier| earlier.hash == newest.hash), "a key keeps its slot");
             if earlier.is_none_or(|earlier| earlier.pointers[0] != newest.pointers[0]) {
                 let had_value = earlier.map_or(newest.had_value, |earlier| !earlier.deleted);
-                let index = rest.add(newest.hash, newest.key, newest.pointers[0], had_value);
+                let index = rest.add(Newest { had_value, ..newest });
                 rest.set(index, newest.deleted, newest.pointers);
             }
         }
         rest
     }
 
-    fn add(&mut self, hash: u32, key: &[u8], pointer: Pointer, had_value: bool) -> u32 {
+    fn add(&mut self, Newest { hash, key, is_hidden, had_value, pointers, .. }: Newest<'_>) -> u32 {
         reserve_snugly(&mut self.keys, key.len());
         reserve_snugly(&mut self.slots, 1);
         self.keys.extend_from_slice(key);
-        assert!(self.keys.len() < HAD_VALUE as usize, "puts wait long before a tail's keys take 1 GiB");
+        assert!(self.keys.len() < HIDDEN as usize, "puts wait long before a tail's keys take 512 MiB");
         let index = self.slots.len() as u32;
-        let key_end_and_flags = self.keys.len() as u32 | if had_value { HAD_VALUE } else { 0 };
-        self.slots.push(Slot { hash, key_end_and_flags, pointer });
+        let flags = u32::from(had_value) * HAD_VALUE + u32::from(is_hidden) * HIDDEN;
+        self.slots.push(Slot {
+            hash,
+            key_end_and_flags: self.keys.len() as u32 | flags,
+            pointer: pointers[0],
+        });
         self.by_hash.insert_unique(spread(hash), index, |&index| spread(self.slots[index as usize].hash));
         index
     }
@@ -160,6 +177,7 @@ impl Tail {
         Newest {
             hash: slot.hash,
             key: self.key(index),
+            is_hidden: slot.key_end_and_flags & HIDDEN != 0,
             deleted: slot.key_end_and_flags & DELETED != 0,
             had_value: slot.key_end_and_flags & HAD_VALUE != 0,
             pointers: self.fragmented.get(&index).map_or(std::slice::from_ref(&slot.pointer), |all| all),

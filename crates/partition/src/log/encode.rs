@@ -127,13 +127,7 @@ impl Partition {
         for records in steps.chunk_by(|left, right| left.write == right.write) {
             let write = &writes[records[0].write];
             let pointers = pointers.split_off(..records.len()).expect("a pointer for each record");
-            index.tail.insert(
-                write.hash.filed,
-                &write.key,
-                write.value.is_none(),
-                pointers,
-                committed(write),
-            );
+            index.tail.insert(write.hash, &write.key, write.value.is_none(), pointers, committed(write));
         }
         log.listings.extend_from_slice(&encoded.listings);
         (log.cursor, log.end) = (Some(encoded.end), encoded.end_in(log.end.run));

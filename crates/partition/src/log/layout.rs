@@ -39,6 +39,7 @@ pub(super) fn lay_out<'a>(
             ),
             None => (Head::new(Kind::Tombstone, &write.key), 0),
         };
+        let whole = Head { is_hidden: write.hash.is_hidden, ..whole };
         let (mut done, mut version) = (0, None);
         loop {
             let room = geometry.segment_bytes.saturating_sub(offset + Footer::room(listed + 1));

@@ -89,7 +89,8 @@ impl LoneBatches {
             if head.kind == Kind::Tombstone || head.starts_value() {
                 let value =
                     Value { kind: head.value_kind, deadline_ms: head.deadline_ms, bytes: Bytes::new() };
-                let (key, hash) = (Key::from_slice(head.key), segments.geometry.hash(head.key));
+                let (key, hash) =
+                    (Key::from_slice(head.key), segments.geometry.hash(head.key, head.is_hidden));
                 let write = Write { key, hash, value: (head.kind == Kind::Value).then_some(value) };
                 writes.push((write, Vec::new()));
             }
@@ -97,7 +98,8 @@ impl LoneBatches {
             segments.counters.reappended_bytes.update(|total| total + part.len() as u64);
         }
         let mut met = rustc_hash::FxHashSet::default();
-        let newest = writes.into_iter().rev().filter(|(write, _)| met.insert(write.key.clone()));
+        let newest =
+            writes.into_iter().rev().filter(|(write, _)| met.insert((write.hash.filed, write.key.clone())));
         let whole = |(write, bytes): (Write, Vec<u8>)| Write {
             value: write.value.map(|value| Value { bytes: bytes.into(), ..value }),
             ..write

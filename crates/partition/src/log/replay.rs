@@ -231,7 +231,8 @@ impl Replay {
                 hooks::probe("replay: a segment was closed while it was being read");
                 stretch.ending = Ending::Link(footer.next);
             } else if matches!(record.head.kind, Kind::Value | Kind::Tombstone) {
-                let (hash, end) = (segments.geometry.hash(record.head.key).filed, offset + record.length());
+                let hash = segments.geometry.hash(record.head.key, record.head.is_hidden).filed;
+                let end = offset + record.length();
                 let listing = Listing::new(hash, Pointer::new(0, offset, record.length()), &record.head);
                 stretch.records.push((listing, end as u32));
                 stretch.review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(stretch.review_at_ms);

@@ -3,6 +3,7 @@
 
 mod actor;
 mod clocks;
+mod hidden;
 mod losses;
 mod members;
 mod owners;
@@ -12,6 +13,7 @@ mod room;
 mod rot;
 mod runs;
 mod seats;
+mod server;
 mod stranding;
 mod suspensions;
 mod witnesses;
@@ -115,6 +117,8 @@ pub enum Drill {
     TwoLosses,
     /// A drill: records rot in segments that are otherwise dead
     RottenRecords,
+    /// A drill: hidden keys have the same bytes as clients' keys
+    SharedNames,
     /// A drill: frees are cut short a thousand times
     CutFrees,
     /// A drill: one machine's wall clock after another is hours wrong
@@ -139,7 +143,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
-            LargeIndex => None,
+            LargeIndex | SharedNames => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
@@ -234,6 +238,7 @@ impl Drill {
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
+            Drill::SharedNames => hidden::share_names(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
         }
     }
