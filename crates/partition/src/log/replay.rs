@@ -218,7 +218,9 @@ impl Replay {
             return Ok(stretch);
         }
         let length = limit.unwrap_or(segments.geometry.segment_bytes).saturating_sub(from);
-        let bytes = segments.read_copy(copy, segment.at(from, length), Lane::Bulk).await?;
+        // Only the last few writes are expected, and keys are waiting for them.
+        let lane = if expects_footer { Lane::Bulk } else { Lane::Request };
+        let bytes = segments.read_copy(copy, segment.at(from, length), lane).await?;
         let place = |offset| Place::new(self.partition, segment, offset);
         let mut stretch =
             Stretch { records: Vec::new(), review_at_ms: u64::MAX, bytes_read: 0, ending: Ending::Invalid };
