@@ -89,8 +89,9 @@ impl Client {
             if let Reply::Error(error) = client.call(&["PING"])? {
                 ensure!(!requires_tls(error.as_bytes()), "{address} requires TLS; give --tls-ca");
             }
+            // The reply is not shown: a server that does not know AUTH would quote the password.
             let reply = client.call(&["AUTH", password])?;
-            ensure!(matches!(reply, Reply::Status(_)), "{address} did not accept the password: {reply:?}");
+            ensure!(matches!(reply, Reply::Status(_)), "{address} did not accept the password");
         }
         Ok(client)
     }

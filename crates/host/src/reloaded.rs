@@ -29,19 +29,22 @@ impl<T: PartialEq + Send + Sync + 'static> Reloaded<T> {
         load: impl Fn() -> Result<T, Error> + Send + 'static,
     ) -> Result<Self, Error> {
         let setting = Reloaded::fixed(load()?);
-        let (weak, mut failing) = (Arc::downgrade(&setting.0), false);
+        let (weak, mut failure) = (Arc::downgrade(&setting.0), None);
         thread::spawn(move || {
             loop {
                 thread::sleep(INTERVAL);
                 let Some(setting) = weak.upgrade().map(Reloaded) else { return };
                 let loaded = load();
-                let was_failing = std::mem::replace(&mut failing, loaded.is_err());
+                let earlier =
+                    std::mem::replace(&mut failure, loaded.as_ref().err().map(|error| format!("{error:#}")));
                 match loaded {
                     Ok(value) if *setting.get() != value => {
                         *setting.0.write().expect(UNPOISONED) = value;
                         tracing::info!("reloaded {what}");
                     }
-                    Err(error) if !was_failing => tracing::warn!("keeping {what} as last read: {error:#}"),
+                    Err(error) if failure != earlier => {
+                        tracing::warn!("keeping {what} as last read: {error:#}")
+                    }
                     _ => {}
                 }
             }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
 use crate::records::{Entry, Stage, checksum, checksum_of, domain_of};
+use crate::spelling::are_one_name;
 use crate::{Layout, MemberId, Members, Pool};
 
 /// What two members have in common that some other member does not. From the best to the worst.
@@ -44,6 +45,22 @@ fn host_of(address: &str) -> u64 {
     checksum(name.as_bytes())
 }
 
+/// For each domain, one that stands for all the spellings of its name.
+fn zones_by_spelling(directory: &BTreeMap<MemberId, Entry>) -> BTreeMap<u32, u32> {
+    let mut zones = BTreeMap::from_iter(directory.values().map(|entry| (entry.domain, entry.domain)));
+    let is_host = |entry: &Entry| entry.domain == domain_of(None, &entry.address);
+    let named = || directory.values().filter(|entry| !is_host(entry));
+    let doubtful =
+        BTreeSet::from_iter(named().filter(|entry| !entry.has_plain_zone).map(|entry| entry.domain));
+    for other in BTreeSet::from_iter(named().map(|entry| entry.domain)) {
+        for one in doubtful.iter().filter(|&&one| are_one_name(one, other)) {
+            let (kept, merged) = (zones[one], zones[&other]);
+            zones.values_mut().filter(|zone| **zone == merged).for_each(|zone| *zone = kept);
+        }
+    }
+    zones
+}
+
 impl Domains {
     pub fn new(layout: &Layout, directory: &BTreeMap<MemberId, Entry>) -> Domains {
         // An entry does not say whether its domain stands for a name or for its first host. It is a host if some member
@@ -53,10 +70,11 @@ impl Domains {
         let is_in_ring = |member: MemberId| u32::from(member.0) < layout.ring;
         let is_ring_named =
             directory.iter().all(|(&id, entry)| !is_in_ring(id) || !hosts.contains(&entry.domain));
+        let zones = zones_by_spelling(directory);
         let site = |(&id, entry): (&MemberId, &Entry)| {
             let is_named = !hosts.contains(&entry.domain) && (is_ring_named || !is_in_ring(id));
             let host = host_of(&entry.address);
-            let zone = if is_named { entry.domain.into() } else { host };
+            let zone = if is_named { zones[&entry.domain].into() } else { host };
             (id, Site { host, zone, is_active: entry.stage == Stage::Active })
         };
         let sites = BTreeMap::from_iter(directory.iter().map(site));
@@ -182,6 +200,15 @@ mod tests {
     fn a_named_zone_stays_with_its_member_and_does_not_hide_a_host() {
         let named = domains(&[(Some("x"), "a", "a"), (Some("x"), "b", "d"), (Some("y"), "c", "a")]);
         assert_eq!(with_first(&named), [Sharing::Zone, Sharing::Host]);
+    }
+
+    #[test]
+    fn a_zone_that_an_earlier_format_spelt_in_two_ways_is_one() {
+        let names = ["east", " east", " west", " east\r"];
+        let named = domains(&Vec::from_iter(
+            names.iter().zip(["a", "b", "c", "d"]).map(|(&it, at)| (Some(it), at, at)),
+        ));
+        assert_eq!(with_first(&named), [Sharing::Zone, Sharing::Nothing, Sharing::Zone]);
     }
 
     #[test]

@@ -29,6 +29,7 @@ mod pool;
 mod records;
 mod seat_table;
 mod slowest;
+mod spelling;
 mod swap;
 mod witness;
 

@@ -5,39 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
-use clap::builder::BoolishValueParser;
-use clap::{ArgAction, Command};
 use tenure_pool::Pool;
 use tenure_tls::{Tls, TrustArgs};
 use tenure_verbs::Secrets;
-
-/// Lets every `--some-flag` be set by `TENURE_SOME_FLAG`.
-pub fn also_from_environment(command: Command) -> Command {
-    let command = command.mut_args(|flag| {
-        let Some(long) = flag.get_long() else { return flag };
-        let variable = format!("TENURE_{}", long.to_uppercase().replace('-', "_"));
-        let flag = flag.env(variable).hide_env_values(true);
-        if matches!(flag.get_action(), ArgAction::SetTrue) {
-            flag.value_parser(BoolishValueParser::new())
-        } else {
-            flag
-        }
-    });
-    command.mut_subcommands(also_from_environment)
-}
-
-/// `bench` either starts a cluster or is given one, and refuses the other way's flags. Their variables may be set for
-/// other commands, so it ignores those.
-pub fn without_idle_variables(command: Command) -> Command {
-    let Ok(matches) = command.clone().ignore_errors(true).try_get_matches() else { return command };
-    let Some(bench) = matches.subcommand_matches("bench") else { return command };
-    let idle = if bench.contains_id("address") { "FleetArgs" } else { "GivenArgs" };
-    command.mut_subcommand("bench", |bench| {
-        let group = bench.get_groups().filter(|group| group.get_id() == idle);
-        let flags = Vec::from_iter(group.flat_map(|group| group.get_args().cloned()));
-        bench.mut_args(|flag| if flags.contains(flag.get_id()) { flag.env(None) } else { flag })
-    })
-}
 
 #[derive(clap::Args)]
 pub struct SecretArgs {
@@ -90,7 +60,6 @@ pub fn with_pool<T: 'static>(
 }
 
 pub fn address(text: &str) -> Result<String> {
-    let text = text.trim();
     let (host, port) = text.rsplit_once(':').context("expected HOST:PORT, such as 127.0.0.1:7000")?;
     let plain = |character: char| character.is_ascii_alphanumeric() || ".-_:[]%".contains(character);
     ensure!(
@@ -107,6 +76,18 @@ pub fn address(text: &str) -> Result<String> {
         Some(host) => Ok(format!("{host}:{port}")),
         None => Ok(text.to_owned()),
     }
+}
+
+/// A stray bracket or semicolon would make one zone pass for two. Case is folded where the name is stored.
+pub fn zone(text: &str) -> Result<String> {
+    let is_plain = |character: char| character.is_alphanumeric() || " -_./:".contains(character);
+    ensure!(
+        text.starts_with(char::is_alphanumeric)
+            && text.ends_with(char::is_alphanumeric)
+            && text.chars().all(is_plain),
+        "a zone's name is letters and digits, with only spaces or any of -_./: between them"
+    );
+    Ok(text.to_owned())
 }
 
 pub fn size(text: &str) -> Result<u64> {
@@ -143,7 +124,7 @@ mod tests {
     #[test]
     fn an_address_needs_a_host_and_a_port() {
         assert!(
-            ["127.0.0.1:1", "[::1]:7000", " memory-0.pool:65535"].iter().all(|text| address(text).is_ok())
+            ["127.0.0.1:1", "[::1]:7000", "memory-0.pool:65535"].iter().all(|text| address(text).is_ok())
         );
         assert!(
             ["", "7000", ":7000", "host", "host:0", "host:65536", "::1:7000", "a b:1"]

@@ -3,9 +3,10 @@
 use std::io::{self, IsTerminal, Write};
 use std::sync::{Mutex, OnceLock};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 /// Enough for a takeover of every partition.
@@ -19,8 +20,8 @@ static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 #[group(skip)]
 pub struct Args {
     /// What to log: a level, or a list such as `warn,tenure_control=debug`
-    #[arg(long, global = true, value_name = "FILTER", default_value = "info")]
-    log: String,
+    #[arg(long, global = true, value_name = "FILTER", default_value = "info", value_delimiter = ',', value_parser = directive)]
+    log: Vec<String>,
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
 }
@@ -31,9 +32,18 @@ enum Format {
     Json,
 }
 
+/// The library takes any other word, such as `warning`, for a module's name, and would then log nothing.
+fn directive(text: &str) -> Result<String> {
+    ensure!(
+        text.parse::<LevelFilter>().is_ok() || text.contains('=') || text.starts_with("tenure"),
+        "expected error, warn, info, debug, trace, off or MODULE=LEVEL"
+    );
+    Ok(text.replace(' ', ""))
+}
+
 /// A node's lines go through a queue, so that it never waits for their reader.
 pub fn start(args: Args, is_node: bool) -> Result<()> {
-    let filter = EnvFilter::try_new(&args.log).context("cannot understand --log")?;
+    let filter = EnvFilter::try_new(args.log.join(",")).context("cannot understand --log")?;
     let writer = if is_node { queue() } else { BoxMakeWriter::new(io::stderr) };
     // A full disk under the log must not stop a node.
     let logs =

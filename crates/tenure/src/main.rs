@@ -5,6 +5,7 @@ mod flags;
 mod logging;
 mod process;
 mod readiness;
+mod settings;
 mod subcommands;
 mod survey;
 mod table;
@@ -13,7 +14,7 @@ mod volatility;
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -35,8 +36,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let matches = flags::without_idle_variables(flags::also_from_environment(Cli::command())).get_matches();
-    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let cli: Cli = settings::parse();
     let (is_node, only_shows) = (cli.subcommand.is_node(), cli.subcommand.only_shows());
     if is_node {
         process::end_soon_after_a_panic();

@@ -1,19 +1,25 @@
 //! Certificates and keys: the flags that name their files, and what rustls makes of them.
 
+use std::cell::RefCell;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection,
+};
 use tenure_host::{Reloaded, host_and_port};
 
 use crate::any_name::AnyName;
+use crate::explain::explain;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -64,12 +70,19 @@ impl<Config> PartialEq for Settings<Config> {
 
 /// What a listener shows.
 #[derive(Clone)]
-pub struct Identity(Reloaded<Settings<ServerConfig>>);
+pub struct Identity {
+    settings: Reloaded<Settings<ServerConfig>>,
+    /// What the node's peers will judge it by, if that is known.
+    judge: Arc<OnceLock<Trust>>,
+}
 
 impl Identity {
-    /// New connections follow changes to the files. While those do not match, the last good pair is kept.
+    /// New connections follow changes to the files. While those do not match, or callers would refuse them, the last
+    /// good pair is kept.
     pub fn from_files(chain_path: &Path, key_path: &Path) -> Result<Identity> {
         let (chain_path, key_path) = (chain_path.to_owned(), key_path.to_owned());
+        let judge = Arc::<OnceLock<Trust>>::default();
+        let (trust, shown) = (judge.clone(), RefCell::new(Vec::new()));
         let load = move || {
             let certificates = read_certificates(&chain_path)?;
             let mut config = ServerConfig::builder_with_provider(provider())
@@ -77,16 +90,29 @@ impl Identity {
                 .with_no_client_auth()
                 .with_single_cert(certificates.clone(), read_key(&key_path)?)
                 .with_context(|| unusable_key(&chain_path, &key_path))?;
+            let refused = || format!("callers would refuse the certificate in {chain_path:?}");
+            // Beyond its issuer, a caller may have another path to an authority.
+            certificates.iter().take(2).try_for_each(insist_on_valid).with_context(refused)?;
+            // One that only clients check may be from an authority which the node does not know.
+            if let Some(trust) = trust.get().filter(|trust| trust.check(&shown.borrow()).is_ok()) {
+                trust.check(&certificates).with_context(refused)?;
+            }
+            shown.replace(certificates.clone());
             // So that AES-128, the cheapest, wins wherever the client has it.
             config.ignore_client_order = true;
             config.send_tls13_tickets = 0;
             anyhow::Ok(Settings { certificates, config: Arc::new(config) })
         };
-        Reloaded::every_second("the TLS certificate", load).map(Identity)
+        Ok(Identity { settings: Reloaded::every_second("the TLS certificate", load)?, judge })
+    }
+
+    /// From now on, a certificate that `trust` accepts is not replaced by one that it refuses.
+    pub(crate) fn answer_to(&self, trust: &Trust) {
+        self.judge.get_or_init(|| trust.clone());
     }
 
     pub(crate) fn accept(&self) -> io::Result<ServerConnection> {
-        ServerConnection::new(self.0.get().config.clone()).map_err(io::Error::other)
+        ServerConnection::new(self.settings.get().config.clone()).map_err(io::Error::other)
     }
 }
 
@@ -101,6 +127,7 @@ pub struct Trust {
 struct Dialling {
     others: Arc<ClientConfig>,
     itself: Arc<ClientConfig>,
+    verifier: Arc<WebPkiServerVerifier>,
 }
 
 impl Trust {
@@ -136,8 +163,8 @@ impl Trust {
             // A resumed session would not be checked against the authorities that are trusted now.
             config.resumption = Resumption::disabled();
             let mut itself = config.clone();
-            itself.dangerous().set_certificate_verifier(Arc::new(AnyName(verifier)));
-            let config = Arc::new(Dialling { others: config.into(), itself: itself.into() });
+            itself.dangerous().set_certificate_verifier(Arc::new(AnyName(verifier.clone())));
+            let config = Arc::new(Dialling { others: config.into(), itself: itself.into(), verifier });
             anyhow::Ok(Settings { certificates, config })
         };
         let name = name.map(server_name).transpose()?;
@@ -156,14 +183,43 @@ impl Trust {
 
     pub(crate) fn dial(&self, address: &str) -> io::Result<ClientConnection> {
         let settings = self.settings.get();
-        let Dialling { others, itself } = &*settings.config;
+        let Dialling { others, itself, .. } = &*settings.config;
         let config = if self.own_address.as_deref() == Some(address) { itself } else { others };
         ClientConnection::new(config.clone(), self.name_at(address)?).map_err(io::Error::other)
+    }
+
+    /// As a dialler would, but for the name only if all nodes have the same.
+    fn check(&self, chain: &[CertificateDer<'_>]) -> io::Result<()> {
+        let (own, issuers) = chain.split_first().ok_or(io::ErrorKind::NotFound)?;
+        let (verifier, now) = (self.settings.get().config.verifier.clone(), UnixTime::now());
+        let verdict = match &self.name {
+            Some(name) => verifier.verify_server_cert(own, issuers, name, &[], now),
+            None => AnyName(verifier).verify_server_cert(own, issuers, &server_name("any")?, &[], now),
+        };
+        verdict.map(drop).map_err(|error| explain(&error))
     }
 
     fn name_at(&self, address: &str) -> io::Result<ServerName<'static>> {
         let host = host_and_port(address).map_or(address, |(host, _)| host);
         self.name.clone().map_or_else(|| server_name(host), Ok)
+    }
+}
+
+/// Whoever signed it: the library checks a certificate's dates before it looks for an authority.
+fn insist_on_valid(certificate: &CertificateDer<'_>) -> io::Result<()> {
+    use CertificateError::{Expired, ExpiredContext, InvalidPurposeContext, NotValidYetContext};
+
+    let (no_roots, algorithms) = (RootCertStore::empty(), provider().signature_verification_algorithms.all);
+    let verdict = ParsedCertificate::try_from(certificate).and_then(|it| {
+        verify_server_cert_signed_by_trust_anchor(&it, &no_roots, &[], UnixTime::now(), algorithms)
+    });
+    match &verdict {
+        Err(
+            error @ rustls::Error::InvalidCertificate(
+                Expired | ExpiredContext { .. } | NotValidYetContext { .. } | InvalidPurposeContext { .. },
+            ),
+        ) => Err(explain(error)),
+        _ => Ok(()),
     }
 }
 

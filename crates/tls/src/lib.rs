@@ -38,6 +38,9 @@ impl Tls {
         if self.identity.is_none() && self.trust.is_none() {
             return tenure_host::os::block_on(main);
         }
+        if let Some((identity, trust)) = self.identity.as_ref().zip(self.trust.as_ref()) {
+            identity.answer_to(trust);
+        }
         tenure_host::os::block_on_layer(|os| Rc::new(layer::Layer::new(os, self)), main)
     }
 }

@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
     let tls = Tls {
         identity: args.tls.load([&config.listen])?,
         plain_listen: args.metrics_listen,
-        ..Tls::default()
+        trust: args.trust.load()?,
     };
     config.check()?;
     match volatility::require_durable(&config.dir) {
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> Result<()> {
     // Everything that was answered is synced, so there is nothing to finish.
     process::on_stop_signal(|| process::exit(0))?;
     if config.metrics_listen.is_some() {
-        readiness::hold_back(&config, args.trust.load()?)?;
+        readiness::hold_back(&config, tls.trust.clone())?;
     }
     let Err(error) = tls.block_on(tenure_memory::start(config))?;
     Err(error.into())

@@ -160,8 +160,11 @@ async fn repair_once(pool: &Pool) -> Result<()> {
 
 fn find_member(pool: &Pool, name: &str) -> Result<MemberId> {
     let by_number = name.parse().ok().map(MemberId).filter(|&member| pool.address(member).is_some());
-    let by_address =
-        || pool.members().into_iter().find(|&member| pool.address(member).is_some_and(|at| *at == *name));
+    let by_address = || {
+        pool.members()
+            .into_iter()
+            .find(|&member| pool.address(member).is_some_and(|at| at.eq_ignore_ascii_case(name)))
+    };
     by_number
         .or_else(by_address)
         .with_context(|| format!("the pool has no memory node {name:?}; see `tenure status`"))

@@ -15,7 +15,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tenure_fleet::{Client, Port, Reply};
 use tenure_host::os::block_on;
-use tenure_pool::{MemberId, Pool};
+use tenure_partition::found_member;
+use tenure_pool::{Lane, MemberId, Options, Pool, checksum};
 use tenure_verbs::{Link, Secrets};
 
 use crate::support::{BINARY, Tenure, call, eventually, fails, port, succeeds};
@@ -47,6 +48,13 @@ fn value_of(key: usize) -> String {
 
 impl Site {
     fn new(hosts: &[u8], mebibytes: u64, init_flags: &str) -> Site {
+        let mut site = Site::uninitialised(hosts, mebibytes);
+        succeeds(&site.line(&format!("init --partitions 16 --segment-size 64KiB {init_flags}")));
+        site.restart_compute();
+        site
+    }
+
+    fn uninitialised(hosts: &[u8], mebibytes: u64) -> Site {
         let mut site =
             Site { memory: Vec::new(), mebibytes, delay_ms: 0, flags: "", compute: None, port: port() };
         for (member, &host) in hosts.iter().enumerate() {
@@ -54,8 +62,6 @@ impl Site {
             site.memory.push(Memory { process: None, address: port.address, directory, _port: port });
             site.start_on(member, host);
         }
-        succeeds(&site.line(&format!("init --partitions 16 --segment-size 64KiB {init_flags}")));
-        site.restart_compute();
         site
     }
 
@@ -512,6 +518,44 @@ fn copies_share_a_zone_while_no_other_is_in_service_and_repair_separates_them() 
     succeeds(&site.line("repair"));
     site.write(400..500);
     assert_eq!(site.json("check --json")["same_zone_bytes"], 0);
+}
+
+#[test]
+fn zones_that_an_earlier_release_took_for_two_are_noticed_and_mended() {
+    const KEYS: Range<usize> = 0..1000;
+    let mut site = Site::uninitialised(&[1; 6], 16);
+    let addresses = Vec::from_iter(site.memory.iter().map(|node| node.address.to_string()));
+    let zones = Vec::from_iter("east, east, west, west, north, north\r".split(',').map(String::from));
+    let options = Options { zones, partitions: Some(16), ..Options::default() };
+    let init = async move { tenure_pool::init(&addresses, &Secrets::none(), &options, found_member).await };
+    block_on(init).unwrap().unwrap();
+    site.restart_compute();
+    site.write(KEYS);
+    assert_eq!(site.await_status(SAFE)["same_zone_bytes"], 0);
+    site.compute = None;
+
+    // The directory as format 3 wrote it, without the mark of a plain name.
+    let addresses = Vec::from_iter(site.memory.iter().map(|node| node.address.to_string()));
+    let unmark = async move {
+        let pool = Pool::open_now(&addresses, &Secrets::none()).await.unwrap();
+        for member in pool.members() {
+            let link = pool.link(member, Lane::Bulk).await.unwrap();
+            for address in (1..=6).map(|entry| 256 * entry) {
+                let mut entry = link.read(address, 248).await.unwrap().to_vec();
+                assert_eq!(std::mem::take(&mut entry[242]), 1);
+                entry.extend(checksum(&entry).to_le_bytes());
+                link.write(address, 256, entry.into()).await.unwrap();
+            }
+        }
+    };
+    block_on(unmark).unwrap();
+
+    site.restart_compute();
+    eventually("the count", || (site.status()["same_zone_bytes"].as_u64() > Some(0)).then_some(()));
+    succeeds(&site.line("repair"));
+    for zone in [[0, 1], [4, 5]] {
+        site.read_without(&zone, KEYS);
+    }
 }
 
 #[test]

@@ -12,6 +12,9 @@ fn bad_flags_are_named_and_change_nothing() {
     fails(&format!("{memory} --size 64MiB --bandwidth 2GB"), "expected a rate");
     fails(&format!("{memory} --size 64MiB --listen 7000"), "HOST:PORT");
     fails("compute --pool 127.0.0.1:1 --threads 0", "--threads");
+    fails("init --pool 127.0.0.1:1 --zones [a,b,a]", "a zone's name");
+    fails("import --from localhost", "HOST:PORT");
+    fails("status --pool 127.0.0.1:1 --log warning", "expected error, warn");
     fails("compute", "--pool");
     fails("dev --compute 0", "--compute");
     assert_eq!(parent.path().read_dir().unwrap().count(), 0);
@@ -23,7 +26,11 @@ fn flags_come_from_the_environment_unless_given() {
     let memory = Tenure::start_with("memory --size 64MiB --allow-volatile", |command| {
         command.env("TENURE_LISTEN", port.address.to_string()).env("TENURE_DIR", directory.path());
         command.envs([("TENURE_SIZE", "1KiB"), ("TENURE_DELAY", "5us"), ("TENURE_BANDWIDTH", "2Gbit")]);
-        command.env("TENURE_LOG_FORMAT", "json");
+        command.envs([
+            ("TENURE_LOG_FORMAT", "JSON\r"),
+            ("TENURE_SECRET_FILE", ""),
+            ("TENURE_NO_TLS", "false"),
+        ]);
     });
     let mut init = Tenure::start_with("init", |command| {
         command

@@ -36,7 +36,8 @@ impl Secured {
         let (secret, password) =
             (file(&directory, "secret", "sesame"), file(&directory, "password", "swordfish"));
         let admin = file(&directory, "admin", "root");
-        let listener = format!("--secret-file {secret} --tls-cert {node} --tls-key {node} --log debug");
+        let listener =
+            format!("--secret-file {secret} --tls-cert {node} --tls-key {node} --tls-ca {ca} --log debug");
         let words = |line: String| line.split(' ').map(str::to_owned).collect();
         let client = ClientOptions {
             password: Some("swordfish".into()),
@@ -47,7 +48,7 @@ impl Secured {
             memory_bytes: 64 << 20,
             init_flags: words(format!("--secret-file {secret} --tls-ca {ca}")),
             compute_flags: words(format!(
-                "{listener} --tls-ca {ca} --password-file {password} --admin-password-file {admin}"
+                "{listener} --password-file {password} --admin-password-file {admin}"
             )),
             memory_flags: words(listener),
             client: client.clone(),
@@ -170,7 +171,8 @@ fn a_bad_certificate_is_refused_with_its_reason() {
         &serve("foreign", &Authority::new("theirs"), "127.0.0.1", FAR_FUTURE).0,
         "not signed by an authority",
     );
-    fails(&serve("expired", &authority, "127.0.0.1", 2020).0, "expired");
+    let (_, mut expired, _port) = serve("expired", &authority, "127.0.0.1", 2020);
+    assert!(!expired.wait().success() && expired.output().contains("certificate expired"));
     let misnamed = serve("misnamed", &authority, "tenure.internal", FAR_FUTURE);
     fails(&misnamed.0, "--tls-name");
     succeeds(&format!("{} --tls-name tenure.internal", misnamed.0));
@@ -218,10 +220,18 @@ fn every_credential_can_be_replaced_under_load_and_none_is_ever_shown() {
 
     successor.issue("127.0.0.1", FAR_FUTURE, &cluster.path("issued"));
     let new_key = fs::read_to_string(cluster.path("issued")).unwrap();
-    step("ca", &both, compute_nodes, "reloaded the TLS authorities");
+    for (years, cause) in
+        [(2019..=2020, "expired at 2020"), (FAR_FUTURE..=FAR_FUTURE, "not valid until 2999")]
+    {
+        cluster.authority.issue_for("127.0.0.1", years, &cluster.path("untimely"));
+        step("node", &fs::read_to_string(cluster.path("untimely")).unwrap(), everyone, cause);
+    }
+    step("node", &new_key, everyone, "not signed by an authority");
+    step("node", "", everyone, "holds no certificate");
+    step("ca", &both, everyone, "reloaded the TLS authorities");
     step("node", &new_key[..new_key.len() - 40], everyone, "keeping the TLS certificate");
     step("node", &new_key, everyone, "reloaded the TLS certificate");
-    step("ca", &successor.pem(), compute_nodes, "reloaded the TLS authorities");
+    step("ca", &successor.pem(), everyone, "reloaded the TLS authorities");
     assert_eq!(load.finish(), Vec::<String>::new());
 
     let (seed, status) =
