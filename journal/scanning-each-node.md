@@ -65,3 +65,5 @@ that map alive again. The plan remembers 1,024 addresses.
 
 On the cluster port `DBSIZE` still counts what the node owns.
 `KEYS` and `RANDOMKEY` are unknown commands, so they cannot mislead.
+
+Later, [B176](bugs/B176-map-names-no-lister.md) showed that a map could still lack a lister, and maps are now checked for one.

@@ -1,6 +1,6 @@
 # B126: `MOVED` to the node itself makes redis-py 4.6 scan no keys, and gives coredis errors
 
-- **Status.** Fixed, except for a client that stalls in a fleet that has shrunk to one node. It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
+- **Status.** Fixed, the last of it by [the last section](#no-node-redirects-to-itself). It showed in 3 runs of 3 on `35b3e5e`, and not on 0.3.0 (2 runs), so it is a regression. The control passed.
 - **Found by** running libraries and versions that the manual does not name through a join and a leave, and reading how they handle `MOVED`.
 - **Shows as** `scan_iter()` ending with **0 keys of 100 and no error**, again and again, for redis-py 4.6.0 with its defaults and one thread.
   coredis 6.9.0 raises `Unable to map slot N to a primary node` (2 runs of 2; none on 0.3.0).
@@ -26,3 +26,19 @@ These were judged on paper:
 | Close every connection whose slot comes back | ioredis then leaves the node out of its scans. |
 | Serve a lone request, long after the redirect | A sender that stalls defeats it, which was B23. |
 | `ASK` to the node itself | No release has sent `ASK`, and clients written for Tenure do not follow it. |
+
+## No node redirects to itself
+
+The 100 ms were a guess about the client, so they went, with all three redirects to the same node:
+
+| Case | Now |
+|---|---|
+| A slot has come back, and the node is alone | `TRYAGAIN`, and a close. This is an error in a planned leave, which the manual lists. |
+| The same for go-redis | By way of another node, as for everybody. Its pools are closed when the slot comes back, so this is rare. |
+| News for blocking redis-rs (B161) | By way of another node, or else of the one that has gone: the library fetches a map first, and tries again after the refusal. |
+
+I looked again for a way to serve a lone node's client with no error. A client that only follows `MOVED` can be served or sent to a live address. Serving it can swap two writes, and the only live address is the same one.
+`ASK` would do, since `ASKING` proves that the client has seen the reply, but it is a redirect to itself all the same, and no release has sent one.
+
+So `a_client_that_only_follows_redirects_…` now allows `TRYAGAIN` and a close from a node that is alone, just where it allowed a redirect to itself and a close from any node.
+`redirect_to_itself --paused` no longer shows. `serving::libraries::a_node_that_is_alone_does_not_redirect_to_itself` fails on `9493c1a`.

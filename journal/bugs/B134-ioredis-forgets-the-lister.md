@@ -1,6 +1,6 @@
 # B134: in a rolling restart, default ioredis scans no keys and reports no error
 
-- **Status.** Fixed, except as noted below. It showed in 3 runs of 3 on `35b3e5e`. The control passed. So did one run on 0.3.0, whose nodes covered a leaver's keys for 30 s.
+- **Status.** Fixed, by [the last section](#the-elders-were-removed). It showed in 3 runs of 3 on `35b3e5e`. The control passed. So did one run on 0.3.0, whose nodes covered a leaver's keys for 30 s.
 - **Found by** following up [B125](B125-scan-after-a-redirect.md) with the version and settings that the manual names.
 - **Shows as** a sweeper with ioredis 6.2.0 listing **0 keys of 100**, scan after scan, once the lister and then its successor have been restarted at their addresses. No request fails.
   A client that also sends commands with keys recovers when one of them makes it fetch a map.
@@ -24,3 +24,11 @@ These were judged on paper:
 | Always appoint the oldest process | After one rolling restart every address lists, for every client. |
 | Every node lists everything for ioredis | It is the only complete cure, and repeats each key 96 times. |
 | Fail the scan unless the lister has a connection from that client | ioredis connects only when it first needs a node, and one address has many clients. |
+
+## The elders were removed
+
+They left five cases open, and each needed another thing that a node cannot see. Now every node lists every key for ioredis, which the table above calls the only complete cure. That deleted the elders,
+the record of estranged addresses and a message between nodes. The cost is the repeats: a program that scans each of 96 nodes does 96 times the work, and the manual says to scan one.
+
+`ioredis_forgets_lister --idle` no longer shows. `serving::scanning::a_library_that_drops_a_living_lister_still_finds_every_key` now ends connections in good order too, down to the last, and fails on `9493c1a`.
+What is left is an ioredis that cannot be recognised: no name, no ready check, and RESP2.

@@ -9,3 +9,4 @@
 - **Cost.** So is a nameless redis-py, which is safe.
 - **Left.** In RESP2 it sends no such request, and still loses the update (`nameless_node_redis_watches --resp2`). By the code, so it does with `maintNotifications` disabled.
 - **Test.** `serving::libraries::a_greeting_shows_which_clients_may_not_watch_whatever_their_names`. The script is `nameless_node_redis_watches`.
+- **Since then,** [a client's name can declare its watches](B20-watch-commits-unwatched.md#a-name-that-declares-the-watch), which makes these set-ups safe too.

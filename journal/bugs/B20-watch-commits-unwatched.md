@@ -36,3 +36,30 @@ and otherwise retries. It saved the update in 3 runs of 3. But a client made by 
 
 **No rule that ignores the library can work.** Take two clients that watch a key and lose their node. One does not notice, and commits. The other notices, gives up, and later sends the same commands as a plain transaction.
 Every node gets the same bytes from both, so even a record in the pool must treat them alike. The first must fail, so the second would too, for as long as any watch may last.
+
+## A name that declares the watch
+
+That proof needs one client to send both watched and plain transactions. A client whose name begins with `watch:` declares that it does not, so an `EXEC` with no watch on its connection has lost one.
+
+The name must come again with each connection. By the libraries' sources, and for GLIDE, whose core is compiled, by trial:
+
+| Library | Sends the name of its options | A name set by a command |
+|---|---|---|
+| ioredis 6.2.0 | In its handshake, before `SETINFO` and before it resends anything | Not repeated |
+| node-redis 6.4.0 | In `HELLO`, or in RESP2 just after it, before `SETINFO` | Not repeated |
+| redis-py 8.2.1 | In `on_connect`, before `SETINFO` | Not repeated |
+| go-redis 9.17.2 | With its `HELLO` | Not repeated |
+| GLIDE 2.6.2 | On each connection for keys | Not tried |
+| redis-rs 1.8.6 | Has no such option | Not repeated |
+
+The last column is a trap: a refused program that sends `CLIENT SETNAME watch:x` itself would have become silently unsafe. So the name lifts a refusal only if it came before the library's version and its
+other marks (`Session::set_name`). redis-rs therefore stays refused.
+
+**Two `WATCH`es.** After a reconnection between them, the new connection shows one watch, and nothing can tell. So a program with two must never work at all: its `EXEC` is refused when both arrive.
+Refusing the second `WATCH` itself was the first idea. But ioredis sends `UNWATCH` to any node, so a connection can keep a stale watch, and a program that stops at the error would never clear it. A refused `EXEC` does.
+Dropping the watch at the second let a third commit.
+
+**Left.** An abandoned watch on the same slot can stand in for a lost one, if the client comes back to that connection with no change of owner between, which takes relays.
+Tasks that share one connection can spend each other's watches, as on Valkey.
+
+`tests/clients/check_watches.py` runs 22 named set-ups through a restart, a join, a leave and a kill, and none commits. `serving::named_watches` fails on `9493c1a`.
