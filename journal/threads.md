@@ -1,4 +1,4 @@
-# A node's threads: messages or locks
+# Threads: messages, locks, or a node each
 
 ## The problem
 
@@ -39,11 +39,24 @@ Thousands of requests a second, in alternating runs, on 16 cores of a machine wh
 | Unpipelined, one letter | 380, 363, 358 | 363 |
 | Unpipelined, locks | 360, 366, 364 | 364 |
 
-## The choice
+## The first choice
 
-Messages stay. Locks gained nothing, and would have cost the simulator its determinism. One letter's gain is inside the noise.
+Messages stayed. Locks gained nothing, and would have cost the simulator its determinism. One letter's gain is inside the noise.
 
 We had expected locks to win on hits. We think, but did not measure, that they only move the same traffic: the mutex, the entry's
 read count and the value itself still change cores, where a message moves the request and the reply.
 
-The design that avoids the cost is one node for each core, which lets the client do the routing. The docs recommend it.
+## Every thread is a node
+
+The table's best row needs no code for threads at all, and messages had also cost a wrong answer ([B162](bugs/B162-write-passed-between-threads.md)).
+So `--threads N` now starts N nodes on N ports, and the channels between threads are gone. The figures above were not measured again.
+
+| Question | Chosen | Not chosen, on paper |
+|---|---|---|
+| Ports | The next ones, passing over the process's any-key and metrics ports | Refusing the clash. Our own scripts put the any-key port right after the cluster's, so others' will too |
+| Metrics | One port, which asks each node by a message, and adds up | A port each. An unchanged Prometheus would silently read one node in N |
+| Scripts | One library for the process | One each. A pool of connections to the any-key port would load a script on one node, and call it on another |
+| `CLIENT LIST` and `KILL` | The asked node's. Ids differ across the process, so that an id never names a stranger | The process's. Cluster clients ask every node, and would see each connection N times |
+| The any-key port's requests for a node of the same process | TCP, as for any other | A shortcut, which is what was just deleted |
+
+It costs N times the connections, and a frozen process costs a client one time-out for each port.

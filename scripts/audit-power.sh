@@ -26,7 +26,7 @@ power_on() {
 }
 
 start_compute() {
-    "$binaries/tenure" compute --listen "127.0.0.1:700$1" --any-key-listen "127.0.0.1:701$1" --pool "$pool" \
+    "$binaries/tenure" compute --listen "127.0.0.1:70${1}0" --any-key-listen "127.0.0.1:70${1}9" --pool "$pool" \
         --cache 2MiB --threads $(($1 % 2 + 1)) >>"$work/compute$1.log" 2>&1 &
     compute_pids[$1]=$!
 }
@@ -80,8 +80,8 @@ done
 for node in "${compute[@]}"; do start_compute "$node"; done
 sleep 3
 
-nodes=127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003
-"$binaries/tenure-audit" run --nodes "$nodes" --any-key "${nodes//:700/:701}" --memory "$pool" --copies "$copies" \
+nodes=127.0.0.1:7000,127.0.0.1:7010,127.0.0.1:7020,127.0.0.1:7030
+"$binaries/tenure-audit" run --nodes "$nodes" --any-key 127.0.0.1:7009,127.0.0.1:7019,127.0.0.1:7029,127.0.0.1:7039 --memory "$pool" --copies "$copies" \
     --sentries 32 --out "$work/record.json" --duration $((faults * seconds_a_fault + 10))s &
 audit=$!
 for ((fault = 0; fault < faults; fault++)); do

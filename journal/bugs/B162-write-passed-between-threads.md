@@ -1,5 +1,6 @@
 # B162: a write that queues between two threads lands after its client gave up
 
+- **Status.** Gone with its cause: [every thread is now a node](../threads.md#every-thread-is-a-node), so no write waits between threads. The fix below, and its test, went too.
 - **Found by** reading the code behind [B139](B139-queued-write-lands-late.md), and then overloading one thread of a node with `--threads 2`. No fault is needed.
 - **Showed as** an acknowledged `SET` being undone, in both of two time-outs whose write had to cross threads. 80 connections on one thread had pipelined `HGET`s of a large hash that the other owned.
 - **Cause.** A thread gives its mailbox 4 ms a turn, and reads its own clients in between. With half a second of work in the mailbox, the client's retry and its next write came directly, and ran first.

@@ -13,7 +13,8 @@ PATIENCE_SECONDS = 60
 # After the first nodes come one that joins, and a gateway with two ports.
 GATEWAY = COMPUTE_NODES + 1
 ANY_KEY = GATEWAY + 1
-PORTS = ANY_KEY + 1
+# The gateway has two threads, and the second takes the port after its any-key port.
+PORTS = ANY_KEY + 2
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:

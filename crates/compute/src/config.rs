@@ -1,11 +1,12 @@
 use std::time::Duration;
 
+use tenure_host::host_and_port;
 use tenure_verbs::Secrets;
 
-/// A compute node's settings.
+/// The settings of a compute process, or of one of its nodes.
 #[derive(Clone)]
 pub struct Config {
-    /// For cluster clients and for peers.
+    /// For cluster clients and for peers. Further nodes take the next ports.
     pub listen: String,
     /// The `host:port` that slot maps name.
     pub advertise: String,
@@ -20,6 +21,7 @@ pub struct Config {
     pub admin_passwords: Secrets,
     /// Divided among the threads.
     pub cache_bytes: usize,
+    /// Each is a node.
     pub threads: usize,
     /// A port that serves every key and never redirects, for clients without cluster support.
     pub any_key_listen: Option<String>,
@@ -60,6 +62,23 @@ impl Config {
         }
     }
 
+    /// Of each thread's node. Their ports follow `listen`, passing over the process's other ports. `None` if they run out.
+    pub(crate) fn of_nodes(&self) -> Option<Vec<Config>> {
+        let port_of = |address: &String| Some(host_and_port(address)?.1);
+        let (first, others) = (port_of(&self.listen)?, [&self.any_key_listen, &self.metrics_listen]);
+        let is_free = |&port: &u16| others.into_iter().flatten().all(|other| port_of(other) != Some(port));
+        let mut ports = std::iter::once(first).chain((first..=u16::MAX).skip(1).filter(is_free));
+        let node = |port: u16| {
+            let shifted = |address: &String| {
+                let port = port_of(address)?.checked_add(port - first)?;
+                Some(format!("{}:{port}", address.rsplit_once(':')?.0))
+            };
+            let (listen, advertise) = (shifted(&self.listen)?, shifted(&self.advertise)?);
+            Some(Config { listen, advertise, cache_bytes: self.cache_bytes / self.threads, ..self.clone() })
+        };
+        (0..self.threads).map(|_| node(ports.next()?)).collect()
+    }
+
     pub(crate) fn has_passwords(&self) -> bool {
         !self.passwords.is_empty() || !self.admin_passwords.is_empty()
     }
@@ -67,5 +86,26 @@ impl Config {
     /// A peer can reach every key, so where there is no cluster secret it must know a client password.
     pub(crate) fn peer_secrets(&self) -> &Secrets {
         if self.secrets.is_empty() { &self.passwords } else { &self.secrets }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_take_the_next_ports_that_the_process_has_no_other_use_for() {
+        let config = Config {
+            advertise: "name:9000".into(),
+            any_key_listen: Some("[::]:7001".into()),
+            threads: 3,
+            ..Config::new("[::]:7000", Vec::new())
+        };
+        let nodes = config.of_nodes().unwrap().into_iter().map(|node| node.listen + " " + &node.advertise);
+        assert_eq!(
+            Vec::from_iter(nodes),
+            ["[::]:7000 name:9000", "[::]:7002 name:9002", "[::]:7003 name:9003"]
+        );
+        assert!(Config { advertise: "name:65534".into(), ..config }.of_nodes().is_none());
     }
 }

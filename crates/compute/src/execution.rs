@@ -220,8 +220,7 @@ async fn run_listing(worker: &Worker, partition: PartitionId, listing: Listing) 
             worker.encode(Protocol::Resp2, |reply| reply.integer(count as i64))
         }
         Listing::MapLife => {
-            let lives = worker.gather(|worker| worker.clients.longest_map_life()).await;
-            let life = lives.into_iter().flatten().max().unwrap_or_default();
+            let life = worker.clients.longest_map_life();
             worker.encode(Protocol::Resp2, |reply| reply.integer(life.as_secs() as i64))
         }
         Listing::Scan { from_hash, count, kind } => {

@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -42,27 +41,6 @@ impl HotKey {
 pub struct Hottest {
     pub keys: Vec<HotKey>,
     pub slots: Vec<(u16, u32)>,
-}
-
-impl Hottest {
-    /// The `most` hottest keys and slots of several threads together, hottest first.
-    pub fn sum(threads: Vec<Hottest>, most: usize) -> Hottest {
-        let (mut keys, mut slots) = (BTreeMap::<Vec<u8>, HotKey>::new(), BTreeMap::<u16, u32>::new());
-        for thread in threads {
-            for HotKey { key, slot, reads, writes, .. } in thread.keys {
-                let sum = keys.entry(key.clone()).or_insert(HotKey { key, slot, ..HotKey::default() });
-                (sum.reads, sum.writes) = (sum.reads + reads, sum.writes + writes);
-            }
-            thread.slots.into_iter().for_each(|(slot, rate)| *slots.entry(slot).or_default() += rate);
-        }
-        let mut keys: Vec<_> = keys.into_values().filter(|key| key.requests() > 0).collect();
-        let mut slots: Vec<_> = slots.into_iter().filter(|&(_, rate)| rate > 0).collect();
-        keys.sort_by_key(|key| Reverse(key.requests()));
-        slots.sort_by_key(|&(_, rate)| Reverse(rate));
-        keys.truncate(most);
-        slots.truncate(most);
-        Hottest { keys, slots }
-    }
 }
 
 #[derive(Default)]
@@ -117,10 +95,17 @@ impl Heat {
         self.tally.borrow_mut().unreported.drain().collect()
     }
 
-    pub fn hottest(&self) -> Hottest {
+    /// The `most` hottest keys and slots, hottest first.
+    pub fn hottest(&self, most: usize) -> Hottest {
         let mut tally = self.tally.borrow_mut();
         self.turn_window(&mut tally);
-        tally.last_window.clone()
+        let Hottest { mut keys, mut slots } = tally.last_window.clone();
+        keys.retain(|key| key.requests() > 0);
+        slots.retain(|&(_, rate)| rate > 0);
+        keys.sort_by_key(|key| Reverse(key.requests()));
+        keys.truncate(most);
+        slots.truncate(most);
+        Hottest { keys, slots }
     }
 
     #[cold]

@@ -1,7 +1,7 @@
 //! The compute node: everything between a client's socket and the store.
 //!
-//! A node has one [`WorkerTask`] for each thread, which runs a worker with its own runtime, pool links, store and share of
-//! the client connections. Workers share only their mailboxes and a few tables.
+//! A [`Process`] has one [`NodeTask`] for each thread. Each is a node of its own, with its own address, runtime, pool links,
+//! store and clients. The nodes of a process reach each other as any others do.
 //!
 //! The modules are layers, and each uses only those below it:
 //!
@@ -10,7 +10,7 @@
 //! | `node` | Starts the threads, and leaves the cluster |
 //! | `serving` | Accepts connections, reads their requests and writes their replies |
 //! | `commands`, `metrics` | Answers a request about the node; redirects one that has keys, or admits it as an operation |
-//! | `forward` | Carries channels to sibling threads and other nodes, and admits the operations that come on them |
+//! | `forward` | Carries channels to other nodes, and admits the operations that come on them |
 //! | `routing` | Gives an operation to this worker's store or to a channel, or holds it until its partition is served |
 //! | `execution` | Runs it when the store calls back, which encodes the reply |
 //! | `replies` | Puts the reply in its connection's or its channel's queue, which the layer that owns the socket empties |
@@ -39,5 +39,5 @@ mod work;
 mod worker;
 
 pub use config::Config;
-pub use node::{Error, LONGEST_LEAVE, Node, PlannerTask, WorkerTask};
+pub use node::{Error, LONGEST_LEAVE, NodeTask, PlannerTask, Process};
 pub use shared::Handle;

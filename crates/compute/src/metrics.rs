@@ -1,4 +1,4 @@
-//! The node's counters and gauges. `INFO` and `/metrics` show the same readings.
+//! Counters and gauges. `INFO` shows a node's, and `/metrics` the same for all the nodes of a process together.
 
 use tenure_commands::commands;
 use tenure_host::{monitoring, time_busy};
@@ -12,7 +12,7 @@ use crate::worker::Worker;
 enum Kind {
     Counter,
     Gauge,
-    /// A gauge of which every thread has its own estimate, so the node's is the largest.
+    /// A gauge of which every node has its own estimate, so a process's is the largest.
     Level,
 }
 
@@ -34,10 +34,26 @@ impl Reading {
     }
 }
 
-/// What `/metrics` shows. `None` if a thread does not answer.
-pub async fn exposition(worker: &Worker) -> Option<String> {
-    let mut text: String = read_node(worker).await?.iter().map(Reading::exposition).collect();
-    let histograms = read_histograms(worker).await?;
+/// One node's part of `/metrics`.
+pub struct Report {
+    thread: u16,
+    readings: Vec<Reading>,
+    histograms: Vec<Histogram>,
+    busy_seconds: f64,
+}
+
+pub fn report(worker: &Worker) -> Report {
+    let (readings, histograms) = (read(worker), worker.latencies.read());
+    Report { thread: worker.node.thread, readings, histograms, busy_seconds: time_busy().as_secs_f64() }
+}
+
+pub fn exposition(mut reports: Vec<Report>) -> String {
+    reports.sort_by_key(|report| report.thread);
+    let busy =
+        Vec::from_iter(reports.iter().map(|it| (format!("{{worker=\"{}\"}}", it.thread), it.busy_seconds)));
+    let Report { readings, histograms, .. } = reports.into_iter().reduce(add).expect("a process has a node");
+    let mut text: String = readings.iter().map(Reading::exposition).collect();
+    let histograms = Vec::from_iter(of_used_commands(histograms));
     text += &monitoring::exposition(
         "tenure_command_duration_seconds",
         "histogram",
@@ -56,11 +72,17 @@ pub async fn exposition(worker: &Worker) -> Option<String> {
         "tenure_worker_busy_seconds_total",
         "counter",
         "Time that a worker would have needed had it been saturated",
-        worker
-            .gather(|worker| (format!("{{worker=\"{}\"}}", worker.thread), time_busy().as_secs_f64()))
-            .await?,
+        busy,
     );
-    Some(text)
+    text
+}
+
+fn add(mut sum: Report, other: Report) -> Report {
+    for (sum, Reading { value, .. }) in sum.readings.iter_mut().zip(other.readings) {
+        sum.value = if sum.kind == Kind::Level { sum.value.max(value) } else { sum.value + value };
+    }
+    sum.histograms.iter_mut().zip(&other.histograms).for_each(|(sum, histogram)| sum.add(histogram));
+    sum
 }
 
 fn samples(command: &str, histogram: &Histogram) -> Vec<(String, f64)> {
@@ -79,7 +101,7 @@ fn samples(command: &str, histogram: &Histogram) -> Vec<(String, f64)> {
 }
 
 /// The fields of `INFO commandstats`.
-pub async fn command_stats(worker: &Worker) -> Option<Vec<(String, String)>> {
+pub fn command_stats(worker: &Worker) -> Vec<(String, String)> {
     let field = |(command, histogram): (&str, Histogram)| {
         let (calls, Histogram { microseconds, errors, .. }) = (histogram.calls(), histogram);
         let mean = microseconds as f64 / calls as f64;
@@ -87,34 +109,18 @@ pub async fn command_stats(worker: &Worker) -> Option<Vec<(String, String)>> {
             format!("calls={calls},usec={microseconds},usec_per_call={mean:.2},failed_calls={errors}");
         (format!("cmdstat_{command}"), value)
     };
-    Some(read_histograms(worker).await?.into_iter().map(field).collect())
+    of_used_commands(worker.latencies.read()).map(field).collect()
 }
 
-/// Of each command that has been used, over all threads.
-async fn read_histograms(worker: &Worker) -> Option<Vec<(&'static str, Histogram)>> {
-    let mut sums: Vec<_> = commands().map(|command| (command.name, Histogram::default())).collect();
-    for histograms in worker.gather(|worker| worker.latencies.read()).await? {
-        sums.iter_mut().zip(&histograms).for_each(|((_, sum), histogram)| sum.add(histogram));
-    }
-    sums.retain(|(_, sum)| sum.calls() > 0);
-    Some(sums)
-}
-
-/// All threads together. `None` if one of them does not answer.
-pub async fn read_node(worker: &Worker) -> Option<Vec<Reading>> {
-    worker.gather(read).await?.into_iter().reduce(|mut sums, readings| {
-        for (sum, Reading { value, .. }) in sums.iter_mut().zip(readings) {
-            sum.value = if sum.kind == Kind::Level { sum.value.max(value) } else { sum.value + value };
-        }
-        sums
-    })
+fn of_used_commands(histograms: Vec<Histogram>) -> impl Iterator<Item = (&'static str, Histogram)> {
+    commands().map(|command| command.name).zip(histograms).filter(|(_, histogram)| histogram.calls() > 0)
 }
 
 #[rustfmt::skip]
-fn read(worker: &Worker) -> Vec<Reading> {
+pub fn read(worker: &Worker) -> Vec<Reading> {
     use Kind::{Counter, Gauge, Level};
     let (counters, clock, mut traffic) = (&worker.counters, worker.store.clock(), traffic_counts(&worker.pool));
-    for (count, planners) in traffic.iter_mut().zip(&worker.node.planner_traffic).filter(|_| worker.thread == 0) {
+    for (count, planners) in traffic.iter_mut().zip(&worker.node.process.planner_traffic).filter(|_| worker.node.thread == 0) {
         *count += planners.load(std::sync::atomic::Ordering::Relaxed);
     }
     let [frames, verbs, bytes_in, bytes_out] = traffic;
@@ -136,11 +142,11 @@ fn read(worker: &Worker) -> Vec<Reading> {
         ("Clients", Counter, "login_timeouts", counters.login_timeouts.get(), "Connections closed because they did not log in"),
         ("Clients", Counter, "denied_commands", counters.denied_commands.get(), "NOPERM replies"),
         ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients"),
-        ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the threads would have needed had they been saturated"),
+        ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the thread would have needed had it been saturated"),
         ("Stats", Counter, "redirects", counters.redirects.get(), "MOVED replies"),
         ("Stats", Counter, "refusals", counters.refusals.get(), "TRYAGAIN replies"),
         ("Stats", Counter, "unknown_outcomes", counters.unknown_outcomes.get(), "UNKNOWN replies"),
-        ("Stats", Counter, "forwarded_requests", counters.forwarded.get(), "Requests passed to another thread or node"),
+        ("Stats", Counter, "forwarded_requests", counters.forwarded.get(), "Requests passed to another node"),
         ("Stats", Counter, "shared_reads", counters.shared_reads.get(), "Forwarded reads that joined another's question"),
         ("Stats", Gauge, "held_requests", worker.lanes.held_count() as u64, "Requests waiting for their partition to be served"),
         ("Pool", Counter, "pool_round_trips", frames, "Frames sent to memory nodes"),

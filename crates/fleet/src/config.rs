@@ -18,9 +18,9 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Of each compute node.
     pub cache_bytes: u64,
-    /// Of each compute node.
+    /// Of each compute process. Each thread is a node to the cluster, with a port of its own.
     pub threads: usize,
-    /// Compute node `n` listens on this port plus `n`. `None` picks free ports.
+    /// Compute nodes listen on this port and the next ones. `None` picks free ports.
     pub first_compute_port: Option<u16>,
     /// Memory node `n` listens on this port plus `n`. `None` picks free ports.
     pub first_memory_port: Option<u16>,

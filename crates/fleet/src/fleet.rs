@@ -43,7 +43,8 @@ impl fmt::Display for NodeId {
 
 struct Node {
     process: Process,
-    port: Port,
+    /// One for each thread.
+    ports: Vec<Port>,
     arguments: Vec<String>,
     /// Spent by the processes that this node ran before its last restart.
     earlier_cpu_seconds: f64,
@@ -80,11 +81,11 @@ impl Fleet {
     pub fn add_memory(&mut self) -> Result<NodeId> {
         let number = self.ids().filter(|id| !id.is_compute()).count();
         let id = NodeId::Memory(number);
-        let port = numbered_port(self.config.first_memory_port, number)?;
+        let ports = numbered_ports(self.config.first_memory_port, number, 1)?;
         let (directory, size) = (self.data_directory(id), self.config.memory_bytes);
         let mut arguments = words(&[&"memory", &"--dir", &directory.display(), &"--size", &size]);
         arguments.extend_from_slice(&self.config.memory_flags);
-        self.add(id, port, arguments, Arc::default(), Vec::new())
+        self.add(id, ports, arguments, Arc::default(), Vec::new())
     }
 
     /// Starts a compute node and returns at once.
@@ -95,7 +96,7 @@ impl Fleet {
     /// Like [`Self::add_compute`], with more flags for this node only.
     pub fn add_compute_with(&mut self, flags: &[&str]) -> Result<NodeId> {
         let number = self.ids().filter(|id| id.is_compute()).count();
-        let port = numbered_port(self.config.first_compute_port, number)?;
+        let ports = numbered_ports(self.config.first_compute_port, number, self.config.threads)?;
         let (reach, mut proxies) = (Arc::<Reach>::default(), Vec::new());
         let mut pool = self.memory_addresses();
         if self.config.cuttable_links {
@@ -111,7 +112,7 @@ impl Fleet {
             words(&[&"compute", &"--pool", &pool, &"--cache", &cache, &"--threads", &threads]);
         arguments.extend_from_slice(&self.config.compute_flags);
         arguments.extend(flags.iter().map(ToString::to_string));
-        self.add(NodeId::Compute(number), port, arguments, reach, proxies)
+        self.add(NodeId::Compute(number), ports, arguments, reach, proxies)
     }
 
     /// Sends SIGTERM and returns at once.
@@ -226,12 +227,18 @@ impl Fleet {
     }
 
     pub fn address(&self, id: NodeId) -> Result<SocketAddr> {
-        Ok(self.node(id)?.port.address)
+        Ok(self.node(id)?.ports[0].address)
     }
 
-    /// Of the running compute nodes.
+    /// Of each of its threads.
+    pub fn addresses(&self, id: NodeId) -> Result<Vec<SocketAddr>> {
+        Ok(self.node(id)?.ports.iter().map(|port| port.address).collect())
+    }
+
+    /// Of every thread of the running compute nodes.
     pub fn compute_addresses(&mut self) -> Vec<SocketAddr> {
-        self.running().iter().filter(|id| id.is_compute()).map(|id| self.nodes[id].port.address).collect()
+        let running = self.running().into_iter().filter(|id| id.is_compute());
+        running.flat_map(|id| &self.nodes[&id].ports).map(|port| port.address).collect()
     }
 
     /// The value for a `--pool` flag.
@@ -248,7 +255,7 @@ impl Fleet {
     }
 
     fn memory_addresses(&self) -> Vec<SocketAddr> {
-        self.nodes.iter().filter(|(id, _)| !id.is_compute()).map(|(_, node)| node.port.address).collect()
+        self.nodes.iter().filter(|(id, _)| !id.is_compute()).map(|(_, node)| node.ports[0].address).collect()
     }
 
     fn node(&self, id: NodeId) -> Result<&Node> {
@@ -267,16 +274,16 @@ impl Fleet {
     fn add(
         &mut self,
         id: NodeId,
-        port: Port,
+        ports: Vec<Port>,
         mut arguments: Vec<String>,
         reach: Arc<Reach>,
         proxies: Vec<Proxy>,
     ) -> Result<NodeId> {
-        arguments.extend(words(&[&"--listen", &port.address]));
+        arguments.extend(words(&[&"--listen", &ports[0].address]));
         let process = self.spawn(&id.to_string(), &arguments)?;
         self.nodes.insert(
             id,
-            Node { process, port, arguments, earlier_cpu_seconds: 0.0, reach, _proxies: proxies },
+            Node { process, ports, arguments, earlier_cpu_seconds: 0.0, reach, _proxies: proxies },
         );
         Ok(id)
     }
@@ -316,15 +323,17 @@ impl Fleet {
     fn check_ready(&self, id: NodeId, owners: &[SocketAddr]) -> Result<()> {
         let node = self.node(id)?;
         if !id.is_compute() {
-            TcpStream::connect(node.port.address)?;
+            TcpStream::connect(node.ports[0].address)?;
         } else if !node.reach.is_cut.load(Ordering::SeqCst) {
             let options = ClientOptions { timeout: Duration::from_secs(2), ..self.config.client.clone() };
-            let mut client = Client::connect_with(node.port.address, &options)?;
-            let state = client.fields(&["CLUSTER", "INFO"])?.remove("cluster_state").unwrap_or_default();
-            ensure!(state == "ok", "cluster_state is {state:?}");
-            let served = client.slots()?.into_iter().filter(|range| owners.contains(&range.owner));
-            let served: usize = served.map(|range| usize::from(range.last - range.first) + 1).sum();
-            ensure!(served == SLOTS, "{served} of {SLOTS} slots have a running owner");
+            for port in &node.ports {
+                let mut client = Client::connect_with(port.address, &options)?;
+                let state = client.fields(&["CLUSTER", "INFO"])?.remove("cluster_state").unwrap_or_default();
+                ensure!(state == "ok", "cluster_state is {state:?}");
+                let served = client.slots()?.into_iter().filter(|range| owners.contains(&range.owner));
+                let served: usize = served.map(|range| usize::from(range.last - range.first) + 1).sum();
+                ensure!(served == SLOTS, "{served} of {SLOTS} slots have a running owner");
+            }
         }
         Ok(())
     }
@@ -356,9 +365,15 @@ fn wait_for_exit(process: &mut Process, patience: Duration) -> Option<ExitStatus
     process.state().exit_status()
 }
 
-fn numbered_port(first: Option<u16>, number: usize) -> Result<Port> {
-    let port = first.map_or(0, |first| usize::from(first) + number);
-    Port::reserve(u16::try_from(port).with_context(|| format!("port {port} is out of range"))?)
+fn numbered_ports(first: Option<u16>, number: usize, count: usize) -> Result<Vec<Port>> {
+    let reserve = |port: usize| {
+        Port::reserve(u16::try_from(port).with_context(|| format!("port {port} is out of range"))?)
+    };
+    match first {
+        Some(first) => (usize::from(first) + number * count..).take(count).map(reserve).collect(),
+        None if count == 1 => Ok(vec![reserve(0)?]),
+        None => Port::reserve_row(count.try_into()?),
+    }
 }
 
 fn words(words: &[&dyn fmt::Display]) -> Vec<String> {

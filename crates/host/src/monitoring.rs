@@ -19,7 +19,7 @@ pub trait Monitored: Clone + 'static {
     fn metrics(&self) -> impl Future<Output = Result<String, &'static str>>;
     /// Fails only for what a restart would cure.
     fn health(&self) -> impl Future<Output = Result<(), &'static str>>;
-    fn readiness(&self) -> Result<(), &'static str>;
+    fn readiness(&self) -> impl Future<Output = Result<(), &'static str>>;
 }
 
 /// One metric in Prometheus's text format. Each sample has what follows the name: a suffix, labels or nothing.
@@ -70,7 +70,7 @@ async fn respond(stream: &Stream, request: &[u8], node: &impl Monitored) -> io::
     let (status, body) = match (words.next(), words.next()) {
         (Some(b"GET"), Some(b"/metrics")) => verdict(node.metrics().await),
         (Some(b"GET"), Some(b"/health")) => verdict(node.health().await.map(ok)),
-        (Some(b"GET"), Some(b"/ready")) => verdict(node.readiness().map(ok)),
+        (Some(b"GET"), Some(b"/ready")) => verdict(node.readiness().await.map(ok)),
         (Some(b"GET"), _) => ("404 Not Found", "try /metrics, /health or /ready\n".to_owned()),
         _ => ("405 Method Not Allowed", "only GET is served\n".to_owned()),
     };

@@ -20,7 +20,6 @@ struct Direction {
 pub(crate) struct Readiness {
     directions: [Direction; 2],
     hung_up_at: Option<Instant>,
-    hang_up_waker: Option<Waker>,
 }
 
 const READ: usize = 0;
@@ -30,7 +29,6 @@ impl Readiness {
     pub fn note(&mut self, event: Event, now: impl FnOnce() -> Instant) {
         if matches!(event, Event::HungUp(_)) {
             self.hung_up_at.get_or_insert_with(now);
-            self.hang_up_waker.take().into_iter().for_each(Waker::wake);
         }
         let unblocked = match event {
             Event::Readable(_) => READ..=READ,
@@ -144,11 +142,6 @@ impl Stream {
     /// When the host first told that the peer had closed its half, which is never before it did.
     pub fn hung_up_at(&self) -> Option<Instant> {
         self.0.readiness(|readiness| readiness.hung_up_at)
-    }
-
-    /// Whether or not what came before it has been read.
-    pub fn wake_at_hang_up(&self, waker: &Waker) {
-        self.0.readiness(|readiness| readiness.hang_up_waker = Some(waker.clone()));
     }
 
     /// See [`Host::acknowledge`].

@@ -28,12 +28,22 @@ impl Pool {
     /// Waits until one of the addresses leads to an initialised pool, and logs what it is waiting for.
     /// The addresses may be of any members, in any order.
     pub async fn open(addresses: &[impl AsRef<str>], secrets: &Secrets) -> Result<Pool, PoolError> {
+        Pool::open_telling(addresses, secrets, |_| ()).await
+    }
+
+    /// As [`Pool::open`], and `tell`s each new reason for waiting.
+    pub async fn open_telling(
+        addresses: &[impl AsRef<str>],
+        secrets: &Secrets,
+        tell: impl Fn(&str),
+    ) -> Result<Pool, PoolError> {
         let mut awaited = None;
         loop {
             match Pool::try_open(addresses, secrets, true).await {
                 Err(PoolError::NotReady(reason)) => {
                     if awaited.replace(reason.clone()).as_ref() != Some(&reason) {
                         tracing::info!("waiting for the pool: {reason}");
+                        tell(&reason);
                     }
                     sleep(RETRY).await;
                 }

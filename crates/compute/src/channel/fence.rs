@@ -6,14 +6,11 @@
 //! - To a new owner. The write can then run only if the partition comes back. So a node counts the partitions that
 //!   arrive, and runs a write only if its sender had heard of its partition's arrival.
 //!
-//! A permit is looked at when the write is executed, since it may wait in a lane, a mailbox and the store.
-//!
-//! Between the threads of one node a write needs no permit, since they can tell each other whose clients have hung up.
+//! A permit is looked at when the write is executed, since it may wait in a lane and in the store.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, Weak};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 
 use tenure_host::Instant;
 use tenure_pool::{PartitionId, SLOTS};
@@ -23,7 +20,7 @@ use tenure_pool::{PartitionId, SLOTS};
 pub struct Caller {
     pub name: u128,
     number: u64,
-    newest: Arc<AtomicU64>,
+    newest: Rc<Cell<u64>>,
 }
 
 /// Goes with a write from another node.
@@ -46,33 +43,19 @@ pub struct Witness {
     pub young_until: Instant,
 }
 
-type Sessions = Arc<Mutex<BTreeSet<u64>>>;
-
-/// While this lasts, all threads know that a session's client has hung up.
-pub struct HangUp(Sessions, u64);
-
-impl Drop for HangUp {
-    fn drop(&mut self) {
-        self.0.lock().expect("no holder panics").remove(&self.1);
-    }
-}
-
-/// One for each node, because a worker's channels may reach different threads.
 pub struct Fences {
-    newest_channels: Mutex<BTreeMap<u128, Weak<AtomicU64>>>,
-    arrivals: AtomicU64,
+    newest_channels: RefCell<BTreeMap<u128, Weak<Cell<u64>>>>,
+    arrivals: Cell<u64>,
     /// The count at each partition's latest arrival.
-    arrived: Box<[AtomicU64]>,
-    hung_up: Sessions,
+    arrived: Box<[Cell<u64>]>,
 }
 
 impl Default for Fences {
     fn default() -> Fences {
         Fences {
-            newest_channels: Mutex::default(),
-            arrivals: AtomicU64::new(0),
-            arrived: (0..SLOTS).map(|_| AtomicU64::new(0)).collect(),
-            hung_up: Sessions::default(),
+            newest_channels: RefCell::default(),
+            arrivals: Cell::new(0),
+            arrived: (0..SLOTS).map(|_| Cell::new(0)).collect(),
         }
     }
 }
@@ -80,40 +63,31 @@ impl Default for Fences {
 impl Fences {
     /// An opening that comes late may find no trace of newer channels. Its sender has heard of no arrival on it.
     pub fn open(&self, worker: u128, number: u64) -> Caller {
-        let mut channels = self.newest_channels.lock().expect("no holder panics");
+        let mut channels = self.newest_channels.borrow_mut();
         channels.retain(|_, newest| newest.strong_count() > 0);
         let newest = channels.get(&worker).and_then(Weak::upgrade).unwrap_or_default();
-        channels.insert(worker, Arc::downgrade(&newest));
-        newest.fetch_max(number, SeqCst);
+        channels.insert(worker, Rc::downgrade(&newest));
+        newest.update(|newest| newest.max(number));
         Caller { name: worker, number, newest }
     }
 
     /// Once the former owner is fenced, and before anything is executed here.
     pub fn note_arrival(&self, partition: PartitionId) {
-        let count = self.arrivals.fetch_add(1, SeqCst) + 1;
-        self.arrived[usize::from(partition)].fetch_max(count, SeqCst);
-    }
-
-    pub fn note_hang_up(&self, session: u64) -> HangUp {
-        self.hung_up.lock().expect("no holder panics").insert(session);
-        HangUp(self.hung_up.clone(), session)
-    }
-
-    pub fn has_hung_up(&self, session: u64) -> bool {
-        self.hung_up.lock().expect("no holder panics").contains(&session)
+        self.arrivals.update(|count| count + 1);
+        self.arrived[usize::from(partition)].set(self.arrivals.get());
     }
 
     pub fn arrivals(&self) -> u64 {
-        self.arrivals.load(SeqCst)
+        self.arrivals.get()
     }
 
     pub fn honours(&self, permit: &Permit, partition: PartitionId) -> bool {
-        permit.caller.as_ref().is_some_and(|caller| caller.newest.load(SeqCst) == caller.number)
+        permit.caller.as_ref().is_some_and(|caller| caller.newest.get() == caller.number)
             && !self.has_arrived_since(permit, partition)
     }
 
     pub fn has_arrived_since(&self, permit: &Permit, partition: PartitionId) -> bool {
-        self.arrived[usize::from(partition)].load(SeqCst) > permit.arrivals
+        self.arrived[usize::from(partition)].get() > permit.arrivals
     }
 }
 

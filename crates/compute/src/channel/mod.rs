@@ -74,7 +74,6 @@ pub struct Channel<O> {
     /// Since when the other end has owed answers and given none, as of the last check.
     pub quiet_since: Cell<Option<Instant>>,
     closed: Cell<bool>,
-    to_sibling: bool,
     /// Asks whoever dialled it to close it.
     pub given_up: Cell<bool>,
 }
@@ -84,13 +83,12 @@ pub struct Requester<O> {
     channel: Weak<Channel<O>>,
     id: u32,
     generation: u32,
-    pub is_sibling: bool,
 }
 
 impl<O> Requester<O> {
     #[inline]
     pub fn new(channel: &Rc<Channel<O>>, id: u32, generation: u32) -> Requester<O> {
-        Requester { channel: Rc::downgrade(channel), id, generation, is_sibling: channel.to_sibling }
+        Requester { channel: Rc::downgrade(channel), id, generation }
     }
 
     /// S16: whether running this order could overtake an earlier one that will be sent again.
@@ -114,7 +112,6 @@ impl<O> Requester<O> {
     pub fn answer(&self, partition: PartitionId, session: u64, answer: Answer, replies: &Rc<Replies>) {
         let Some(channel) = self.channel.upgrade().filter(|channel| channel.is_open()) else { return };
         let charge = match &answer {
-            Answer::Reply(_) if self.is_sibling => None,
             Answer::Reply(reply) => replies.charge(reply.len()),
             _ => {
                 channel.shut_out.borrow_mut().insert(partition, self.generation);
@@ -133,10 +130,6 @@ impl<O> Requester<O> {
 }
 
 impl<O> Channel<O> {
-    pub fn to_sibling() -> Channel<O> {
-        Channel { to_sibling: true, ..Channel::to_peer() }
-    }
-
     pub fn to_peer() -> Channel<O> {
         Channel {
             outgoing: RefCell::default(),
@@ -159,7 +152,6 @@ impl<O> Channel<O> {
             is_held_up: Cell::new(false),
             quiet_since: Cell::new(None),
             closed: Cell::new(false),
-            to_sibling: false,
             given_up: Cell::new(false),
         }
     }
@@ -218,25 +210,21 @@ impl<O> Channel<O> {
     }
 
     pub fn tell_arrivals(&self, arrivals: u64) {
-        if !self.to_sibling && self.is_open() && self.arrivals.replace(arrivals) != arrivals {
+        if self.is_open() && self.arrivals.replace(arrivals) != arrivals {
             self.push(Message::Arrivals(arrivals));
         }
     }
 
-    /// For an order that is sent here. `held` is the permit that its work came with.
+    /// For an order that is sent here.
     #[inline]
-    pub fn permit_to_send(&self, held: &Option<Permit>) -> Option<Permit> {
-        if self.to_sibling {
-            held.clone()
-        } else {
-            Some(Permit { caller: None, arrivals: self.arrivals.get(), witness: None })
-        }
+    pub fn permit_to_send(&self) -> Permit {
+        Permit { caller: None, arrivals: self.arrivals.get(), witness: None }
     }
 
     /// Completes the permit of an order that came here.
     #[inline]
     pub fn endorse(&self, permit: Permit) -> Permit {
-        if self.to_sibling { permit } else { Permit { caller: self.caller.borrow().clone(), ..permit } }
+        Permit { caller: self.caller.borrow().clone(), ..permit }
     }
 
     /// Waits for messages, and then for the end of the turn, so that they travel together.

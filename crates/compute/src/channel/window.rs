@@ -89,7 +89,7 @@ mod tests {
 
     #[test]
     fn only_short_answers_of_other_sessions_pass_a_full_window() {
-        let (replies, mut window) = (Replies::new(Default::default(), 1), Window::default());
+        let (replies, mut window) = (Replies::new(Default::default()), Window::default());
         let unsent = |id, session, bytes| Unsent {
             id,
             session,

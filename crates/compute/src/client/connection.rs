@@ -32,7 +32,7 @@ pub enum Port {
 }
 
 pub struct Connection {
-    /// Unique within the node.
+    /// Unique within the process.
     pub id: u64,
     /// Orders this connection's operations in whichever store runs them.
     pub session_id: u64,
@@ -144,10 +144,6 @@ impl Connection {
     /// See [`Stream::hung_up_at`].
     pub fn hung_up_at(&self) -> Option<Instant> {
         self.stream.borrow().as_ref()?.hung_up_at()
-    }
-
-    pub fn wake_at_hang_up(&self, waker: &Waker) {
-        self.stream.borrow().iter().for_each(|stream| stream.wake_at_hang_up(waker));
     }
 
     pub fn acknowledge(&self) {

@@ -1,11 +1,9 @@
 //! Whether a connection's requests may be older than its client's patience. `serving::late` acts on it.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::time::Duration;
 
 use tenure_host::Instant;
-
-use crate::channel::fence::HangUp;
 
 #[derive(Default)]
 pub struct Lateness {
@@ -25,6 +23,4 @@ pub struct Lateness {
     pub wants_a_wait: Cell<bool>,
     /// One does so now, and no request is taken.
     pub is_waiting: Cell<bool>,
-    /// Lasts as long as any of its operations does.
-    pub told_hang_up: OnceCell<HangUp>,
 }

@@ -70,7 +70,7 @@ pub(super) fn wait_before(worker: &Worker, connection: &Connection, request: &Re
 }
 
 fn login_delay<'a>(worker: &'a Worker, connection: &Connection) -> LoginDelay<'a> {
-    worker.node.login_delays.of(connection.address, worker.node.id().0)
+    worker.node.process.login_delays.of(connection.address, worker.node.process.id())
 }
 
 /// The refusal, if the command destroys data wholesale or reaches other clients, and the connection is no admin's.

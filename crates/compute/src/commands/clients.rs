@@ -1,4 +1,4 @@
-//! `CLIENT LIST` and `CLIENT KILL`, over all of the node's threads.
+//! `CLIENT LIST` and `CLIENT KILL`.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tenure_commands::{Call, Rejection};
-use tenure_host::{Instant, now};
+use tenure_host::{Instant, next_turn, now};
 use tenure_resp::parse_integer;
 
-use super::common::{OK, Replied, SYNTAX_ERROR, THREAD_IS_SILENT, encode, protocol_number, subcommand};
+use super::common::{OK, Replied, SYNTAX_ERROR, encode, protocol_number, subcommand};
 use crate::client::Connection;
 use crate::worker::Worker;
 
@@ -97,7 +97,7 @@ impl Filter {
     }
 }
 
-/// Longer than any label, so that it matches none, yet cheap to copy to each thread.
+/// Longer than any label, so that it matches none.
 fn text(word: &[u8]) -> Option<String> {
     Some(String::from_utf8_lossy(&word[..word.len().min(1024)]).into_owned())
 }
@@ -108,11 +108,8 @@ fn idleness(connection: &Connection, now: Instant) -> Duration {
 
 pub async fn list(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> Replied {
     let filter = Filter::default().parse(worker, connection, &subcommand(call.request()).1)?;
-    let lines = move |worker: &Worker| {
-        let now = now();
-        filter.select(worker).iter().map(|each| describe(each, now)).collect::<String>()
-    };
-    let text = worker.gather(lines).await.ok_or(THREAD_IS_SILENT)?.concat();
+    let now = now();
+    let text = String::from_iter(filter.select(worker).iter().map(|each| describe(each, now)));
     Ok(encode(worker, connection, |reply| reply.verbatim(&text)))
 }
 
@@ -123,15 +120,12 @@ pub async fn kill(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         [address] => Filter { address: text(address), ..Filter::default() },
         _ => Filter { skipped_id: Some(caller), ..Filter::default() }.parse(worker, connection, &words)?,
     };
-    let choose = move |worker: &Worker| Vec::from_iter(filter.select(worker).iter().map(|each| each.id));
-    let chosen = worker.gather(choose).await.ok_or(THREAD_IS_SILENT)?.concat();
-    for ids in chosen.chunks(CLOSES_PER_TURN).map(<[_]>::to_vec) {
-        let close = move |worker: &Worker| {
-            for each in ids.iter().filter_map(|id| worker.clients.connections.borrow().get(id).cloned()) {
-                if each.id == caller { worker.clients.end(&each) } else { drop(worker.clients.close(&each)) }
-            }
-        };
-        worker.gather(close).await.ok_or(THREAD_IS_SILENT)?;
+    let chosen = filter.select(worker);
+    for some in chosen.chunks(CLOSES_PER_TURN) {
+        for each in some {
+            if each.id == caller { worker.clients.end(each) } else { drop(worker.clients.close(each)) }
+        }
+        next_turn().await;
     }
     match (words.len(), chosen.len()) {
         (1, 0) => Err(worker.encode_error("ERR No such client")),

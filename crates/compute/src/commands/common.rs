@@ -14,8 +14,6 @@ use crate::worker::Worker;
 pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 pub const SYNTAX_ERROR: Bytes = Bytes::from_static(b"-ERR syntax error\r\n");
 pub const NOT_AN_INTEGER: Bytes = Bytes::from_static(b"-ERR value is not an integer or out of range\r\n");
-pub const THREAD_IS_SILENT: Bytes =
-    Bytes::from_static(b"-TRYAGAIN a thread of this node is not answering\r\n");
 
 /// A command's reply, or the error reply that cut it short.
 pub type Replied = Result<Bytes, Bytes>;

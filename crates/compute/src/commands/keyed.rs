@@ -212,7 +212,7 @@ fn across_split(worker: &Worker, slot: u16, address: &str) -> Bytes {
 
 #[inline]
 fn is_worth_sharing(worker: &Worker, slot: u16, call: &Call) -> bool {
-    worker.node.servers.thread_of(worker.pool.partition_of(slot)) != Some(worker.thread)
+    !worker.placement.is_served_here(worker.pool.partition_of(slot))
         && Question::can_ask(call)
         && (worker.heat.is_hot(slot)
             || !worker.placement.view().relays(slot).is_empty()

@@ -35,7 +35,6 @@ pub fn slot_of(call: &Call) -> Result<Option<u16>, tenure_commands::Rejection> {
 
 /// Where to run scripts that have no keys, since only a store enforces the budget. This worker's own if it has one.
 pub fn any_slot(worker: &Worker) -> u16 {
-    let (layout, servers) = (worker.pool.layout(), &worker.node.servers);
-    let mut slots = (0..SLOT_COUNT).step_by(layout.slots_of(0).len());
-    slots.find(|&slot| servers.thread_of(worker.pool.partition_of(slot)) == Some(worker.thread)).unwrap_or(0)
+    let mut slots = (0..SLOT_COUNT).step_by(worker.pool.layout().slots_of(0).len());
+    slots.find(|&slot| worker.placement.is_served_here(worker.pool.partition_of(slot))).unwrap_or(0)
 }

@@ -9,7 +9,7 @@ use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
 use tenure_resp::{Limits, Reply, Request, parse_integer};
 
 use super::cluster::host_and_port;
-use super::common::{OK, Replied, THREAD_IS_SILENT, encode, is, subcommand, unknown_subcommand};
+use super::common::{OK, Replied, encode, is, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
 use crate::metrics;
@@ -93,9 +93,9 @@ pub async fn info(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
         ("Replication", "connected_slaves", "0".to_owned()),
         ("Cluster", "cluster_enabled", u8::from(is_cluster).to_string()),
     ];
-    let readings = metrics::read_node(worker).await.ok_or(THREAD_IS_SILENT)?;
+    let readings = metrics::read(worker);
     fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));
-    let hottest = hottest(worker).await.ok_or(THREAD_IS_SILENT)?;
+    let hottest = worker.heat.hottest(HOTTEST_SHOWN);
     if let Some((slot, rate)) = hottest.slots.first() {
         fields.push(("Hotkeys", "hottest_slot", format!("slot={slot},requests_per_second={rate}")));
     }
@@ -103,7 +103,7 @@ pub async fn info(worker: &Rc<Worker>, connection: &Connection, call: &Call) -> 
     let mut wanted = call.request().arguments_from(1).map(<[u8]>::to_ascii_lowercase).collect::<Vec<_>>();
     let wants = |names: &[&str]| names.iter().any(|name| wanted.iter().any(|each| each == name.as_bytes()));
     let command_stats = match wants(&["all", "everything", "commandstats"]) {
-        true => metrics::command_stats(worker).await.ok_or(THREAD_IS_SILENT)?,
+        true => metrics::command_stats(worker),
         false => Vec::new(),
     };
     fields.extend(command_stats.iter().map(|(name, value)| ("Commandstats", name.as_str(), value.clone())));
@@ -157,7 +157,7 @@ pub fn slow_log(worker: &Worker, connection: &Connection, request: &Request) -> 
 
 /// `TENURE.HOT`.
 pub async fn hot(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Replied {
-    let Hottest { keys, mut slots } = hottest(worker).await.ok_or(THREAD_IS_SILENT)?;
+    let Hottest { keys, mut slots } = worker.heat.hottest(HOTTEST_SHOWN);
     let view = worker.placement.view();
     for slot in view.hot_slots() {
         if slots.iter().all(|&(shown, _)| shown != slot) {
@@ -195,8 +195,4 @@ pub async fn hot(worker: &Rc<Worker>, connection: &Connection, _: &Call) -> Repl
             relays.iter().for_each(|relay| reply.bulk(&relay.address));
         }
     }))
-}
-
-async fn hottest(worker: &Worker) -> Option<Hottest> {
-    Some(Hottest::sum(worker.gather(|worker| worker.heat.hottest()).await?, HOTTEST_SHOWN))
 }

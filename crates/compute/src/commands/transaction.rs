@@ -98,7 +98,7 @@ pub fn exec(worker: &Rc<Worker>, connection: &Rc<Connection>) {
             encode(worker, connection, |reply| reply.null_array()),
         );
     }
-    let (calls, library) = (pending.queued.take().unwrap_or_default(), &worker.node.scripts);
+    let (calls, library) = (pending.queued.take().unwrap_or_default(), &*worker.node.scripts);
     let has_script_command = calls.iter().any(|call| call.server_command() == Some(ServerCommand::Script));
     let changes_scripts = has_script_command || !library.has_all_of(&pending.precompiled);
     let draft = changes_scripts.then(|| (library.draft(), calls.clone()));

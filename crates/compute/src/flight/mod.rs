@@ -40,13 +40,13 @@ pub struct Flight {
 }
 
 impl Flight {
-    pub fn new(outlet: Rc<Outlet>, threads: usize) -> Flight {
+    pub fn new(outlet: Rc<Outlet>) -> Flight {
         Flight {
             requests: Gauge::new(REQUEST_BYTES),
             orders: Gauge::new(ORDER_BYTES),
             answers: Gauge::new(ANSWER_BYTES),
             pages: Gauge::new(PAGE_BYTES),
-            replies: Replies::new(outlet, threads),
+            replies: Replies::new(outlet),
         }
     }
 

@@ -14,7 +14,7 @@ const SEVERE_BYTES: usize = 96 << 20;
 /// Beyond this, a connection with long replies gets one at a time. Those that are made out of order cannot leave.
 const EXPECTED_BYTES: usize = 48 << 20;
 
-/// Of one thread's clients, with replies that they are reading.
+/// Of one node's clients, with replies that they are reading.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Congestion {
     #[default]
@@ -39,16 +39,13 @@ pub struct Replies {
     draining_bytes: Cell<usize>,
     /// What clients' unanswered requests are likely to bring.
     expected_bytes: Cell<usize>,
-    /// What the other threads have told of theirs. Any of them may be where a reply goes.
-    siblings: Vec<Cell<Congestion>>,
     pub congestion_changed: Signal,
 }
 
 impl Replies {
-    pub fn new(outlet: Rc<Outlet>, threads: usize) -> Rc<Replies> {
+    pub fn new(outlet: Rc<Outlet>) -> Rc<Replies> {
         let (made_bytes, draining_bytes, expected_bytes, congestion_changed) = Default::default();
-        let siblings = vec![Cell::default(); threads];
-        Rc::new(Replies { outlet, made_bytes, draining_bytes, expected_bytes, siblings, congestion_changed })
+        Rc::new(Replies { outlet, made_bytes, draining_bytes, expected_bytes, congestion_changed })
     }
 
     #[inline]
@@ -96,19 +93,13 @@ impl Replies {
         self.expected_bytes.get() >= EXPECTED_BYTES
     }
 
-    pub fn note_sibling(&self, thread: u16, congestion: Congestion) {
-        self.siblings[usize::from(thread)].set(congestion);
-        self.set_gates();
-    }
-
     fn set_gates(&self) {
-        let worst = self.siblings.iter().map(Cell::get).fold(self.congestion(), Ord::max);
         let made = |length| self.made_bytes[length as usize].get();
         let has_many_long = made(Length::Long) + self.draining_bytes.get() >= LONG_BYTES;
-        self.outlet.set_shut(Length::Long, has_many_long || worst.holds_back(Length::Long));
+        self.outlet.set_shut(Length::Long, has_many_long);
         let has_many_short = made(Length::Short) >= SHORT_BYTES
             || made(Length::Short) + self.draining_bytes.get() >= SEVERE_BYTES;
-        self.outlet.set_shut(Length::Short, has_many_short || worst.holds_back(Length::Short));
+        self.outlet.set_shut(Length::Short, has_many_short);
     }
 }
 

@@ -9,11 +9,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_control::NodeId;
-use tenure_host::{hooks, now, sleep, spawn, timeout};
+use tenure_host::{hooks, now, sleep, timeout};
 
 use crate::channel::message::Message;
 use crate::operation::Channel;
-use crate::worker::{ThreadMessage, Worker};
+use crate::worker::Worker;
 
 /// A node that was only slow reads a new plan within this time.
 const CATCH_UP: Duration = Duration::from_millis(200);
@@ -32,15 +32,7 @@ pub async fn announce(worker: &Worker, channel: &Channel, node: NodeId) -> ! {
     }
 }
 
-pub fn note_replacement(worker: &Worker, plan_version: u64) {
-    for postbox in worker.postboxes.iter() {
-        postbox.send([ThreadMessage::Run(Box::new(move |worker| {
-            spawn(turn_clients_away_if_cut_off(worker.clone(), plan_version))
-        }))]);
-    }
-}
-
-async fn turn_clients_away_if_cut_off(worker: Rc<Worker>, plan_version: u64) {
+pub async fn turn_clients_away_if_cut_off(worker: Rc<Worker>, plan_version: u64) {
     let has_caught_up = || worker.control.view().version() >= plan_version;
     if worker.leaving.get()
         || timeout(CATCH_UP, worker.control.changed().until(has_caught_up)).await.is_some()
@@ -53,7 +45,10 @@ async fn turn_clients_away_if_cut_off(worker: Rc<Worker>, plan_version: u64) {
     }
     if !worker.is_cut_off() {
         hooks::probe("compute: a node that was cut off turned its clients away");
-        tracing::warn!(thread = worker.thread, "cut off from the pool and replaced: turning clients away");
+        tracing::warn!(
+            address = worker.node.config.advertise,
+            "cut off from the pool and replaced: turning clients away"
+        );
     }
     worker.cut_off_until.set(now() + NEWS_LIFETIME);
     for connection in worker.clients.all() {

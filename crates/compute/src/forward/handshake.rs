@@ -87,7 +87,7 @@ pub async fn authenticate(worker: &Worker, stream: &Stream, hello: &Request) -> 
     let me = Callee::new(&worker.pool, worker.node.id());
     let caller = stream.ends().map_or(Ipv4Addr::UNSPECIFIED.into(), |ends| ends.remote.ip());
     // Another salt than for passwords, so that a client's mistakes do not delay a node on its machine.
-    let delay = worker.node.login_delays.of(caller, !worker.node.id().0);
+    let delay = worker.node.process.login_delays.of(caller, !worker.node.process.id());
     let handshake = challenge(stream, worker.node.config.peer_secrets(), delay, me, hello);
     let failure = match timeout(PATIENCE, handshake).await {
         Some(Err(failure)) => failure,

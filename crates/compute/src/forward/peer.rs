@@ -216,7 +216,7 @@ async fn read(worker: &Rc<Worker>, channel: &Rc<Channel>, stream: &Stream) -> Re
             if time_slice.seems_over() {
                 time_slice.next().await;
             }
-            receive(worker, channel, message, Some(head.bytes));
+            receive(worker, channel, message, head.bytes);
             room = None;
             if long_bytes(head.reply_bytes()) > 0 {
                 channel.untaken_bytes.update(|bytes| bytes + head.reply_bytes());

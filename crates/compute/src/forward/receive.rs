@@ -2,8 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_commands::Access;
-use tenure_host::{Instant, hooks, latest_reading, spawn};
+use tenure_host::{hooks, spawn};
 
 use super::{cut_off, flow};
 use crate::channel::message::{Message, Order};
@@ -15,31 +14,13 @@ use crate::routing;
 use crate::work::Answer;
 use crate::worker::Worker;
 
-/// A write goes back if it has waited so long that its client, which has hung up, may have gone on through this thread.
-#[inline]
-pub fn receive_from_sibling(worker: &Rc<Worker>, thread: u16, posted: Instant, message: Message) {
-    let channel = worker.channels.sibling(thread);
-    if latest_reading() >= posted + routing::HALF_CLOSE
-        && let Message::Order(order) = &message
-        && order.work.access() != Access::Read
-        && worker.node.fences.has_hung_up(order.session)
-    {
-        hooks::probe("compute: a write waited between threads until its client had gone");
-        let (partition, replies) = (worker.pool.partition_of(order.slot), &worker.clients.flight.replies);
-        let requester = Requester::new(channel, order.id, order.generation);
-        return requester.answer(partition, order.session, Answer::Returned, replies);
-    }
-    receive(worker, channel, message, None)
-}
-
-/// `wire_bytes`: its length, if it came from another node.
-pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wire_bytes: Option<usize>) {
+pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wire_bytes: usize) {
     match message {
         Message::Order(Order { id, generation, slot, session, protocol, work, permit }) => {
             let origin = Origin::Remote(Requester::new(channel, id, generation));
             let mut operation = worker.operation(origin, work, protocol, slot, session);
             operation.permit = permit.filter(|_| operation.writes()).map(|permit| channel.endorse(permit));
-            if let Some(permit) = operation.permit.as_ref().filter(|_| wire_bytes.is_some())
+            if let Some(permit) = operation.permit.as_ref()
                 && (channel.silence.finds_write_late()
                     || worker.node.fences.has_arrived_since(permit, operation.partition))
             {
@@ -48,7 +29,7 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
                 return channel.push(Message::Again { id });
             }
             let overhead = OPERATION_BYTES + operation.work.bookkeeping_bytes();
-            operation.charge = wire_bytes.map(|bytes| worker.clients.flight.orders.take(bytes + overhead));
+            operation.charge = Some(worker.clients.flight.orders.take(wire_bytes + overhead));
             routing::submit(worker, operation);
         }
         Message::Opening { worker: caller, number } => {
@@ -63,7 +44,9 @@ pub fn receive(worker: &Rc<Worker>, channel: &Rc<Channel>, message: Message, wir
         Message::Again { id } => spawn(routing::send_again(worker.clone(), channel.clone(), id)),
         Message::Restart => channel.silence.drops_orders.set(false),
         Message::Working(clock) => channel.clock.update(|known| known.max(clock)),
-        Message::Replaced { plan_version } => cut_off::note_replacement(worker, plan_version),
+        Message::Replaced { plan_version } => {
+            spawn(cut_off::turn_clients_away_if_cut_off(worker.clone(), plan_version))
+        }
         Message::Answer { id, answer } => match channel.take_answered(id) {
             Some(Pending::One(operation)) => settle(worker, operation, answer),
             Some(Pending::Question(asked, readers)) => {

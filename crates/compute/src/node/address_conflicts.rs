@@ -25,11 +25,13 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_AFTER_ABSENCE: Duration = Duration::from_millis(200);
 
-pub async fn wait_for_address(node: &Shared, pool: &Pool) {
+pub async fn wait_for_address(node: &Shared, pool: &Pool, tell: impl Fn(&str)) {
     let (address, mut has_said) = (&node.config.advertise, false);
     while node.config.advertise_is_indirect && leads_elsewhere(node, pool).await {
         if !std::mem::replace(&mut has_said, true) {
-            tracing::warn!(address, "waiting to join: the advertised address leads to another node");
+            const CAUSE: &str = "the advertised address leads to another node";
+            tracing::warn!(address, "waiting to join: {CAUSE}");
+            tell(CAUSE);
         }
         sleep(PROBE_PATIENCE).await;
     }
@@ -38,7 +40,7 @@ pub async fn wait_for_address(node: &Shared, pool: &Pool) {
 pub async fn leave_when_replaced(worker: Rc<Worker>) {
     select(pin!(until_address_is_lost(&worker)), pin!(until_succeeded(&worker))).await;
     tracing::warn!(address = worker.node.config.advertise, "leaving: another node has this one's address");
-    worker.node.leave_to_successor();
+    worker.node.process.leave_to_successor();
 }
 
 async fn leads_elsewhere(node: &Shared, pool: &Pool) -> bool {

@@ -1,7 +1,6 @@
 //! The store, as the control plane steers it.
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_control::{Holder, NodeId};
@@ -16,7 +15,7 @@ use crate::worker::Submitted;
 pub struct StoreHolder {
     pub store: Store<Submitted>,
     pub heat: Rc<Heat>,
-    pub node: Arc<Shared>,
+    pub node: Rc<Shared>,
 }
 
 impl Holder for StoreHolder {

@@ -1,47 +1,82 @@
-//! What a compute node answers on its port for monitoring.
+//! What a compute process answers on its port for monitoring. It asks each of its nodes.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use tenure_host::Listener;
 use tenure_host::monitoring::{self, Monitored};
+use tenure_host::{Listener, Mailbox, Postbox, timeout};
 
 use crate::metrics;
 use crate::worker::Worker;
 
+const PATIENCE: Duration = Duration::from_secs(2);
 const NO_POOL: &str = "waiting for the pool";
 const SILENT_THREAD: &str = "a thread is not answering";
 
-/// `worker` is empty while the node waits for its pool.
-pub async fn serve(listener: Listener, worker: Rc<OnceCell<Rc<Worker>>>) {
-    monitoring::serve(listener, Subject(worker)).await;
+/// Its argument is an error while the node waits for its pool.
+pub type Question = Box<dyn FnOnce(Result<&Worker, &'static str>) + Send>;
+
+pub async fn serve(listener: Listener, nodes: Vec<Postbox<Question>>) {
+    monitoring::serve(listener, Subject(nodes.into())).await;
+}
+
+pub async fn answer_questions(questions: Mailbox<Question>, worker: Rc<OnceCell<Rc<Worker>>>) {
+    let mut batch = Vec::new();
+    loop {
+        questions.receive(&mut batch).await;
+        batch.drain(..).for_each(|question| question(worker.get().map(Rc::as_ref).ok_or(NO_POOL)));
+    }
 }
 
 #[derive(Clone)]
-struct Subject(Rc<OnceCell<Rc<Worker>>>);
+struct Subject(Rc<[Postbox<Question>]>);
+
+impl Subject {
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: fn(Result<&Worker, &'static str>) -> Result<T, &'static str>,
+    ) -> Result<Vec<T>, &'static str> {
+        let (mailbox, mut answers) = (Mailbox::default(), Vec::new());
+        for node in self.0.iter() {
+            let sender = mailbox.postbox();
+            let question: Question = Box::new(move |worker| sender.send([question(worker)]));
+            node.send([question]);
+        }
+        let collect = async {
+            while answers.len() < self.0.len() {
+                mailbox.receive(&mut answers).await;
+            }
+        };
+        timeout(PATIENCE, collect).await.ok_or(SILENT_THREAD)?;
+        answers.into_iter().collect()
+    }
+}
 
 impl Monitored for Subject {
     async fn metrics(&self) -> Result<String, &'static str> {
-        metrics::exposition(self.0.get().ok_or(NO_POOL)?).await.ok_or(SILENT_THREAD)
+        self.ask(|worker| worker.map(metrics::report)).await.map(metrics::exposition)
     }
 
     /// Waiting for the pool is healthy.
     async fn health(&self) -> Result<(), &'static str> {
-        let Some(worker) = self.0.get() else { return Ok(()) };
-        worker.gather(|_| ()).await.map(drop).ok_or(SILENT_THREAD)
+        self.ask(|_| Ok(())).await.map(drop)
     }
 
-    fn readiness(&self) -> Result<(), &'static str> {
-        let worker = self.0.get().ok_or(NO_POOL)?;
-        let view = worker.placement.view();
-        if worker.leaving.get() {
-            Err("leaving")
-        } else if worker.is_cut_off() {
-            Err("cut off from the pool")
-        } else if !view.node(worker.node.id()).is_some_and(|node| node.alive) {
-            Err("not yet in the plan")
-        } else {
-            view.is_complete().then_some(()).ok_or("some slots have no owner")
-        }
+    async fn readiness(&self) -> Result<(), &'static str> {
+        self.ask(|worker| readiness(worker?)).await.map(drop)
+    }
+}
+
+fn readiness(worker: &Worker) -> Result<(), &'static str> {
+    let view = worker.placement.view();
+    if worker.leaving.get() {
+        Err("leaving")
+    } else if worker.is_cut_off() {
+        Err("cut off from the pool")
+    } else if !view.node(worker.node.id()).is_some_and(|node| node.alive) {
+        Err("not yet in the plan")
+    } else {
+        view.is_complete().then_some(()).ok_or("some slots have no owner")
     }
 }

@@ -34,8 +34,8 @@ pub const LONGEST_LINGER: Duration =
 /// node-redis drops an announcement that comes while it connects to a node that another one named.
 const ANNOUNCEMENTS: usize = 2;
 const ANNOUNCEMENT_PAUSE: Duration = Duration::from_secs(1);
-/// For other threads that are still handing over.
-const SIBLING_PATIENCE: Duration = Duration::from_secs(6);
+/// For the plan that omits this node.
+const PLAN_PATIENCE: Duration = Duration::from_secs(6);
 const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -46,8 +46,11 @@ pub async fn linger(worker: &Rc<Worker>, began: Instant) {
 
 async fn announce(worker: &Worker) {
     let awaiting = || worker.clients.all().into_iter().filter(|each| worker.owes_announcement(each));
-    let deadline = now() + SIBLING_PATIENCE;
-    while is_in_map(worker) && now() < deadline && !worker.node.has_successor() && awaiting().next().is_some()
+    let deadline = now() + PLAN_PATIENCE;
+    while is_in_map(worker)
+        && now() < deadline
+        && !worker.node.process.has_successor()
+        && awaiting().next().is_some()
     {
         sleep(POLL_INTERVAL).await;
     }
@@ -69,10 +72,9 @@ async fn wait_for_clients(worker: &Rc<Worker>, began: Instant) {
     let deadline = now() + LONGEST_WAIT_FOR_QUIET;
     let mut silence = Duration::ZERO;
     let (mut left_map_at, mut map_life) = (None, Duration::ZERO);
-    // The others wait for this thread.
-    let mut has_asked_others = worker.thread != 0;
+    let mut has_asked_others = false;
     // No redirect can lead clients to a node that has this one's address, and they need none.
-    while !worker.node.has_successor() {
+    while !worker.node.process.has_successor() {
         let before = worker.counters.cluster_requests.get();
         sleep(QUIET).await;
         let clients = worker.clients.all();

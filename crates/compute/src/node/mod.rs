@@ -1,4 +1,4 @@
-//! A node and its threads: how they start, and how they leave.
+//! A process and its nodes: how they start, and how they leave.
 
 mod address_conflicts;
 mod holder;
@@ -14,70 +14,65 @@ use std::time::Duration;
 use tenure_control::PlannerThread;
 use tenure_host::{Mailbox, next_tick, spawn};
 use tenure_pool::Pool;
+use tenure_verbs::Secrets;
 
 use crate::config::Config;
-use crate::shared::{Handle, Shared, traffic_counts};
-use crate::worker::{Postboxes, ThreadMessage};
+use crate::shared::{Common, Handle, traffic_counts};
 
-pub use lifecycle::{Error, LONGEST_LEAVE, WorkerTask};
+pub use lifecycle::{Error, LONGEST_LEAVE, NodeTask};
 
-/// A compute node that has not started.
-pub struct Node {
-    workers: Vec<WorkerTask>,
-    planner: PlannerThread,
+/// A compute process that has not started. Each of its tasks must be run, on a runtime of its own.
+pub struct Process {
+    pub nodes: Vec<NodeTask>,
+    pub planner: PlannerTask,
+    pub handle: Handle,
 }
 
-impl Node {
-    /// `config.threads` must be from 1 to 1024.
-    pub fn new(config: Config) -> Node {
-        assert!((1..=1024).contains(&config.threads), "a node has from 1 to 1024 threads");
-        let mailboxes: Vec<Mailbox<ThreadMessage>> =
-            (0..config.threads).map(|_| Mailbox::default()).collect();
-        let leaves: Vec<Mailbox<()>> = (0..config.threads).map(|_| Mailbox::default()).collect();
-        let planner = PlannerThread::default();
-        let node =
-            Arc::new(Shared::new(config, planner.handle(), leaves.iter().map(Mailbox::postbox).collect()));
-        let postboxes: Postboxes = mailboxes.iter().map(Mailbox::postbox).collect();
-        let worker = |(thread, (inbox, leave))| WorkerTask {
-            node: node.clone(),
+impl Process {
+    pub fn new(config: Config) -> Result<Process, Error> {
+        assert!(config.threads > 0, "a process has a node");
+        let configs = config.of_nodes().ok_or(Error::Ports(config.threads))?;
+        let (questions, leaves): (Vec<Mailbox<_>>, Vec<Mailbox<_>>) =
+            configs.iter().map(|_| Default::default()).unzip();
+        let (planner, monitored) =
+            (PlannerThread::default(), Vec::from_iter(questions.iter().map(Mailbox::postbox)));
+        let process = Arc::new(Common::new(planner.handle(), leaves.iter().map(Mailbox::postbox).collect()));
+        let node = |((thread, config), (questions, leave))| NodeTask {
+            config,
             thread,
-            postboxes: postboxes.clone(),
-            inbox,
+            process: process.clone(),
+            questions,
+            monitored: monitored.clone(),
             leave,
         };
-        Node { workers: (0..).zip(mailboxes.into_iter().zip(leaves)).map(worker).collect(), planner }
-    }
-
-    pub fn handle(&self) -> Handle {
-        self.workers[0].node.handle.clone()
-    }
-
-    /// Every worker must be run, each on a runtime of its own.
-    pub fn into_tasks(self) -> (Vec<WorkerTask>, PlannerTask) {
-        let planner = PlannerTask { node: self.workers[0].node.clone(), thread: self.planner };
-        (self.workers, planner)
+        Ok(Process {
+            nodes: (0..).zip(configs).zip(questions.into_iter().zip(leaves)).map(node).collect(),
+            handle: process.handle.clone(),
+            planner: PlannerTask { process, secrets: config.secrets, thread: planner },
+        })
     }
 }
 
-/// The thread that plans if one of the node's workers is elected, so that planning delays no request.
+/// The thread that plans if one of the process's nodes is elected, so that planning delays no request.
 pub struct PlannerTask {
-    node: Arc<Shared>,
+    process: Arc<Common>,
+    secrets: Secrets,
     thread: PlannerThread,
 }
 
 impl PlannerTask {
-    /// Returns once the node has left.
+    /// Returns once the nodes have left.
     pub async fn run(self) {
-        let opened = |pool| spawn(count_traffic(self.node.clone(), pool));
-        self.thread.run(&self.node.config.secrets, opened).await;
+        let opened = |pool| spawn(count_traffic(self.process.clone(), pool));
+        self.thread.run(&self.secrets, opened).await;
     }
 }
 
-async fn count_traffic(node: Arc<Shared>, pool: Pool) {
+async fn count_traffic(process: Arc<Common>, pool: Pool) {
     const PERIOD: Duration = Duration::from_millis(500);
     loop {
         next_tick(PERIOD).await;
-        let counts = node.planner_traffic.iter().zip(traffic_counts(&pool));
+        let counts = process.planner_traffic.iter().zip(traffic_counts(&pool));
         counts.for_each(|(shared, count)| shared.store(count, Ordering::Relaxed));
     }
 }

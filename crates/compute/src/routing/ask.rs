@@ -17,8 +17,8 @@ pub async fn ask(worker: &Rc<Worker>, slot: u16, work: Work) -> Result<Value, By
     ask_in(worker, tenure_host::random() as u64, slot, work, Awaited::default()).await
 }
 
-/// As [`ask`], for a write that must not land once its client has gone on without it. Other threads know that
-/// client by its `session`.
+/// As [`ask`], for a write that must not land once its client has gone on without it. It goes in that
+/// client's `session`.
 pub async fn ask_unless(
     worker: &Rc<Worker>,
     session: u64,

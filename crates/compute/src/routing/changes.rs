@@ -4,17 +4,17 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::select;
-use tenure_pool::PartitionId;
 use tenure_store::Standing;
 
-use crate::worker::{ThreadMessage, Worker};
+use crate::worker::Worker;
+use crate::worker::placement::Presence;
 
 /// Keeps routing up to date with the plan and with the worker's own store.
 pub async fn follow_changes(worker: Rc<Worker>) {
-    let (mut served, mut held, mut arrivals) = (Vec::new(), Vec::new(), 0);
+    let mut arrivals = 0;
     loop {
         let changes = (worker.control.changed().notified(), worker.store.changed().notified());
-        publish_served(&worker, &mut served, &mut held);
+        publish_served(&worker);
         if worker.placement.follow(worker.control.view(), &worker.pool) {
             worker.maps.forget();
             worker.store.clock().recall_one_machine(worker.control.view().is_pool_on_one_machine());
@@ -32,7 +32,7 @@ pub async fn follow_changes(worker: Rc<Worker>) {
 
 /// A whole pool of connections may have redirected a slot that has come back. See `client::refusals`.
 fn retire_barred_pools(worker: &Worker) {
-    let is_here = |slot| worker.node.servers.thread_of(worker.pool.partition_of(slot)).is_some();
+    let is_here = |slot| worker.placement.is_served_here(worker.pool.partition_of(slot));
     for connection in worker.clients.connections.borrow().values() {
         if connection.session.borrow().has_few_tries()
             && connection.refusals.borrow().past_slots().any(is_here)
@@ -43,21 +43,12 @@ fn retire_barred_pools(worker: &Worker) {
     }
 }
 
-/// `served` and `held` are what this worker published last.
-fn publish_served(worker: &Worker, served: &mut Vec<PartitionId>, held: &mut Vec<PartitionId>) {
-    let mut serving = worker.store.held();
-    worker.node.holders.publish(worker.thread, held, &serving);
-    held.clone_from(&serving);
-    serving.retain(|&partition| {
-        matches!(worker.store.standing(partition), Standing::Serving | Standing::Leaving)
-    });
-    if worker.node.servers.publish(worker.thread, served, &serving) {
-        // This worker may have been deposed before it began to serve, and displaced the true owner here.
-        for postbox in worker.postboxes.iter() {
-            postbox.send([ThreadMessage::Run(Box::new(|worker| worker.store.changed().notify()))]);
-        }
-    }
-    *served = serving;
+fn publish_served(worker: &Worker) {
+    let presence = |partition| match worker.store.standing(partition) {
+        Standing::Serving | Standing::Leaving => (partition, Presence::Served),
+        _ => (partition, Presence::Arriving),
+    };
+    worker.placement.set_presences(worker.store.held().into_iter().map(presence));
 }
 
 /// Keeps channels open to a few nodes, because a connection that breaks is the quickest sign of a death.

@@ -8,6 +8,7 @@ use tenure_host::now;
 use tenure_pool::PartitionId;
 
 use crate::worker::Worker;
+use crate::worker::placement::Presence;
 
 /// What is ahead of a partition whose work is being held.
 #[derive(Clone, Copy)]
@@ -26,9 +27,9 @@ pub struct Outlook {
 #[inline]
 pub fn redirect(worker: &Worker, slot: u16, client: IpAddr) -> Option<Ref<'_, str>> {
     let partition = worker.pool.partition_of(slot);
-    let is_here = worker.node.servers.thread_of(partition).is_some();
+    let is_here = worker.placement.is_served_here(partition);
     let view = worker.placement.view();
-    if (is_here || worker.node.holders.thread_of(partition).is_some()) && view.relays(slot).is_empty() {
+    if worker.placement.presence(partition) != Presence::Absent && view.relays(slot).is_empty() {
         return None;
     }
     let address = Ref::filter_map(view, |view| elsewhere(worker, view, slot, is_here, client)).ok()?;
@@ -52,7 +53,7 @@ pub fn remote_server(worker: &Worker, partition: PartitionId, try_receiver: bool
 pub fn outlook(worker: &Worker, partition: PartitionId) -> Outlook {
     let owner =
         live_route(worker, &worker.placement.view(), partition).map(|route| route.owner.identity.node);
-    let is_served_here = worker.node.servers.thread_of(partition).is_some();
+    let is_served_here = worker.placement.is_served_here(partition);
     // A broken channel tells of a death before the plan does.
     let has_live_owner = owner.is_some_and(|owner| !worker.channels.has_failed(owner));
     let is_recovering = now() < worker.placement.changes(partition).recovered_at;

@@ -55,11 +55,10 @@ pub fn way_for(worker: &Rc<Worker>, partition: PartitionId) -> Option<Way> {
     if worker.has_unjudged_loss() {
         return None;
     }
-    match worker.node.servers.thread_of(partition) {
-        Some(thread) if thread == worker.thread => Some(Way::Here),
-        Some(thread) => Some(Way::Through(worker.channels.sibling(thread).clone())),
-        None if worker.has_unjudged_pause() => None,
-        None => {
+    match worker.placement.is_served_here(partition) {
+        true => Some(Way::Here),
+        false if worker.has_unjudged_pause() => None,
+        false => {
             worker.heat.has_passed_on.set(true);
             let try_receiver = worker.lanes.with(partition, |lane| lane.try_receiver);
             let node = remote_server(worker, partition, try_receiver)?;
@@ -68,13 +67,12 @@ pub fn way_for(worker: &Rc<Worker>, partition: PartitionId) -> Option<Way> {
     }
 }
 
-/// Only the worker that has the client looks beyond its own node, and a sibling's work is not passed on. So
+/// Only the node that has the client passes work on. So
 /// forwarding cannot loop, and two lanes cannot each wait for work that the other holds.
 #[inline]
 pub fn must_go_back(worker: &Worker, operation: &Operation) -> bool {
     let Origin::Remote(requester) = &operation.origin else { return false };
-    let server = worker.node.servers.thread_of(operation.partition);
-    server.is_none_or(|thread| thread != worker.thread && requester.is_sibling)
+    !worker.placement.is_served_here(operation.partition)
         || requester.is_shut_out(operation.partition)
         || !worker.may_run(operation)
 }
@@ -85,7 +83,7 @@ pub(super) fn send(worker: &Worker, channel: &Channel, operation: Box<Operation>
     let (mut pending, mut questions) = (channel.pending.borrow_mut(), channel.questions.borrow_mut());
     let id = pending.vacant_key();
     let Operation { slot, session, protocol, .. } = *operation;
-    let permit = channel.permit_to_send(&operation.permit);
+    let permit = Some(channel.permit_to_send());
     let (work, waiting) = match &operation.work {
         Work::Call(get) if operation.may_share => {
             if let Some((_, Pending::Question(asked, readers))) =

@@ -3,14 +3,13 @@
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::rc::Rc;
-use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::Duration;
 
 use tenure_host::{Listener, Stream, next_turn, sleep, spawn};
 
 use super::overflow::turn_away;
-use super::{anonymous, late, overflow};
+use super::{anonymous, overflow};
 use crate::client::{Connection, Port};
 use crate::commands;
 use crate::worker::Worker;
@@ -18,7 +17,7 @@ use crate::worker::Worker;
 const ACCEPTS_PER_TURN: usize = 64;
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-pub async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
+pub(super) async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,
@@ -42,25 +41,24 @@ pub async fn accept(worker: &Rc<Worker>, listener: Listener, port: Port) {
                 overflow::admit_if_peer(worker, &pending_callers, stream);
                 continue;
             }
-            worker.node.clients.fetch_add(1, Ordering::Relaxed);
             worker.counters.connections.add();
             let id = worker.counters.connections.get() * worker.node.config.threads as u64;
             let flight = worker.clients.flight.clone();
-            let connection = Connection::new(id + u64::from(worker.thread), stream, address, port, flight);
-            spawn(pass_on_events(worker.clone(), Rc::new(connection)));
+            let connection =
+                Connection::new(id + u64::from(worker.node.thread), stream, address, port, flight);
+            let connection = Rc::new(connection);
+            worker.clients.connections.borrow_mut().insert(connection.id, connection.clone());
+            spawn(pass_on_events(worker.clone(), connection));
         }
         next_turn().await;
     }
 }
 
 async fn pass_on_events(worker: Rc<Worker>, connection: Rc<Connection>) {
-    worker.clients.connections.borrow_mut().insert(connection.id, connection.clone());
     commands::log_out(&worker, &connection);
     // By then it is known whether the client has already hung up.
     next_turn().await;
-    connection.wake_at_hang_up(&poll_fn(|context| Poll::Ready(context.waker().clone())).await);
     poll_fn(|context| {
-        late::tell_siblings_of_hang_up(&worker, &connection);
         if connection.is_closed() {
             return Poll::Ready(());
         }
@@ -72,5 +70,4 @@ async fn pass_on_events(worker: Rc<Worker>, connection: Rc<Connection>) {
         Poll::Pending
     })
     .await;
-    worker.node.clients.fetch_sub(1, Ordering::Relaxed);
 }

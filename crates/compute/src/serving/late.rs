@@ -81,20 +81,6 @@ pub(super) fn holds_again(worker: &Rc<Worker>, connection: &Rc<Connection>, requ
     true
 }
 
-/// A write that waits in a sibling's mailbox can be passed by those that come to that thread directly.
-#[inline]
-pub(super) fn tell_siblings_of_hang_up(worker: &Worker, connection: &Connection) {
-    if worker.postboxes.len() > 1
-        && (connection.is_closed() || connection.hung_up_at().is_some())
-        && !has_closed_early(connection)
-    {
-        connection
-            .lateness
-            .told_hang_up
-            .get_or_init(|| worker.node.fences.note_hang_up(connection.session_id));
-    }
-}
-
 fn notice_hang_up(connection: &Connection) -> bool {
     connection.is_stale.update(|is_stale| is_stale || connection.has_hung_up());
     connection.is_stale.get()

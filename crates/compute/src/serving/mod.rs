@@ -22,8 +22,8 @@ use tenure_host::spawn;
 
 use crate::worker::Worker;
 
-pub use accepting::{accept, next_connection};
-pub use overflow::turn_away;
+pub use accepting::accept;
+pub use overflow::turn_all_away;
 pub use retiring::retire_all;
 
 pub fn start(worker: &Rc<Worker>) {
@@ -32,7 +32,6 @@ pub fn start(worker: &Rc<Worker>) {
     }
     spawn(writing::write_replies(worker.clone()));
     spawn(pacing::find_slow_clients(worker.clone()));
-    spawn(pacing::tell_siblings_of_congestion(worker.clone()));
     spawn(waking::judge_pauses(worker.clone()));
     if !worker.node.config.passwords.is_empty() {
         spawn(anonymous::close_overdue(worker.clone()));

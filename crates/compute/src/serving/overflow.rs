@@ -1,15 +1,15 @@
-//! Callers that come when the node has no room for another client. Other nodes use the clients' port, and must
+//! Callers that come before the node serves, or when it has no room for another client. Other nodes use the clients' port, and must
 //! get in all the same, so each caller's first request is read before it is turned away.
 
 use std::io::IoSlice;
 use std::rc::Rc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tenure_host::{PendingCallers, Room, Stream, room, spawn};
+use tenure_host::{Listener, PendingCallers, Room, Stream, room, spawn};
 use tenure_resp::{Parser, Request};
 
+use super::accepting::next_connection;
 use crate::forward;
 use crate::worker::Worker;
 
@@ -24,7 +24,7 @@ pub fn pending_callers() -> PendingCallers {
 }
 
 pub fn is_full(worker: &Worker) -> bool {
-    worker.node.clients.load(Ordering::Relaxed) >= worker.node.config.max_clients || room() != Room::Ample
+    worker.clients.count() >= worker.node.config.max_clients || room() != Room::Ample
 }
 
 pub fn admit_if_peer(worker: &Rc<Worker>, pending_callers: &PendingCallers, stream: Stream) {
@@ -57,6 +57,22 @@ async fn first_request(stream: &Stream) -> Option<Request> {
     None
 }
 
-pub fn turn_away(stream: &Stream, notice: &str) {
+/// For a node that does not serve yet.
+pub async fn turn_all_away(listener: &Listener, notice: impl Fn() -> String) {
+    let pending_callers = pending_callers();
+    loop {
+        pending_callers.make_room().await;
+        let (stream, notice) = (Rc::new(next_connection(listener).await.0), notice());
+        let caller = stream.clone();
+        // TLS can carry the notice only once its handshake has been read.
+        let request = pending_callers.attend(PATIENCE, async move { first_request(&caller).await });
+        spawn(async move {
+            request.await;
+            turn_away(&stream, &notice);
+        });
+    }
+}
+
+pub(super) fn turn_away(stream: &Stream, notice: &str) {
     drop(stream.try_write(&[IoSlice::new(notice.as_bytes())]));
 }

@@ -12,7 +12,7 @@ use tenure_resp::Limits;
 use crate::client::{Connection, Pace};
 use crate::flight::{OPERATION_BYTES, Size, TINY_BYTES};
 use crate::replies::charge;
-use crate::worker::{ThreadMessage, Worker};
+use crate::worker::Worker;
 
 /// While the worker holds less than this in all, every connection is simply read.
 const EASY_BYTES: usize = 24 << 20;
@@ -159,18 +159,5 @@ impl Look {
             }
         }
         self.before.into_iter().map(|(connection, _)| connection).collect()
-    }
-}
-
-/// Their stores make replies for this thread's clients too.
-pub(super) async fn tell_siblings_of_congestion(worker: Rc<Worker>) {
-    let (replies, from, mut told) = (&worker.clients.flight.replies, worker.thread, Default::default());
-    loop {
-        replies.congestion_changed.until(|| replies.congestion() != told).await;
-        told = replies.congestion();
-        for (_, postbox) in (0..).zip(worker.postboxes.iter()).filter(|&(thread, _)| thread != from) {
-            let note = move |sibling: &Rc<Worker>| sibling.clients.flight.replies.note_sibling(from, told);
-            postbox.send([ThreadMessage::Run(Box::new(note))]);
-        }
     }
 }

@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
@@ -25,7 +24,7 @@ use crate::worker::Worker;
 /// Shorter than any pause that counts, so that it is overdue on waking.
 const LOOK: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Time to read what the sockets hold, and for the other threads to find their losses.
+/// Time to read what the sockets hold.
 const SETTLING: Duration = Duration::from_millis(10);
 /// Once one loss is known, the others are waited for only so that one judgement covers them.
 const FURTHER_LOSSES: Duration = Duration::from_millis(50);
@@ -60,8 +59,8 @@ async fn judge(worker: &Rc<Worker>) {
     if pause.is_some() && !worker.has_unjudged_loss() {
         look_for_hang_ups(worker).await;
     }
-    tell_losses(worker);
-    let losses = worker.node.losses.load(Relaxed);
+
+    let losses = worker.store.losses();
     let has_lost = waking.judged_losses.replace(losses) != losses;
     let was_long_away = pause.is_some_and(|pause| pause.ended - pause.began >= LONG_PAUSE);
     if has_lost || was_long_away && !is_confirmed && worker.placement.view().nodes().len() > 1 {
@@ -82,17 +81,12 @@ async fn confirm_partitions(worker: &Worker) -> bool {
     };
     let loss = async {
         worker.store.changed().until(|| worker.has_unjudged_loss()).await;
-        tell_losses(worker);
+
         sleep(FURTHER_LOSSES).await;
     };
     timeout(PATIENCE, select(pin!(loss), join_all(worker.store.held().into_iter().map(confirm)))).await;
-    tell_losses(worker);
-    is_confirmed.get()
-}
 
-fn tell_losses(worker: &Worker) {
-    let losses = worker.store.losses();
-    worker.node.losses.fetch_add(losses - worker.waking.told_losses.replace(losses), Relaxed);
+    is_confirmed.get()
 }
 
 /// The kernel went on accepting connections, and their requests, while the node stood still.

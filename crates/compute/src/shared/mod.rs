@@ -1,12 +1,11 @@
-//! What a node's threads have in common.
+//! What a node is given, and what it has in common with the others of its process.
 
 mod glide_names;
-mod servers;
 pub mod slow_log;
 mod sweepers;
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use tenure_control::{NodeId, PlannerHandle};
 use tenure_host::Postbox;
@@ -15,7 +14,6 @@ use tenure_scripts::Library;
 use tenure_verbs::LoginDelays;
 
 use self::glide_names::GlideNames;
-use self::servers::Servers;
 use self::slow_log::SlowLog;
 use self::sweepers::Sweepers;
 use crate::channel::fence::Fences;
@@ -23,63 +21,68 @@ use crate::config::Config;
 
 pub(crate) struct Shared {
     pub config: Config,
-    /// Drawn by the first thread to start, because randomness comes from a runtime.
-    id: OnceLock<NodeId>,
-    /// Of the pool that the first thread found. Addresses can change hands before the next one looks.
-    pub pool_id: OnceLock<u128>,
-    pub servers: Servers,
-    /// As `servers`, but from when a partition begins to arrive.
-    pub holders: Servers,
+    id: NodeId,
+    /// Its number in its process.
+    pub thread: u16,
+    pub process: Arc<Common>,
     pub fences: Fences,
-    /// Partitions that its threads have lost without handing them over. See `worker::waking`.
-    pub losses: AtomicU64,
-    pub planner: PlannerHandle,
-    /// The planning thread's frames, verbs, bytes in and bytes out.
-    pub planner_traffic: [AtomicU64; 4],
-    pub clients: AtomicUsize,
-    pub scripts: Library,
-    pub login_delays: LoginDelays,
+    /// The process's, since its any-key port gives each connection to any of its nodes.
+    pub scripts: Arc<Library>,
     pub slow_log: SlowLog,
     pub glide_names: GlideNames,
     pub sweepers: Sweepers,
-    pub handle: Handle,
-    has_successor: AtomicBool,
-    /// Threads that have not yet reached each stage of leaving.
-    pub still_handing_over: AtomicUsize,
-    pub still_needed: AtomicUsize,
-    pub still_draining: AtomicUsize,
 }
 
 impl Shared {
-    /// `leaves` has one postbox for each thread.
-    pub fn new(config: Config, planner: PlannerHandle, leaves: Vec<Postbox<()>>) -> Shared {
-        Shared {
-            handle: Handle(leaves),
-            has_successor: AtomicBool::new(false),
-            id: OnceLock::new(),
-            pool_id: OnceLock::new(),
-            servers: Servers::default(),
-            holders: Servers::default(),
-            fences: Fences::default(),
-            losses: AtomicU64::new(0),
-            planner,
-            scripts: Library::default(),
-            planner_traffic: Default::default(),
-            clients: AtomicUsize::new(0),
-            login_delays: LoginDelays::default(),
-            slow_log: SlowLog::default(),
-            glide_names: GlideNames::default(),
-            sweepers: Sweepers::default(),
-            still_handing_over: AtomicUsize::new(config.threads),
-            still_needed: AtomicUsize::new(config.threads),
-            still_draining: AtomicUsize::new(config.threads),
-            config,
-        }
+    pub fn new(config: Config, thread: u16, process: Arc<Common>) -> Shared {
+        let (fences, slow_log, glide_names, sweepers) = Default::default();
+        let (id, scripts) = (NodeId(tenure_host::random()), process.scripts.clone());
+        Shared { config, id, thread, process, fences, scripts, slow_log, glide_names, sweepers }
     }
 
     pub fn id(&self) -> NodeId {
+        self.id
+    }
+}
+
+/// To the nodes of a process.
+pub(crate) struct Common {
+    /// Drawn by the first node to start, because randomness comes from a runtime.
+    id: OnceLock<u128>,
+    /// Of the pool that the first node found. Addresses can change hands before the next one looks.
+    pub pool_id: OnceLock<u128>,
+    pub planner: PlannerHandle,
+    /// The planning thread's frames, verbs, bytes in and bytes out.
+    pub planner_traffic: [AtomicU64; 4],
+    scripts: Arc<Library>,
+    pub login_delays: LoginDelays,
+    pub handle: Handle,
+    has_successor: AtomicBool,
+    running_nodes: AtomicUsize,
+}
+
+impl Common {
+    /// `leaves` has one postbox for each node.
+    pub fn new(planner: PlannerHandle, leaves: Vec<Postbox<()>>) -> Common {
+        let (id, pool_id, planner_traffic, scripts, login_delays, has_successor) = Default::default();
+        let (running_nodes, handle) = (AtomicUsize::new(leaves.len()), Handle(leaves));
+        Common {
+            id,
+            pool_id,
+            planner,
+            planner_traffic,
+            scripts,
+            login_delays,
+            handle,
+            has_successor,
+            running_nodes,
+        }
+    }
+
+    pub fn id(&self) -> u128 {
+        // The simulator may switch threads at a draw, so none is made within the lock.
         self.id.get().copied().unwrap_or_else(|| {
-            let drawn = NodeId(tenure_host::random());
+            let drawn = tenure_host::random();
             *self.id.get_or_init(|| drawn)
         })
     }
@@ -93,14 +96,24 @@ impl Shared {
     pub fn has_successor(&self) -> bool {
         self.has_successor.load(Ordering::SeqCst)
     }
+
+    pub fn have_all_left(&self) -> bool {
+        self.running_nodes.load(Ordering::SeqCst) == 0
+    }
+
+    pub fn note_node_left(&self) {
+        if self.running_nodes.fetch_sub(1, Ordering::SeqCst) == 1 {
+            self.planner.stop();
+        }
+    }
 }
 
-/// Asks a node to leave, from any thread.
+/// Asks the nodes of a process to leave, from any thread.
 #[derive(Clone)]
 pub struct Handle(Vec<Postbox<()>>);
 
 impl Handle {
-    /// The node hands its partitions over, lets its clients move on, and then every thread's `run` returns.
+    /// Each hands its partitions over, lets its clients move on, and then its `run` returns.
     pub fn leave(&self) {
         self.0.iter().for_each(|postbox| postbox.send([()]));
     }

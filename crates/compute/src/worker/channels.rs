@@ -1,4 +1,4 @@
-//! A worker's channels to its sibling threads and to other nodes.
+//! A worker's channels to other nodes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -12,8 +12,6 @@ use crate::channel::message::Message;
 use crate::operation::Channel;
 
 pub struct Channels {
-    /// By thread.
-    siblings: Vec<Rc<Channel>>,
     /// Those that this worker dialled. One that has failed stays for a while, to pace redialling.
     peers: RefCell<BTreeMap<NodeId, Rc<Channel>>>,
     to_dial: RefCell<VecDeque<Dial>>,
@@ -28,9 +26,8 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub fn new(threads: u16) -> Channels {
+    pub fn new() -> Channels {
         Channels {
-            siblings: (0..threads).map(|_| Rc::new(Channel::to_sibling())).collect(),
             peers: RefCell::default(),
             to_dial: RefCell::default(),
             dial_wanted: Signal::default(),
@@ -39,11 +36,6 @@ impl Channels {
             shared_session: tenure_host::random() as u64,
             receiving: TimeSlice::default(),
         }
-    }
-
-    #[inline]
-    pub fn sibling(&self, thread: u16) -> &Rc<Channel> {
-        &self.siblings[usize::from(thread)]
     }
 
     pub fn peers(&self) -> Vec<Rc<Channel>> {

@@ -1,4 +1,4 @@
-//! The state of one thread of a node. The layers above act on it.
+//! The state of a node. The layers above act on it.
 
 pub mod channels;
 pub mod counters;
@@ -12,12 +12,10 @@ pub mod waking;
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_control::Control;
-use tenure_host::{Instant, Mailbox, Postbox, now, timeout};
+use tenure_host::{Instant, now};
 use tenure_pool::Pool;
 use tenure_resp::{Protocol, Reply};
 use tenure_store::Store;
@@ -31,7 +29,6 @@ use self::placement::Placement;
 use self::recent_writes::RecentWrites;
 use self::scratch::Scratch;
 use self::waking::Waking;
-use crate::channel::message::Message;
 use crate::client::{Clients, Connection};
 use crate::heat::Heat;
 use crate::latency::Latencies;
@@ -40,18 +37,6 @@ use crate::shared::Shared;
 use crate::shared::slow_log::Sampler;
 use crate::work::Work;
 
-const GATHER_PATIENCE: Duration = Duration::from_secs(2);
-
-type Callback = Box<dyn FnOnce(&Rc<Worker>) + Send>;
-
-pub enum ThreadMessage {
-    Forwarded { from: u16, posted: Instant, message: Message },
-    Run(Callback),
-}
-
-/// Of each of the node's threads.
-pub type Postboxes = Arc<[Postbox<ThreadMessage>]>;
-
 /// An operation that the worker's own store has. The store calls back into `execution`.
 pub struct Submitted {
     pub worker: Weak<Worker>,
@@ -59,9 +44,7 @@ pub struct Submitted {
 }
 
 pub struct Worker {
-    pub node: Arc<Shared>,
-    pub thread: u16,
-    pub postboxes: Postboxes,
+    pub node: Rc<Shared>,
     pub started: Instant,
     pub leaving: Cell<bool>,
     pub cut_off_until: Cell<Instant>,
@@ -122,24 +105,5 @@ impl Worker {
 
     pub fn encode_error(&self, message: impl std::fmt::Display) -> Bytes {
         self.encode(Protocol::Resp2, |reply| reply.error(message))
-    }
-
-    /// Asks every thread of the node, this one included. `None` if one of them does not answer.
-    pub async fn gather<T: Send + 'static>(
-        &self,
-        question: impl FnOnce(&Worker) -> T + Clone + Send + 'static,
-    ) -> Option<Vec<T>> {
-        let mailbox = Mailbox::default();
-        for postbox in self.postboxes.iter() {
-            let (sender, question) = (mailbox.postbox(), question.clone());
-            postbox.send([ThreadMessage::Run(Box::new(move |worker| sender.send([question(worker)])))]);
-        }
-        let mut answers = Vec::new();
-        let collect = async {
-            while answers.len() < self.postboxes.len() {
-                mailbox.receive(&mut answers).await;
-            }
-        };
-        timeout(GATHER_PATIENCE, collect).await.map(|()| answers)
     }
 }

@@ -23,7 +23,16 @@ pub struct Changes {
     pub recovered_at: Instant,
 }
 
+/// How far this node's own store has a partition. It is ahead of the plan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Absent,
+    Arriving,
+    Served,
+}
+
 pub struct Placement {
+    presences: RefCell<Vec<Presence>>,
     view: RefCell<Rc<View>>,
     changes: RefCell<Vec<Changes>>,
     /// Of the view, once they have been asked for.
@@ -33,6 +42,7 @@ pub struct Placement {
 impl Placement {
     pub fn new(view: Rc<View>, partitions: usize) -> Placement {
         Placement {
+            presences: RefCell::new(vec![Presence::Absent; partitions]),
             view: RefCell::new(view),
             changes: RefCell::new(vec![Changes::default(); partitions]),
             addresses: RefCell::default(),
@@ -42,6 +52,23 @@ impl Placement {
     #[inline]
     pub fn view(&self) -> Ref<'_, Rc<View>> {
         self.view.borrow()
+    }
+
+    #[inline]
+    pub fn presence(&self, partition: PartitionId) -> Presence {
+        self.presences.borrow()[usize::from(partition)]
+    }
+
+    #[inline]
+    pub fn is_served_here(&self, partition: PartitionId) -> bool {
+        self.presence(partition) == Presence::Served
+    }
+
+    /// All other partitions are absent.
+    pub fn set_presences(&self, present: impl Iterator<Item = (PartitionId, Presence)>) {
+        let presences = &mut *self.presences.borrow_mut();
+        presences.fill(Presence::Absent);
+        present.for_each(|(partition, presence)| presences[usize::from(partition)] = presence);
     }
 
     #[inline]

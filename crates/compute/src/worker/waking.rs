@@ -1,7 +1,6 @@
 //! Whether this worker may have been taken for dead. `serving::waking` finds out, and acts on it.
 
 use std::cell::Cell;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tenure_host::{Instant, Signal, now};
 
@@ -11,8 +10,7 @@ use super::Worker;
 pub struct Waking {
     /// When the last pause began that has been judged.
     pub judged_pause: Cell<Instant>,
-    /// Of the store's losses, how many the node has been told of. Of the node's, how many have been judged.
-    pub told_losses: Cell<u64>,
+    /// How many of the store's losses have been judged.
     pub judged_losses: Cell<u64>,
     /// Operations with lower serials were waiting when the node was last replaced.
     pub stale_before: Cell<u64>,
@@ -29,8 +27,7 @@ impl Worker {
     /// While so, all work is held.
     #[inline]
     pub fn has_unjudged_loss(&self) -> bool {
-        self.store.losses() != self.waking.told_losses.get()
-            || self.node.losses.load(Relaxed) != self.waking.judged_losses.get()
+        self.store.losses() != self.waking.judged_losses.get()
     }
 
     /// A virtual machine's clocks may stand still while it is paused. The pool's show that.

@@ -43,7 +43,7 @@ impl Monitored for Subject {
         Ok(())
     }
 
-    fn readiness(&self) -> Result<(), &'static str> {
+    async fn readiness(&self) -> Result<(), &'static str> {
         let node = self.0.get().ok_or(STARTING)?;
         (node.storage.unloaded_bytes() == 0).then_some(()).ok_or("loading the array")?;
         (!self.1.is_out_of_service.load(Relaxed))

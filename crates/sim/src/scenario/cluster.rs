@@ -234,14 +234,13 @@ impl Cluster {
         // Or few leavers would close their ports before a run ends.
         config.balancer_notice = Duration::ZERO;
         let running = Rc::new(Cell::new(config.threads));
-        let node = tenure_compute::Node::new(config);
-        let handle = node.handle();
-        let (workers, planner) = node.into_tasks();
-        for worker in workers {
+        let tenure_compute::Process { nodes, planner, handle } =
+            tenure_compute::Process::new(config).expect("the ports are low");
+        for node in nodes {
             let (world, own, running) = (self.world.clone(), process.clone(), running.clone());
             let workload = self.workload.clone();
             process.spawn_thread(&self.world, async move {
-                match worker.run().await {
+                match node.run().await {
                     Err(_) if workload.damaged.get() => own.kill(&world, Death::Kill),
                     Err(error) if own.is_alive() => {
                         world.fail(format_args!("a compute node stopped: {error}"))

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tenure_compute::{Config, Handle, Node};
+use tenure_compute::{Config, Handle, Process};
 use tenure_store::Policy;
 use tenure_tls::Tls;
 
@@ -28,7 +28,7 @@ pub struct Args {
     /// What the cache may hold. Anything but the default is for comparisons
     #[arg(long, value_name = "POLICY", value_enum, default_value_t = CachePolicy::Adaptive, hide_short_help = true)]
     cache_policy: CachePolicy,
-    /// Threads that serve. Give each a core
+    /// Threads that serve. Each is a node, on the next port after --listen and --advertise. Give each a core
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=255))]
     threads: u16,
     /// The address that clients and peers are sent to [default: --listen]
@@ -97,20 +97,20 @@ pub fn run(args: Args) -> Result<()> {
         tls.identity.is_some() == tls.trust.is_some(),
         "compute nodes connect to each other, so TLS needs all of --tls-cert, --tls-key and --tls-ca"
     );
-    let node = Node::new(config);
-    running.get_or_init(|| node.handle());
+    let Process { nodes, planner, handle } = Process::new(config)?;
+    running.get_or_init(|| handle);
 
     let (ended, endings) = mpsc::channel();
-    let ((workers, planner), planner_ended, planner_tls) = (node.into_tasks(), ended.clone(), tls.clone());
+    let (planner_ended, planner_tls) = (ended.clone(), tls.clone());
     let plan = move || planner_ended.send(planner_tls.block_on(planner.run()).map(Ok));
     thread::Builder::new().name("planner".into()).spawn(plan)?;
-    for (index, worker) in workers.into_iter().enumerate() {
+    for (index, node) in nodes.into_iter().enumerate() {
         let (ended, tls) = (ended.clone(), tls.clone());
-        let work = move || ended.send(tls.block_on(worker.run()));
+        let work = move || ended.send(tls.block_on(node.run()));
         thread::Builder::new().name(format!("worker-{index}")).spawn(work)?;
     }
     drop(ended);
-    // The first failure ends the process: a node that lacks a worker cannot route.
+    // The first failure ends the process.
     endings.into_iter().try_for_each(|ending| Ok(ending??))
 }
 

@@ -83,7 +83,7 @@ impl Trial {
     }
 
     pub fn node_at(&self, address: SocketAddr) -> NodeId {
-        self.fleet.ids().find(|&node| self.address(node) == address).unwrap()
+        self.fleet.ids().find(|&node| self.fleet.addresses(node).unwrap().contains(&address)).unwrap()
     }
 
     pub fn record(&self, adjust: impl FnOnce(&mut Options)) -> Recording {

@@ -159,11 +159,12 @@ fn tools_neither_read_nor_write_another_cluster() {
 
 #[test]
 fn a_node_whose_threads_find_different_pools_stops() {
-    let (directories, name, port) = ([(); 2].map(|()| TempDir::new().unwrap()), Name::new(), port());
+    let (directories, name) = ([(); 2].map(|()| TempDir::new().unwrap()), Name::new());
+    let ports = tenure_fleet::Port::reserve_row(2).unwrap();
     let fleets = directories.each_ref().map(one_node);
     *name.targets.lock().unwrap() = fleets.iter().map(|fleet| fleet.address(Memory(0)).unwrap()).collect();
     fails(
-        &format!("compute --threads 2 --listen {} --pool {}", port.address, name.address),
+        &format!("compute --threads 2 --listen {} --pool {}", ports[0].address, name.address),
         "different pools",
     );
 }

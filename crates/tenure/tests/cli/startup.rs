@@ -1,17 +1,32 @@
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tenure_fleet::{Client, NodeId};
+use tenure_fleet::{Client, NodeId, Port};
 
 use crate::support::{Tenure, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys};
 
 #[test]
 fn nodes_start_in_any_order_and_say_what_they_wait_for() {
-    let (directory, memory, compute) = (TempDir::new().unwrap(), port(), port());
-    let mut node =
-        Tenure::start(&format!("compute --listen {} --pool {} --threads 2", compute.address, memory.address));
-    node.expect(&format!("memory node {}: unreachable", memory.address));
+    let (directory, memory, row) = (TempDir::new().unwrap(), port(), Port::reserve_row(3).unwrap());
+    let (compute, any_key) = (&row[0], row[1].address);
+    let mut node = Tenure::start(&format!(
+        "compute --listen {} --any-key-listen {any_key} --pool {} --threads 2",
+        compute.address, memory.address
+    ));
+    let all_ports_say = |awaited: &str| {
+        for port in &row {
+            eventually(awaited, || {
+                let reply = Client::connect(port.address).ok()?.call(&["PING"]);
+                Some(format!("{reply:?}"))
+                    .filter(|text| text.contains("CLUSTERDOWN") && text.contains(awaited))
+            });
+        }
+    };
+    let unreachable = format!("memory node {}: unreachable", memory.address);
+    node.expect(&unreachable);
+    all_ports_say(&unreachable);
     let mut holder = Tenure::start(&memory_line(memory.address, directory.path()));
     node.expect("tenure init");
+    all_ports_say("tenure init");
     succeeds(&format!("init --copies 1 --pool {}", memory.address));
     let state =
         || Client::connect(compute.address).ok()?.fields(&["CLUSTER", "INFO"]).ok()?.remove("cluster_state");

@@ -111,11 +111,7 @@ fn for_each_key(wire: &mut Wire, command: &str) -> Vec<Value> {
 
 /// An any-key port, and a link from there to a node that has some of the keys of [`for_each_key`].
 fn gateway() -> (Cluster, SocketAddr, Arc<Link>) {
-    gateway_with_threads(2)
-}
-
-fn gateway_with_threads(threads: usize) -> (Cluster, SocketAddr, Arc<Link>) {
-    let mut cluster = Cluster::start(1, threads);
+    let mut cluster = Cluster::start(1, 1);
     let (port, (link, address)) = (cluster.add_with_port("--any-key-listen").1, Link::open());
     let node = cluster.fleet.add_compute_with(&["--advertise", &address.to_string()]).unwrap();
     link.target.set(cluster.fleet.address(node).unwrap()).unwrap();
@@ -227,7 +223,7 @@ fn a_client_that_closes_its_half_at_once_has_its_write_forwarded_on_a_quiet_chan
 
 #[test]
 fn a_node_that_wakes_replaced_runs_no_waiting_write_though_it_sees_no_hang_up() {
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     let (frozen, any_key) = cluster.add_with_port("--any-key-listen");
     let ports = [any_key, cluster.fleet.address(frozen).unwrap()];
     let mut wires = Vec::from(ports.map(Wire::connect));

@@ -21,8 +21,8 @@ fn address(wire: &Wire) -> String {
 }
 
 #[test]
-fn clients_of_every_thread_are_listed_and_closed_by_any_filter() {
-    let cluster = Cluster::start(1, 3);
+fn clients_are_listed_and_closed_by_any_filter() {
+    let cluster = Cluster::start(1, 1);
     let (mut admin, mut others) = (cluster.connect(0), Vec::from_iter((0..12).map(|_| cluster.connect(0))));
     for (index, wire) in others.iter_mut().enumerate() {
         let (name, library) = (format!("CLIENT SETNAME app{}", index / 4), "CLIENT SETINFO lib-name test");

@@ -47,7 +47,7 @@ fn a_greeting_shows_which_clients_may_not_watch_whatever_their_names() {
 
 #[test]
 fn a_renamed_glide_may_not_watch_in_resp2() {
-    let cluster = Cluster::start(1, 2);
+    let cluster = Cluster::start(1, 1);
     let may_watch = |version: &str, check: &str| {
         let greeting =
             ["CLIENT SETINFO LIB-NAME dispatch", &format!("CLIENT SETINFO LIB-VER {version}"), check];

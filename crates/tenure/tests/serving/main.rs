@@ -19,4 +19,5 @@ mod refusals;
 mod scanning;
 mod scripts;
 mod support;
+mod threads;
 mod transactions;

@@ -7,7 +7,7 @@ use tenure_fleet::{Config, Fleet, Port};
 
 use crate::support::*;
 
-fn get(address: SocketAddr, path: &str) -> (u16, String) {
+pub fn get(address: SocketAddr, path: &str) -> (u16, String) {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
     write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
     stream.read_to_string(&mut response).unwrap();
@@ -15,7 +15,7 @@ fn get(address: SocketAddr, path: &str) -> (u16, String) {
 }
 
 /// By name and labels.
-fn samples(address: SocketAddr) -> BTreeMap<String, f64> {
+pub fn samples(address: SocketAddr) -> BTreeMap<String, f64> {
     let text = get(address, "/metrics").1;
     let lines = text.lines().filter(|line| !line.starts_with('#')).map(|line| line.split_once(' ').unwrap());
     lines.map(|(name, value)| (name.to_owned(), value.parse().unwrap())).collect()
@@ -25,7 +25,7 @@ fn samples(address: SocketAddr) -> BTreeMap<String, f64> {
 fn monitored_node() -> (Cluster, Port) {
     let port = Port::reserve(0).unwrap();
     let cluster = Cluster::start_with(|config| {
-        (config.compute_nodes, config.threads, config.memory_bytes) = (1, 2, 64 << 20);
+        (config.compute_nodes, config.threads, config.memory_bytes) = (1, 1, 64 << 20);
         config.compute_flags = vec![format!("--metrics-listen={}", port.address)];
     });
     (cluster, port)
@@ -35,7 +35,6 @@ fn monitored_node() -> (Cluster, Port) {
 fn each_request_is_counted_once_under_its_command() {
     let (cluster, port) = monitored_node();
     let mut wire = cluster.connect(0);
-    // Both threads own some of these keys.
     (0..50).for_each(|key| eventually("a write", || wire.call(&format!("SET {key} v")) == ok()));
     for key in 0..50 {
         wire.pipeline(&["GET", "STRLEN", "INCR", "GET"].map(|command| format!("{command} {key}"))).unwrap();
@@ -56,10 +55,7 @@ fn each_request_is_counted_once_under_its_command() {
         |bound| samples[&format!("tenure_command_duration_seconds_bucket{{command=\"get\",le=\"{bound}\"}}")];
     assert!(["0.0000625", "0.001", "8.192", "+Inf"].map(below).is_sorted() && below("+Inf") == 100.0);
     assert!(wire.call("INFO commandstats").as_text().unwrap().contains("cmdstat_get:calls=100,"));
-    assert!(
-        (0..2)
-            .all(|worker| samples[&format!("tenure_worker_busy_seconds_total{{worker=\"{worker}\"}}")] > 0.0)
-    );
+    assert!(samples["tenure_worker_busy_seconds_total{worker=\"0\"}"] > 0.0);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn clients_that_never_read_are_bounded_and_then_closed() {
 
 #[test]
 fn a_pipeline_sent_whole_before_any_reply_is_read_completes_in_little_memory() {
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     let mut wire = cluster.connect(0);
     for (bytes, count) in [(1000, 500_000), (MIB as usize, 1000)] {
         let value = "x".repeat(bytes);
@@ -185,7 +185,7 @@ fn oversized_requests_cost_no_memory_and_change_nothing() {
 fn ten_thousand_idle_connections_are_cheap() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     assert_serves(&mut cluster.connect(0));
     let before = resident_bytes(&mut cluster);
     let mut wires: Vec<Wire> = (0..10_000_u32)

@@ -7,9 +7,9 @@ use tenure_resp::Value;
 use crate::support::*;
 
 #[test]
-fn pipelined_replies_keep_their_order_across_threads() {
-    let cluster = Cluster::start(1, 3);
-    let mut wire = cluster.connect(0);
+fn pipelined_replies_keep_their_order_across_nodes() {
+    let mut cluster = Cluster::start(1, 2);
+    let mut wire = Wire::connect(cluster.add_with_port("--any-key-listen").1);
     let (mut commands, mut expected) = (Vec::new(), Vec::new());
     for round in 0..3000 {
         let key = round % 97;
@@ -142,7 +142,7 @@ fn redirects_and_every_form_of_the_map_agree() {
 
 #[test]
 fn the_any_key_port_counts_scans_and_flushes_the_whole_cluster() {
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     let mut wire = Wire::connect(cluster.add_with_port("--any-key-listen").1);
     let mut commands: Vec<String> = (0..1000).map(|key| format!("SET k{key} v")).collect();
     commands.push("HSET hash field v".into());

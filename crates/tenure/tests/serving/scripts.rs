@@ -32,7 +32,7 @@ fn error_text(reply: &Value) -> &str {
 
 #[test]
 fn a_script_is_needed_only_where_it_arrives_and_a_redirect_comes_before_noscript() {
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     let (_, any_key) = cluster.add_with_port("--any-key-listen");
     let (mut gateway, mut stranger) = (Wire::connect(any_key), cluster.connect(0));
     let name = ask(&mut gateway, "SCRIPT LOAD", TAKE_ONE, "").as_text().unwrap().to_owned();
@@ -52,7 +52,7 @@ fn a_script_is_needed_only_where_it_arrives_and_a_redirect_comes_before_noscript
     assert_eq!(codes, ["MOVED", "NOSCRIPT"]);
     assert_eq!(error_code(&gateway.call(&format!("EVALSHA {name} 2 a b"))), Some("CROSSSLOT"));
 
-    // Scripts without keys are never redirected, and all of a node's threads know them.
+    // Scripts without keys are never redirected.
     assert_eq!(ask(&mut stranger, "EVAL", "return 1", "0"), Value::Integer(1));
     let one = "EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 0";
     for mut wire in (0..8).map(|_| cluster.connect(0)) {
@@ -67,7 +67,7 @@ fn long_scripts_are_atomic_and_outlive_their_node() {
     // It takes several slices, with the keys out of step between them.
     const SLOW: &str = "local a = redis.call('incr', KEYS[1]) for _ = 1, 1e6 do end
         assert(redis.call('incr', KEYS[2]) == a) return a";
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     thread::scope(|scope| {
         for mut wire in (0..4).map(|_| cluster.connect(0)) {
             scope.spawn(move || {

@@ -84,7 +84,7 @@ impl Cluster {
 
     pub fn node_at(&mut self, address: SocketAddr) -> NodeId {
         let running = self.fleet.running();
-        running.into_iter().find(|&node| self.fleet.address(node).unwrap() == address).unwrap()
+        running.into_iter().find(|&node| self.fleet.addresses(node).unwrap().contains(&address)).unwrap()
     }
 }
 

@@ -8,7 +8,7 @@ use crate::support::*;
 
 #[test]
 fn a_transaction_runs_whole_or_not_at_all() {
-    let cluster = Cluster::start(1, 2);
+    let cluster = Cluster::start(1, 1);
     let (mut wire, mut rival) = (cluster.connect(0), cluster.connect(0));
     let mut exec = |commands: &[&str]| wire.pipeline(commands).unwrap().pop().unwrap();
     let replies = exec(&["MULTI", "SET {t}a 1", "PING", "INCR {t}a", "MGET {t}a {t}b", "EXEC"]);
@@ -58,7 +58,7 @@ fn assert_invites_no_resend(replies: &[Value]) {
 
 #[test]
 fn a_watch_whose_slot_moves_is_never_redirected_and_ends_in_null() {
-    let mut cluster = Cluster::start(1, 2);
+    let mut cluster = Cluster::start(1, 1);
     let mut watchers: Vec<_> = (0..64).map(|key| (format!("k{key}"), cluster.connect(0))).collect();
     watchers.iter_mut().for_each(|(key, wire)| assert_eq!(wire.call(&format!("WATCH {key}")), ok()));
     let (mut rival, mut stale) =

@@ -32,7 +32,8 @@ impl Script {
     async fn call(&mut self, command: &str) -> Result<Value, String> {
         let end = self.cluster.world.now() + LIFETIME;
         while self.cluster.world.now() < end {
-            let address = format!("{}{}", self.cluster.compute_nodes()[0].process.machine.ip(), Client::PORT);
+            let address =
+                format!("{}{}", self.cluster.compute_nodes()[0].process.machine.ip(), Client::ANY_KEY_PORT);
             match self
                 .client
                 .exchange(&address, vec![command.split(' ').map(Vec::from).collect()])

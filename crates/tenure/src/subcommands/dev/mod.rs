@@ -38,7 +38,7 @@ pub struct Args {
     /// Of each compute node
     #[arg(long, value_name = "SIZE", default_value = "16MiB", value_parser = flags::size)]
     cache: u64,
-    /// Of each compute node
+    /// Of each compute process. Each is a node, with a port of its own
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     threads: u8,
 }

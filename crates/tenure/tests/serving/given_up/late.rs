@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_resp::Value;
 
-use super::{for_each_key, gateway, gateway_with_threads};
+use super::{for_each_key, gateway};
 use crate::support::*;
 
 #[test]
@@ -115,7 +115,7 @@ fn a_write_that_was_held_up_on_its_second_crossing_does_not_run_either() {
 
 #[test]
 fn a_write_that_queues_for_a_narrow_link_does_not_run_once_its_client_has_gone() {
-    let (cluster, port, link) = gateway_with_threads(1);
+    let (cluster, port, link) = gateway();
     let (key, mut direct) = (key_beyond_link(&cluster), cluster.connect(2));
     // First it waits in its node, and then in the sockets.
     for (bytes, pace_ms) in [(1_000_000, 5), (30_000, 40)] {
@@ -157,7 +157,7 @@ fn writes_cross_a_slow_link_to_a_key_that_others_keep_writing() {
 
 #[test]
 fn what_waited_behind_other_requests_does_not_run_once_its_client_has_gone() {
-    let (cluster, port, link) = gateway_with_threads(1);
+    let (cluster, port, link) = gateway();
     let (far, mut direct) = (key_beyond_link(&cluster), cluster.connect(1));
     let mut keys = (0..).map(|key: u32| key.to_string());
     let near = keys.find(|key| direct.named_for(key) == Some(cluster.address(1))).unwrap();
@@ -180,7 +180,7 @@ fn what_waited_behind_other_requests_does_not_run_once_its_client_has_gone() {
 
 #[test]
 fn a_half_closed_write_outlasts_a_slow_owner_unless_its_key_is_written_meanwhile() {
-    let (cluster, port, link) = gateway_with_threads(1);
+    let (cluster, port, link) = gateway();
     let (key, mut direct) = (key_beyond_link(&cluster), cluster.connect(2));
     for expected in ["delayed", "new"] {
         thread::sleep(Duration::from_millis(100));
@@ -232,43 +232,6 @@ fn a_write_that_was_held_up_between_nodes_does_not_run_once_its_client_has_gone(
     let values = for_each_key(&mut Wire::connect(port), "GET k#");
     for (reply, value) in acknowledged.into_iter().zip(values) {
         assert!(reply != ok() || value == bulk("new"), "it went back to {value:?}");
-    }
-}
-
-#[test]
-fn a_write_that_queues_between_threads_does_not_run_once_its_client_has_gone() {
-    let cluster = Cluster::start(1, 2);
-    cluster.await_plan();
-    let connect_to = |thread: i64| loop {
-        let mut wire = cluster.connect(0);
-        if wire.call("CLIENT ID").as_integer().unwrap() % 2 == thread {
-            return wire;
-        }
-    };
-    // Each search of this hash takes the key's thread far longer than it takes the other to pass the request on.
-    let fields = String::from_iter((0..16_000).map(|field| format!(" {field:05} v")));
-    assert_eq!(cluster.connect(0).call(&format!("HSET {{k}}hash{fields}")), Value::Integer(16_000));
-    let searches = ["HGET {k}hash other"; 190];
-    // Until it is cached, they would wait in the store, which keeps the order.
-    cluster.connect(0).pipeline(&searches).unwrap();
-    // One of them is not the key's.
-    for thread in 0..2 {
-        let mut others = Vec::from_iter((0..64).map(|_| connect_to(thread)));
-        // A connection may have more requests under way once it has had short replies.
-        others.iter_mut().for_each(|other| drop(other.pipeline(&["STRLEN k"; 100]).unwrap()));
-        let (mut wire, mut direct) = (connect_to(thread), connect_to(1 - thread));
-        others.iter_mut().for_each(|other| other.stream.write_all(&encode(&searches)).unwrap());
-        thread::sleep(Duration::from_millis(50));
-        wire.stream.write_all(&encode(&["SET k delayed"])).unwrap();
-        thread::sleep(Duration::from_millis(200));
-        wire.stream.shutdown(Shutdown::Write).unwrap();
-        assert_eq!(direct.call("SET k new"), ok());
-
-        while wire.receive().is_ok() {}
-        assert_eq!(direct.call("GET k"), bulk("new"));
-        for mut other in others {
-            searches.iter().for_each(|_| assert_eq!(other.receive().unwrap(), Value::Null));
-        }
     }
 }
 

@@ -15,9 +15,9 @@ const MOST_MIB: u64 = 384;
 
 type Clients<'a> = Vec<(Wire, &'a [u8])>;
 
-fn start(threads: usize) -> Cluster {
+fn start() -> Cluster {
     Cluster::start_with(|config| {
-        (config.compute_nodes, config.threads, config.cache_bytes) = (1, threads, 16 << 20);
+        (config.compute_nodes, config.cache_bytes) = (1, 16 << 20);
     })
 }
 
@@ -78,7 +78,7 @@ fn flood(clients: Clients, replies: usize, expected: &Value, meanwhile: impl FnO
 
 #[test]
 fn forwarded_replies_wait_for_their_readers() {
-    let mut cluster = start(1);
+    let mut cluster = start();
     let port = cluster.add_with_port("--any-key-listen").1;
     let (keys, value) = (keys_of(&cluster, 0, 5), "x".repeat(4_000_000));
     keys[..4].iter().for_each(|key| set(port, key, &value));
@@ -90,7 +90,7 @@ fn forwarded_replies_wait_for_their_readers() {
 
 #[test]
 fn replies_that_come_before_their_turn_close_no_client() {
-    let mut cluster = start(1);
+    let mut cluster = start();
     let port = cluster.add_with_port("--any-key-listen").1;
     cluster.await_plan();
     let (keys, value) = ([0, 1].map(|node| keys_of(&cluster, node, 4)), "x".repeat(4_000_000));
@@ -103,7 +103,7 @@ fn replies_that_come_before_their_turn_close_no_client() {
 
 #[test]
 fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
-    let mut cluster = start(1);
+    let mut cluster = start();
     let ports = [(); 2].map(|()| cluster.add_with_port("--any-key-listen").1);
     cluster.await_plan();
     let value = "x".repeat(4_000_000);
@@ -122,7 +122,7 @@ fn two_nodes_that_forward_large_writes_to_each_other_stop_reading_and_go_on() {
 
 #[test]
 fn large_writes_stay_in_their_sockets_while_the_pool_takes_none() {
-    let mut cluster = start(1);
+    let mut cluster = start();
     let (request, address) = (encode(&[format!("SET key {}", "x".repeat(4_000_000))]), cluster.address(0));
     let clients = (0..100).map(|_| (cluster.connect(0), &request[..])).collect();
     let mut observer = cluster.connect(0);
@@ -149,7 +149,7 @@ fn stall(cluster: &mut Cluster, meanwhile: impl FnOnce()) {
 #[test]
 fn the_requests_of_closed_connections_stay_charged() {
     const BYTES: u64 = 1_000_000;
-    let mut cluster = start(1);
+    let mut cluster = start();
     let (address, mut observer) = (cluster.address(0), cluster.connect(0));
     // The unread reply makes the close a reset.
     let requests = encode(&["PING".to_owned(), format!("SET key {}", "x".repeat(BYTES as usize))]);
@@ -183,8 +183,8 @@ fn the_requests_of_closed_connections_stay_charged() {
 
 #[test]
 fn replies_of_every_size_wait_while_the_pool_confirms_none() {
-    for (bytes, clients, threads) in [(1_000_000, 30, 1), (100_000, 300, 1), (1_000_000, 30, 2)] {
-        let (mut cluster, value) = (start(threads), "x".repeat(bytes));
+    for (bytes, clients) in [(1_000_000, 30), (100_000, 300)] {
+        let (mut cluster, value) = (start(), "x".repeat(bytes));
         set(cluster.address(0), "key", &value);
         let (value, requests) = (bulk(value), encode(&["GET key"; 32]));
         let mut wires = Vec::from_iter((0..clients).map(|_| cluster.connect(0)));
@@ -200,7 +200,7 @@ fn replies_of_every_size_wait_while_the_pool_confirms_none() {
 
 #[test]
 fn clients_that_stop_halfway_keep_no_large_request_waiting() {
-    let mut cluster = start(1);
+    let mut cluster = start();
     let value = "x".repeat(4_000_000);
     set(cluster.address(0), "key", &value);
     let (write, reads) = (encode(&[format!("SET key {value}")]), encode(&["GET key"; 8]));
