@@ -6,6 +6,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export AUDIT_ROUNDS=${1:-3} AUDIT_DOWN_SECONDS=60
+# On disk, so that kills meet commits in flight.
+export TMPDIR=${TMPDIR:-/tmp}
 
 cargo test --release -p tenure-audit
 cargo test --release -p tenure --test cli -- --ignored

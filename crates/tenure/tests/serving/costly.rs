@@ -257,6 +257,8 @@ fn random_large_requests_stop_nobody() {
     const MEMORY_CAP: usize = 512 * MIB;
     let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
     let mut cluster = roomy_cluster();
+    // Every request of a bystander is timed.
+    let _alone = cluster.take_machine();
     let ports = [0, 1].map(|_| cluster.add_with_port("--any-key-listen").1);
     let mut wire = Wire::connect(ports[0]);
     for key in 0..24 {

@@ -1,5 +1,6 @@
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -14,10 +15,17 @@ use tenure_verbs::Secrets;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Each cluster holds a reference to what is inside, and none starts while it is locked.
+fn machine() -> MutexGuard<'static, Arc<()>> {
+    static MACHINE: LazyLock<Mutex<Arc<()>>> = LazyLock::new(Mutex::default);
+    MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 pub struct Cluster {
     pub fleet: Fleet,
     _directory: TempDir,
     reserved_ports: Vec<Port>,
+    _share: Arc<()>,
 }
 
 impl Cluster {
@@ -26,16 +34,27 @@ impl Cluster {
     }
 
     pub fn start_with(adjust: impl FnOnce(&mut Config)) -> Cluster {
-        let directory = TempDir::new().unwrap();
+        let (directory, share) = (TempDir::new().unwrap(), machine().clone());
         let mut config = Config::new(env!("CARGO_BIN_EXE_tenure"), directory.path());
         adjust(&mut config);
         let mut cluster = Cluster {
             fleet: Fleet::start(config).unwrap(),
             _directory: directory,
             reserved_ports: Vec::new(),
+            _share: share,
         };
         cluster.wait_until_all_have_slots();
         cluster
+    }
+
+    /// Waits until no other test has a cluster, and lets none start one until the result is dropped. One test may call it.
+    pub fn take_machine(&self) -> impl Drop + use<> {
+        loop {
+            if let Some(alone) = Some(machine()).filter(|shares| Arc::strong_count(shares) == 2) {
+                return alone;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     /// Adds a node that also listens on the opt-in port that `flag` names.
