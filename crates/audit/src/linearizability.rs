@@ -35,17 +35,22 @@ struct Position {
     open: Rc<Vec<usize>>,
     /// The unknown writes that have been placed, in ascending order.
     spent: Vec<usize>,
+    /// When the last to be sent of the placed operations was sent. Nothing that ended before can follow.
+    floor: u64,
 }
 
 struct Search<'a> {
     answered: Vec<(&'a Operation, &'a Answer)>,
     unknown: Vec<&'a Operation>,
+    /// Those of them that cannot land after a certain time, and that time.
+    closing: Vec<(usize, u64)>,
     clock_error_ms: u64,
 }
 
 /// `operations` are one group's, sorted by when they were sent, and with each pipeline together and in order.
 pub fn explain(operations: &[&Operation], clock_error_ms: u64) -> Result<(), Unexplained> {
-    let mut search = Search { answered: Vec::new(), unknown: Vec::new(), clock_error_ms };
+    let mut search =
+        Search { answered: Vec::new(), unknown: Vec::new(), closing: Vec::new(), clock_error_ms };
     for &operation in operations {
         match (&operation.outcome, &operation.request) {
             // `EXEC` may report a conflict that there was not.
@@ -56,6 +61,9 @@ pub fn explain(operations: &[&Operation], clock_error_ms: u64) -> Result<(), Une
             }
         }
     }
+    search.closing.extend(
+        search.unknown.iter().enumerate().filter_map(|(index, write)| Some((index, write.latest()?))),
+    );
     let mut furthest = Unexplained { gave_up: false, at: 0, state: Box::default() };
     let mut visited = FxHashMap::<u128, Vec<Vec<usize>>>::default();
     // The positions that have spent one more unknown write wait in `costlier`.
@@ -114,6 +122,12 @@ impl Search<'_> {
         outcomes.filter(move |outcome| outcome.1 == *answer).map(|outcome| outcome.0)
     }
 
+    /// Placing such an operation is a choice, even if it changes nothing.
+    fn would_rule_out_a_write(&self, operation: &Operation, floor: u64, spent: &[usize]) -> bool {
+        let mut passed = self.closing.iter().filter(|(_, latest)| (floor..operation.sent).contains(latest));
+        passed.any(|(index, _)| spent.binary_search(index).is_err())
+    }
+
     /// Returns when the first open operation ended, or `None` if all are placed.
     fn place_observers(&self, position: &mut Position) -> Option<u64> {
         let open = Rc::make_mut(&mut position.open);
@@ -131,8 +145,11 @@ impl Search<'_> {
                 let (operation, answer) = self.answered[index];
                 let is_placed = order.allows(operation)
                     && (operation.request.is_read() || *answer == Answer::Nil)
+                    && !self.would_rule_out_a_write(operation, position.floor, &position.spent)
                     && self.states_after(index, &position.state).any(|state| state == position.state);
-                if !is_placed {
+                if is_placed {
+                    position.floor = position.floor.max(operation.sent);
+                } else {
                     order.leave_open(operation);
                 }
                 !is_placed
@@ -159,6 +176,7 @@ impl Search<'_> {
             admitted: position.admitted,
             open: Rc::new(position.open.iter().copied().filter(|&other| other != index).collect()),
             spent: position.spent.clone(),
+            floor: position.floor.max(self.answered[index].0.sent),
         }));
     }
 
@@ -166,15 +184,17 @@ impl Search<'_> {
         let mut tried = Vec::new();
         for (index, operation) in self.unknown.iter().take_while(|write| write.sent <= horizon).enumerate() {
             let Err(place) = position.spent.binary_search(&index) else { continue };
-            if tried.contains(&&operation.request) {
+            let write = (&operation.request, operation.latest());
+            if write.1.is_some_and(|latest| latest < position.floor) || tried.contains(&write) {
                 continue;
             }
-            tried.push(&operation.request);
+            tried.push(write);
             for (state, _) in
                 position.state.outcomes(&operation.request, self.clock_ms(operation.sent, horizon))
             {
                 if state != position.state {
-                    let mut next = Position { state, ..position.clone() };
+                    let mut next =
+                        Position { state, floor: position.floor.max(operation.sent), ..position.clone() };
                     next.spent.insert(place, index);
                     stack.push(next);
                 }

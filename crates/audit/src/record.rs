@@ -16,7 +16,7 @@ pub enum Outcome {
     Answered(Answer),
     /// An error, which promises that nothing changed.
     Refused(String),
-    /// The reply was `UNKNOWN`, or none came. The request may take effect once, at any later time, or never.
+    /// The reply was `UNKNOWN`, or none came. The request may take effect once, or never.
     Unknown(String),
 }
 
@@ -30,6 +30,14 @@ pub struct Operation {
     pub ended: u64,
     pub request: Request,
     pub outcome: Outcome,
+}
+
+impl Operation {
+    /// The last moment at which it can take effect, if there is one.
+    pub fn latest(&self) -> Option<u64> {
+        let is_open = matches!(&self.outcome, Outcome::Unknown(text) if !text.ends_with("will not be later"));
+        (!is_open).then_some(self.ended)
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

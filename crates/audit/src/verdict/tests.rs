@@ -84,6 +84,17 @@ fn a_refused_write_must_not_apply_and_an_unknown_one_may_apply_once() {
 }
 
 #[test]
+fn an_unknown_write_that_will_not_be_applied_later_is_not() {
+    let closed = || Outcome::Unknown("UNKNOWN it may have been applied, and will not be later".into());
+    for (first, second, is_right) in [(NIL, NIL, true), (saw(1), saw(1), true), (NIL, saw(1), false)] {
+        assert_eq!(passes_in_turn([(set(1), closed()), (Get(Left), first), (Get(Left), second)]), is_right);
+    }
+    assert!(passes_in_turn([(set(1), closed()), (Get(Right), NIL), (Get(Left), saw(1))]));
+    assert!(!passes_in_turn([(set(1), closed()), (set(2), OK), (Get(Left), saw(1))]));
+    assert!(passes_timed([(0..3, set(1), closed()), (1..2, set(2), OK), (4..5, Get(Left), saw(1))]));
+}
+
+#[test]
 fn two_clients_cannot_both_win() {
     let claim = |id, outcome| (0..9, SetIfAbsent(Left, piece(id)), outcome);
     assert!(passes_timed([claim(1, NIL), claim(2, OK)]));

@@ -532,6 +532,9 @@ func (c *client) exchange(n *conn, out *bytes.Buffer, all []request) bool {
 				o.refused, served = true, false
 				note(o.text)
 				if strings.HasPrefix(o.text, "UNKNOWN") || strings.Contains(o.text, "partly done") {
+					if strings.HasSuffix(o.text, "will not be later") {
+						o.until = o.ret
+					}
 					o.refused, o.ret = false, never
 				} else if (strings.HasPrefix(o.text, "MOVED") || strings.HasPrefix(o.text, "TRYAGAIN")) && refusedKeys[q.g] == nil {
 					refusedKeys[q.g] = o
