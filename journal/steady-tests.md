@@ -39,3 +39,18 @@ In memory a sync takes no time, so a kill seldom meets a commit in flight. The t
 
 Tools and libraries are pinned, since a new linter or client could fail an unchanged tree. Debian offers only its newest go-redis, so that one
 cannot be. If it cannot be fetched or built, the run says so and goes on without it.
+
+## A bare `cargo test`
+
+Those limits were only in `.ci/run`, and the README's command failed 74 tests of 827 in a fresh clone on 32 cores, 72 of them in `init`. Its logs were not kept.
+
+| Tried | Result |
+|---|---|
+| 32 pools of three nodes started at once | They write 17 GB. `init` ended after 3 s in memory, and after 6 s on a disk that took 2.8 GB/s. |
+| The same three times over, deleting meanwhile | Up to 7 s, and none failed. |
+| The serving tests, 32 at once, on that disk and four cores | 10 of 144 failed, none of them seen to do so in `init`. |
+
+So the failures in `init` were not reproduced. They fit a slower disk: under 280 MB/s, those bytes outlast a fleet's patience of 60 s.
+
+A turn taken in `Fleet::start` was the first idea. But tests of five crates start nodes, in four ways, some start two clusters and would wait for themselves, and each picks its own
+directory. Cargo's runner (`scripts/test-runner.sh`) gives every test program, present or future, what `.ci/run` gave it. The test of large requests waits until no other has a cluster.
