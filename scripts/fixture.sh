@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # What the scripts that write fixtures share. Source it with the fixture's kind and the path to tenure.
+# FIXTURE_NAME stands in for the version of a build that is no release.
 tenure=$(realpath "$2")
-fixture="$(realpath "$(dirname "$0")/..")/crates/tenure/tests/$1/$("$tenure" --version | cut -d' ' -f2).tar.gz"
+fixture="$(realpath "$(dirname "$0")/..")/crates/tenure/tests/$1/${FIXTURE_NAME:-$("$tenure" --version | cut -d' ' -f2)}.tar.gz"
 [ ! -e "$fixture" ] || { echo "$fixture exists, and a released fixture never changes" >&2; exit 1; }
 work=$(mktemp -d)
 trap 'jobs -p | xargs -r kill -9; rm -rf "$work"' EXIT

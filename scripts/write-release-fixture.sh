@@ -9,6 +9,7 @@ source "$(dirname "$0")/fixture.sh" releases "$1"
 pool=$host:15401,$host:15402,$host:15403
 for node in 0 1 2; do
     "$tenure" memory --listen "$host:$((15401 + node))" --dir "memory-$node" --size 2MiB --log warn &
+    last_memory_node=$!
 done
 "$tenure" init --pool $pool --partitions 4 --segment-size 8KiB --cells 32
 "$tenure" compute --listen $host:15400 --pool $pool --cache 64KiB --log warn &
@@ -35,6 +36,10 @@ large=$(seq -s, 1 9000)
 cli SET spans-segments "$large" && expect 'GET spans-segments' "$large"
 cli HSET trip driver ada fare 12 && expect 'HGET trip driver' ada
 cli SET lasting value PXAT $deadline && expect 'PEXPIRETIME lasting' $deadline
+
+# Its seats are suspended within two seconds, and its disk lacks what follows.
+kill -9 "$last_memory_node"
+sleep 3
 
 # These stay in the logs' tails.
 cli HINCRBY trip fare 30 && expect 'HGET trip fare' 42

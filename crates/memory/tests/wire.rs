@@ -163,15 +163,16 @@ fn versions_refuse_each_other_by_name() {
     let hello = |version: u32| [&b"TNRverbs"[..], &version.to_le_bytes(), &[0; 16]].concat();
     let node = TestNode::start(SIZE);
     let (mut future_client, mut answer) = (TcpStream::connect(node.address()).unwrap(), Vec::new());
-    future_client.write_all(&hello(2)).unwrap();
+    future_client.write_all(&hello(3)).unwrap();
     future_client.read_to_end(&mut answer).unwrap();
-    assert_eq!((answer.len(), &answer[..12]), (28, &hello(1)[..12]));
+    assert_eq!((answer.len(), &answer[..12]), (28, &hello(2)[..12]));
 
     block_on(async move {
         let (node, listener) = impostor();
-        for (answer, refusal) in
-            [(hello(2), ConnectError::Version(2)), (vec![b'-'; 28], ConnectError::Foreign)]
-        {
+        for (answer, refusal) in [
+            (hello(1), ConnectError::Version(tenure_verbs::Versions::decode(1))),
+            (vec![b'-'; 28], ConnectError::Foreign),
+        ] {
             let server = async {
                 let (stream, _) = listener.accept().await.unwrap();
                 stream.write_all(&answer).await.unwrap();

@@ -20,7 +20,7 @@ impl Pool {
             if member.boot.get() != Some(greeting.boot) || has_shrunk {
                 self.admit(&member, &link, &address).await?;
             }
-            Ok(link)
+            self.insist_on_use_of(&member).map(|()| link)
         }
         .await;
         report_change(&member, &outcome);

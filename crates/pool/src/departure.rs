@@ -102,7 +102,7 @@ async fn format_as<Cause: Display>(
     mut disk: Disk,
     format_member: &impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
 ) -> Result<Disk, AdminError> {
-    disk.claim_exactly(*pool.layout(), id, &[]).await?;
+    disk.claim_exactly(pool, id, &[]).await?;
     disk.stamp_blank_words(pool.layout()).await?;
     prepare(&excusing(pool, id, &disk)?, id, format_member).await?;
     copy_directory(pool, &disk).await?;
@@ -123,7 +123,7 @@ pub async fn mend_records<Cause: Display>(
         return Err(member.refused(Refusal::WrongDisk).into());
     }
     if disk.superblock() == Err(Refusal::Damaged) {
-        disk.replace_superblock(*pool.layout(), id).await?;
+        disk.replace_superblock(pool, id).await?;
     }
     format_as(pool, id, disk, &format_member).await?.mark_ready().await.map(drop)
 }

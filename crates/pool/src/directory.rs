@@ -43,10 +43,12 @@ impl Pool {
         member.entry.replace(entry);
     }
 
-    /// Takes in a member's whole copy of the directory.
+    /// Takes in a member's whole copy of the directory, and its level.
     pub(crate) async fn read_directory(&self, link: &Link) -> Result<(), LinkLost> {
         let words = self.layout().directory();
-        let directory = link.read(words.address, words.count * ENTRY_BYTES).await?;
+        let records = link.read(0, words.at(words.count) as u32).await?;
+        let (superblock, directory) = records.split_at(words.address as usize);
+        self.meet_superblock(superblock);
         for (id, record) in (0..).map(MemberId).zip(directory.chunks(ENTRY_BYTES as usize)) {
             Entry::decode(record).into_iter().for_each(|entry| self.learn(id, entry));
         }

@@ -14,7 +14,7 @@ use crate::records::{
     ADDRESS_LIMIT, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of,
 };
 use crate::seat_table::encode_index;
-use crate::{AdminError, Layout, MemberId, Refusal, STAMP_BYTES, fresh_stamp};
+use crate::{AdminError, Layout, Level, MemberId, Pool, Refusal, STAMP_BYTES, fresh_stamp};
 
 const WORDS_PER_VERB: u32 = 256;
 
@@ -93,7 +93,7 @@ impl Disk {
     pub fn holds_data(&self) -> AdminError {
         let address = self.address.clone();
         match self.superblock() {
-            Err(old @ (Refusal::Unmigrated(_) | Refusal::Migrating)) => {
+            Err(old @ (Refusal::Unmigrated(_) | Refusal::Migrating | Refusal::Newer(_))) => {
                 AdminError::Incompatible { address, cause: old.to_string() }
             }
             _ => AdminError::HoldsData(address),
@@ -122,11 +122,11 @@ impl Disk {
     /// superblock that it has afterwards, which is another's if it was not blank.
     pub async fn claim(
         &mut self,
-        layout: Layout,
+        (layout, level): (Layout, Level),
         member: MemberId,
         entries: &[Entry],
     ) -> Result<Superblock, AdminError> {
-        let superblock = Superblock { layout, member, disk: self.identity(), ready: false };
+        let superblock = Superblock { layout, member, disk: self.identity(), ready: false, level };
         let records: Vec<Bytes> =
             [superblock.encode()].into_iter().chain(entries.iter().map(Entry::encode)).collect();
         self.cas(0, &[], records.concat().into()).await?;
@@ -137,11 +137,12 @@ impl Disk {
     /// As [`Disk::claim`], but it must end as this member of this pool.
     pub async fn claim_exactly(
         &mut self,
-        layout: Layout,
+        pool: &Pool,
         member: MemberId,
         entries: &[Entry],
     ) -> Result<(), AdminError> {
-        let superblock = self.claim(layout, member, entries).await?;
+        let layout = *pool.layout();
+        let superblock = self.claim((layout, pool.level()), member, entries).await?;
         if (superblock.layout, superblock.member) == (layout, member) {
             Ok(())
         } else {
@@ -158,8 +159,9 @@ impl Disk {
         Ok(())
     }
 
-    pub async fn replace_superblock(&self, layout: Layout, member: MemberId) -> Result<(), AdminError> {
-        let superblock = Superblock { layout, member, disk: self.identity(), ready: false };
+    pub async fn replace_superblock(&self, pool: &Pool, member: MemberId) -> Result<(), AdminError> {
+        let (layout, level) = (*pool.layout(), pool.level());
+        let superblock = Superblock { layout, member, disk: self.identity(), ready: false, level };
         self.cas(0, &self.record, superblock.encode()).await.map(drop)
     }
 

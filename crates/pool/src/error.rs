@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::MemberId;
-use crate::records::FORMAT_VERSION;
+use crate::{Level, MemberId, newest_level};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PoolError {
@@ -64,16 +63,20 @@ pub enum Refusal {
     Unmigrated(u32),
     #[error("its pool's migration has not finished; run `tenure migrate` again")]
     Migrating,
-    #[error("its format is version {0}, and this release reads up to version {FORMAT_VERSION}")]
-    OtherVersion(u32),
+    #[error("its disk missed the migration to this release's format; run `tenure migrate` again")]
+    Unlifted,
+    #[error("the pool is at level {0}, and this release reads up to {newest}; use a later release", newest = newest_level())]
+    Newer(Level),
 }
 
 impl Refusal {
     fn advice(self, member: MemberId) -> String {
         match self {
-            Refusal::Lost | Refusal::Unmigrated(_) | Refusal::Migrating | Refusal::OtherVersion(_) => {
-                String::new()
-            }
+            Refusal::Lost
+            | Refusal::Unmigrated(_)
+            | Refusal::Migrating
+            | Refusal::Unlifted
+            | Refusal::Newer(_) => String::new(),
             Refusal::WrongDisk => {
                 ". Bring its own disk back, or start it on an empty directory and run `tenure repair`; if \
                  its data has no other copy, `tenure accept-loss` then gives that up"

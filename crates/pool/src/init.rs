@@ -13,7 +13,7 @@ use tenure_verbs::Secrets;
 
 use crate::disk::Disk;
 use crate::records::{Entry, Stage};
-use crate::{AdminError, Layout, MemberId, Options, Pool};
+use crate::{AdminError, Layout, MemberId, Options, Pool, newest_level};
 
 /// Members are numbered in the order given. `format_member` lays out a member's seats, reserve and segment
 /// headers; it may be run again, or by a rival at the same time, so it too must only swap from zero.
@@ -36,7 +36,7 @@ pub async fn init<Failure: Display>(
     let anchor = &mut disks[0];
     let position = proposed_entries.iter().position(|entry| entry.disk == anchor.identity());
     let anchor_id = MemberId(position.expect("every disk has an entry") as u16);
-    let layout = anchor.claim(proposed, anchor_id, &proposed_entries).await?.layout;
+    let layout = anchor.claim((proposed, newest_level()), anchor_id, &proposed_entries).await?.layout;
     let pool = Pool::new(layout, secrets);
     pool.read_directory(&anchor.link).await.map_err(|lost| anchor.unreachable(lost))?;
     let members: Vec<_> = pool.0.members.borrow().values().take(layout.founders as usize).cloned().collect();
@@ -53,7 +53,7 @@ pub async fn init<Failure: Display>(
         let disk = &mut disks[position];
         let member = member_on(disk).expect("checked above");
         member.address.replace(disk.address.as_str().into());
-        let claimed = disk.claim_exactly(layout, member.id, &entries).await;
+        let claimed = disk.claim_exactly(&pool, member.id, &entries).await;
         if let Err(AdminError::HoldsData(_)) = claimed {
             // Another pool has it, so no run can have begun to format these, and none ever will.
             let own = disks[..position].iter().zip(&were_blank).filter(|(_, was_blank)| **was_blank);

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::PartitionId;
-use crate::records::{BALLOT_BYTES, ENTRY_BYTES, FORMAT_VERSION, NOTE_BYTES, SUPERBLOCK_BYTES};
+use crate::records::{BALLOT_BYTES, ENTRY_BYTES, NOTE_BYTES, SUPERBLOCK_BYTES};
 
 pub const SLOTS: u32 = 16384;
 pub const STAMP_BYTES: u32 = 16;
@@ -69,10 +69,6 @@ impl Words {
 }
 
 impl Layout {
-    pub fn format_version(&self) -> u32 {
-        FORMAT_VERSION
-    }
-
     /// Of each partition.
     pub fn seats(&self) -> usize {
         2 * self.copies as usize - 1

@@ -47,9 +47,9 @@ pub async fn accept_loss<Failure: Display>(
     }
 
     if disk.superblock() == Err(Refusal::Damaged) && disk.identity() == entry.disk {
-        disk.replace_superblock(layout, id).await?;
+        disk.replace_superblock(pool, id).await?;
     }
-    disk.claim_exactly(layout, id, &[]).await?;
+    disk.claim_exactly(pool, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     object(pool, &disk, id, entry.incarnation).await.map_err(|lost| disk.unreachable(lost))?;
     disk.restamp_leases_and_board(&layout).await?;

@@ -39,7 +39,7 @@ pub async fn add_member<Failure: Display>(
     let id = entered_as(pool, &disk).expect("it has just been entered");
     let member = pool.member(id)?;
     member.address.replace(address.into());
-    disk.claim_exactly(layout, id, &[]).await?;
+    disk.claim_exactly(pool, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     copy_directory(pool, &disk).await?;
     prepare(pool, id, &format_member).await?;

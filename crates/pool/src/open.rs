@@ -136,6 +136,8 @@ impl Pool {
                 format!("no directory entry for memory node {missing} can be read").into(),
             ));
         }
+        found.iter().flatten().for_each(|disk| pool.meet_superblock(disk.record()));
+        pool.insist_on_not_superseded()?;
         for disk in found.iter().flatten() {
             if let Ok((Superblock { member, .. }, _)) = disk.superblock_of_any_format()
                 && let Ok(member) = pool.member(member)

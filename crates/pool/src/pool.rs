@@ -15,7 +15,7 @@ use crate::member::Member;
 use crate::placement::Placement;
 use crate::records::{Entry, Stage};
 use crate::witness::Belief;
-use crate::{Layout, MemberId, Members, PartitionId, PoolError};
+use crate::{Layout, Level, MemberId, Members, OLDEST_LEVEL, PartitionId, PoolError};
 
 /// The first members keep the board, the notes on all members, and the copies of the directory that
 /// running workers follow.
@@ -38,7 +38,8 @@ pub struct Pool(pub(crate) Rc<Shared>);
 
 pub(crate) struct Shared {
     layout: Layout,
-    /// Whether that is still the pool's.
+    pub level: Cell<Level>,
+    /// Whether those are still the pool's.
     pub belief: Belief,
     /// Computed when first needed after a change of the directory.
     pub placement: RefCell<Option<Placement>>,
@@ -68,6 +69,7 @@ impl Pool {
     pub(crate) fn new(layout: Layout, secrets: &Secrets) -> Pool {
         Pool(Rc::new(Shared {
             layout,
+            level: OLDEST_LEVEL.into(),
             belief: Belief::default(),
             placement: RefCell::default(),
             members: RefCell::default(),

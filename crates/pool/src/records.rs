@@ -1,5 +1,5 @@
 //! The pool's own stored records. Each is `stamp | body | zeros | checksum`, and a vacant one is a stamp
-//! and zeros. The superblock's version covers them all.
+//! and zeros. The superblock's level covers them all.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -9,9 +9,10 @@ use crc_fast::{CrcAlgorithm, Digest};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
-use crate::{Layout, MemberId, Refusal, STAMP_BYTES};
+use crate::{Layout, Level, MemberId, OLDEST_LEVEL, Refusal, STAMP_BYTES, newest_level};
 
-pub(crate) const FORMAT_VERSION: u32 = 3;
+/// The first with seats.
+const SEATED_FORMAT: u32 = 3;
 pub(crate) const SUPERBLOCK_BYTES: u32 = 256;
 pub(crate) const ENTRY_BYTES: u32 = 256;
 pub(crate) const NOTE_BYTES: u32 = 64;
@@ -62,8 +63,10 @@ pub(crate) struct Superblock {
     pub disk: u128,
     /// Set only once every founder is formatted.
     pub ready: bool,
+    pub level: Level,
 }
 
+/// C17: every level keeps its length, and its fields up to the pool id.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct StoredSuperblock {
@@ -89,7 +92,14 @@ struct StoredSuperblock {
     migrating_from: U32,
 }
 
-/// Which format a disk's contents are in.
+impl StoredSuperblock {
+    /// For an earlier format, the one that its migration leads to.
+    fn level(&self) -> Level {
+        Level::try_from(self.version.get()).unwrap_or(Level::MAX).max(OLDEST_LEVEL)
+    }
+}
+
+/// Which format a disk's contents are in. All the levels that this release serves count as the oldest of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Origin {
     pub version: u32,
@@ -99,7 +109,13 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    pub const PRESENT: Origin = Origin { version: FORMAT_VERSION, lease: Duration::ZERO, is_raised: false };
+    pub const PRESENT: Origin =
+        Origin { version: OLDEST_LEVEL as u32, lease: Duration::ZERO, is_raised: false };
+    pub const LIFTABLE: Origin = Origin { version: SEATED_FORMAT, ..Origin::PRESENT };
+
+    pub fn has_seats(self) -> bool {
+        self.version >= SEATED_FORMAT
+    }
 }
 
 impl Superblock {
@@ -111,7 +127,7 @@ impl Superblock {
         let layout = &self.layout;
         let stored = StoredSuperblock {
             magic: MAGIC,
-            version: layout.format_version().into(),
+            version: u32::from(self.level).into(),
             member: self.member.0.into(),
             ready: u16::from(self.ready).into(),
             pool_id: layout.pool_id.into(),
@@ -140,6 +156,12 @@ impl Superblock {
         }
     }
 
+    /// Of any format, however new.
+    pub fn pool_and_level(record: &[u8]) -> Option<(u128, Level)> {
+        let stored = unseal::<StoredSuperblock>(record).filter(|stored| stored.magic == MAGIC)?;
+        Some((stored.pool_id.get(), stored.level()))
+    }
+
     /// Earlier formats have no `copies` and no `ring`, which read as zero.
     pub fn decode_any_format(record: &[u8]) -> Result<(Superblock, Origin), Refusal> {
         if record.iter().all(|&byte| byte == 0) {
@@ -149,10 +171,13 @@ impl Superblock {
         if stored.magic != MAGIC {
             return Err(Refusal::Damaged);
         }
-        let (version, is_raised) = match (stored.version.get(), stored.migrating_from.get()) {
-            (version @ 1..=FORMAT_VERSION, 0) => (version, false),
-            (FORMAT_VERSION, earlier) => (earlier, true),
-            (other, _) => return Err(Refusal::OtherVersion(other)),
+        let level = stored.level();
+        if level > newest_level() {
+            return Err(Refusal::Newer(level));
+        }
+        let (version, is_raised) = match stored.migrating_from.get() {
+            0 => (stored.version.get().min(Origin::PRESENT.version), false),
+            earlier => (earlier, true),
         };
         let layout = Layout {
             pool_id: stored.pool_id.get(),
@@ -172,6 +197,7 @@ impl Superblock {
             member: MemberId(stored.member.get()),
             disk: stored.disk.get(),
             ready: stored.ready != 0,
+            level,
         };
         Ok((superblock, Origin { version, lease: Duration::from_nanos(stored.lease_ns.get()), is_raised }))
     }

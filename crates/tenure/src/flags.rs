@@ -2,9 +2,11 @@
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
+use futures_util::future::select;
 use tenure_pool::Pool;
 use tenure_tls::{Tls, TrustArgs};
 use tenure_verbs::Secrets;
@@ -56,7 +58,14 @@ pub fn with_pool<T: 'static>(
 ) -> Result<T> {
     // A slow name service must not count against a memory node's time to answer. A failure shows when it is dialled.
     addresses.iter().for_each(|address| _ = tenure_host::look_up(address));
-    tls.block_on(async move { work(Pool::open_now(&addresses, &secrets).await?).await })?
+    tls.block_on(async move {
+        let pool = Pool::open_now(&addresses, &secrets).await?;
+        let superseded = async { Err(pool.superseded().await.into()) };
+        let outcome = select(pin!(superseded), pin!(work(pool.clone()))).await.factor_first().0;
+        // C17: what it could not read was not damaged.
+        pool.insist_on_not_superseded()?;
+        outcome
+    })?
 }
 
 pub fn address(text: &str) -> Result<String> {

@@ -1,4 +1,4 @@
-//! How a connection opens: both ends name their version and prove that they hold the cluster secret.
+//! How a connection opens: both ends name their versions and prove that they hold the cluster secret.
 //!
 //! ```text
 //! client: Hello         node: Hello
@@ -15,9 +15,10 @@ use tenure_host::{Stream, TLS_REQUIRED};
 use zerocopy::little_endian::{U32, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::{Greeting, LoginDelay, Proof, Secrets};
+use crate::{Greeting, LoginDelay, Proof, Secrets, Versions};
 
-const VERSION: u32 = 1;
+/// Version 2 has the frames of version 1, whose compute nodes would take newer formats for damage (C17) and so are shut out.
+const SPOKEN: Versions = Versions { oldest: 2, newest: 2 };
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 const MAGIC: [u8; 8] = *b"TNRverbs";
@@ -29,7 +30,7 @@ const NODE: &str = "memory node";
 #[repr(C)]
 struct Hello {
     magic: [u8; 8],
-    version: U32,
+    versions: U32,
     challenge: U128,
 }
 
@@ -59,8 +60,8 @@ pub enum ConnectError {
     TimedOut,
     #[error("the other end does not speak the memory-node protocol")]
     Foreign,
-    #[error("the other end speaks version {0} of the memory-node protocol, and this one version {VERSION}")]
-    Version(u32),
+    #[error("the other end speaks {0} of the memory-node protocol, and this one {SPOKEN}; upgrade the older")]
+    Version(Versions),
     #[error("the two ends do not hold the same cluster secret (see --secret-file)")]
     Secret,
     /// Unlike a failure of the network, it will not pass.
@@ -80,16 +81,16 @@ impl From<io::Error> for ConnectError {
 
 impl Hello {
     fn fresh() -> Hello {
-        Hello { magic: MAGIC, version: VERSION.into(), challenge: tenure_host::random().into() }
+        Hello { magic: MAGIC, versions: SPOKEN.encode().into(), challenge: tenure_host::random().into() }
     }
 
     fn compatible_challenge(&self) -> Result<u128, ConnectError> {
-        match self.version.get() {
+        match Versions::decode(self.versions.get()) {
             _ if TLS_REQUIRED.as_bytes().starts_with(&self.magic) => {
                 Err(ConnectError::Tls("it requires TLS; give --tls-ca".to_owned()))
             }
             _ if self.magic != MAGIC => Err(ConnectError::Foreign),
-            VERSION => Ok(self.challenge.get()),
+            theirs if SPOKEN.agree(theirs).is_some() => Ok(self.challenge.get()),
             other => Err(ConnectError::Version(other)),
         }
     }

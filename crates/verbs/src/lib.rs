@@ -9,6 +9,7 @@ pub mod handshake;
 mod link;
 mod login_delays;
 mod secrets;
+mod versions;
 pub mod wire;
 
 pub use clock::ClockRegister;
@@ -17,4 +18,5 @@ pub use handshake::ConnectError;
 pub use link::{Link, LinkLost, Read, Traffic};
 pub use login_delays::{LoginDelay, LoginDelays};
 pub use secrets::{Proof, Secrets, SecretsError, read_password};
+pub use versions::Versions;
 pub use wire::MAX_VERB_BYTES;

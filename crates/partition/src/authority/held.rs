@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 use tenure_host::{Instant, Signal, hooks, now, timeout};
-use tenure_pool::{Health, Lease, Leases, Members, Moment, PartitionId, Pool};
+use tenure_pool::{Health, Lease, Leases, Level, Members, Moment, OLDEST_LEVEL, PartitionId, Pool};
 
 use super::Hearsay;
 use super::quorum::Held;
@@ -19,7 +19,7 @@ use crate::format::opening::Opening;
 use crate::format::root::{LogPosition, Rank, Root, Run, SeatName};
 use crate::format::seat::Bid;
 use crate::segments::Segments;
-use crate::{Error, Site};
+use crate::{Error, Partition, Site};
 
 /// One of the seats that the root names, or that a move needs or will need.
 pub(super) struct Place {
@@ -49,10 +49,20 @@ pub(crate) struct Authority {
     /// Until this worker's first, the one that it chose.
     root: Cell<Root>,
     counted: Cell<Option<Rank>>,
+    /// Of the latest root that counts.
+    level: Cell<Level>,
     saved: Cell<LogPosition>,
     is_deposed: Cell<bool>,
     /// Notified of any change to these.
     pub(super) changed: Signal,
+}
+
+impl Partition {
+    /// C16: the newest that its records may be written in. A root that counts has it, so no worker that is older can
+    /// take the partition.
+    pub fn level(&self) -> Level {
+        self.authority.level.get()
+    }
 }
 
 impl Authority {
@@ -81,6 +91,7 @@ impl Authority {
             confirmers: RefCell::default(),
             root: root.into(),
             counted: Cell::default(),
+            level: OLDEST_LEVEL.into(),
             saved: saved.into(),
             is_deposed: Cell::default(),
             changed: Signal::default(),
@@ -107,6 +118,7 @@ impl Authority {
     pub fn amend(&self, change: impl FnOnce(&mut Root)) -> Rank {
         let mut root = self.root.get();
         change(&mut root);
+        root.level = root.level.max(self.pool().level());
         let sequence = self.own_root().map(|last| last.rank.sequence.saturating_add(1));
         root.rank =
             Rank { epoch: self.bid.epoch, sequence: sequence.unwrap_or_else(|| hooks::first_count("roots")) };
@@ -129,6 +141,13 @@ impl Authority {
         self.counted.get() >= Some(rank)
     }
 
+    /// C16: starts to write a root of the pool's level, if that has been raised.
+    pub(super) fn follow_level(&self) {
+        if self.own_root().is_some_and(|root| root.level < self.pool().level()) && !self.is_deposed() {
+            self.amend(|_| ());
+        }
+    }
+
     /// C11: whether every later owner will start from this worker's newest root, or from one that follows it.
     pub fn is_settled(&self) -> bool {
         !self.is_deposed() && self.counted.get() == Some(self.root.get().rank)
@@ -147,6 +166,7 @@ impl Authority {
         if rank.is_some() && self.voters(&places).filter(|place| place.acknowledged == rank).count() >= needed
         {
             self.counted.update(|counted| counted.max(rank));
+            self.level.update(|level| root.map_or(level, |root| root.level.max(level)));
         }
         drop(places);
         self.note_places_changed();

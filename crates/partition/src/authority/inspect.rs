@@ -33,7 +33,9 @@ pub async fn read_seats(
     };
     let mut seats = Vec::with_capacity(partitions.len());
     for (id, read) in partitions.iter().map(read).collect::<Vec<_>>() {
-        seats.push(Seat::decode(&read.await.map_err(|lost| pool.unreachable(member, lost))?, id).map(state));
+        seats.push(
+            Seat::read(pool, &read.await.map_err(|lost| pool.unreachable(member, lost))?, id).map(state),
+        );
     }
     Ok(seats)
 }

@@ -43,6 +43,7 @@ impl Sighting {
 impl Authority {
     /// Takes the next step towards the seats that the directory wants, or towards doing without one.
     pub fn follow_directory(self: &Rc<Self>) {
+        self.follow_level();
         let Some(root) = self.own_root().filter(|_| self.pool().majority() > 1 && !self.is_deposed()) else {
             return;
         };

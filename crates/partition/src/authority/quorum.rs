@@ -27,8 +27,8 @@ pub(crate) struct Sighting {
     pub boot: u128,
     /// A damaged one has no promise and no root, like that of an empty disk.
     pub seat: Seat,
-    /// The bytes of one that is damaged.
-    damage: Option<Bytes>,
+    /// What a CAS expects.
+    bytes: Bytes,
 }
 
 /// A seat on which this worker's promise stood, under `lease`.
@@ -72,9 +72,9 @@ impl Sighting {
         let name = SeatName::present(pool, member);
         let bytes = link.read(pool.seat_address(member, id), WORD_BYTES).await;
         let bytes = bytes.map_err(|lost| pool.unreachable(member, lost))?;
-        let seat = Seat::decode(&bytes, id);
-        let damage = seat.is_none().then(|| Bytes::copy_from_slice(&bytes));
-        Ok(Sighting { name, boot: link.greeting().boot, seat: seat.unwrap_or_default(), damage })
+        let seat = Seat::read(pool, &bytes, id).unwrap_or_default();
+        pool.insist_on_not_superseded()?;
+        Ok(Sighting { name, boot: link.greeting().boot, seat, bytes: Bytes::copy_from_slice(&bytes) })
     }
 
     pub fn is_trusted(&self) -> bool {
@@ -107,9 +107,9 @@ impl Sighting {
             new.promise.bid.epoch >= self.seat.promise.bid.epoch || hooks::sabotaged("C1.falls"),
             "C1: a seat's epoch never falls"
         );
-        let (member, new) = (self.name.member, Sighting { seat: new.restamped(), damage: None, ..*self });
-        let expected = self.damage.clone().unwrap_or_else(|| self.seat.encode(id));
-        let swap = link.cas(pool.seat_address(member, id), WORD_BYTES, &expected, new.seat.encode(id));
+        let (member, seat) = (self.name.member, new.restamped());
+        let new = Sighting { seat, bytes: seat.encode(id), ..*self };
+        let swap = link.cas(pool.seat_address(member, id), WORD_BYTES, &self.bytes, new.bytes.clone());
         async move { Ok(swap.await.map_err(|lost| pool.unreachable(member, lost))?.then_some(new)) }
     }
 }

@@ -1,10 +1,10 @@
 //! The first bytes of every segment: who holds it.
 
-use tenure_pool::{MemberId, PartitionId};
+use tenure_pool::{MemberId, PartitionId, Pool};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::{VERSION, is_signed, sign};
+use super::{VERSION, is_signed, meet_level_of, sign};
 
 pub const HEADER_BYTES: usize = 48;
 
@@ -71,6 +71,15 @@ impl Header {
         }
         sign(stored.as_mut_bytes(), salt(member, index));
         zerocopy::transmute!(stored)
+    }
+
+    /// For whoever may replace a header that is damaged (C17).
+    pub fn read(pool: &Pool, bytes: &[u8], member: MemberId, index: u32) -> Option<Header> {
+        let header = Header::decode(bytes, member, index);
+        if header.is_none() {
+            meet_level_of(bytes, salt(member, index), pool);
+        }
+        header
     }
 
     pub fn decode(bytes: &[u8], member: MemberId, index: u32) -> Option<Header> {

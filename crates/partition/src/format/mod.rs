@@ -12,6 +12,7 @@ pub mod reserve;
 pub mod root;
 pub mod seat;
 
+use tenure_pool::{Level, Pool, STAMP_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Of segment headers and reserve lists.
@@ -23,6 +24,13 @@ const CHECK_BYTES: usize = 8;
 pub fn sign(word: &mut [u8], salt: u64) {
     let (body, check) = word.split_at_mut(word.len() - CHECK_BYTES);
     check.copy_from_slice(&xxh3_64_with_seed(body, salt).to_le_bytes());
+}
+
+/// C17, for a word that could not be decoded. At every level a word starts with a stamp and the level that brought in its
+/// form, and ends with its check.
+fn meet_level_of(word: &[u8], salt: u64, pool: &Pool) {
+    let level: Option<&Level> = word.get(STAMP_BYTES as usize).filter(|_| is_signed(word, salt));
+    level.into_iter().for_each(|&level| pool.meet_level(level));
 }
 
 pub fn is_signed(word: &[u8], salt: u64) -> bool {

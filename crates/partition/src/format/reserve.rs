@@ -1,10 +1,10 @@
 //! A memory node's list of reserved segments (S10). It is advice: each segment's header decides.
 
-use tenure_pool::{Layout, MemberId, PartitionId, RESERVE_BYTES};
+use tenure_pool::{Layout, MemberId, PartitionId, Pool, RESERVE_BYTES};
 use zerocopy::little_endian::{U16, U32, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::{CHECK_BYTES, VERSION, gaps, is_signed, sign};
+use super::{CHECK_BYTES, VERSION, gaps, is_signed, meet_level_of, sign};
 
 /// A longer list is stored as [`gaps`] in the same room, under [`PACKED_VERSION`].
 const MOST_PLAIN: usize = 2000;
@@ -137,12 +137,23 @@ impl ReserveList {
         bytes
     }
 
+    /// An empty one if it is damaged. One that is newer stops the worker (C17).
+    pub fn read(pool: &Pool, area: &[u8], member: MemberId) -> ReserveList {
+        ReserveList::decode(area, member).unwrap_or_else(|| {
+            ReserveList::signed(area, member).inspect(|word| meet_level_of(word, member.0.into(), pool));
+            ReserveList::default()
+        })
+    }
+
     /// Only zeros follow the check, which may itself end in some.
-    pub fn decode(area: &[u8], member: MemberId) -> Option<ReserveList> {
+    fn signed(area: &[u8], member: MemberId) -> Option<&[u8]> {
         let used = (area.iter().rposition(|&byte| byte != 0)? + 1).next_multiple_of(WORD_BYTES);
         let mut candidates = [used, used + WORD_BYTES].into_iter().filter_map(|length| area.get(..length));
-        let bytes =
-            candidates.find(|bytes| bytes.len() > CHECK_BYTES && is_signed(bytes, member.0.into()))?;
+        candidates.find(|bytes| bytes.len() > CHECK_BYTES && is_signed(bytes, member.0.into()))
+    }
+
+    pub fn decode(area: &[u8], member: MemberId) -> Option<ReserveList> {
+        let bytes = ReserveList::signed(area, member)?;
         let (stored, rest) = Stored::ref_from_prefix(&bytes[..bytes.len() - CHECK_BYTES]).ok()?;
         let (indices, length) = match (stored.version.get(), usize::from(stored.count.get())) {
             (PACKED_VERSION, count) => gaps::decode(rest, count)?,
@@ -208,6 +219,14 @@ mod tests {
             // In a pool that is full of values of 1 KB, an index takes two segments.
             assert!(quota.total - quota.bundle > 2 * inherited as usize, "{ring} nodes: {quota:?}");
         }
+    }
+
+    /// From a memory node of 190 MiB in a pool of format 3. The whole pool would be a fixture of 6 MB.
+    #[test]
+    fn a_packed_list_of_format_3_reads_whole() {
+        let list = ReserveList::decode(include_bytes!("packed-reserve-list.bin"), MemberId(0)).unwrap();
+        assert_eq!(list.indices.len(), 2049);
+        assert!(list.indices.array_windows().all(|[one, next]| one + 1 == *next), "{list:?}");
     }
 
     #[test]

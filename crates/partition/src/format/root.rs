@@ -1,6 +1,6 @@
 //! A partition's root: all that a new owner needs to find its data. Its seats keep it.
 
-use tenure_pool::{MemberId, Members};
+use tenure_pool::{Level, MemberId, Members, OLDEST_LEVEL};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -105,6 +105,8 @@ pub struct CopyCheck {
     pub shares_a_host: bool,
     /// The last for which both copies of everything were read.
     pub reading: Reading,
+    /// How many departures its owners had heard of. An heir must have heard of as many.
+    pub departures: u16,
 }
 
 /// The low bits of the number of an operator's request to read the copies. Zero for none.
@@ -174,6 +176,8 @@ impl Lack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Root {
     pub rank: Rank,
+    /// C16: nothing that it leads to is newer. A seat stores it as its version.
+    pub level: Level,
     pub seats: SeatNames,
     pub suspension: Option<Suspension>,
     /// `None` until the first checkpoint.
@@ -189,6 +193,7 @@ impl Root {
     pub fn first(seats: SeatNames) -> Root {
         Root {
             rank: Rank::default(),
+            level: OLDEST_LEVEL,
             seats,
             suspension: None,
             manifest: None,
@@ -230,10 +235,12 @@ pub(super) struct StoredRoot {
     counts: U64,
     /// Zero for none, one for several, or else two more than the member. See [`LONE_BATCH`] for the top bits.
     lack: U16,
+    /// Zero in a root of format 3, as is all that follows.
+    departures: U16,
 }
 
 impl From<Root> for StoredRoot {
-    fn from(Root { rank, seats, suspension, manifest, replay, run, check }: Root) -> StoredRoot {
+    fn from(Root { rank, seats, suspension, manifest, replay, run, check, .. }: Root) -> StoredRoot {
         let suspension = suspension.map_or(0, |Suspension { seat, is_firm }| {
             let position =
                 seats.0.iter().position(|&name| name == seat).expect("C14: it is one of the seats");
@@ -258,6 +265,7 @@ impl From<Root> for StoredRoot {
             checked_members: check.members,
             checked_boots: check.boots.into(),
             counts: check.counts().into(),
+            departures: check.departures.into(),
             lack: U16::new(
                 if check.has_lone_batch { LONE_BATCH } else { 0 }
                     | suspension
@@ -271,8 +279,8 @@ impl From<Root> for StoredRoot {
     }
 }
 
-impl From<&StoredRoot> for Root {
-    fn from(stored: &StoredRoot) -> Root {
+impl Root {
+    pub(super) fn from_stored(stored: &StoredRoot, level: Level) -> Root {
         let name = |stored: StoredSeatName| SeatName {
             member: MemberId(stored.member.get()),
             incarnation: stored.incarnation.get(),
@@ -287,6 +295,7 @@ impl From<&StoredRoot> for Root {
         let suspended = usize::from(lack >> SUSPENDED_AT & 3).checked_sub(1);
         Root {
             rank: Rank { epoch: stored.epoch.get(), sequence: stored.sequence.get() },
+            level,
             seats: SeatNames(seats),
             suspension: suspended.map(|at| Suspension { seat: seats[at], is_firm: lack & FIRM != 0 }),
             manifest: stored.manifest.get(),
@@ -303,6 +312,7 @@ impl From<&StoredRoot> for Root {
                 colocated_segments: (counts >> COLOCATED_AT) as u32 & MOST_COLOCATED,
                 shares_a_host: counts >> 63 == 1,
                 reading: Reading::of(counts),
+                departures: stored.departures.get(),
                 has_lone_batch: lack & LONE_BATCH != 0,
                 lack: match lack % (1 << SUSPENDED_AT) {
                     0 => Lack::None,

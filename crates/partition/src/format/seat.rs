@@ -2,18 +2,21 @@
 
 use bytes::Bytes;
 use tenure_host::hooks;
-use tenure_pool::{LeaseId, PartitionId, SEAT_BYTES};
+use tenure_pool::{LeaseId, OLDEST_LEVEL, PartitionId, Pool, SEAT_BYTES, newest_level};
 use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::root::{Root, StoredRoot};
-use super::{is_signed, sign};
+use super::{CHECK_BYTES, is_signed, meet_level_of, sign};
 
-/// Covers all that a root leads to.
-const VERSION: u8 = 2;
-pub const WORD_BYTES: u32 = size_of::<StoredSeat>() as u32;
+/// A seat of pool format 3 has this version, and its check where the root now goes on.
+const FORMAT_3_VERSION: u8 = 2;
+const FORMAT_3_BYTES: usize = 286;
+/// C17: at every level.
+pub const WORD_BYTES: u32 = 320;
 pub const OFFER_AT: u32 = 320;
 pub const OFFER_BYTES: u32 = size_of::<StoredOffer>() as u32;
+const _: () = assert!(size_of::<StoredSeat>() == WORD_BYTES as usize);
 const _: () = assert!(WORD_BYTES <= OFFER_AT && OFFER_AT + OFFER_BYTES <= SEAT_BYTES);
 
 /// One worker's one attempt to own a partition.
@@ -80,6 +83,7 @@ struct StoredSeat {
     promise: StoredPromise,
     boot: U128,
     root: StoredRoot,
+    unused: [u8; 32],
     check: U64,
 }
 
@@ -97,23 +101,39 @@ impl Seat {
     pub fn encode(&self, partition: PartitionId) -> Bytes {
         let mut stored = StoredSeat {
             stamp: self.stamp.into(),
-            version: VERSION,
+            version: self.root.map_or(OLDEST_LEVEL, |root| root.level),
             has_root: self.root.is_some().into(),
             promise: StoredPromise::new(self.promise),
             boot: self.boot.into(),
             root: self.root.map_or_else(StoredRoot::new_zeroed, Into::into),
+            unused: [0; _],
             check: U64::ZERO,
         };
         sign(stored.as_mut_bytes(), partition.into());
         Bytes::copy_from_slice(stored.as_bytes())
     }
 
-    pub fn decode(bytes: &[u8], partition: PartitionId) -> Option<Seat> {
-        let (stored, _) = StoredSeat::ref_from_prefix(bytes).ok()?;
-        (is_signed(stored.as_bytes(), partition.into()) && stored.version == VERSION).then(|| Seat {
+    /// `None` if it is damaged. One that is newer stops the worker (C17).
+    pub fn read(pool: &Pool, bytes: &[u8], partition: PartitionId) -> Option<Seat> {
+        let seat = Seat::decode(bytes, partition);
+        if seat.is_none() {
+            meet_level_of(bytes, partition.into(), pool);
+        }
+        seat
+    }
+
+    fn decode(bytes: &[u8], partition: PartitionId) -> Option<Seat> {
+        let mut stored = StoredSeat::read_from_bytes(bytes).ok()?;
+        if stored.version == FORMAT_3_VERSION && is_signed(&bytes[..FORMAT_3_BYTES], partition.into()) {
+            stored.as_mut_bytes()[FORMAT_3_BYTES - CHECK_BYTES..].fill(0);
+            stored.version = OLDEST_LEVEL;
+        } else if !is_signed(bytes, partition.into()) {
+            return None;
+        }
+        (OLDEST_LEVEL..=newest_level()).contains(&stored.version).then(|| Seat {
             stamp: stored.stamp.get(),
             promise: stored.promise.get(),
-            root: (stored.has_root != 0).then(|| (&stored.root).into()),
+            root: (stored.has_root != 0).then(|| Root::from_stored(&stored.root, stored.version)),
             boot: stored.boot.get(),
         })
     }

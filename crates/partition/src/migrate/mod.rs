@@ -12,7 +12,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
 use tenure_pool::{
-    AdminError, Lane, Layout, MemberId, Migration, MigrationOptions, PartitionId, Phase, Pool,
+    AdminError, Lane, Layout, MemberId, Migration, MigrationOptions, PartitionId, Phase, Pool, lift,
 };
 use tenure_verbs::Secrets;
 
@@ -26,6 +26,8 @@ pub struct Migrated {
     pub layout: Layout,
     /// False if the pool was found as it should be.
     pub has_changed: bool,
+    /// Whether its partitions were given new seats. With two copies, their data then has one until a repair.
+    pub is_reseated: bool,
 }
 
 /// It can be run again after any failure, and beside a rival.
@@ -34,11 +36,12 @@ pub async fn migrate(
     secrets: &Secrets,
     options: &MigrationOptions,
 ) -> Result<Migrated, AdminError> {
-    let mut has_changed = false;
+    let was_lifted = lift(addresses, secrets).await?;
+    let mut is_reseated = false;
     loop {
         let migration = Migration::find(addresses, secrets, options).await?;
         let (pool, segments) = (&migration.pool, Segments::new(migration.pool.clone()));
-        if !has_changed && matches!(migration.phase, Phase::Proposed | Phase::Raised) {
+        if !is_reseated && matches!(migration.phase, Phase::Proposed | Phase::Raised) {
             migration.insist_on_quiet(options.quiet).await?;
         }
         match migration.phase {
@@ -58,15 +61,21 @@ pub async fn migrate(
                 migration.retire_owners().await?;
                 migration.finish().await?;
             }
-            Phase::Finished => return Ok(Migrated { layout: *pool.layout(), has_changed }),
+            Phase::Finished => {
+                let has_changed = is_reseated || was_lifted;
+                return Ok(Migrated { layout: *pool.layout(), has_changed, is_reseated });
+            }
         }
-        has_changed = true;
+        is_reseated = true;
     }
 }
 
 /// If the member's disk is from before the pool's migration, makes it an old disk like any other, and returns true.
 /// Unless `accepts_loss`, all that the member should hold must have a copy elsewhere.
 pub async fn migrate_laggard(pool: &Pool, member: MemberId, accepts_loss: bool) -> Result<bool, AdminError> {
+    if Migration::lift_laggard(pool, member).await? {
+        return Ok(true);
+    }
     let Some(migration) = Migration::of_laggard(pool, member).await? else { return Ok(false) };
     if !accepts_loss && survey(pool).await.other_losses.contains_key(&member) {
         return Err(AdminError::Invalid(format!(

@@ -106,7 +106,7 @@ async fn revise(
     let address = pool.segment_address(member, index);
     loop {
         let old = pool.read(member, Lane::Bulk, address, length).await?;
-        let Some(new) = revised(index, Header::decode(&old, member, index)) else { return Ok(false) };
+        let Some(new) = revised(index, Header::read(pool, &old, member, index)) else { return Ok(false) };
         let new = Bytes::copy_from_slice(&new.encode(member, index));
         if pool.swap(member, Lane::Bulk, address, length, &old, new).await? == Swapped::Applied {
             return Ok(true);

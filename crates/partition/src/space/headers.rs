@@ -24,7 +24,7 @@ impl Space {
         let reads: Vec<_> = indices.iter().map(read).collect();
         let mut headers = Vec::with_capacity(indices.len());
         for (&index, read) in indices.iter().zip(reads) {
-            headers.push(Header::decode(&read.await.ok()?, member, index));
+            headers.push(Header::read(pool, &read.await.ok()?, member, index));
         }
         Some((link, headers))
     }
@@ -58,7 +58,7 @@ async fn read_in_bulk(
     let read = async |&index: &u32| {
         let bytes =
             pool.read(member, Lane::Bulk, pool.segment_address(member, index), HEADER_BYTES as u32).await;
-        bytes.map(|bytes| Header::decode(&bytes, member, index))
+        bytes.map(|bytes| Header::read(pool, &bytes, member, index))
     };
     let mut headers = Vec::with_capacity(indices.len());
     for indices in indices.chunks(HEADERS_AT_ONCE) {

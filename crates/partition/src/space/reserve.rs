@@ -212,7 +212,7 @@ impl Space {
         pool.link(member, Lane::Request).await.ok()?;
         let bytes =
             pool.read(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES).await.ok()?;
-        let list = ReserveList::decode(&bytes, member).unwrap_or_default();
+        let list = ReserveList::read(pool, &bytes, member);
         self.knowledge(member).demand.set(list.greatest_demand());
         self.knowledge(member).met_demand.set(list.met_demand());
         // An earlier owner may have left a demand that is no longer needed.

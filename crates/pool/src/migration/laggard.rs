@@ -12,6 +12,18 @@ use crate::records::{Entry, Origin, Superblock};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
 impl Migration {
+    /// True if the member's disk had missed the lift from format 3. It is then judged like any other.
+    pub async fn lift_laggard(present: &Pool, id: MemberId) -> Result<bool, AdminError> {
+        let Err(PoolError::Refused { refusal: Refusal::Unlifted, address, .. }) =
+            present.link(id, Lane::Request).await
+        else {
+            return Ok(false);
+        };
+        Disk::require(&address, &present.0.secrets).await?.lift(present.layout()).await?;
+        sleep(REFUSAL_LIFE).await;
+        Ok(true)
+    }
+
     /// Of that member alone, if it has such a disk. Changes nothing.
     pub async fn of_laggard(present: &Pool, id: MemberId) -> Result<Option<Migration>, AdminError> {
         let Err(PoolError::Refused { refusal: refusal @ Refusal::BeforeMigration, address, .. }) =

@@ -1,4 +1,5 @@
-//! The pool's own part of a migration: from an earlier format to the present one, or from one copy to two.
+//! The pool's own part of a migration: from format 1 or 2 to the present one, or from one copy to two. Format 3 needs
+//! only a [`lift`].
 //!
 //! 1. One CAS on the first member **raises** its superblock and directory, which fixes the new layout. The others follow. No
 //!    release uses a disk that has been raised.
@@ -17,6 +18,7 @@
 
 mod homes;
 mod laggard;
+mod lift;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -26,9 +28,10 @@ use futures_util::future::try_join_all;
 use tenure_host::hooks;
 use tenure_verbs::Secrets;
 
+pub use self::lift::lift;
 use crate::disk::Disk;
 use crate::domains::Domains;
-use crate::records::{ADDRESS_LIMIT, ENTRY_BYTES, Entry, FORMAT_VERSION, Origin, Stage, Superblock};
+use crate::records::{ADDRESS_LIMIT, ENTRY_BYTES, Entry, Origin, Stage, Superblock};
 use crate::records::{domain_of, is_sealed};
 use crate::{AdminError, Lane, Layout, MemberId, PartitionId, Pool, Refusal};
 
@@ -96,6 +99,10 @@ impl Migration {
                 |found: &Found| found.origin == Origin::PRESENT && found.superblock.layout == layout;
             let finished = members.values().filter(|found| is_finished(found)).count();
 
+            // It has only just come back.
+            if let Some(found) = members.values().find(|found| found.disk.liftable(&layout).is_some()) {
+                return Err(found.disk.unreachable(Refusal::Unlifted));
+            }
             // Every member is raised before any is finished.
             let mut behind =
                 members.iter().filter(|(_, found)| !found.origin.is_raised && !is_finished(found));
@@ -136,7 +143,7 @@ impl Migration {
         match find_members(addresses, secrets, options).await {
             Ok((_, members)) => {
                 let origins = || members.values().map(|found| found.origin);
-                origins().any(|origin| origin.is_raised) || origins().all(|origin| origin != Origin::PRESENT)
+                origins().any(|origin| origin.is_raised) || origins().all(|origin| !origin.has_seats())
             }
             Err(AdminError::Unreachable { .. }) => Pool::open_now(addresses, secrets).await.is_err(),
             Err(_) => false,
@@ -157,9 +164,9 @@ impl Migration {
         self.members.iter().filter(|(_, found)| found.origin.is_raised)
     }
 
-    /// The format that the pool is migrated from, unless that is the present one.
+    /// The format that the pool is migrated from, unless that has seats.
     pub fn earlier_format(&self) -> Option<u32> {
-        Some(self.origin.version).filter(|&version| version != FORMAT_VERSION)
+        (!self.origin.has_seats()).then_some(self.origin.version)
     }
 
     /// The member that has the partition's root, and its address there in an earlier format.
@@ -278,9 +285,9 @@ async fn insist_on_latest_disks(
     origin: Origin,
 ) -> Result<(), AdminError> {
     match try_join_all(members.keys().map(|&id| old.link(id, Lane::Request))).await {
-        Err(error) if error.is_permanent() && origin.version != FORMAT_VERSION => Err(AdminError::Invalid(
-            format!("{error} with the release that wrote the pool, before you migrate"),
-        )),
+        Err(error) if error.is_permanent() && !origin.has_seats() => Err(AdminError::Invalid(format!(
+            "{error} with the release that wrote the pool, before you migrate"
+        ))),
         outcome => Ok(outcome.map(drop)?),
     }
 }

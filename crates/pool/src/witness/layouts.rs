@@ -5,10 +5,11 @@
 //! - A worker of one copy uses a boot of a memory node only after asking the others, which a migration changes too.
 //! - It claims no lease without a look at the superblock, and stops for good once it has seen more copies.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::cmp::Ordering;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -19,7 +20,7 @@ use tenure_verbs::Link;
 
 use crate::member::Member;
 use crate::pool::KEEPERS;
-use crate::records::{SUPERBLOCK_BYTES, Superblock};
+use crate::records::{Origin, SUPERBLOCK_BYTES, Superblock};
 use crate::{Pool, PoolError, Refusal};
 
 pub(crate) const UNSECONDED: &str =
@@ -33,16 +34,36 @@ const KEEPERS_LEAD: Duration = Duration::from_millis(50);
 pub(crate) struct Belief {
     /// Operators' commands answer no client, and must reach a disk whose fellows are down.
     pub is_for_serving: Cell<bool>,
-    is_superseded: Cell<bool>,
+    /// Why the handle is of no more use.
+    reason: OnceCell<Arc<str>>,
     superseded: Signal,
 }
 
 impl Pool {
-    /// Resolves once the pool is known to have been migrated since it was opened. This handle is then of no use.
+    /// Resolves once the pool is known to have been migrated beyond what this handle can serve.
     pub async fn superseded(&self) -> PoolError {
         let belief = &self.0.belief;
-        belief.superseded.until(|| belief.is_superseded.get()).await;
-        PoolError::Misconfigured(SUPERSEDED.into())
+        belief.superseded.until(|| belief.reason.get().is_some()).await;
+        self.insist_on_not_superseded().expect_err("it has a reason")
+    }
+
+    pub fn insist_on_not_superseded(&self) -> Result<(), PoolError> {
+        self.0.belief.reason.get().map_or(Ok(()), |reason| Err(PoolError::Misconfigured(reason.clone())))
+    }
+
+    /// Closes every link, for good.
+    pub(crate) fn supersede(&self, reason: Arc<str>) {
+        self.0.belief.reason.get_or_init(|| reason);
+        self.0.belief.superseded.notify();
+        for member in self.0.members.borrow().values() {
+            member.doubt();
+            member.side.for_each(Link::close);
+        }
+    }
+
+    /// It is no refusal, since nothing is wrong with the member.
+    pub(crate) fn insist_on_use_of(&self, member: &Member) -> Result<(), PoolError> {
+        self.0.belief.reason.get().map_or(Ok(()), |reason| Err(member.unreachable(reason)))
     }
 
     /// Fails if `record` is a superblock from the other side of a migration, or if a later one has ever been seen.
@@ -52,7 +73,8 @@ impl Pool {
         link: &Link,
         record: &[u8],
     ) -> Result<(), PoolError> {
-        let (belief, layout) = (&self.0.belief, self.layout());
+        let layout = self.layout();
+        self.meet_superblock(record);
         if let Ok((found, origin)) = Superblock::decode_any_format(record)
             && found.layout.pool_id == layout.pool_id
             && !self.0.takes_any_format.get()
@@ -61,15 +83,14 @@ impl Pool {
             let counts = !origin.is_raised || member.entry.borrow().disk == link.greeting().disk;
             match found.layout.copies.cmp(&layout.copies) {
                 Ordering::Less => return Err(member.refused(Refusal::BeforeMigration)),
-                Ordering::Greater if counts => {
-                    belief.is_superseded.set(true);
-                    belief.superseded.notify();
-                    self.0.members.borrow().values().for_each(|member| member.doubt());
+                Ordering::Equal if origin == Origin::LIFTABLE => {
+                    return Err(member.refused(Refusal::Unlifted));
                 }
+                Ordering::Greater if counts => self.supersede(SUPERSEDED.into()),
                 _ => {}
             }
         }
-        if belief.is_superseded.get() { Err(member.unreachable(SUPERSEDED)) } else { Ok(()) }
+        self.insist_on_use_of(member)
     }
 
     pub(crate) async fn look_at_layout(&self, member: &Member, link: &Link) -> Result<(), PoolError> {

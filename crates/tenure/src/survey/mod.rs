@@ -140,7 +140,7 @@ impl Surveyor {
             host_warning,
             member_warning: pool.shortage_of_numbers(),
             memory_pairs_in_use: wholeness.pairs_in_use.len(),
-            format_version: pool.layout().format_version(),
+            format_version: pool.level().into(),
             partitions: Partitions {
                 total: pool.layout().partitions,
                 served: 0,

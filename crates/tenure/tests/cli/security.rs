@@ -297,7 +297,7 @@ fn time_guesses(address: SocketAddr, hello: &[u8], challenge_bytes: usize, proof
 fn wrong_secrets_are_slowed_to_twenty_a_second() {
     let directory = TempDir::new().unwrap();
     let (fleet, least) = (fleet(directory.path()), Duration::from_millis(900));
-    let hello = [&b"TNRverbs"[..], &1_u32.to_le_bytes(), &[7; 16]].concat();
+    let hello = [&b"TNRverbs"[..], &2_u32.to_le_bytes(), &[7; 16]].concat();
     assert!(time_guesses(fleet.address(Memory(0)).unwrap(), &hello, hello.len(), &[7; 48]) >= least);
 
     let (node, mut hello) = (fleet.address(Compute(0)).unwrap(), BytesMut::new());

@@ -95,12 +95,13 @@ fn expect_advice_to_migrate(old: &Fleet) {
         format!("add-memory {spare}"),
         format!("move-memory {spare}"),
     );
-    for command in
-        [&compute, &add, &moved, "init --copies 1", "status", "check", "repair", "accept-loss --member 0"]
-    {
+    let init = format!("init --copies {}", if old.ids().count() < 3 { 1 } else { 2 });
+    for command in [&compute, &add, &moved, &init, "status", "check", "repair", "accept-loss --member 0"] {
         fails(&format!("{command} --pool {}", old.pool()), "stop the compute nodes and run `tenure migrate`");
     }
-    fails(&format!("migrate --copies 2 --pool {}", old.pool()), "need three memory nodes");
+    if old.ids().count() < 3 {
+        fails(&format!("migrate --copies 2 --pool {}", old.pool()), "need three memory nodes");
+    }
 }
 
 /// `scripts/write-release-fixture.sh` adds a release.
@@ -117,9 +118,7 @@ fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
             ..Config::new(BINARY, directory.path())
         };
         let mut old = Fleet::start(config).unwrap();
-        if release.file_name() < Some("0.3".as_ref()) {
-            expect_advice_to_migrate(&old);
-        }
+        expect_advice_to_migrate(&old);
         succeeds(&format!("migrate --pool {}", old.pool()));
         old.add_compute().unwrap();
         check_expected(old.address(Compute(0)).unwrap(), &directory);

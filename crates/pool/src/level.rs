@@ -1,0 +1,77 @@
+//! The pool's **level**: the newest format that anything in it may be written in.
+//!
+//! - C16. A process writes nothing above the level, which only [`Pool::raise_level`] changes. Until then an earlier
+//!   release can take over again.
+//! - C17. A valid word of a level that a process cannot read means "newer", and never "damaged". The process stops.
+//!
+//! Each superblock records a level, and the pool's is the greatest. No safety rests on hearing of it in time: whatever a
+//! process relies on or replaces carries a level of its own.
+
+use std::sync::{Arc, LazyLock};
+
+use futures_util::future::try_join_all;
+use tenure_host::hooks;
+
+use crate::records::{SUPERBLOCK_BYTES, Superblock};
+use crate::{Lane, MemberId, Pool, PoolError, Refusal};
+
+pub type Level = u8;
+
+/// The oldest that this release serves. Earlier formats need a migration that stops the compute nodes.
+pub const OLDEST_LEVEL: Level = 4;
+const NEWEST_LEVEL: Level = 4;
+
+/// The newest that this release reads. Tests of upgrades have a debug build stand for a later release.
+pub fn newest_level() -> Level {
+    static PRETENDED: LazyLock<Option<Level>> =
+        LazyLock::new(|| std::env::var("TENURE_PRETEND_LEVEL").ok()?.parse().ok());
+    cfg!(debug_assertions).then(|| *PRETENDED).flatten().unwrap_or(NEWEST_LEVEL)
+}
+
+impl Pool {
+    /// As far as this worker has heard.
+    #[inline]
+    pub fn level(&self) -> Level {
+        self.0.level.get()
+    }
+
+    /// Takes in the level of a valid word. C17: if that is too new, this handle sends no further verb.
+    pub fn meet_level(&self, level: Level) {
+        if level <= newest_level() {
+            self.0.level.update(|known| known.max(level));
+        } else if !hooks::sabotaged("C17") {
+            hooks::probe("pool: a newer level was met");
+            self.supersede(Arc::from(Refusal::Newer(level).to_string()));
+        }
+    }
+
+    /// Takes in the level of a superblock, if it is this pool's.
+    pub(crate) fn meet_superblock(&self, record: &[u8]) {
+        let own = Superblock::pool_and_level(record).filter(|&(pool_id, _)| pool_id == self.layout().pool_id);
+        own.into_iter().for_each(|(_, level)| self.meet_level(level));
+    }
+
+    /// To the newest that this release reads, on every member. True if that changed any.
+    pub async fn raise_level(&self) -> Result<bool, PoolError> {
+        let members = self.members();
+        try_join_all(members.iter().map(|&member| self.link(member, Lane::Request))).await?;
+        let changes = try_join_all(members.iter().map(|&member| self.raise_superblock(member))).await?;
+        self.meet_level(newest_level());
+        self.post_directory_change().await;
+        Ok(changes.contains(&true))
+    }
+
+    async fn raise_superblock(&self, member: MemberId) -> Result<bool, PoolError> {
+        let mut has_changed = false;
+        loop {
+            let old = self.read(member, Lane::Request, 0, SUPERBLOCK_BYTES).await?;
+            let superblock = match Superblock::decode(&old) {
+                Ok(superblock) if superblock.level == newest_level() => return Ok(has_changed),
+                Ok(superblock) => Superblock { level: newest_level(), ..superblock },
+                Err(refusal) => return Err(self.member(member)?.refused(refusal)),
+            };
+            self.swap(member, Lane::Request, 0, SUPERBLOCK_BYTES, &old, superblock.encode()).await?;
+            has_changed = true;
+        }
+    }
+}
