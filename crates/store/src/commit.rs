@@ -7,6 +7,7 @@ use tenure_partition::{Error, Partition, Write};
 
 use crate::keys::entry_of;
 use crate::ownership::{Finished, Ownership};
+use crate::receipts::Ledger;
 use crate::stats::count;
 use crate::{Operation, Outcome, Refusal};
 
@@ -21,12 +22,11 @@ impl<O: Operation> Ownership<O> {
         }
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
-            while let Some(writes) = ownership.launch() {
+            while let Some((writes, has_puts)) = ownership.launch() {
                 count(&ownership.pool_work, WORK_OF_A_WRITE * writes.len());
-                let has_puts = writes.iter().any(|write| write.value.is_some());
                 ownership.queues.borrow_mut().bars_puts = has_puts && ownership.is_short_of_room();
                 ownership.admit_crowded_out(&partition);
-                let appended = ownership.append(&partition, &writes).await;
+                let appended = ownership.append(&partition, &writes, has_puts).await;
                 drop(writes);
                 if has_puts {
                     ownership.note_puts(&appended);
@@ -48,21 +48,23 @@ impl<O: Operation> Ownership<O> {
         });
     }
 
-    async fn append(&self, partition: &Rc<Partition>, writes: &[Write]) -> Result<(), Error> {
+    async fn append(&self, partition: &Rc<Partition>, writes: &[Write], has_puts: bool) -> Result<(), Error> {
         let origin = self.queues.borrow().flying.origin;
         if let Some(origin) = origin {
             self.shared.clock.confirm(origin, self.patience_left()).await?;
         }
-        partition.append(writes, self.patience_left(), |write| self.note_committed(write)).await
+        partition.append_as(has_puts, writes, self.patience_left(), |write| self.note_committed(write)).await
     }
 
-    fn launch(&self) -> Option<Rc<Vec<Write>>> {
+    /// With whether any job of the batch puts a value. S10: receipts do not count, or a full pool would refuse deletes.
+    fn launch(&self) -> Option<(Rc<Vec<Write>>, bool)> {
         let queues = &mut *self.queues.borrow_mut();
-        (!queues.staged.writes.is_empty()).then(|| {
+        let has_puts = queues.staged.writes.iter().any(|write| write.value.is_some());
+        self.stage_receipts(queues).then(|| {
             std::mem::swap(&mut queues.staged, &mut queues.flying);
             queues.sent_jobs = queues.flying.jobs.len();
             queues.note_flight();
-            queues.flying.writes.clone()
+            (queues.flying.writes.clone(), has_puts)
         })
     }
 
@@ -83,6 +85,7 @@ impl<O: Operation> Ownership<O> {
         {
             let (queues, mut latecomers) = (&mut *self.queues.borrow_mut(), Vec::new());
             queues.obstacle = None;
+            queues.receipts.ledger().into_iter().for_each(Ledger::commit);
             queues.flying.drain_into(&mut latecomers);
             latecomers
                 .into_iter()
@@ -115,6 +118,7 @@ impl<O: Operation> Ownership<O> {
                 sent.iter_mut().filter(|job| job.puts).for_each(|job| job.refuse(Refusal::Full));
             }
             queues.sent_jobs = 0;
+            queues.receipts.ledger().into_iter().for_each(Ledger::undo_flight);
             queues.flying.drain_into(&mut queues.held);
             self.take_back(queues);
             queues.held.iter_mut().for_each(|job| job.was_undone = true);

@@ -113,8 +113,7 @@ impl<O: Operation> Ownership<O> {
             if executed.writes() && self.stage(queues, job, &mut executed.changes, executed.origin) {
                 Dependency::Staged
             } else {
-                View { ownership: self, queues, cached: Cached::Seen(None), time: &OnceCell::new() }
-                    .newest_batch(job)
+                queues.newest_batch(job)
             };
         if let Some(mut charge) = executed.charge {
             charge.shrink_to(executed.own_bytes + 2 * queues.staged.bytes.saturating_sub(before));

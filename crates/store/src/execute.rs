@@ -24,6 +24,8 @@ pub(crate) enum Delay {
     Time,
     /// S10: it is a put, and the staged batch takes only tombstones.
     Barred,
+    /// S18: it has a sender, and the partition's receipts have not been read.
+    Receipts,
 }
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
@@ -62,6 +64,9 @@ impl<O: Operation> Ownership<O> {
     /// Executes the job and stages its writes, unless that cannot be done on the spot.
     #[inline]
     pub fn execute(&self, queues: &mut Queues<O>, job: &mut Job<O>) -> Result<Dependency, Delay> {
+        if let Some(dependency) = self.recall(queues, job)? {
+            return Ok(dependency);
+        }
         let cache = &mut *self.shared.cache.borrow_mut();
         let cached = self.consult(cache, job);
         // One key gets a copy of the code to itself, which has no loops.
@@ -229,7 +234,7 @@ impl<O: Operation> Ownership<O> {
                 job.hashes.iter().for_each(|&hash| loading.forget(self.identity(hash)));
             }
         }
-        match dependency {
+        match self.issue_receipt(queues, &job, dependency) {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
             Dependency::Flying => queues.flying.attach(job),
             Dependency::Staged => {

@@ -9,6 +9,7 @@ use tenure_partition::Error;
 
 use crate::job::Job;
 use crate::ownership::{Finished, Ownership, Queues};
+use crate::receipts::Ledger;
 use crate::upkeep::TICK;
 use crate::{Operation, Outcome, Refusal, Standing};
 
@@ -39,6 +40,7 @@ impl<O: Operation> Ownership<O> {
         // These came after the batch left, and wrote nothing. They must not be answered ahead of the others.
         queues.held.extend(queues.flying.jobs.drain(queues.sent_jobs..));
         queues.staged.drain_into(&mut queues.held);
+        queues.receipts.ledger().into_iter().for_each(Ledger::undo_staged);
         self.take_back_lines(queues);
     }
 

@@ -1,5 +1,7 @@
 //! An operation inside the store.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use futures_channel::oneshot;
 use hashbrown::HashTable;
@@ -8,7 +10,7 @@ use tenure_partition::{KeyHash, Site};
 use tenure_pool::Moment;
 
 use crate::meter::CHEAP_KEYS;
-use crate::{Access, Keys, Operation, Outcome, Refusal};
+use crate::{Access, Keys, Operation, Outcome, Receipt, Refusal, Sending};
 
 /// The store's own read of a key, which like any other deletes the key if it has expired.
 pub(crate) struct Touch {
@@ -41,6 +43,8 @@ pub(crate) struct Job<O> {
     pub puts: bool,
     /// It is a client's read, and the cache has not yet been told of it.
     pub is_news: bool,
+    /// S18: it is a repeat that has yet to look for its receipt, or it has found one.
+    pub may_have_run: bool,
 }
 
 impl<O: Operation> Job<O> {
@@ -64,6 +68,7 @@ impl<O: Operation> Job<O> {
         let refusal = (longest > limit).then(|| Box::new(Refusal::TooLarge { what: "the key", limit }));
         let (access, session) = (work.access(), work.session());
         let is_news = work.is_client_read(access);
+        let may_have_run = work.sending().is_some_and(|sending| sending.is_repeat);
         Job {
             work,
             access,
@@ -77,6 +82,7 @@ impl<O: Operation> Job<O> {
             refusal,
             puts: false,
             is_news,
+            may_have_run,
         }
     }
 
@@ -115,6 +121,9 @@ impl<O: Operation> Job<O> {
     #[inline]
     pub fn finish(self, outcome: Outcome) {
         match (self.refusal, outcome) {
+            (Some(_), Outcome::Done) | (_, Outcome::Refused(_)) if self.may_have_run => {
+                self.work.finish(Outcome::Unknown)
+            }
             (Some(refusal), Outcome::Done) => self.work.finish(Outcome::Refused(*refusal)),
             (_, outcome) => self.work.finish(outcome),
         }
@@ -208,6 +217,21 @@ impl<O: Operation> Operation for Work<O> {
     fn forget_reply(&mut self) {
         if let Work::Client(operation) = self {
             operation.forget_reply();
+        }
+    }
+
+    #[inline]
+    fn sending(&self) -> Option<Sending> {
+        if let Work::Client(operation) = self { operation.sending() } else { None }
+    }
+
+    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+        if let Work::Client(operation) = self { operation.reply() } else { None }
+    }
+
+    fn replay(&mut self, receipt: Receipt) {
+        if let Work::Client(operation) = self {
+            operation.replay(receipt);
         }
     }
 

@@ -15,6 +15,8 @@
 //!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`). While puts wait for room in the pool, deletes get batches of their own (`shortage`).
+//!
+//! A write that names its sender leaves its reply in the same batch, and gets that if it is sent again (`receipts`).
 
 mod batch;
 mod budget;
@@ -37,6 +39,7 @@ mod moves;
 mod operation;
 mod outlet;
 mod ownership;
+mod receipts;
 mod room;
 mod shortage;
 mod stats;
@@ -51,6 +54,7 @@ pub use meter::{BUDGET_BYTES, BUDGET_TIME};
 pub use moves::MoveError;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use outlet::{FREE_REPLY_BYTES, Length, Outlet};
+pub use receipts::{RECEIPT_LIFE, Receipt, Sending};
 pub use stats::Stats;
 pub use store::{Options, Standing, Store};
 pub use tenure_cache::{Policy, prefetch};

@@ -23,6 +23,7 @@ use crate::execute::Delay;
 use crate::job::Job;
 use crate::meter::CHEAP_BYTES;
 use crate::ownership::{Finished, Ownership, Queues};
+use crate::receipts::{Ledger, Receipts};
 use crate::{Access, Operation};
 
 /// Of an `advance`, before it looks at the clock. Most end sooner.
@@ -85,6 +86,8 @@ pub(crate) struct Lines<O> {
     crowded_out: VecDeque<u32>,
     /// Lines whose first job waits for the time to be confirmed. While there are any, a task waits for that.
     untimed: Stirred,
+    /// Lines whose first job waits for the partition's receipts to be read.
+    unreceipted: Stirred,
 }
 
 impl<O> Default for Lines<O> {
@@ -95,6 +98,7 @@ impl<O> Default for Lines<O> {
             waiting: Slab::new(),
             crowded_out: VecDeque::new(),
             untimed: Stirred::new(),
+            unreceipted: Stirred::new(),
         }
     }
 }
@@ -236,6 +240,7 @@ impl<O: Operation> Lines<O> {
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         jobs.extend(self.waiting.drain().map(|waiting| waiting.job));
         self.crowded_out.clear();
+        self.unreceipted.clear();
         self.by_key.retain(|&mut line| self.lines[line as usize].loading);
         self.lines.retain(|_, line| {
             (line.jobs, line.first) = (SmallVec::new(), 0);
@@ -330,7 +335,7 @@ impl<O: Operation> Ownership<O> {
             Ok(dependency) => self.dispatch(partition, queues, job, dependency, finished),
             Err(delay) => {
                 let position = queues.lines.join(job);
-                self.delay(partition, &mut queues.lines, position, delay);
+                self.delay(partition, queues, position, delay);
             }
         }
     }
@@ -381,8 +386,9 @@ impl<O: Operation> Ownership<O> {
             let Some(position) = queues.lines.next_ready(line as usize) else { continue };
             let Waiting { job, costly, .. } = &queues.lines.waiting[position];
             let executed = costly.as_ref().and_then(|costly| costly.executed.as_ref());
-            if executed.is_none() && job.is_wide() {
-                self.delay(partition, &mut queues.lines, position, Delay::Costly);
+            // One that has a sender looks for its receipt first.
+            if executed.is_none() && job.is_wide() && job.work.sending().is_none() {
+                self.delay(partition, queues, position, Delay::Costly);
                 continue;
             }
             if executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
@@ -410,7 +416,7 @@ impl<O: Operation> Ownership<O> {
                     let again =
                         queues.lines.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None });
                     assert_eq!(again, position, "a slab reuses the entry that was vacated last");
-                    self.delay(partition, &mut queues.lines, position, delay);
+                    self.delay(partition, queues, position, delay);
                 }
             }
         }
@@ -430,15 +436,20 @@ impl<O: Operation> Ownership<O> {
     fn delay(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
-        lines: &mut Lines<O>,
+        queues: &mut Queues<O>,
         position: usize,
         delay: Delay,
     ) {
+        let lines = &mut queues.lines;
         let Waiting { job, lines: joined, .. } = &lines.waiting[position];
         let is_too_long = |&line: &u32| lines.lines[line as usize].left_out_bytes > 0;
         let missing = match delay {
             Delay::Loads(missing) if !joined.iter().any(is_too_long) => missing,
             Delay::Barred => return lines.crowded_out.push_back(joined[0]),
+            Delay::Receipts => {
+                lines.unreceipted.push(joined[0]);
+                return self.read_receipts(partition, &mut queues.receipts);
+            }
             Delay::Time => return self.await_time(partition, lines, joined[0], job.arrived),
             _ => return lines.waiting[position].costly = Some(self.start_costly(partition, position)),
         };
@@ -475,6 +486,14 @@ impl<O: Operation> Ownership<O> {
                 });
             });
         }
+    }
+
+    pub fn end_reading_receipts(self: &Rc<Self>, partition: &Rc<Partition>, ledger: Box<Ledger>) {
+        self.run_jobs(|queues, finished| {
+            (queues.receipts, queues.obstacle) = (Receipts::Read(ledger), None);
+            let stirred = queues.lines.unreceipted.drain(..).rev().collect();
+            self.advance_all(partition, queues, stirred, finished);
+        });
     }
 
     pub fn end_costly(self: &Rc<Self>, partition: &Rc<Partition>, position: usize, executed: Executed) {

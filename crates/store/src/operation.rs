@@ -1,8 +1,10 @@
 //! What the store asks of a request, and how it answers.
 
+use std::borrow::Cow;
+
 use tenure_partition::{Error, MOST_KEYS};
 
-use crate::{BUDGET_BYTES, BUDGET_TIME, Keys};
+use crate::{BUDGET_BYTES, BUDGET_TIME, Keys, Receipt, Sending};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -42,6 +44,18 @@ pub trait Operation: 'static {
     }
     /// Its last execution does not count, and it may wait long for the next.
     fn forget_reply(&mut self) {}
+    /// S18: a write that has one runs at most once. It must also have the next two methods.
+    fn sending(&self) -> Option<Sending> {
+        None
+    }
+    /// The whole reply of its last execution. `None` if that did nothing, and the write is to count as not yet run.
+    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+        unreachable!("only a write that has a sender is asked")
+    }
+    /// Stands for a call of `execute`.
+    fn replay(&mut self, _receipt: Receipt) {
+        unreachable!("only a write that has a sender has a receipt")
+    }
     /// Called exactly once, perhaps before `submit` returns. It may call the store.
     fn finish(self, outcome: Outcome);
 }
@@ -50,9 +64,9 @@ pub trait Operation: 'static {
 pub enum Outcome {
     /// The last execution stands, and is durable.
     Done,
-    /// Not applied: the partition is not here.
+    /// Not applied: the partition is not here. That says nothing of an earlier sending.
     NotOwner,
-    /// Not applied.
+    /// Not applied, and nor was any earlier sending.
     Refused(Refusal),
     /// It may or may not have been applied, and the client must not be told either (S3).
     Unknown,

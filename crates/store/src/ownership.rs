@@ -13,6 +13,7 @@ use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::job::Job;
 use crate::lines::Lines;
 use crate::loads::{LOOKUPS_AT_ONCE, Loads};
+use crate::receipts::Receipts;
 use crate::store::{Inner, Shared};
 use crate::{Operation, Outcome, Standing};
 
@@ -55,6 +56,7 @@ pub(crate) struct Queues<O> {
     pub unconfirmed: Unconfirmed<O>,
     pub staged: Batch<O>,
     pub flying: Batch<O>,
+    pub receipts: Receipts,
     /// From this many bytes, the staged batch takes no more keys.
     pub batch_bytes: usize,
     /// The staged batch takes only tombstones. See [`crate::shortage`].
@@ -126,6 +128,7 @@ impl<O: Operation> Ownership<O> {
             unconfirmed: Unconfirmed::default(),
             staged: Batch::default(),
             flying: Batch::default(),
+            receipts: Receipts::Unread,
             batch_bytes: shared.pool.layout().segment_bytes as usize,
             bars_puts: false,
             sent_jobs: 0,

@@ -50,7 +50,7 @@ impl<O: Operation> Ownership<O> {
         }
         self.refuse_overdue_puts();
         self.queues.borrow_mut().bars_puts = false;
-        if self.queues.borrow().staged.writes.is_empty() {
+        if self.queues.borrow().staged.jobs.is_empty() {
             self.admit_crowded_out(partition);
         }
     }

@@ -15,6 +15,7 @@ use crate::intake::Intake;
 use crate::job::{Job, Work};
 use crate::loads::Loads;
 use crate::ownership::Ownership;
+use crate::receipts::Senders;
 use crate::room::Rooms;
 use crate::stats::{Counters, count};
 use crate::versions::Versions;
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub clock: Rc<Clock>,
     pub cache: RefCell<Cache>,
     pub versions: RefCell<Versions>,
+    pub senders: RefCell<Senders>,
     pub counters: Counters,
     pub changed: Signal,
     pub losses: Cell<u64>,
@@ -130,6 +132,7 @@ impl<O: Operation> Store<O> {
             pool,
             cache: Cache::new(&options).into(),
             versions: Versions::new().into(),
+            senders: RefCell::default(),
             counters: Counters::default(),
             changed: Signal::default(),
             losses: Cell::new(0),

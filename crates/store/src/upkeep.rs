@@ -37,6 +37,7 @@ impl<O: Operation> Store<O> {
             if std::mem::replace(&mut requests, so_far) < so_far {
                 self.0.shared.site.note_requests();
             }
+            self.prune_receipts();
             for ownership in self.ownerships() {
                 if ownership.serving().is_some_and(|partition| partition.is_deposed()) {
                     ownership.depart_soon();

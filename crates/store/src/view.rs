@@ -75,19 +75,11 @@ impl<'a, O: Operation> View<'a, '_, O> {
         }
     }
 
-    /// S4: what a job depends on if it saw the newest state of all its keys.
-    pub fn newest_batch(&self, job: &Job<O>) -> Dependency {
-        let batches = job.keys().map(|(hash, key)| {
-            let written_by = self.queues.pending(hash, key).map_or(Dependency::None, |(_, batch)| batch);
-            written_by.max(self.last_involving(job.session, hash))
-        });
-        batches.fold(Dependency::None, Ord::max)
-    }
-
     /// Puts each of the job's keys in `stored` or in `missing`, and refuses the job if one is unreadable.
     #[inline(always)]
     pub fn look_up(&self, job: &mut Job<O>, stored: &mut [Stored<'a>], missing: &mut Missing) -> Dependency {
-        let earlier = job.hashes[..stored.len()].iter().map(|&hash| self.last_involving(job.session, hash));
+        let earlier =
+            job.hashes[..stored.len()].iter().map(|&hash| self.queues.last_involving(job.session, hash));
         let earlier = earlier.fold(Dependency::None, Ord::max);
         let may_precede = job.access == Access::Read && earlier == Dependency::None;
         let dependency = self.fill(job, stored, missing, may_precede).max(earlier);
@@ -171,21 +163,30 @@ impl<'a, O: Operation> View<'a, '_, O> {
             _ => State::Known(pending, batch),
         }
     }
+}
+
+impl<O: Operation> Queues<O> {
+    /// S4: what a job depends on if it saw the newest state of all its keys.
+    pub fn newest_batch(&self, job: &Job<O>) -> Dependency {
+        let batches = job.keys().map(|(hash, key)| {
+            let written_by = self.pending(hash, key).map_or(Dependency::None, |(_, batch)| batch);
+            written_by.max(self.last_involving(job.session, hash))
+        });
+        batches.fold(Dependency::None, Ord::max)
+    }
 
     /// The later batch in which this session has a job on this key. Its next must not finish before that.
     #[inline(always)]
     fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {
-        if self.queues.staged.involves(session, hash) {
+        if self.staged.involves(session, hash) {
             Dependency::Staged
-        } else if self.queues.flying.involves(session, hash) {
+        } else if self.flying.involves(session, hash) {
             Dependency::Flying
         } else {
             Dependency::None
         }
     }
-}
 
-impl<O: Operation> Queues<O> {
     /// The key's newest write that is not committed.
     #[inline(always)]
     pub fn pending(&self, hash: KeyHash, key: &[u8]) -> Option<(&Write, Dependency)> {

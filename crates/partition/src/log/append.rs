@@ -66,9 +66,20 @@ impl Partition {
         room_patience: Duration,
         committed: impl FnMut(&Write) -> bool,
     ) -> Result<(), Error> {
-        let has_puts = writes.iter().any(|write| write.value.is_some()) || hooks::sabotaged("S10");
+        let has_puts = writes.iter().any(|write| write.value.is_some());
+        self.append_as(has_puts, writes, room_patience, committed).await
+    }
+
+    /// S10: a batch that is said to have no puts may take from the reserve. Its values must be hidden, and bounded.
+    pub async fn append_as(
+        self: &Rc<Self>,
+        has_puts: bool,
+        writes: &[Write],
+        room_patience: Duration,
+        committed: impl FnMut(&Write) -> bool,
+    ) -> Result<(), Error> {
         self.append_for(
-            if has_puts { Purpose::Puts } else { Purpose::Relief },
+            if has_puts || hooks::sabotaged("S10") { Purpose::Puts } else { Purpose::Relief },
             writes,
             room_patience,
             committed,
@@ -251,10 +262,11 @@ impl Partition {
         self.log.borrow().cursor.filter(|_| self.authority.has_open_run())
     }
 
-    /// The open segment, if it may have come from the reserve: it has only tombstones, and space has run out.
+    /// The open segment, if it may have come from the reserve: it has only tombstones and hidden values, and space has run out.
     pub(crate) fn borrowed_log_segment(&self) -> Option<Segment> {
         let listings = &self.log.borrow().listings;
-        let has_only_deletes = !listings.is_empty() && listings.iter().all(|listing| listing.is_tombstone());
+        let has_only_deletes = !listings.is_empty()
+            && listings.iter().all(|listing| listing.is_tombstone() || listing.is_hidden());
         let segment = has_only_deletes.then(|| self.open_cursor())??.segment;
         segment.members().into_iter().any(|member| self.site.space.is_starved(member)).then_some(segment)
     }

@@ -303,6 +303,7 @@ impl Recipe {
             "S10.index" => Recipe::Drill(Drill::LargeIndex),
             "S10.return" => Recipe::Drill(Drill::ManySmallDeletes),
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
+            "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,

@@ -8,6 +8,7 @@ mod floods;
 mod losses;
 mod patience;
 mod pins;
+mod receipts;
 mod rig;
 mod shortage;
 

@@ -1,5 +1,6 @@
 //! Real memory nodes, and stores that run closures as operations.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tenure_host::{os::block_on, sleep};
 use tenure_memory::testing::TestNode;
 use tenure_partition::{Report, check, format_member, found_member};
 use tenure_pool::{Leases, PartitionId, Pool, add_member, init};
-use tenure_store::{Access, Keys, Operation, Options, Outcome, Store};
+use tenure_store::{Access, Keys, Operation, Options, Outcome, Receipt, Sending, Store};
 use tenure_verbs::Secrets;
 
 pub const SEGMENT_BYTES: u32 = 16 << 10;
@@ -20,6 +21,7 @@ pub struct Step {
     keys: Vec<Vec<u8>>,
     access: Access,
     session: u64,
+    sending: Option<Sending>,
     action: Box<dyn Fn(&mut Keys<'_>) -> Values>,
     seen: Values,
     reply: oneshot::Sender<Result<Values, Outcome>>,
@@ -44,6 +46,23 @@ impl Operation for Step {
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
         self.seen = (self.action)(keys);
+    }
+
+    fn sending(&self) -> Option<Sending> {
+        self.sending
+    }
+
+    /// A write that has a sender sees one value.
+    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+        self.seen[0].as_deref().map(Cow::from)
+    }
+
+    fn replay(&mut self, receipt: Receipt) {
+        self.seen = match receipt {
+            Receipt::Reply(reply) => vec![Some(reply.into())],
+            Receipt::Refusal(text) => vec![Some(text.into())],
+            Receipt::Forgotten => Vec::new(),
+        };
     }
 
     fn finish(self, outcome: Outcome) {
@@ -121,6 +140,7 @@ impl Rig {
             pool: pool.clone(),
             store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
             session: Cell::new(1),
+            sending: Cell::new(None),
             partitions: self.partitions,
         }
     }
@@ -162,6 +182,8 @@ pub struct Worker {
     pub store: Store<Step>,
     /// Of the operations that are submitted next.
     pub session: Cell<u64>,
+    /// Of the next one only.
+    pub sending: Cell<Option<Sending>>,
     partitions: PartitionId,
 }
 
@@ -182,6 +204,7 @@ impl Worker {
                 keys,
                 access,
                 session: self.session.get(),
+                sending: self.sending.take(),
                 action: Box::new(action),
                 seen: Vec::new(),
                 reply,

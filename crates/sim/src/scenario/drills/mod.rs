@@ -8,6 +8,7 @@ mod losses;
 mod members;
 mod owners;
 mod puppet;
+mod repeats;
 mod reserves;
 mod room;
 mod rot;
@@ -119,6 +120,8 @@ pub enum Drill {
     RottenRecords,
     /// A drill: hidden keys have the same bytes as clients' keys
     SharedNames,
+    /// A drill: writes whose replies are lost are sent again, through stalls and changes of owner
+    Repeats,
     /// A drill: frees are cut short a thousand times
     CutFrees,
     /// A drill: one machine's wall clock after another is hours wrong
@@ -143,7 +146,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
-            LargeIndex | SharedNames => None,
+            LargeIndex | SharedNames | Repeats => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
@@ -239,6 +242,7 @@ impl Drill {
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
             Drill::SharedNames => hidden::share_names(cluster).await,
+            Drill::Repeats => repeats::send_again(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
         }
     }

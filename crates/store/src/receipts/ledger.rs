@@ -1,0 +1,312 @@
+//! One partition's receipts, and which sheet holds each.
+//!
+//! A batch that has new receipts overwrites the emptiest sheet, with those and with what is still needed of that sheet.
+//! So a receipt that is soon acknowledged is written once, and one that lingers is seldom written again.
+//!
+//! S18: a receipt leaves the pool only if its sender has acknowledged it, or in a batch that saves a *floor* above the time at
+//! which its write was first sent. A repeat from below the floor that has no receipt is never run.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tenure_host::hooks;
+use tenure_partition::Error;
+
+use super::sheet::{self, FLOOR_BYTES, Id, SHEETS};
+use super::{Receipt, Senders, Sending};
+use crate::view::Dependency;
+
+/// Unless the pool's values are shorter.
+const SHEET_BYTES: usize = 128 << 10;
+/// More than this is saved without waiting for a write, or deleted without waiting to be overwritten.
+const TRIFLING_BYTES: usize = 2 << 10;
+
+struct Kept {
+    receipt: Receipt,
+    first_sent_ms: u64,
+    /// The batch that it would be undone with.
+    batch: Dependency,
+}
+
+#[derive(Default)]
+struct Pile {
+    ids: Vec<Id>,
+    bytes: usize,
+}
+
+impl Pile {
+    fn push(&mut self, id: Id, bytes: usize) {
+        self.ids.push(id);
+        self.bytes += bytes;
+    }
+
+    fn discard(
+        &mut self,
+        kept: &mut FxHashMap<Id, Kept>,
+        is_unwanted: impl Fn(Id, &FxHashMap<Id, Kept>) -> bool,
+    ) {
+        self.ids.retain(|&id| {
+            let gone = is_unwanted(id, kept).then(|| kept.remove(&id).expect("each is kept"));
+            self.bytes -= gone.as_ref().map_or(0, |gone| sheet::length_of(&gone.receipt));
+            gone.is_none()
+        });
+    }
+
+    fn discard_acknowledged(&mut self, kept: &mut FxHashMap<Id, Kept>, senders: &Senders) {
+        self.discard(kept, |(sender, number), _| senders.has_acknowledged(sender, number));
+    }
+}
+
+/// There is a floor above it.
+fn time_of(sending: &Sending) -> u64 {
+    sending.first_sent_ms.min(u64::MAX - 1)
+}
+
+/// A sheet that the batch in flight writes or deletes.
+struct Rewrite {
+    sheet: usize,
+    added: Pile,
+    stored_bytes: usize,
+}
+
+/// Each receipt is in exactly one pile.
+pub(crate) struct Ledger {
+    kept: FxHashMap<Id, Kept>,
+    floor_ms: u64,
+    /// No batch that was saved, or is in flight, has this floor.
+    is_floor_unsaved: bool,
+    /// What is still needed of each.
+    sheets: [Pile; SHEETS],
+    stored_bytes: [usize; SHEETS],
+    flight: Vec<Rewrite>,
+    staged: Pile,
+    loose: Pile,
+    /// No receipt is longer, and nor is the average sheet. So the emptiest sheet always has room for one more.
+    half_sheet_bytes: usize,
+    last_pruned: usize,
+    wants_tidying: bool,
+}
+
+impl Ledger {
+    /// A damaged sheet may have held the receipt of any write that was first sent before `unknown_until_ms`.
+    pub fn new(
+        sheets: Vec<Result<Option<Bytes>, Error>>,
+        value_bytes: usize,
+        unknown_until_ms: u64,
+    ) -> Ledger {
+        let mut ledger = Ledger {
+            kept: FxHashMap::default(),
+            floor_ms: 0,
+            is_floor_unsaved: false,
+            sheets: Default::default(),
+            stored_bytes: [0; SHEETS],
+            flight: Vec::new(),
+            staged: Pile::default(),
+            loose: Pile::default(),
+            half_sheet_bytes: (value_bytes.min(SHEET_BYTES) - FLOOR_BYTES) / 2,
+            last_pruned: 0,
+            wants_tidying: false,
+        };
+        let mut stored = Vec::new();
+        for (number, read) in sheets.into_iter().enumerate() {
+            let Some(read) = read.transpose() else { continue };
+            let decoded = read.ok().and_then(|bytes| Some((bytes.len(), sheet::decode(&bytes)?)));
+            let (bytes, (floor_ms, receipts)) =
+                decoded.unwrap_or((usize::MAX, (unknown_until_ms, Vec::new())));
+            ledger.stored_bytes[number] = bytes;
+            ledger.floor_ms = ledger.floor_ms.max(if hooks::sabotaged("S18.floor") { 0 } else { floor_ms });
+            stored.extend(receipts.into_iter().map(|receipt| (number, receipt)));
+        }
+        // One from below the floor may have been forgotten, and its write run since.
+        stored.retain(|&(_, (_, first_sent_ms, _))| first_sent_ms >= ledger.floor_ms);
+        for (number, (id, first_sent_ms, receipt)) in stored {
+            ledger.kept.entry(id).or_insert_with(|| {
+                ledger.sheets[number].push(id, sheet::length_of(&receipt));
+                Kept { receipt, first_sent_ms, batch: Dependency::None }
+            });
+        }
+        ledger
+    }
+
+    pub fn bytes(&self) -> usize {
+        let flying = self.flight.iter().map(|rewrite| &rewrite.added);
+        self.sheets.iter().chain(flying).chain([&self.staged, &self.loose]).map(|pile| pile.bytes).sum()
+    }
+
+    fn most_bytes(&self) -> usize {
+        SHEETS * self.half_sheet_bytes
+    }
+
+    /// Long replies get half the room, so that they never cause a short one to be forgotten.
+    pub fn can_spare(&self, reply_bytes: usize) -> bool {
+        reply_bytes + sheet::length_of(&Receipt::Forgotten) <= self.half_sheet_bytes
+            && self.bytes() + reply_bytes <= self.most_bytes() / 2
+    }
+
+    pub fn can_leave_loose(&self, bytes: usize) -> bool {
+        self.loose.bytes + bytes <= TRIFLING_BYTES
+    }
+
+    /// `None` if the write has surely not run. Otherwise also the batch that the receipt depends on.
+    pub fn find(&self, sending: &Sending, senders: &Senders) -> Option<(Receipt, Dependency)> {
+        let &Sending { sender, number, is_repeat, .. } = sending;
+        if let Some(kept) = self.kept.get(&(sender, number)) {
+            return Some((kept.receipt.clone(), kept.batch));
+        }
+        let may_be_forgotten =
+            is_repeat && time_of(sending) < self.floor_ms || senders.has_acknowledged(sender, number);
+        may_be_forgotten.then(|| {
+            hooks::probe("store: a write's receipt may have been forgotten");
+            (Receipt::Forgotten, Dependency::None)
+        })
+    }
+
+    pub fn issue(&mut self, sending: &Sending, receipt: Receipt, batch: Dependency) {
+        let (id, bytes) = ((sending.sender, sending.number), sheet::length_of(&receipt));
+        assert!(bytes <= self.half_sheet_bytes, "the emptiest sheet has room for any receipt");
+        let pile = if batch == Dependency::None { &mut self.loose } else { &mut self.staged };
+        self.kept.entry(id).or_insert_with(|| {
+            pile.push(id, bytes);
+            Kept { receipt, first_sent_ms: time_of(sending), batch }
+        });
+    }
+
+    /// What the next batch must write, or delete. It is in flight until [`Self::commit`] or [`Self::undo_flight`].
+    pub fn launch(&mut self, senders: &Senders, must_write: bool) -> Vec<(sheet::Key, Option<Bytes>)> {
+        assert!(self.flight.is_empty(), "one batch is in flight at a time");
+        self.loose.discard_acknowledged(&mut self.kept, senders);
+        let has_news = self.is_floor_unsaved || self.staged.bytes + self.loose.bytes > 0;
+        if !(must_write || has_news) {
+            return Vec::new();
+        }
+        let mut turns = (1..=SHEETS).map(|ahead| (self.last_pruned + ahead) % SHEETS);
+        self.last_pruned = turns.find(|&sheet| self.sheets[sheet].bytes > 0).unwrap_or(0);
+        self.sheets[self.last_pruned].discard_acknowledged(&mut self.kept, senders);
+        self.fit_within(self.most_bytes(), senders);
+
+        (self.is_floor_unsaved, self.wants_tidying) = (false, false);
+        let mut new = std::mem::take(&mut self.loose.ids);
+        new.append(&mut self.staged.ids);
+        (self.loose.bytes, self.staged.bytes) = (0, 0);
+        let mut writes = Vec::new();
+        // The floor is saved even if there is nothing else to write.
+        while writes.is_empty() || !new.is_empty() {
+            writes.push(self.fill_emptiest(&mut new, senders));
+        }
+        for sheet in 0..SHEETS {
+            if self.is_untidy(sheet) && self.is_at_rest(sheet) {
+                self.flight.push(Rewrite { sheet, added: Pile::default(), stored_bytes: 0 });
+                writes.push((sheet::key(sheet), None));
+            }
+        }
+        writes
+    }
+
+    fn fill_emptiest(&mut self, new: &mut Vec<Id>, senders: &Senders) -> (sheet::Key, Option<Bytes>) {
+        let at_rest = (0..SHEETS).filter(|&sheet| self.is_at_rest(sheet));
+        let sheet = at_rest
+            .min_by_key(|&sheet| self.sheets[sheet].bytes)
+            .expect("each that was filled is over half full");
+        self.sheets[sheet].discard_acknowledged(&mut self.kept, senders);
+        let (mut bytes, mut added) = (sheet::begin(self.floor_ms), Pile::default());
+        for id in &self.sheets[sheet].ids {
+            sheet::add(&mut bytes, *id, self.kept[id].first_sent_ms, &self.kept[id].receipt);
+        }
+        while bytes.len() <= FLOOR_BYTES + self.half_sheet_bytes
+            && let Some(id) = new.pop()
+        {
+            let kept = self.kept.get_mut(&id).expect("each is kept");
+            sheet::add(&mut bytes, id, kept.first_sent_ms, &kept.receipt);
+            added.push(id, sheet::length_of(&kept.receipt));
+            kept.batch = kept.batch.min(Dependency::Flying);
+        }
+        self.flight.push(Rewrite { sheet, added, stored_bytes: bytes.len() });
+        (sheet::key(sheet), Some(bytes.into()))
+    }
+
+    fn is_at_rest(&self, sheet: usize) -> bool {
+        self.flight.iter().all(|rewrite| rewrite.sheet != sheet)
+    }
+
+    fn is_untidy(&self, sheet: usize) -> bool {
+        self.sheets[sheet].bytes == 0 && self.stored_bytes[sheet] > TRIFLING_BYTES
+    }
+
+    pub fn wants_tidying(&self) -> bool {
+        self.wants_tidying
+    }
+
+    pub fn commit(&mut self) {
+        for Rewrite { sheet, added, stored_bytes } in self.flight.drain(..) {
+            added
+                .ids
+                .iter()
+                .for_each(|id| self.kept.get_mut(id).expect("each is kept").batch = Dependency::None);
+            self.sheets[sheet].ids.extend(added.ids);
+            self.sheets[sheet].bytes += added.bytes;
+            self.stored_bytes[sheet] = stored_bytes;
+        }
+    }
+
+    /// Loose receipts stand, since their writes may have been answered.
+    pub fn undo_flight(&mut self) {
+        self.is_floor_unsaved |= !self.flight.is_empty();
+        for Rewrite { mut added, .. } in self.flight.drain(..) {
+            added.discard(&mut self.kept, |id, kept| kept[&id].batch != Dependency::None);
+            self.loose.ids.extend(added.ids);
+            self.loose.bytes += added.bytes;
+        }
+    }
+
+    pub fn undo_staged(&mut self) {
+        if !hooks::sabotaged("S18.undone") {
+            self.staged.discard(&mut self.kept, |_, _| true);
+        }
+    }
+
+    /// Drops what is acknowledged, what was first sent before `old_ms`, and the oldest of what exceeds `most_bytes`.
+    /// Returns whether a batch should leave, to give the pool its space back.
+    pub fn prune(&mut self, senders: &Senders, old_ms: u64, most_bytes: usize) -> bool {
+        self.discard_acknowledged(senders);
+        self.forget_before(old_ms);
+        self.fit_within(most_bytes, senders);
+        self.kept.shrink_to(2 * self.kept.len());
+        self.sheets.iter_mut().for_each(|pile| pile.ids.shrink_to(2 * pile.ids.len()));
+        self.wants_tidying = (0..SHEETS).any(|sheet| self.is_untidy(sheet));
+        self.wants_tidying
+    }
+
+    fn discard_acknowledged(&mut self, senders: &Senders) {
+        let piles = self.sheets.iter_mut().chain([&mut self.loose]);
+        piles.for_each(|pile| pile.discard_acknowledged(&mut self.kept, senders));
+    }
+
+    /// The oldest go first, by their senders' clocks. So one that is far ahead raises the floor only as a last resort.
+    fn fit_within(&mut self, most_bytes: usize, senders: &Senders) {
+        if self.bytes() <= most_bytes {
+            return;
+        }
+        self.discard_acknowledged(senders);
+        let lengths = self.kept.values().map(|kept| (kept.first_sent_ms, sheet::length_of(&kept.receipt)));
+        let (mut lengths, mut bytes) = (Vec::from_iter(lengths), 0);
+        lengths.sort_unstable();
+        // With some to spare, so that this is seldom done.
+        let is_beyond = |&(_, length): &(u64, usize)| {
+            bytes += length;
+            bytes > most_bytes / 4 * 3
+        };
+        if let Some((first_sent_ms, _)) = lengths.into_iter().rev().find(is_beyond) {
+            self.forget_before(first_sent_ms + 1);
+        }
+    }
+
+    /// The floor rises only as far as the receipts that go.
+    fn forget_before(&mut self, unix_ms: u64) {
+        let times = self.kept.values().map(|kept| kept.first_sent_ms);
+        let Some(newest_ms) = times.filter(|&first_sent_ms| first_sent_ms < unix_ms).max() else { return };
+        self.floor_ms = self.floor_ms.max(newest_ms + 1);
+        self.is_floor_unsaved = true;
+        for pile in self.sheets.iter_mut().chain([&mut self.loose, &mut self.staged]) {
+            pile.discard(&mut self.kept, |id, kept| kept[&id].first_sent_ms < unix_ms);
+        }
+    }
+}

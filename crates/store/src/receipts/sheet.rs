@@ -1,0 +1,73 @@
+//! A sheet is the value of one of the hidden keys that hold a partition's receipts.
+//!
+//! ```text
+//! | floor 8 | for each receipt: sender 8, number 8, first sent 8, kind 1, length 3, reply or refusal |
+//! ```
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::Receipt;
+
+pub const SHEETS: usize = 32;
+pub const FLOOR_BYTES: usize = 8;
+const HEAD_BYTES: usize = 28;
+
+const REPLY: u8 = 1;
+const REFUSAL: u8 = 2;
+const FORGOTTEN: u8 = 3;
+
+pub type Key = [u8; 2];
+/// A sender and a number.
+pub type Id = (u64, u64);
+/// With the time at which its write was first sent.
+pub type Dated = (Id, u64, Receipt);
+
+pub fn key(sheet: usize) -> Key {
+    [b'r', sheet as u8]
+}
+
+pub fn keys() -> impl Iterator<Item = Key> {
+    (0..SHEETS).map(key)
+}
+
+fn kind_and_text(receipt: &Receipt) -> (u8, &[u8]) {
+    match receipt {
+        Receipt::Reply(reply) => (REPLY, reply),
+        Receipt::Refusal(text) => (REFUSAL, text.as_bytes()),
+        Receipt::Forgotten => (FORGOTTEN, &[]),
+    }
+}
+
+pub fn length_of(receipt: &Receipt) -> usize {
+    HEAD_BYTES + kind_and_text(receipt).1.len()
+}
+
+pub fn begin(floor_ms: u64) -> Vec<u8> {
+    floor_ms.to_le_bytes().into()
+}
+
+pub fn add(sheet: &mut Vec<u8>, (sender, number): Id, first_sent_ms: u64, receipt: &Receipt) {
+    let (kind, text) = kind_and_text(receipt);
+    [sender, number, first_sent_ms].into_iter().for_each(|field| sheet.put_u64_le(field));
+    sheet.put_u32_le((text.len() as u32) << 8 | u32::from(kind));
+    sheet.extend_from_slice(text);
+}
+
+/// Its floor, and its receipts.
+pub fn decode(mut sheet: &[u8]) -> Option<(u64, Vec<Dated>)> {
+    let (floor_ms, mut receipts) = (sheet.try_get_u64_le().ok()?, Vec::new());
+    while !sheet.is_empty() {
+        let mut head = sheet.split_off(..HEAD_BYTES)?;
+        let (id, first_sent_ms) = ((head.get_u64_le(), head.get_u64_le()), head.get_u64_le());
+        let kind = head.get_u8();
+        let text = sheet.split_off(..head.get_uint_le(3) as usize)?;
+        let receipt = match kind {
+            REPLY => Receipt::Reply(Bytes::copy_from_slice(text)),
+            REFUSAL => Receipt::Refusal(String::from_utf8(text.into()).ok()?),
+            FORGOTTEN => Receipt::Forgotten,
+            _ => return None,
+        };
+        receipts.push((id, first_sent_ms, receipt));
+    }
+    Some((floor_ms, receipts))
+}
