@@ -6,6 +6,7 @@
 //!
 //! Ends and the count take two bytes each in a block of less than 64 KiB, and otherwise four.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -15,17 +16,105 @@ use crate::{Error, Map, Result, varint};
 const NARROW_BYTES: usize = u16::MAX as usize;
 const MAP_BITS: u8 = 0b111;
 
+/// A tag, a short key's length, and an end.
+const ENTRY_OVERHEAD_BYTES: usize = 4;
+
 /// A key among those of all the maps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Key<'a> {
     pub map: Map,
     pub bytes: &'a [u8],
 }
 
+impl Ord for Key<'_> {
+    /// Most keys differ in their first eight bytes, which then need no call of `memcmp`.
+    #[inline(always)]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.map.cmp(&other.map).then_with(|| match (self.bytes.first_chunk(), other.bytes.first_chunk()) {
+            (Some(one), Some(two)) if one != two => u64::from_be_bytes(*one).cmp(&u64::from_be_bytes(*two)),
+            _ => self.bytes.cmp(other.bytes),
+        })
+    }
+}
+
+impl PartialOrd for Key<'_> {
+    #[inline(always)]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// What an entry does to its key (T2). The default adds it, which is all that a leaf's entries do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Effect(u8);
+
+impl Effect {
+    const WAS_PRESENT: u8 = 1 << 3;
+    const REMOVES: u8 = 1 << 4;
+    const NAMES_PAGE: u8 = 1 << 5;
+
+    pub fn new(was_present: bool, is_present: bool) -> Effect {
+        Effect(
+            if was_present { Effect::WAS_PRESENT } else { 0 } | if is_present { 0 } else { Effect::REMOVES },
+        )
+    }
+
+    /// The entry's value is the number of the page that holds the real one.
+    pub fn naming_page(self) -> Effect {
+        Effect(self.0 | Effect::NAMES_PAGE)
+    }
+
+    pub fn was_present(self) -> bool {
+        self.0 & Effect::WAS_PRESENT != 0
+    }
+
+    pub fn is_present(self) -> bool {
+        self.0 & Effect::REMOVES == 0
+    }
+
+    /// To the count of keys.
+    pub fn added(self) -> i64 {
+        i64::from(self.is_present()) - i64::from(self.was_present())
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Entry<'a> {
     pub key: Key<'a>,
+    pub effect: Effect,
     pub value: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    /// About what it takes in a block.
+    pub fn bytes(&self) -> usize {
+        ENTRY_OVERHEAD_BYTES + self.key.bytes.len() + self.value.len()
+    }
+
+    /// Where its value is, if that is long.
+    #[inline]
+    pub fn page(&self) -> Result<Option<u32>> {
+        (self.effect.0 & Effect::NAMES_PAGE != 0).then(|| varint::take(&mut { self.value })).transpose()
+    }
+
+    /// One entry that does what `older` and then this do, or none if they cancel out.
+    pub fn after(self, older: Entry<'_>) -> Result<Option<Entry<'a>>> {
+        if older.effect.is_present() != self.effect.was_present() {
+            return Err(Error::Damaged);
+        }
+        let effect = Effect(self.effect.0 & !Effect::WAS_PRESENT | older.effect.0 & Effect::WAS_PRESENT);
+        Ok((effect.was_present() || effect.is_present()).then_some(Entry { effect, ..self }))
+    }
+}
+
+pub fn bytes_of(entries: &[Entry<'_>]) -> usize {
+    entries.iter().map(Entry::bytes).sum()
+}
+
+pub fn encode(entries: &[Entry<'_>]) -> Vec<u8> {
+    let mut builder = Builder::after(Vec::with_capacity(bytes_of(entries) + 2));
+    entries.iter().for_each(|&entry| builder.push(entry));
+    builder.finish()
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,25 +158,44 @@ impl<'a> Block<'a> {
         index.checked_sub(1).map_or(0, |before| self.end(before))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn entry(&self, index: usize) -> Result<Entry<'a>> {
         let Some([tag, rest @ ..]) = self.entries.get(self.start(index)..self.end(index)) else {
             return Err(Error::Damaged);
         };
         let mut value = rest;
         let bytes = varint::take_slice(&mut value)?;
-        Ok(Entry { key: Key { map: tag & MAP_BITS, bytes }, value })
+        Ok(Entry { key: Key { map: tag & MAP_BITS, bytes }, effect: Effect(tag & !MAP_BITS), value })
+    }
+
+    pub fn entries(self, indices: Range<usize>) -> impl Iterator<Item = Result<Entry<'a>>> {
+        indices.map(move |index| self.entry(index))
+    }
+
+    pub fn all(self) -> impl Iterator<Item = Result<Entry<'a>>> {
+        self.entries(0..self.len())
+    }
+
+    /// How many keys its first `count` entries add.
+    pub fn added(&self, count: usize) -> Result<i64> {
+        let tags = (0..count).map(|index| self.entries.get(self.start(index)).ok_or(Error::Damaged));
+        tags.map(|tag| Ok(Effect(*tag?).added())).sum()
+    }
+
+    /// The first index from `low` whose key is not `is_before`.
+    #[inline(always)]
+    pub fn partition_point(&self, mut low: usize, is_before: impl Fn(Key<'_>) -> bool) -> Result<usize> {
+        let mut high = self.len();
+        while low < high {
+            let middle = (low + high) / 2;
+            if is_before(self.entry(middle)?.key) { low = middle + 1 } else { high = middle }
+        }
+        Ok(low)
     }
 
     /// How many entries have smaller keys.
-    #[inline]
     pub fn rank(&self, key: Key<'_>) -> Result<usize> {
-        let (mut low, mut high) = (0, self.len());
-        while low < high {
-            let middle = (low + high) / 2;
-            if self.entry(middle)?.key < key { low = middle + 1 } else { high = middle }
-        }
-        Ok(low)
+        self.partition_point(0, |other| other < key)
     }
 
     /// The key's rank, and its entry if it has one.
@@ -112,7 +220,7 @@ impl Builder {
     }
 
     pub fn push(&mut self, entry: Entry<'_>) {
-        self.out.push(entry.key.map);
+        self.out.push(entry.key.map | entry.effect.0);
         varint::put_slice(&mut self.out, entry.key.bytes);
         self.out.extend_from_slice(entry.value);
         self.ends.push((self.out.len() - self.start) as u32);

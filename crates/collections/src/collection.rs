@@ -1,28 +1,37 @@
 //! One command's view of a collection.
 
+use std::collections::btree_map;
 use std::ops::Range;
 
-use bytes::Bytes;
-
-use crate::block::{Builder, Entry, Key};
-use crate::changes::{Change, Changes, borrowed, owned};
-use crate::head::{self, Head};
-use crate::{Cursor, Direction, Error, KeyBuffer, MAPS, Map, PageId, Pages, Pair, Result};
+use crate::block::{Entry, Key};
+use crate::changes::{Change, Changes, OwnedKey, borrowed, entry_of, owned};
+use crate::head::{Counts, Head};
+use crate::pages::Misses;
+use crate::tree::Tree;
+use crate::{Cursor, Direction, Error, KeyBuffer, MAPS, Map, Pages, Result};
 
 /// Keys are ordered as bytes. A key's *rank* is the number of smaller keys in its map.
 pub struct Collection<'a> {
-    pages: &'a dyn Pages,
-    head: Head<'a>,
-    counts: [u64; MAPS],
+    pub(crate) pages: &'a dyn Pages,
+    pub(crate) head: Head<'a>,
+    pub(crate) counts: Counts,
     meta: Option<KeyBuffer>,
-    changes: Changes,
+    pub(crate) changes: Changes,
+    /// Also if its changes cancelled out.
+    has_written: bool,
 }
 
-/// What to store, all at once or not at all.
-pub struct Update {
-    pub head: Bytes,
-    /// `None` deletes the page.
-    pub pages: Vec<(PageId, Option<Bytes>)>,
+/// A key's state before a change.
+#[derive(Clone, Copy)]
+struct Before {
+    is_present: bool,
+    page: Option<u32>,
+}
+
+impl Before {
+    fn of(entry: Option<Entry<'_>>) -> Result<Before> {
+        Ok(Before { is_present: entry.is_some(), page: entry.map_or(Ok(None), |entry| entry.page())? })
+    }
 }
 
 impl<'a> Collection<'a> {
@@ -39,7 +48,21 @@ impl<'a> Collection<'a> {
 
     #[inline]
     fn with(head: Head<'a>, pages: &'a dyn Pages) -> Collection<'a> {
-        Collection { pages, head, counts: head.counts, meta: None, changes: Changes::new() }
+        Collection {
+            pages,
+            head,
+            counts: head.counts,
+            meta: None,
+            changes: Changes::new(),
+            has_written: false,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn tree(&self) -> Tree<'a> {
+        let (collection, root) =
+            self.head.paging.map_or((0, &[][..]), |paging| (paging.extent.collection, paging.root));
+        Tree { pages: self.pages, collection, root }
     }
 
     /// The type's own bytes, at first none. They are written with every change, so they should be few.
@@ -53,48 +76,55 @@ impl<'a> Collection<'a> {
 
     /// Reads no page.
     pub fn len(&self, map: Map) -> u64 {
-        self.counts[usize::from(map)]
+        self.counts[usize::from(map)].into()
     }
 
     pub fn is_changed(&self) -> bool {
-        !self.changes.is_empty() || self.meta() != self.head.meta
+        self.has_written || self.meta() != self.head.meta
+    }
+
+    #[inline]
+    fn find(&self, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
+        self.pages.work(key.len())?;
+        let key = Key { map, bytes: key };
+        let changed = (!self.changes.is_empty()).then(|| self.changes.get_key_value(&owned(key)));
+        let mut newest = changed.flatten().map(entry_of);
+        if newest.is_none() {
+            newest = self.head.block.find(key)?.1;
+        }
+        if newest.is_none() && self.head.paging.is_some() {
+            newest = self.tree().find(key)?;
+        }
+        Ok(newest.filter(|entry| entry.effect.is_present()))
     }
 
     #[inline]
     pub fn get(&self, map: Map, key: &[u8]) -> Result<Option<&[u8]>> {
-        let key = Key { map, bytes: key };
-        if !self.changes.is_empty()
-            && let Some(change) = self.changes.get(&owned(key))
-        {
-            return Ok(change.value.as_deref());
-        }
-        Ok(self.head.block.find(key)?.1.map(|entry| entry.value))
+        self.find(map, key)?.map(|entry| self.tree().value_of(entry)).transpose()
     }
 
     /// Does not load a long value.
     pub fn contains(&self, map: Map, key: &[u8]) -> Result<bool> {
-        Ok(self.get(map, key)?.is_some())
+        Ok(self.find(map, key)?.is_some())
     }
 
     /// Asks for the pages of all these keys at once. Otherwise a command that names many would be run again
-    /// for each. It costs nothing if the collection has no pages.
-    pub fn prefetch(&self, _map: Map, _keys: impl Iterator<Item = impl AsRef<[u8]>>) -> Result<()> {
-        Ok(())
-    }
-
-    /// The key need not be present.
-    pub fn rank(&self, map: Map, key: &[u8]) -> Result<u64> {
-        let (first, key) = (Key { map, bytes: &[] }, Key { map, bytes: key });
-        let stored = self.head.block.rank(key)? as i64 - self.head.block.rank(first)? as i64;
-        let changes = self.changes.range(owned(first)..owned(key));
-        let added =
-            changes.map(|(_, change)| i64::from(change.value.is_some()) - i64::from(change.was_present));
-        u64::try_from(stored + added.sum::<i64>()).map_err(|_| Error::Damaged)
+    /// for each. It costs nothing if the collection has no pages, or if there is one key.
+    pub fn prefetch(&self, map: Map, keys: impl Iterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+        if self.head.paging.is_none() || keys.size_hint().1 == Some(1) {
+            return Ok(());
+        }
+        let mut misses = Misses::default();
+        for key in keys {
+            misses.note(self.get(map, key.as_ref()))?;
+        }
+        misses.end()
     }
 
     /// The keys from `start`, up to but without `end`. Going down, it begins with the last of them.
     ///
     /// The least key after `k` is `k` and a zero byte, which gives the other kinds of bound.
+    #[inline]
     pub fn range(
         &self,
         map: Map,
@@ -102,128 +132,91 @@ impl<'a> Collection<'a> {
         end: Option<&[u8]>,
         direction: Direction,
     ) -> Result<Cursor<'_>> {
-        let start = Key { map, bytes: start };
-        let end = end.map_or(Key { map: map + 1, bytes: &[] }, |bytes| Key { map, bytes }).max(start);
-        let block = self.head.block;
-        let (indices, changes) = (block.rank(start)?..block.rank(end)?, owned(start)..owned(end));
-        Ok(Cursor { block, indices, changes: self.changes.range(changes), direction, left: self.len(map) })
-    }
-
-    /// The keys of these ranks, as far as there are any. Going down, it begins with the last of them.
-    pub fn ranks(&self, map: Map, ranks: Range<u64>, direction: Direction) -> Result<Cursor<'_>> {
-        let ranks = ranks.start..ranks.end.min(self.len(map));
-        let mut cursor = self.range(map, &[], None, direction)?;
-        if ranks.is_empty() {
-            return Ok(cursor.limit(0));
-        }
-        let skipped = if direction == Direction::Up { ranks.start } else { self.len(map) - ranks.end };
-        match direction {
-            _ if !self.changes.is_empty() => {
-                cursor.by_ref().take(skipped as usize).try_for_each(|pair| pair.map(drop))?
-            }
-            Direction::Up => cursor.indices.start += skipped as usize,
-            Direction::Down => cursor.indices.end = cursor.indices.end.saturating_sub(skipped as usize),
-        }
-        Ok(cursor.limit(ranks.end - ranks.start))
+        let end = end.map_or(Key { map: map + 1, bytes: &[] }, |bytes| Key { map, bytes });
+        Ok(Cursor::new(self, Key { map, bytes: start }, end, direction))
     }
 
     /// The whole map, upwards.
     pub fn iter(&self, map: Map) -> Result<Cursor<'_>> {
-        self.range(map, &[], None, Direction::Up)
-    }
-
-    pub fn at(&self, map: Map, rank: u64) -> Result<Option<Pair<'_>>> {
-        self.ranks(map, rank..rank.saturating_add(1), Direction::Up)?.next().transpose()
+        Ok(self.range(map, &[], None, Direction::Up)?.limit(self.len(map)))
     }
 
     /// Returns whether the key is new.
     pub fn put(&mut self, map: Map, key: &[u8], value: &[u8]) -> Result<bool> {
-        let is_present = self.contains(map, key)?;
-        self.change(map, key, is_present, Some(value))?;
-        Ok(!is_present)
+        let before = Before::of(self.find(map, key)?)?;
+        self.change(Key { map, bytes: key }, before, Some(value))?;
+        Ok(!before.is_present)
     }
 
     /// Returns whether the key was present.
     pub fn remove(&mut self, map: Map, key: &[u8]) -> Result<bool> {
-        let is_present = self.contains(map, key)?;
-        if is_present {
-            self.change(map, key, true, None)?;
+        let before = Before::of(self.find(map, key)?)?;
+        if before.is_present {
+            self.change(Key { map, bytes: key }, before, None)?;
         }
-        Ok(is_present)
+        Ok(before.is_present)
     }
 
     /// For a key that is known to be absent. It reads no page.
     pub fn put_new(&mut self, map: Map, key: &[u8], value: &[u8]) -> Result<()> {
-        self.change(map, key, false, Some(value))
+        self.change(Key { map, bytes: key }, Before { is_present: false, page: None }, Some(value))
     }
 
     /// For a key that is known to be present, with a value of at most 64 bytes. It reads no page.
     pub fn remove_present(&mut self, map: Map, key: &[u8]) -> Result<()> {
-        self.change(map, key, true, None)
+        self.change(Key { map, bytes: key }, Before { is_present: true, page: None }, None)
     }
 
     /// Returns how many there were.
     pub fn remove_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
-        let keys = self.ranks(map, ranks, Direction::Up)?.keys().map(|key| key.map(KeyBuffer::from_slice));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
-        keys.iter().try_for_each(|key| self.change(map, key, true, None))?;
-        Ok(keys.len() as u64)
+        let doomed = Self::doomed(self.ranks(map, ranks, Direction::Up)?)?;
+        self.remove_all(&doomed)
     }
 
     /// The bounds are those of [`Self::range`]. Returns how many there were.
     pub fn remove_range(&mut self, map: Map, start: &[u8], end: Option<&[u8]>) -> Result<u64> {
-        let end = end.map_or(Ok(self.len(map)), |end| self.rank(map, end))?;
-        self.remove_ranks(map, self.rank(map, start)?..end)
+        let doomed = Self::doomed(self.range(map, start, end, Direction::Up)?.limit(u64::MAX))?;
+        self.remove_all(&doomed)
     }
 
-    fn change(&mut self, map: Map, key: &[u8], is_present: bool, value: Option<&[u8]>) -> Result<()> {
-        let count = &mut self.counts[usize::from(map)];
-        *count =
-            (*count + u64::from(value.is_some())).checked_sub(is_present.into()).ok_or(Error::Damaged)?;
-        let change = self.changes.entry(owned(Key { map, bytes: key }));
-        change.or_insert(Change { was_present: is_present, value: None }).value =
-            value.map(KeyBuffer::from_slice);
+    fn doomed(cursor: Cursor<'_>) -> Result<Vec<(OwnedKey, Before)>> {
+        cursor.entries().map(|entry| Ok((owned(entry?.key), Before::of(Some(entry?))?))).collect()
+    }
+
+    fn remove_all(&mut self, doomed: &[(OwnedKey, Before)]) -> Result<u64> {
+        doomed.iter().try_for_each(|(key, before)| self.change(borrowed(key), *before, None))?;
+        Ok(doomed.len() as u64)
+    }
+
+    fn change(&mut self, key: Key<'_>, before: Before, value: Option<&[u8]>) -> Result<()> {
+        self.pages.work(key.bytes.len() + value.map_or(0, <[u8]>::len))?;
+        let count = &mut self.counts[usize::from(key.map)];
+        let added = i32::from(value.is_some()) - i32::from(before.is_present);
+        *count = count.checked_add_signed(added).ok_or(Error::Damaged)?;
+        self.has_written = true;
+        let value = value.map(KeyBuffer::from_slice);
+        match self.changes.entry(owned(key)) {
+            btree_map::Entry::Vacant(place) => {
+                place.insert(Change { was_present: before.is_present, old_page: before.page, value });
+            }
+            btree_map::Entry::Occupied(earlier) if earlier.get().value.is_some() != before.is_present => {
+                return Err(Error::Damaged);
+            }
+            btree_map::Entry::Occupied(earlier) if value.is_none() && !earlier.get().was_present => {
+                earlier.remove();
+            }
+            btree_map::Entry::Occupied(earlier) => earlier.into_mut().value = value,
+        }
         Ok(())
     }
 
-    /// Checks all of a head that comes from outside. It must have no pages.
-    pub fn validate(head: &[u8]) -> Result<()> {
-        let (head, mut counts, mut last) = (Head::decode(head)?, [0; MAPS], None);
-        for index in 0..head.block.len() {
-            let key = head.block.entry(index)?.key;
-            if last.replace(key) >= Some(key) {
-                return Err(Error::Damaged);
-            }
-            counts[usize::from(key.map)] += 1;
+    /// A new collection with the same contents, which shares no page with this one.
+    pub fn duplicate<'b>(&self, pages: &'b dyn Pages) -> Result<Collection<'b>> {
+        let mut copy = Collection::new(pages);
+        copy.set_meta(self.meta());
+        for map in 0..MAPS as Map {
+            self.iter(map)?.try_for_each(|pair| copy.put_new(map, pair?.0, pair?.1))?;
         }
-        if counts == head.counts { Ok(()) } else { Err(Error::Damaged) }
-    }
-
-    /// A command on several collections finishes them all before it stores any.
-    pub fn finish(self) -> Result<Update> {
-        let (old, limit) = (self.head.block, self.pages.max_record_bytes());
-        let sizes = self
-            .changes
-            .iter()
-            .map(|(key, change)| change.value.as_ref().map_or(0, |value| key.1.len() + value.len() + 6));
-        let mut out = Vec::with_capacity(16 + self.meta().len() + old.bytes() + sizes.sum::<usize>());
-        head::begin(&mut out, self.meta(), &self.counts);
-        let (mut builder, mut copied) = (Builder::after(out), 0);
-        for (key, change) in &self.changes {
-            let key = borrowed(key);
-            let (rank, stored) = old.find(key)?;
-            if stored.is_some() != change.was_present {
-                return Err(Error::Damaged);
-            }
-            builder.copy(&old, copied..rank)?;
-            copied = rank + usize::from(change.was_present);
-            change.value.as_deref().inspect(|value| builder.push(Entry { key, value }));
-        }
-        builder.copy(&old, copied..old.len())?;
-        let head = builder.finish();
-        if head.len() > limit {
-            return Err(Error::TooLarge { what: "the collection", limit });
-        }
-        Ok(Update { head: head.into(), pages: Vec::new() })
+        Ok(copy)
     }
 }

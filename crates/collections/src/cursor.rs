@@ -1,11 +1,22 @@
-//! Walking a map in either direction.
+//! Walking a map in either direction, a leaf at a time.
 
+use std::cmp::Ordering;
 use std::collections::btree_map;
+use std::iter;
 use std::ops::Range;
 
-use crate::block::{Block, Key};
-use crate::changes::{Change, borrowed};
-use crate::{KeyBuffer, Map, Result};
+use smallvec::SmallVec;
+
+use crate::block::{Block, Entry, Key};
+use crate::changes::{Change, OwnedKey, borrowed, entry_of, owned};
+use crate::pages::Misses;
+use crate::tree::{Span, Tree};
+use crate::{Collection, Error, Result};
+
+/// After a miss, it asks for this many times what it has given, so a long walk is run again only a few times.
+const READ_AHEAD_FACTOR: u64 = 4;
+/// How much of a [`Cursor::limit`] it asks for at first.
+const MOST_EXPECTED: u64 = 4096;
 
 /// A key and its value.
 pub type Pair<'a> = (&'a [u8], &'a [u8]);
@@ -17,69 +28,242 @@ pub enum Direction {
 }
 
 impl Direction {
-    fn next<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
+    #[inline]
+    pub(crate) fn next<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
         match self {
             Direction::Up => items.next(),
             Direction::Down => items.next_back(),
         }
     }
 
-    fn precedes(self, one: Key<'_>, other: Key<'_>) -> bool {
+    #[inline(always)]
+    fn order(self, one: Key<'_>, other: Key<'_>) -> Ordering {
         match self {
-            Direction::Up => one < other,
-            Direction::Down => one > other,
+            Direction::Up => one.cmp(&other),
+            Direction::Down => other.cmp(&one),
         }
     }
 }
 
+/// A block that has entries left for the present leaf.
+struct Source<'a> {
+    next: Entry<'a>,
+    block: Block<'a>,
+    rest: Range<usize>,
+    /// The lowest is the newest.
+    age: usize,
+}
+
 /// It borrows the collection. To go on after a change, start another from the last key.
 pub struct Cursor<'a> {
-    pub(crate) block: Block<'a>,
-    pub(crate) indices: Range<usize>,
-    pub(crate) changes: btree_map::Range<'a, (Map, KeyBuffer), Change>,
-    pub(crate) direction: Direction,
-    pub(crate) left: u64,
+    head: Block<'a>,
+    tree: Tree<'a>,
+    direction: Direction,
+    /// The keys of the leaves that it has not entered.
+    start: OwnedKey,
+    end: OwnedKey,
+    has_more_leaves: bool,
+    /// The last has the next key, and of those that have it, is the newest.
+    sources: SmallVec<[Source<'a>; 1]>,
+    changes: btree_map::Range<'a, OwnedKey, Change>,
+    next_change: Option<Entry<'a>>,
+    left: u64,
+    given: u64,
+    expected: u64,
 }
 
 impl<'a> Cursor<'a> {
+    #[inline]
+    pub(crate) fn new(
+        of: &'a Collection<'_>,
+        start: Key<'_>,
+        end: Key<'_>,
+        direction: Direction,
+    ) -> Cursor<'a> {
+        let (start, end) = (owned(start), owned(end.max(start)));
+        let mut changes = of.changes.range::<OwnedKey, _>(&start..&end);
+        Cursor {
+            head: of.head.block,
+            tree: of.tree(),
+            direction,
+            has_more_leaves: start != end,
+            start,
+            end,
+            sources: SmallVec::new(),
+            next_change: direction.next(&mut changes).map(entry_of),
+            changes,
+            left: u64::MAX,
+            given: 0,
+            expected: 1,
+        }
+    }
+
     /// Unlike `take`, this tells it how far to read ahead.
     pub fn limit(mut self, count: u64) -> Cursor<'a> {
         self.left = self.left.min(count);
+        self.expecting(count)
+    }
+
+    pub(crate) fn expecting(mut self, count: u64) -> Cursor<'a> {
+        self.expected = count.min(MOST_EXPECTED);
         self
     }
 
     /// Long values are then not loaded.
     pub fn keys(self) -> impl Iterator<Item = Result<&'a [u8]>> {
-        self.map(|pair| Ok(pair?.0))
+        self.entries().map(|entry| Ok(entry?.key.bytes))
     }
 
-    fn step(&mut self) -> Result<Option<Pair<'a>>> {
-        let direction = self.direction;
-        loop {
-            let stored = direction.next(&mut self.indices.clone()).map(|index| self.block.entry(index));
-            let stored = stored.transpose()?;
-            let changed = direction.next(&mut self.changes.clone());
-            let is_due = |key| stored.is_none_or(|stored| !direction.precedes(stored.key, key));
-            let Some((key, change)) = changed.filter(|(key, _)| is_due(borrowed(key))) else {
-                direction.next(&mut self.indices);
-                return Ok(stored.map(|entry| (entry.key.bytes, entry.value)));
-            };
-            direction.next(&mut self.changes);
-            if stored.is_some_and(|stored| stored.key == borrowed(key)) {
-                direction.next(&mut self.indices);
+    pub(crate) fn entries(mut self) -> impl Iterator<Item = Result<Entry<'a>>> {
+        iter::from_fn(move || self.give(false, |_, entry| Ok(entry)))
+    }
+
+    #[inline]
+    fn give<T>(
+        &mut self,
+        with_values: bool,
+        convert: impl Fn(&Tree<'a>, Entry<'a>) -> Result<T>,
+    ) -> Option<Result<T>> {
+        self.left = self.left.checked_sub(1)?;
+        self.given += 1;
+        let outcome = self.step().transpose()?.and_then(|entry| {
+            self.tree.pages.work(entry.bytes())?;
+            convert(&self.tree, entry)
+        });
+        if let Err(error) = outcome {
+            let ahead = if error == Error::Missing { self.read_ahead(with_values) } else { Ok(()) };
+            self.left = 0;
+            return Some(ahead.and(Err(error)));
+        }
+        Some(outcome)
+    }
+
+    #[cold]
+    fn read_ahead(&mut self, with_values: bool) -> Result<()> {
+        let mut count = self.left.min(self.expected.max(READ_AHEAD_FACTOR * (self.given - 1)));
+        while count > 0 {
+            match self.step() {
+                Ok(None) => break,
+                Ok(Some(entry)) if with_values => drop(Misses::default().note(self.tree.value_of(entry))?),
+                Ok(Some(_)) => {}
+                Err(_) => {
+                    return self.tree.read_ahead(
+                        borrowed(&self.start),
+                        borrowed(&self.end),
+                        self.direction,
+                        count,
+                    );
+                }
             }
-            if let Some(value) = &change.value {
-                return Ok(Some((&key.1, value)));
+            count -= 1;
+        }
+        Ok(())
+    }
+
+    /// The newest entry of the next key that is present.
+    #[inline]
+    fn step(&mut self) -> Result<Option<Entry<'a>>> {
+        loop {
+            while self.sources.is_empty() && self.has_more_leaves {
+                self.enter_leaf()?;
+            }
+            let stored = self.sources.last().map(|source| source.next);
+            let entry = match (self.next_change, stored) {
+                (None, None) => return Ok(None),
+                (None, Some(stored)) => stored,
+                (Some(change), Some(stored)) if self.direction.order(stored.key, change.key).is_lt() => {
+                    stored
+                }
+                (Some(change), _) => {
+                    self.next_change = self.direction.next(&mut self.changes).map(entry_of);
+                    self.pass(change.key)?;
+                    if change.effect.is_present() {
+                        return Ok(Some(change));
+                    }
+                    continue;
+                }
+            };
+            self.advance()?;
+            self.pass(entry.key)?;
+            if entry.effect.is_present() {
+                return Ok(Some(entry));
             }
         }
+    }
+
+    #[inline]
+    fn pass(&mut self, key: Key<'_>) -> Result<()> {
+        while self.sources.last().is_some_and(|source| source.next.key.cmp(&key).is_eq()) {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    /// Moves the last source on.
+    #[inline]
+    fn advance(&mut self) -> Result<()> {
+        let source = self.sources.last_mut().expect("it has just given an entry");
+        match self.direction.next(&mut source.rest) {
+            Some(index) => {
+                source.next = source.block.entry(index)?;
+                self.place_last();
+            }
+            None => drop(self.sources.pop()),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn place_last(&mut self) {
+        let sources = &mut self.sources[..];
+        for index in (1..sources.len()).rev() {
+            let (moved, other) = (&sources[index], &sources[index - 1]);
+            if self.direction.order(moved.next.key, other.next.key).then(moved.age.cmp(&other.age)).is_lt() {
+                break;
+            }
+            sources.swap(index, index - 1);
+        }
+    }
+
+    /// If it fails for a missing page, it has changed nothing.
+    fn enter_leaf(&mut self) -> Result<()> {
+        let (start, end) = (self.start.clone(), self.end.clone());
+        let (start, end) = (borrowed(&start), borrowed(&end));
+        let from = if self.direction == Direction::Up { start } else { end };
+        let mut blocks = SmallVec::<[Block<'a>; 32]>::new();
+        blocks.push(self.head);
+        let Span { start: leaf_start, end: leaf_end } = self.tree.path(from, self.direction, |block| {
+            blocks.push(block);
+            Ok(())
+        })?;
+        let (leaf_start, leaf_end) =
+            (leaf_start.filter(|&key| key > start), leaf_end.filter(|&key| key < end));
+        let (start, end) = (leaf_start.unwrap_or(start), leaf_end.unwrap_or(end));
+        for (age, block) in blocks.into_iter().enumerate() {
+            let first = block.rank(start)?;
+            // Most runs have nothing for a given leaf.
+            if first == block.len() || block.entry(first)?.key >= end {
+                continue;
+            }
+            let mut rest = first..block.partition_point(first + 1, |key| key < end)?;
+            let next = block.entry(self.direction.next(&mut rest).expect("it has the first"))?;
+            self.sources.push(Source { next, block, rest, age });
+            self.place_last();
+        }
+        match (self.direction, leaf_start, leaf_end) {
+            (Direction::Up, _, Some(key)) => self.start = owned(key),
+            (Direction::Down, Some(key), _) => self.end = owned(key),
+            _ => self.has_more_leaves = false,
+        }
+        Ok(())
     }
 }
 
 impl<'a> Iterator for Cursor<'a> {
     type Item = Result<Pair<'a>>;
 
+    #[inline]
     fn next(&mut self) -> Option<Result<Pair<'a>>> {
-        self.left = self.left.checked_sub(1)?;
-        self.step().inspect_err(|_| self.left = 0).transpose()
+        self.give(true, |tree, entry| Ok((entry.key.bytes, tree.value_of(entry)?)))
     }
 }

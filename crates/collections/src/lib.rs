@@ -6,21 +6,35 @@
 //! Everything here is pure. A command opens the head, reads and changes the collection, and sees its own
 //! changes. Nothing takes effect until it stores what [`Collection::finish`] returns. Any call may find a page
 //! [missing](Error::Missing); the command then gives up, and is run again once the page is loaded.
+//!
+//! `docs/collections.md` has the formats, and the rules that comments here cite (T1 and up).
 
 mod block;
 mod changes;
 mod collection;
 mod cursor;
+mod finish;
 mod head;
+mod link;
+mod merge;
+mod numbers;
 mod pages;
+mod ranks;
 mod scan;
+mod shape;
+pub mod testing;
+mod tree;
 mod varint;
+mod verify;
 
-pub use collection::{Collection, Update};
+pub use collection::Collection;
 pub use cursor::{Cursor, Direction, Pair};
-pub use head::VERSION;
-pub use pages::{Inline, PageId, Pages};
+pub use finish::Update;
+pub use head::{Extent, VERSION, extent_of};
+pub use pages::{Inline, Misses, PageId, Pages};
 pub use scan::{member_of, scattered};
+pub use shape::Shape;
+pub use verify::Census;
 
 /// A map's number in its collection, below [`MAPS`]. The numbers are stored.
 pub type Map = u8;

@@ -1,19 +1,30 @@
 //! What a collection asks of whoever stores it.
 
-use crate::{Error, Result};
+use crate::{Error, Result, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PageId {
     pub collection: u64,
-    pub number: u64,
+    pub number: u32,
 }
 
 pub trait Pages {
-    /// [`Error::Missing`] if it must be loaded first. Several may be asked for before the command gives up, and
-    /// should then be loaded together.
+    /// [`Error::Missing`] if it must be loaded first, and [`Error::Damaged`] if there is no such page. Several may
+    /// be asked for before the command gives up, and should then be loaded together.
     fn page(&self, id: PageId) -> Result<&[u8]>;
     /// Of a head or a page.
     fn max_record_bytes(&self) -> usize;
+    /// A number that no other collection has had, for one that outgrows its head. `None` keeps it there.
+    fn new_collection(&self) -> Option<u64> {
+        None
+    }
+    /// Told of each lookup, step, change and written page, with its size. It may pause, or end the command.
+    fn work(&self, _bytes: usize) -> Result<()> {
+        Ok(())
+    }
+    fn shape(&self) -> &Shape {
+        &Shape::STANDARD
+    }
 }
 
 /// A store without pages, in which a collection is only ever a head.
@@ -29,5 +40,30 @@ impl Pages for Inline {
 
     fn max_record_bytes(&self) -> usize {
         self.max_record_bytes
+    }
+}
+
+/// Lets work go on past a missing page, so that all that it needs is asked for in one round.
+#[derive(Default)]
+pub struct Misses {
+    any: bool,
+}
+
+impl Misses {
+    /// `None` if a page was missing.
+    #[inline]
+    pub fn note<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
+        match outcome {
+            Err(Error::Missing) => {
+                self.any = true;
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    #[inline]
+    pub fn end(self) -> Result<()> {
+        if self.any { Err(Error::Missing) } else { Ok(()) }
     }
 }

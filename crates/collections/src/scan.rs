@@ -28,7 +28,7 @@ impl Collection<'_> {
         let hash_of = |key: &[u8]| key.first_chunk().map_or(0, |&hash| u32::from_be_bytes(hash));
         let Ok(mut hash) = u32::try_from(cursor) else { return Ok((Vec::new(), 0)) };
         let mut pairs = Vec::new();
-        for pair in self.range(map, &hash.to_be_bytes(), None, Direction::Up)? {
+        for pair in self.range(map, &hash.to_be_bytes(), None, Direction::Up)?.expecting(count as u64) {
             let (key, value) = pair?;
             if pairs.len() >= count.max(1) && hash_of(key) != hash {
                 return Ok((pairs, hash_of(key).into()));

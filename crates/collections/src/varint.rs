@@ -3,7 +3,7 @@
 use crate::{Error, Result};
 
 #[inline]
-pub fn put(out: &mut Vec<u8>, mut number: u64) {
+pub fn put(out: &mut Vec<u8>, mut number: u32) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
@@ -11,22 +11,32 @@ pub fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
-/// At most 56 bits, so that sums of a few cannot overflow.
+#[inline(always)]
+pub fn take(bytes: &mut &[u8]) -> Result<u32> {
+    match **bytes {
+        [byte @ ..0x80, ref rest @ ..] => {
+            *bytes = rest;
+            Ok(byte.into())
+        }
+        _ => take_long(bytes),
+    }
+}
+
 #[inline]
-pub fn take(bytes: &mut &[u8]) -> Result<u64> {
+fn take_long(bytes: &mut &[u8]) -> Result<u32> {
     let mut number = 0;
-    for (index, &byte) in bytes.iter().take(8).enumerate() {
+    for (index, &byte) in bytes.iter().take(5).enumerate() {
         number |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
             *bytes = &bytes[index + 1..];
-            return Ok(number);
+            return u32::try_from(number).map_err(|_| Error::Damaged);
         }
     }
     Err(Error::Damaged)
 }
 
 /// A length, and that many bytes.
-#[inline]
+#[inline(always)]
 pub fn take_slice<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
     let length = take(bytes)?;
     bytes.split_off(..length as usize).ok_or(Error::Damaged)
@@ -34,6 +44,6 @@ pub fn take_slice<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
 
 #[inline]
 pub fn put_slice(out: &mut Vec<u8>, slice: &[u8]) {
-    put(out, slice.len() as u64);
+    put(out, slice.len() as u32);
     out.extend_from_slice(slice);
 }

@@ -1,0 +1,169 @@
+//! Turning a command's changes into what is stored.
+
+use bytes::Bytes;
+
+use crate::block::{Block, Builder, Entry, bytes_of};
+use crate::changes::entry_of;
+use crate::head::{self, Paging, total};
+use crate::link::Root;
+use crate::merge::{Merged, Merger};
+use crate::numbers::Writer;
+use crate::tree::Tree;
+use crate::{Collection, Error, PageId, Result, Shape, varint};
+
+/// A branch must have room for two keys besides its links.
+const KEYS_IN_RECORD: usize = 4;
+
+/// What to store, all at once or not at all (T4).
+pub struct Update {
+    pub head: Bytes,
+    /// `None` deletes the page. A collection that the new head no longer names has none here: its pages are
+    /// left to be reaped (T7).
+    pub pages: Vec<(PageId, Option<Bytes>)>,
+}
+
+impl Collection<'_> {
+    /// A command on several collections finishes them all before it stores any.
+    pub fn finish(self) -> Result<Update> {
+        let (shape, limit) = (self.shape(), self.pages.max_record_bytes());
+        let (mut changed_bytes, mut has_long_value) = (0, false);
+        for change in &self.changes {
+            let entry = entry_of(change);
+            if entry.key.bytes.len() > limit / KEYS_IN_RECORD {
+                return Err(Error::TooLarge {
+                    what: "a member or a field's name",
+                    limit: limit / KEYS_IN_RECORD,
+                });
+            }
+            changed_bytes += entry.bytes();
+            has_long_value |= entry.value.len() > shape.short_value_bytes || change.1.old_page.is_some();
+        }
+        let most_bytes = self.head.block.bytes() + changed_bytes;
+        let update = match self.head.paging {
+            Some(_) if total(&self.counts) == 0 => self.without_pages(&[]),
+            Some(_) if has_long_value || most_bytes > shape.head_buffer_bytes => {
+                self.with_pages(self.tree())?
+            }
+            Some(_) => self.in_head(most_bytes)?,
+            None => {
+                let update = self.in_head(most_bytes)?;
+                let fits =
+                    update.head.len() <= shape.most_inline_bytes.min(shape.inline_bytes + changed_bytes);
+                match (!fits).then(|| self.pages.new_collection()).flatten() {
+                    Some(collection) => self.with_pages(Tree { collection, ..self.tree() })?,
+                    None => update,
+                }
+            }
+        };
+        if update.head.len() > limit {
+            Err(Error::TooLarge { what: "the collection", limit })
+        } else {
+            Ok(update)
+        }
+    }
+
+    fn shape(&self) -> Shape {
+        self.pages.shape().for_entries(total(&self.counts))
+    }
+
+    /// Leaves the pages, if there are any, as they are.
+    #[inline]
+    fn in_head(&self, most_bytes: usize) -> Result<Update> {
+        let old = self.head.block;
+        let mut builder =
+            Builder::after(head::begin(self.head.paging, &self.counts, self.meta(), most_bytes));
+        let mut copied = 0;
+        for change in self.changes.iter().map(entry_of) {
+            let (rank, older) = old.find(change.key)?;
+            builder.copy(&old, copied..rank)?;
+            copied = rank + usize::from(older.is_some());
+            self.over(older, change)?.inspect(|&entry| builder.push(entry));
+        }
+        builder.copy(&old, copied..old.len())?;
+        Ok(Update { head: builder.finish().into(), pages: Vec::new() })
+    }
+
+    /// What takes the place of the head's entry for a key that has changed.
+    #[inline]
+    fn over<'e>(&self, older: Option<Entry<'_>>, change: Entry<'e>) -> Result<Option<Entry<'e>>> {
+        self.pages.work(change.bytes())?;
+        match older {
+            Some(older) => change.after(older),
+            None if self.head.paging.is_none() && change.effect.was_present() => Err(Error::Damaged),
+            None => Ok(Some(change)),
+        }
+    }
+
+    fn without_pages(&self, entries: &[Entry<'_>]) -> Update {
+        self.update(None, entries, Vec::new())
+    }
+
+    fn update(
+        &self,
+        paging: Option<Paging<'_>>,
+        entries: &[Entry<'_>],
+        pages: Vec<(PageId, Option<Bytes>)>,
+    ) -> Update {
+        let start = head::begin(paging, &self.counts, self.meta(), bytes_of(entries));
+        let mut builder = Builder::after(start);
+        entries.iter().for_each(|&entry| builder.push(entry));
+        Update { head: builder.finish().into(), pages }
+    }
+
+    fn with_pages(&self, tree: Tree<'_>) -> Result<Update> {
+        let shape = self.shape();
+        let mut writer = Writer::new(tree, self.head.paging)?;
+        let buffer = self.buffer(&mut writer)?;
+        let mut entries = Block::open(&buffer)?.all().collect::<Result<Vec<_>>>()?;
+        let mut root = tree.root()?;
+        if buffer.len() > shape.head_buffer_bytes {
+            match (Merger { writer: &mut writer, shape: &shape })
+                .apply(root, &std::mem::take(&mut entries))?
+            {
+                Merged::Few(entries) => return Ok(self.without_pages(&entries)),
+                Merged::Tree(merged) => root = merged,
+            }
+        }
+        let (root, written) = (root.as_ref().map_or(Vec::new(), Root::encode), writer.finish()?);
+        let paging = Paging { extent: written.extent, root: &root, free: &written.free };
+        Ok(self.update(Some(paging), &entries, written.pages))
+    }
+
+    /// The head's entries and the changes as one block, with each long value moved to a page.
+    fn buffer(&self, writer: &mut Writer<'_>) -> Result<Vec<u8>> {
+        let short_bytes = self.shape().short_value_bytes;
+        let mut changes = Vec::with_capacity(self.changes.len());
+        for (change, page) in self.changes.iter().map(|change| (entry_of(change), change.1.old_page)) {
+            match page {
+                // The entry that names the page can stay as it is.
+                Some(page) if change.value.len() > short_bytes => {
+                    writer.replace(page, change.value.to_vec())?
+                }
+                _ => {
+                    page.inspect(|&page| writer.free(page));
+                    changes.push(change);
+                }
+            }
+        }
+        let (old, mut builder) = (self.head.block, Builder::after(Vec::new()));
+        let mut push = |entry: Entry<'_>| {
+            if entry.value.len() <= short_bytes {
+                builder.push(entry);
+            } else {
+                let mut number = Vec::new();
+                varint::put(&mut number, writer.add(entry.value.to_vec())?);
+                builder.push(Entry { effect: entry.effect.naming_page(), value: &number, ..entry });
+            }
+            Ok(())
+        };
+        let mut copied = 0;
+        for change in changes {
+            let (rank, older) = old.find(change.key)?;
+            old.entries(copied..rank).try_for_each(|entry| push(entry?))?;
+            copied = rank + usize::from(older.is_some());
+            self.over(older, change)?.map_or(Ok(()), &mut push)?;
+        }
+        old.entries(copied..old.len()).try_for_each(|entry| push(entry?))?;
+        Ok(builder.finish())
+    }
+}

@@ -1,0 +1,319 @@
+//! Moving changes down the tree.
+//!
+//! Changes that reach a node join its buffer as a new run, which costs only their own bytes. When the buffer is
+//! due, the node is *merged*: a leaf is written again with the changes applied, and a branch deals them out to
+//! its children.
+
+use std::ops::Range;
+
+use crate::block::{self, Block, Builder, Effect, Entry, Key, bytes_of};
+use crate::link::{Link, Root};
+use crate::numbers::Writer;
+use crate::pages::Misses;
+use crate::{Error, Result, Shape};
+
+/// Of a link, as a guess for cutting a branch.
+const LINK_BYTES: usize = 16;
+
+struct Child<'a> {
+    /// Ignored for a branch's first child, which starts where the branch does.
+    start: Key<'a>,
+    link: Link,
+}
+
+/// A node that has been merged, and is not written yet. It may be of any size.
+enum Node<'a> {
+    Leaf(Vec<Entry<'a>>),
+    Branch { children: Vec<Child<'a>>, reached: usize },
+}
+
+impl<'a> Node<'a> {
+    fn is_thin(&self, shape: &Shape) -> bool {
+        match self {
+            Node::Leaf(entries) => !entries.is_empty() && bytes_of(entries) < shape.leaf_bytes / 4,
+            Node::Branch { children, .. } => (1..=shape.fanout / 4).contains(&children.len()),
+        }
+    }
+
+    fn append(&mut self, start: Key<'a>, next: Node<'a>) {
+        match (self, next) {
+            (Node::Leaf(entries), Node::Leaf(more)) => entries.extend(more),
+            (Node::Branch { children, reached }, Node::Branch { children: mut more, reached: also }) => {
+                if let Some(first) = more.first_mut() {
+                    first.start = start;
+                }
+                children.extend(more);
+                *reached += also;
+            }
+            _ => unreachable!("neighbours are of one height"),
+        }
+    }
+}
+
+pub enum Merged<'a> {
+    Tree(Option<Root>),
+    /// All that is left, which is little enough to do without pages.
+    Few(Vec<Entry<'a>>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urge {
+    None,
+    /// With the bytes that it would buffer, or else free.
+    Due(usize),
+    /// Half of its keys are gone.
+    Wasteful,
+    Now,
+}
+
+pub struct Merger<'a, 'w> {
+    pub writer: &'w mut Writer<'a>,
+    pub shape: &'w Shape,
+}
+
+impl<'a> Merger<'a, '_> {
+    pub fn apply(&mut self, root: Option<Root>, changes: &[Entry<'a>]) -> Result<Merged<'a>> {
+        let (mut node, mut height) = match root {
+            None => (Node::Leaf(changes.to_vec()), 0),
+            Some(mut root) if self.urge(&root.link, changes)? == Urge::None => {
+                self.buffer(&mut root.link, changes)?;
+                return Ok(Merged::Tree(Some(root)));
+            }
+            Some(root) => (self.merge(&root.link, root.height, changes)?, root.height),
+        };
+        loop {
+            let mut children = Vec::new();
+            match node {
+                Node::Leaf(entries) if self.fits_head(&entries) => return Ok(Merged::Few(entries)),
+                Node::Branch { children: only, .. } if only.len() <= 1 => {
+                    (children, height) = (only, height - 1)
+                }
+                node => self.write(Key::default(), node, &mut children)?,
+            }
+            if children.len() <= 1 {
+                return Ok(Merged::Tree(children.pop().map(|child| Root { height, link: child.link })));
+            }
+            (node, height) = (Node::Branch { reached: children.len(), children }, height + 1);
+        }
+    }
+
+    fn fits_head(&self, entries: &[Entry<'_>]) -> bool {
+        bytes_of(entries) <= self.shape.inline_bytes / 2
+            && entries.iter().all(|entry| entry.page() == Ok(None))
+    }
+
+    fn urge(&self, link: &Link, changes: &[Entry<'_>]) -> Result<Urge> {
+        let (count, bytes) = (count_after(link, changes)?, link.buffered_bytes as usize + bytes_of(changes));
+        let most_bytes = self.shape.most_buffer_bytes.min(self.writer.tree.pages.max_record_bytes() / 2);
+        // A removal is short, but keeps the room of a whole entry from being freed.
+        let dead_bytes = link.merged_count.saturating_sub(count) as usize * link.entry_bytes as usize;
+        Ok(if count == 0 || bytes > most_bytes {
+            Urge::Now
+        } else if count <= link.merged_count / 2 {
+            Urge::Wasteful
+        } else if bytes.max(dead_bytes) > link.capacity_bytes as usize {
+            Urge::Due(bytes.max(dead_bytes))
+        } else {
+            Urge::None
+        })
+    }
+
+    fn buffer(&mut self, link: &mut Link, changes: &[Entry<'a>]) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        link.count = count_after(link, changes)?;
+        let (buffered, added) = (link.buffered_bytes as usize, bytes_of(changes));
+        // Runs are kept few by keeping them long, since every lookup reads them all.
+        let is_short = buffered + added / 2 < link.runs.len().saturating_mul(self.shape.run_bytes);
+        match link.runs.first() {
+            Some(&newest) if is_short => {
+                let run = Block::open(self.writer.tree.page(newest)?)?;
+                self.writer.replace(newest, block::encode(&combine([run], changes)?))?;
+            }
+            _ => link.runs.insert(0, self.writer.add(block::encode(changes))?),
+        }
+        link.buffered_bytes = (buffered + added) as u32;
+        Ok(())
+    }
+
+    /// Frees the node's pages, and returns what it holds once its buffer and `changes` are applied.
+    fn merge(&mut self, link: &Link, height: u8, changes: &[Entry<'a>]) -> Result<Node<'a>> {
+        let mut blocks = Vec::with_capacity(link.runs.len() + 1);
+        let node = self.writer.tree.open(link, |run| {
+            blocks.push(run);
+            Ok(())
+        })?;
+        link.runs.iter().chain([&link.page]).for_each(|&page| self.writer.free(page));
+        if height > 0 {
+            return self.deal(node, height - 1, &combine(blocks.into_iter().rev(), changes)?);
+        }
+        let entries = combine([node].into_iter().chain(blocks.into_iter().rev()), changes)?;
+        let is_sound = entries.len() == count_after(link, changes)? as usize
+            && entries.iter().all(|entry| !entry.effect.was_present());
+        if is_sound { Ok(Node::Leaf(entries)) } else { Err(Error::Damaged) }
+    }
+
+    /// Gives each of a branch's children, which are of this height, its share of the changes.
+    fn deal(&mut self, branch: Block<'a>, height: u8, mut changes: &[Entry<'a>]) -> Result<Node<'a>> {
+        let mut shares = Vec::with_capacity(branch.len());
+        for index in (0..branch.len()).rev() {
+            let entry = branch.entry(index)?;
+            let first = if index == 0 { 0 } else { changes.partition_point(|change| change.key < entry.key) };
+            let share = changes.split_off(first..).expect("it is within them");
+            let link = Link::decode(entry.value)?;
+            shares.push((self.urge(&link, share)?, Child { start: entry.key, link }, share));
+        }
+        shares.reverse();
+        let reached = shares.iter().filter(|(_, _, share)| !share.is_empty()).count();
+        // T5: branches fill together, so merging all that are due would go through the whole tree at once.
+        let most_urgent = (0..shares.len()).max_by_key(|&index| shares[index].0);
+
+        let (mut children, mut misses) = (Vec::with_capacity(shares.len() + 1), Misses::default());
+        let mut thin: Option<(Key<'a>, Node<'a>)> = None;
+        let count = shares.len();
+        for (index, (urge, mut child, share)) in shares.into_iter().enumerate() {
+            let has_turn = height == 0 || most_urgent == Some(index) || urge == Urge::Now;
+            if thin.is_none() && (urge == Urge::None || !has_turn) {
+                misses.note(self.buffer(&mut child.link, share))?;
+                children.push(child);
+                continue;
+            }
+            let earlier = thin.take();
+            let Some(merged) = misses.note(self.merge(&child.link, height, share))? else { continue };
+            let (start, node) = match earlier {
+                None => (child.start, merged),
+                Some((start, mut node)) => {
+                    node.append(child.start, merged);
+                    (start, node)
+                }
+            };
+            // A queue's end is about to be emptied or filled, so it is left thin.
+            let is_at_end = index + 1 == count || (index == 0 && count > 2);
+            if node.is_thin(self.shape) && !is_at_end {
+                thin = Some((start, node));
+            } else {
+                misses.note(self.write(start, node, &mut children))?;
+            }
+        }
+        misses.end()?;
+        Ok(Node::Branch { children, reached })
+    }
+
+    /// Cuts the node into as many as its size calls for, which may be none.
+    fn write(&mut self, start: Key<'a>, node: Node<'a>, out: &mut Vec<Child<'a>>) -> Result<()> {
+        let shape = self.shape;
+        let mut add = |start, page, count: u32, bytes: u64, capacity: usize| {
+            let (page, capacity_bytes) = (self.writer.add(page)?, capacity as u32);
+            let (entry_bytes, runs) = ((bytes / u64::from(count.max(1))) as u32, Default::default());
+            let link = Link {
+                count,
+                merged_count: count,
+                entry_bytes,
+                page,
+                capacity_bytes,
+                buffered_bytes: 0,
+                runs,
+            };
+            out.push(Child { start, link });
+            Ok(())
+        };
+        match node {
+            Node::Leaf(entries) => {
+                let sizes: Vec<_> = entries.iter().map(Entry::bytes).collect();
+                cut(&sizes, shape.leaf_bytes, 1).into_iter().try_for_each(|piece| {
+                    let before = piece.start.checked_sub(1).map(|before| entries[before].key);
+                    let piece = &entries[piece];
+                    let start = before.map_or(start, |before| separator(before, piece[0].key));
+                    add(
+                        start,
+                        block::encode(piece),
+                        piece.len() as u32,
+                        bytes_of(piece) as u64,
+                        shape.leaf_buffer_bytes,
+                    )
+                })
+            }
+            Node::Branch { children, reached } => {
+                // A child takes one of the places, or more if its start is very long.
+                let place = (2 * shape.leaf_bytes / shape.fanout).max(LINK_BYTES);
+                let sizes: Vec<_> = children.iter().map(|child| place.max(child.start.bytes.len())).collect();
+                cut(&sizes, shape.fanout * place, 2).into_iter().try_for_each(|piece| {
+                    let start = if piece.start == 0 { start } else { children[piece.start].start };
+                    let piece = &children[piece];
+                    let count = piece.iter().try_fold(0_u32, |sum, child| sum.checked_add(child.link.count));
+                    let capacity = reached.min(piece.len()) * shape.child_buffer_bytes;
+                    let capacity = capacity.max(shape.least_branch_buffer_bytes);
+                    let count = count.ok_or(Error::Damaged)?;
+                    let bytes = piece
+                        .iter()
+                        .map(|child| u64::from(child.link.count) * u64::from(child.link.entry_bytes));
+                    add(start, encode_branch(piece), count, bytes.sum(), capacity)
+                })
+            }
+        }
+    }
+}
+
+fn count_after(link: &Link, changes: &[Entry<'_>]) -> Result<u32> {
+    let added: i64 = changes.iter().map(|change| change.effect.added()).sum();
+    u32::try_from(i64::from(link.count) + added).map_err(|_| Error::Damaged)
+}
+
+/// One entry for each key, that does what those in the blocks, oldest first, and then `newest` do.
+pub fn combine<'a>(
+    blocks: impl IntoIterator<Item = Block<'a>>,
+    newest: &[Entry<'a>],
+) -> Result<Vec<Entry<'a>>> {
+    let mut entries = Vec::new();
+    for block in blocks {
+        entries.reserve(block.len() + newest.len());
+        block.all().try_for_each(|entry| entry.map(|entry| entries.push(entry)))?;
+    }
+    entries.extend_from_slice(newest);
+    // Being stable, it keeps a key's entries in order of age. It also finds the sorted stretches.
+    entries.sort_by_key(|entry| entry.key);
+    let mut combined: Vec<Entry<'a>> = Vec::with_capacity(entries.len());
+    for entry in entries {
+        match combined.pop_if(|older| older.key.cmp(&entry.key).is_eq()) {
+            Some(older) => combined.extend(entry.after(older)?),
+            None => combined.push(entry),
+        }
+    }
+    Ok(combined)
+}
+
+/// Into the fewest pieces of about `most`, evenly, with at least `least` items in each where there are that many.
+fn cut(sizes: &[usize], most: usize, least: usize) -> Vec<Range<usize>> {
+    let total: usize = sizes.iter().sum();
+    let even = total.div_ceil(total.div_ceil(most).max(1));
+    let (mut pieces, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for (index, &size) in sizes.iter().enumerate() {
+        let is_full = bytes >= even || bytes + size > most;
+        if is_full && index - start >= least && sizes.len() - index >= least {
+            pieces.push(start..index);
+            (start, bytes) = (index, 0);
+        }
+        bytes += size;
+    }
+    pieces.extend((start < sizes.len()).then_some(start..sizes.len()));
+    pieces
+}
+
+/// The shortest start of `key` that is greater than `before`.
+fn separator<'a>(before: Key<'_>, key: Key<'a>) -> Key<'a> {
+    let shared = before.bytes.iter().zip(key.bytes).take_while(|(one, other)| one == other).count();
+    let length = if before.map == key.map { key.bytes.len().min(shared + 1) } else { 0 };
+    Key { map: key.map, bytes: &key.bytes[..length] }
+}
+
+fn encode_branch(children: &[Child<'_>]) -> Vec<u8> {
+    let (mut builder, mut value) = (Builder::after(Vec::new()), Vec::new());
+    for (index, child) in children.iter().enumerate() {
+        value.clear();
+        child.link.encode(&mut value);
+        let key = if index == 0 { Key::default() } else { child.start };
+        builder.push(Entry { key, effect: Effect::default(), value: &value });
+    }
+    builder.finish()
+}

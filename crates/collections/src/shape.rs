@@ -1,0 +1,71 @@
+//! The sizes at which a collection is split and merged.
+
+/// None of this is stored, and a collection that was written with one shape can be used with any other.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// A head without pages may be this much longer than the change that writes it.
+    pub inline_bytes: usize,
+    /// But never longer than this.
+    pub most_inline_bytes: usize,
+    /// A longer value has a page to itself. At least 64.
+    pub short_value_bytes: usize,
+    /// Changes wait in the head until there are more than this.
+    pub head_buffer_bytes: usize,
+    /// A node's newest run is written again with the next changes, until it is about this long.
+    pub run_bytes: usize,
+    pub leaf_bytes: usize,
+    pub leaf_buffer_bytes: usize,
+    /// The most children of a branch. At least 4.
+    pub fanout: usize,
+    /// A branch buffers this much for each child that its last merge reached.
+    pub child_buffer_bytes: usize,
+    pub least_branch_buffer_bytes: usize,
+    /// A buffer that would be longer is merged, whatever else is.
+    pub most_buffer_bytes: usize,
+    /// With more entries than this, a change may write more so that there are fewer pages.
+    pub many_entries: usize,
+}
+
+impl Shape {
+    /// `journal/collections.md` has the measurements behind these.
+    pub const STANDARD: Shape = Shape {
+        inline_bytes: 800,
+        most_inline_bytes: 8 << 10,
+        short_value_bytes: 160,
+        head_buffer_bytes: 320,
+        run_bytes: 416,
+        leaf_bytes: 8 << 10,
+        leaf_buffer_bytes: 5 << 10,
+        fanout: 32,
+        child_buffer_bytes: 512,
+        least_branch_buffer_bytes: 2 << 10,
+        most_buffer_bytes: 64 << 10,
+        many_entries: 128 << 10,
+    };
+
+    /// For tests: a few dozen members make a tree of several levels.
+    pub const TINY: Shape = Shape {
+        inline_bytes: 64,
+        most_inline_bytes: 128,
+        short_value_bytes: 64,
+        head_buffer_bytes: 40,
+        run_bytes: 32,
+        leaf_bytes: 96,
+        leaf_buffer_bytes: 64,
+        fanout: 4,
+        child_buffer_bytes: 48,
+        least_branch_buffer_bytes: 64,
+        most_buffer_bytes: 512,
+        many_entries: 256,
+    };
+
+    #[inline]
+    pub(crate) fn for_entries(&self, entries: u64) -> Shape {
+        let factor = if entries > self.many_entries as u64 { 4 } else { 1 };
+        Shape {
+            run_bytes: self.run_bytes * factor,
+            short_value_bytes: self.short_value_bytes * factor,
+            ..*self
+        }
+    }
+}

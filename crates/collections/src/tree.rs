@@ -1,0 +1,153 @@
+//! Reading the pages of one collection.
+
+use crate::block::{Block, Entry, Key};
+use crate::link::{Link, Root};
+use crate::pages::Misses;
+use crate::{Direction, Error, PageId, Pages, Result};
+
+#[derive(Clone, Copy)]
+pub struct Tree<'a> {
+    pub pages: &'a dyn Pages,
+    pub collection: u64,
+    pub root: &'a [u8],
+}
+
+/// The keys of a node: from `start`, up to but without `end`. `None` is no bound.
+#[derive(Clone, Copy, Default)]
+pub struct Span<'a> {
+    pub start: Option<Key<'a>>,
+    pub end: Option<Key<'a>>,
+}
+
+impl<'a> Span<'a> {
+    #[inline]
+    pub fn narrow(&mut self, branch: &Block<'a>, child: usize) -> Result<()> {
+        if child > 0 {
+            self.start = Some(branch.entry(child)?.key);
+        }
+        if child + 1 < branch.len() {
+            self.end = Some(branch.entry(child + 1)?.key);
+        }
+        Ok(())
+    }
+}
+
+/// The child that holds `key`, or going down, the keys just before it.
+#[inline]
+pub fn child_for(branch: &Block<'_>, key: Key<'_>, direction: Direction) -> Result<usize> {
+    let after = match direction {
+        Direction::Up => branch.partition_point(1, |start| start <= key),
+        Direction::Down => branch.partition_point(1, |start| start < key),
+    };
+    Ok(after? - 1)
+}
+
+#[inline]
+pub fn link_of(branch: &Block<'_>, child: usize) -> Result<Link> {
+    Link::decode(branch.entry(child)?.value)
+}
+
+impl<'a> Tree<'a> {
+    #[inline]
+    pub fn root(&self) -> Result<Option<Root>> {
+        Root::decode(self.root)
+    }
+
+    #[inline]
+    pub fn page(&self, number: u32) -> Result<&'a [u8]> {
+        self.pages.page(PageId { collection: self.collection, number })
+    }
+
+    #[inline]
+    pub fn value_of(&self, entry: Entry<'a>) -> Result<&'a [u8]> {
+        let Some(number) = entry.page()? else { return Ok(entry.value) };
+        self.page(number).and_then(|value| self.pages.work(value.len()).map(|()| value))
+    }
+
+    /// Shows the node's runs, newest first, and returns the node, which is not empty. All are asked for at once.
+    #[inline]
+    pub fn open(&self, link: &Link, mut show: impl FnMut(Block<'a>) -> Result<()>) -> Result<Block<'a>> {
+        let mut misses = Misses::default();
+        for &run in &link.runs {
+            if let Some(bytes) = misses.note(self.page(run))? {
+                show(Block::open(bytes)?)?;
+            }
+        }
+        let node = Block::open(self.page(link.page)?)?;
+        misses.end()?;
+        if node.len() == 0 { Err(Error::Damaged) } else { Ok(node) }
+    }
+
+    /// The newest entry for the key (T1).
+    pub fn find(&self, key: Key<'_>) -> Result<Option<Entry<'a>>> {
+        let Some(Root { mut height, mut link }) = self.root()? else { return Ok(None) };
+        loop {
+            let mut found = None;
+            let node = self.open(&link, |run| {
+                if found.is_none() {
+                    found = run.find(key)?.1;
+                }
+                Ok(())
+            })?;
+            match (found, height) {
+                (Some(_), _) => return Ok(found),
+                (None, 0) => return Ok(node.find(key)?.1),
+                _ => (height, link) = (height - 1, link_of(&node, child_for(&node, key, Direction::Up)?)?),
+            }
+        }
+    }
+
+    /// Shows the runs on the way to the leaf that [`child_for`] leads to, newest first, and then that leaf.
+    pub fn path(
+        &self,
+        key: Key<'_>,
+        direction: Direction,
+        mut show: impl FnMut(Block<'a>) -> Result<()>,
+    ) -> Result<Span<'a>> {
+        let mut span = Span::default();
+        let Some(Root { height, mut link }) = self.root()? else { return Ok(span) };
+        for _ in 0..height {
+            let branch = self.open(&link, &mut show)?;
+            let child = child_for(&branch, key, direction)?;
+            span.narrow(&branch, child)?;
+            link = link_of(&branch, child)?;
+        }
+        let leaf = self.open(&link, &mut show)?;
+        show(leaf)?;
+        Ok(span)
+    }
+
+    /// Asks for the nodes that hold the first `count` keys, in `direction`, of those from `start` to `end`.
+    pub fn read_ahead(&self, start: Key<'_>, end: Key<'_>, direction: Direction, count: u64) -> Result<()> {
+        let Some(root) = self.root()? else { return Ok(()) };
+        ReadAhead { tree: self, start, end, direction, left: count, is_first: true }
+            .visit(&root.link, root.height)
+    }
+}
+
+struct ReadAhead<'a> {
+    tree: &'a Tree<'a>,
+    start: Key<'a>,
+    end: Key<'a>,
+    direction: Direction,
+    left: u64,
+    /// The first node's keys may all lie before the start, so they do not count.
+    is_first: bool,
+}
+
+impl ReadAhead<'_> {
+    fn visit(&mut self, link: &Link, height: u8) -> Result<()> {
+        let node = Misses::default().note(self.tree.open(link, |_| Ok(())))?;
+        let Some(branch) = node.filter(|_| height > 0) else {
+            let count = if std::mem::take(&mut self.is_first) { 1 } else { link.count.max(1) };
+            self.left = self.left.saturating_sub(count.into());
+            return Ok(());
+        };
+        let first = child_for(&branch, self.start, Direction::Up)?;
+        let mut children = first..child_for(&branch, self.end, Direction::Down)?.max(first) + 1;
+        while let Some(child) = self.direction.next(&mut children).filter(|_| self.left > 0) {
+            self.visit(&link_of(&branch, child)?, height - 1)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,6 @@
+mod costs;
+mod damage;
+mod model;
+mod random;
+mod stored;
+mod workloads;

@@ -1,0 +1,74 @@
+//! One collection, run as the store runs it.
+
+use bytes::Bytes;
+use tenure_collections::testing::MemoryPages;
+use tenure_collections::{Census, Collection, Error, Result, Shape, extent_of};
+
+/// What the log adds to a record, with its key.
+const FRAMING_BYTES: usize = 56;
+
+pub struct Stored {
+    pub head: Bytes,
+    pub pages: MemoryPages,
+    /// Of the last command.
+    pub cost: Cost,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub written_bytes: usize,
+    pub loaded_pages: usize,
+    pub round_trips: usize,
+}
+
+impl Stored {
+    pub fn new(shape: Shape) -> Stored {
+        let pages = MemoryPages::new(shape);
+        Stored { head: Collection::new(&pages).finish().unwrap().head, pages, cost: Cost::default() }
+    }
+
+    pub fn try_run<T>(&mut self, mut command: impl FnMut(&mut Collection<'_>) -> Result<T>) -> Result<T> {
+        self.cost = Cost::default();
+        let (answer, update) = loop {
+            let outcome = Collection::open(&self.head, &self.pages).and_then(|mut collection| {
+                let answer = command(&mut collection)?;
+                Ok((answer, collection.is_changed().then(|| collection.finish()).transpose()?))
+            });
+            let loaded = self.pages.load_missed().len();
+            match outcome {
+                Err(Error::Missing) => assert!(loaded > 0, "it would never get further"),
+                Ok(_) if loaded > 0 => panic!("it went on without a page"),
+                outcome => break outcome?,
+            }
+            self.cost.loaded_pages += loaded;
+            self.cost.round_trips += 1;
+        };
+        if let Some(update) = update {
+            let lengths = update.pages.iter().map(|(_, page)| page.as_ref().map_or(0, Bytes::len));
+            self.cost.written_bytes =
+                lengths.chain([update.head.len()]).map(|bytes| bytes + FRAMING_BYTES).sum();
+            let old = extent_of(&std::mem::replace(&mut self.head, update.head));
+            self.pages.store(update.pages);
+            if let Some(old) = old.filter(|_| extent_of(&self.head).is_none()) {
+                self.pages.stored.retain(|id, _| id.collection != old.collection || id.number >= old.bound);
+            }
+        }
+        Ok(answer)
+    }
+
+    pub fn run<T>(&mut self, command: impl FnMut(&mut Collection<'_>) -> Result<T>) -> T {
+        self.try_run(command).unwrap()
+    }
+
+    /// Also checks that the store has no page that the collection does not use.
+    pub fn verify(&mut self) -> Census {
+        let census = loop {
+            match Collection::verify(&self.head, &self.pages) {
+                Err(Error::Missing) => assert!(!self.pages.load_missed().is_empty()),
+                census => break census.unwrap(),
+            }
+        };
+        assert_eq!(census.pages.len(), self.pages.stored.len());
+        census
+    }
+}
