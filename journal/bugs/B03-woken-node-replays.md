@@ -8,3 +8,8 @@
 - **Elsewhere.** The same holds for held requests, callers in the listener's queue, orders not yet sent, and flushes. **Not covered:** on a node that nobody replaced, a backlog that stalls for 50 ms, or whose hang-up never comes. Those look the same as a client that is still waiting, [as in B75](B75-timed-out-set-lands-late.md), and to refuse them would fail every busy client at each short pause. A machine whose clocks stood still is [B137](B137-woken-machine-forwards.md). Bytes that reach an idle connection only after the node has woken are a [late write](../late-writes.md), and are refused as one.
 - **Tests.** `serving::given_up::a_node_that_wakes_replaced_runs_no_waiting_write_though_it_sees_no_hang_up` and `a_node_that_nobody_replaced_finds_a_hang_up_behind_a_long_pipeline`.
 - **A wrong guess** was to go by a revoked lease. An heir also revokes a healthy worker that a stale third seat names.
+
+## Checked against Valkey
+
+What is left is [B75's case](B75-timed-out-set-lands-late.md#the-argument-checked), with a pause in place of the slow link. Of two connections that both have requests waiting, a woken node cannot know which was written to first,
+nor that the same client is behind both. `paused_node_replays` pauses the only node for 0.5 s and withholds the hang-up. Valkey 9.1 put the old value back in 3 runs of 3, and not in the control.

@@ -63,3 +63,10 @@ Dropping the watch at the second let a third commit.
 Tasks that share one connection can spend each other's watches, as on Valkey.
 
 `tests/clients/check_watches.py` runs 22 named set-ups through a restart, a join, a leave and a kill, and none commits. `serving::named_watches` fails on `9493c1a`.
+
+## The argument, checked
+
+Without a name it holds: the two clients above differ in nothing that a node receives. Valkey 9.1, restarted on its synced log, committed over the rival's booking in 3 runs of 3 with each of
+`watch_commits_unwatched`'s four set-ups, and in no control.
+
+The name leaves one case. A program that sends two `WATCH`es is refused every time, except when a reconnection falls between them. Then it commits with only the second. Such a program fails its first test, unless its second `WATCH` is rare.

@@ -13,3 +13,10 @@
 - **Elsewhere.** Connections that are closed after a refusal or a pause go the same way. A node that is cut off, or out of buffers, still closes at once.
 - **Tests.** `serving::given_up::a_leaver_closes_only_between_a_clients_pipelines` and `bursts::a_leaver_waits_for_a_sender_that_stalls_within_a_long_pipeline`.
 - **A wrong guess** was that an empty input with everything answered marks the end of a pipeline.
+
+## The argument, checked
+
+A node could stop running requests long before it ends, and refuse the rest. But for any such moment, a pipeline can begin before it and stall until the node has gone. Its front has then run, and its sender has read nothing.
+The refusals would also be errors in every leave. Holding requests back unrun needs the pipeline's end, since a client that awaits a reply sends the same bytes as one that has stalled. So the argument holds.
+
+Valkey 9.1, with a replica to go on and SIGTERM at the same moment, also counted to 1,177, in 3 runs of 3. It did so in the control too, with a stall of 1 s, which Tenure waits out.

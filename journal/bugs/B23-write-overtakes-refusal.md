@@ -10,3 +10,10 @@
 - **A wrong guess** was to answer a slot that has come back with `TRYAGAIN`.
 - **Left.** ioredis, node-redis and GLIDE send later commands to the new owner before they resend a redirected one. The new owner gets two plain commands, in the order in which it runs them, so no node can see it.
   Only never redirecting would prevent it, and then they would keep a leaver in their maps. `redirect_reorders` shows each within two joins, and none without joins.
+
+## The argument, checked
+
+It holds for a client that is given more than one address. The node could run what is in flight and redirect only the last, but cannot know that one is the last. Without any redirect, a library that fetches a new map would still
+send to the new owner while the old one holds its earlier commands. A map that only ever names one address prevents it, at the price of a hop.
+
+On Valkey 9.1, with half the slots moved by `CLUSTER MIGRATESLOTS`, the first join swapped 2 to 3 of about 20,000 `INCR`s with ioredis, 3 to 5 with node-redis, and 23 to 113 with GLIDE, in 3 runs each. With no join, none did.

@@ -11,3 +11,15 @@
 - **Left.** `late_write_lands`: the hang-up is further behind the write than the wait, or never comes.
 - **Why no more can be done.** Up to the moment when the hang-up arrives, the node has seen exactly what a live client sends after a pause: the same bytes, at the same times. It must answer that client, and so must run this write.
   A longer wait only moves the limit, and every quiet client pays it. Refusing a write whose key was written during the silence would refuse most writes of quiet clients. A cure needs a request id or a deadline from the client, and RESP has neither.
+
+## The argument, checked
+
+It holds wherever the hang-up can be withheld: behind a proxy, or with a library that gives up and keeps its connection. It assumes that the node only listens, though. With nothing in between, a node could hold the key,
+send a byte, and run the write once the client's kernel has acknowledged that and not reset. RESP2 has no byte to spare, so TCP's urgent data was tried, on loopback:
+
+- a blocking client's kernel delayed the acknowledgement by 44 ms, which every write would pay;
+- with a reply still unread, the probe entered the stream: the client read `+OK!+OK!+OK`.
+
+So that is no fix. Only something that stays beside the client, and knows which request replaces which, can prevent it.
+
+Valkey 9.1, syncing every write, ended with the old value in 3 runs of 3 (`python3 -m loads.on_valkey valkey-server late_write_lands`). It also did in the control, where the hang-up comes with the write, and Tenure refuses it.
