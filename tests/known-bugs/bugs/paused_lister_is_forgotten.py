@@ -57,7 +57,8 @@ def case(lab, control):
             _, ((_, _, (_, port, _)), *_) = client.pipeline(
                 [("CLIENT", "SETINFO", "LIB-NAME", "glide"), ("CLUSTER", "SLOTS")]
             )
-        lister, pause = next(node for node in cluster.compute if node.address[1] == port), random.uniform(0.12, 0.17)
+        lister = next(node for node in cluster.compute if port in (address[1] for address in node.addresses))
+        pause = random.uniform(0.12, 0.17)
         if not control:
             lister.signal(signal.SIGSTOP)
             time.sleep(pause)

@@ -8,7 +8,7 @@ import json
 import subprocess
 import time
 
-from harness.checks import judge
+from harness.checks import Failure, judge
 from harness.cluster import Cluster
 from harness.libraries import node_program
 from harness.protocol import Connection, owner_in
@@ -45,7 +45,12 @@ def fill(cluster):
     """Returns the lister."""
     with Connection(cluster.compute[0].any_key) as client:
         client.pipeline([("SET", f"fixed{n}", 1) for n in range(KEYS)])
-    return next(node for node in cluster.compute if cluster.ask(node, "SCAN", 0, "COUNT", 1000)[1])
+    for node in cluster.compute:
+        for address in node.addresses:
+            with Connection(address) as client:
+                if client.call("SCAN", 0, "COUNT", 1000)[1]:
+                    return node
+    raise Failure("no node lists the keys")
 
 
 def join(cluster, keys):

@@ -83,7 +83,7 @@ class Cluster:
 
         def settled() -> bool:
             first, *others = [self.slots(node) for node in self.live()]
-            if {address for _, _, address in first} != {node.address for node in self.live()}:
+            if {address for _, _, address in first} != {address for node in self.live() for address in node.addresses}:
                 return False
             status = self.status()
             return all(other == first for other in others) and status["ok"] and not status["partitions"]["moving"]
@@ -92,7 +92,7 @@ class Cluster:
 
     def owner(self, key: Word) -> Node:
         address = owner_in(self.slots(), key)
-        return next(node for node in self.live() if node.address == address)
+        return next(node for node in self.live() if address in node.addresses)
 
     def keys_on(self, node: Node, count: int, pattern: str = "key:%d") -> list[str]:
         slots = self.slots()

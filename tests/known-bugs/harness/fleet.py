@@ -66,7 +66,7 @@ class Fleet(Cluster):
 
     def share(self, node, asked=None):
         """How many slots the map gives it."""
-        return sum(last - first + 1 for first, last, address in self.slots(asked) if address == node.address)
+        return sum(last - first + 1 for first, last, address in self.slots(asked) if address in node.addresses)
 
     def planner(self):
         """The running node that was last elected."""

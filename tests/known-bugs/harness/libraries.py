@@ -32,7 +32,8 @@ def go_driver(name):
     with (sources / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (sources / "usr/share/gocode").exists():
-            subprocess.run([PROJECT / "tests/clients/go-redis/fetch.sh", sources], check=True)
+            fetched = subprocess.run([PROJECT / "tests/clients/go-redis/fetch.sh", sources], check=False)
+            check(fetched.returncode == 0, "it needs go-redis, which could not be fetched")
         env = os.environ | {"GO111MODULE": "off", "GOPATH": f"{sources}/usr/share/gocode"}
         subprocess.run(["go", "build", "-o", program, DRIVERS / f"go/{name}.go"], check=True, env=env)
     return str(program)

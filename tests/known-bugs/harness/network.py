@@ -13,11 +13,13 @@ from collections.abc import Iterator
 from harness.protocol import Address
 
 LOOPBACK = "127.0.0.1"
+# Each thread of a node listens on the next port.
+MOST_THREADS = 3
 
 
 def port_cycle() -> Iterator[int]:
     first, last = map(int, os.environ.get("KNOWN_BUGS_PORTS", "24000-24999").split("-"))
-    ports = list(range(first, last + 1))
+    ports = list(range(first, last + 2 - MOST_THREADS, MOST_THREADS))
     random.shuffle(ports)
     return itertools.cycle(ports)
 

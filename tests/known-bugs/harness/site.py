@@ -57,7 +57,7 @@ class Site(Cluster):
     def start_compute(self, count: int) -> None:
         for _ in range(count):
             self.add()
-        wanted = {node.address for node in self.live()}
+        wanted = {address for node in self.live() for address in node.addresses}
         wait_for(lambda: {owner for _, _, owner in self.slots()} == wanted, "every node has slots", 30)
 
     def restart_memory(self, binary: str) -> None:

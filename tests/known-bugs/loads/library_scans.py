@@ -162,7 +162,7 @@ def case(lab, _):
         with contextlib.suppress(OSError, StopIteration), Connection(nodes[0].address) as connection:
             connection.call("CLIENT", "SETINFO", "LIB-NAME", "glide")
             first = owner_in([(a, b, (n[0].decode(), n[1])) for a, b, n in connection.call("CLUSTER", "SLOTS")], "")
-            return next(node for node in nodes if node.address == first)
+            return next(node for node in nodes if first in node.addresses)
         return nodes[0]
 
     def leave(node):

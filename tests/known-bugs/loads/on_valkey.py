@@ -12,7 +12,7 @@ from pathlib import Path
 
 import harness.cluster
 from harness.checks import wait_for
-from harness.network import free_address, text
+from harness.network import free_address
 from harness.node import Node
 from harness.protocol import Connection
 
@@ -49,7 +49,7 @@ class Valkey(harness.cluster.Cluster):
         flags = f"--bind {address[0]} --port {address[1]} --dir {folder} --appendonly yes --appendfsync always"
         if IS_CLUSTER:
             bus = free_address()[1]
-            flags += f" --cluster-enabled yes --cluster-port {bus}"
+            flags += f" --cluster-enabled yes --cluster-port {bus} --cluster-announce-ip {address[0]}"
         elif self.compute:
             flags += f" --replicaof {' '.join(map(str, self.compute[0].listen))} --replica-read-only no"
         password = ["--requirepass", Path(env["TENURE_PASSWORD_FILE"]).read_text()] if env else []
@@ -65,9 +65,11 @@ class Valkey(harness.cluster.Cluster):
         return node
 
     def settle(self):
-        first = text(self.compute[0].listen)
-        wait_for(lambda: self.lab.attempt("valkey-cli", "--cluster", "check", first).returncode == 0, "nodes agree")
-        self.lab.run("valkey-cli", "--cluster", "rebalance", first, "--cluster-use-empty-primaries")
+        """The newest node takes the first one's upper half, by atomic slot migration."""
+        giver, taker, end = self.compute[0], self.compute[-1], 16384 >> len(self.compute) - 2
+        move = ["MIGRATESLOTS", "SLOTSRANGE", end // 2, end - 1, "NODE", self.ask(taker, "CLUSTER", "MYID")]
+        wait_for(lambda: self.ask(giver, "CLUSTER", *move) == "OK", "the move begins")
+        wait_for(lambda: (end // 2, end - 1, taker.address) in self.slots(giver), "the slots have moved", 30)
 
 
 harness.cluster.Cluster = Valkey
