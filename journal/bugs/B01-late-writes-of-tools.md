@@ -45,10 +45,10 @@ With `--overwrite`, a write whose reply was lost was still repeated, even if it 
 - **Tests.** In `data::late_writes`, `..._does_not_bring_back_a_deleted_key`, `a_restore_that_overwrites_and_lost_its_replies_...` and `nor_does_it_if_the_owner_has_crashed_since` fail without the fix.
   The first two also fail with the comparison alone. `writes_that_a_crashed_owner_never_ran_are_repeated` guards the ordinary case. Six restores of 150,000 keys, through 13 kills and freezes of compute and memory nodes, all exited 0 with no key wrong.
 
-## What is left
+## What that left
 
 The reply is lost, the write had applied, an application puts the key back exactly as it was (usually a `DEL` of a key that was absent), and the owner has changed or has issued over 112,000 versions since.
-Then the write is repeated. `a_restore_does_not_undo_a_return_to_the_old_state_around_a_crash` shows it, and is expected to fail. Once a checkpoint has dropped the tombstone, the pool is the same as if the write had never come.
+Then the write was repeated. Once a checkpoint has dropped the tombstone, the pool is the same as if the write had never come.
 The restore might as well have reached that key later, so only an application that had already seen the restored value can tell.
 
 | Option | Why not |
@@ -56,3 +56,13 @@ The restore might as well have reached that key later, so only an application th
 | Never repeat, and exit 1 | Every crash of an owner would fail the restore. |
 | The heir looks for the key in the log | A restore starts a checkpoint with every twentieth of the keys, so it would often have no answer. |
 | Write a marker key with each load | It is exact, but users would see the markers, and a stopped restore would leave them. |
+
+## Receipts
+
+The last of those options was the right one, once markers could be [hidden](../hidden-keys.md) and bounded. Each load now names a sender and a number, and a repetition gets the [receipt](../receipts.md) of the first.
+`doubts.rs`, `TENURE.DIGEST`, the third round trip of `--overwrite` and the owner's record of ended versions are gone, and no key is named as having changed.
+
+- **Versions stay.** A receipt stops a second run. It does not stop the first from arriving after the tool has been killed and the application has moved on.
+- **`CHANGED` is now final.** It comes only from an owner that has found no receipt, and the version that the write names can never return. So the tool sends the key again under a new number.
+  If an application wrote the key in between, `--overwrite` replaces that, as it would had it reached the key a moment later. The other modes keep it.
+- **Tests.** `a_restore_does_not_undo_a_return_to_the_old_state_around_a_crash` was expected to fail, and passes. The tests that allowed exit 1 now require exit 0.

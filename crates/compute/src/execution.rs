@@ -1,5 +1,6 @@
 //! Running an operation in this worker's own store.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tenure_commands::{Access, STRING, type_of};
 use tenure_host::{spawn, timeout};
 use tenure_pool::PartitionId;
 use tenure_resp::{Protocol, Reply};
-use tenure_store::{BUDGET_BYTES, Keys, Length, Outcome, Refusal, ScanError, prefetch};
+use tenure_store::{BUDGET_BYTES, Keys, Length, Outcome, Receipt, Refusal, ScanError, Sending, prefetch};
 
 use crate::flight::{Charge, ReplyCharge};
 use crate::operation::{Operation, Origin};
@@ -21,6 +22,8 @@ const LONGEST_SCAN_BYTES: usize = 2 << 20;
 const PAGE_PATIENCE: Duration = Duration::from_secs(2);
 const NO_ROOM_FOR_PAGE: Bytes =
     Bytes::from_static(b"-TRYAGAIN the node holds too many replies; nothing was changed\r\n");
+const FORGOTTEN: Bytes =
+    Bytes::from_static(b"-UNKNOWN the write's receipt is no longer kept; it may have been applied\r\n");
 
 /// Runs on this worker's own partitions.
 #[inline]
@@ -141,6 +144,28 @@ impl tenure_store::Operation for Submitted {
     fn forget_reply(&mut self) {
         let Operation { reply, has_succeeded, long_value, reply_charge, .. } = &mut *self.operation;
         (*reply, *has_succeeded, *long_value, *reply_charge) = (None, false, None, None);
+    }
+
+    #[inline]
+    fn sending(&self) -> Option<Sending> {
+        self.operation.work.sending()
+    }
+
+    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+        self.operation.reply.as_deref().map(Cow::from)
+    }
+
+    fn replay(&mut self, receipt: Receipt) {
+        self.forget_reply();
+        let Some(worker) = self.worker.upgrade() else { return };
+        let reply = match receipt {
+            Receipt::Reply(reply) => reply,
+            Receipt::Refusal(text) => worker.encode_error(&text),
+            Receipt::Forgotten => FORGOTTEN,
+        };
+        let operation = &mut *self.operation;
+        operation.reply_charge = worker.clients.flight.replies.charge(reply.len());
+        (operation.has_succeeded, operation.reply) = (!reply.starts_with(b"-"), Some(reply));
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, Stopped, answer_time};
 use tenure_resp::Reply;
 use tenure_scripts::{Eval, Run};
-use tenure_store::Keys;
+use tenure_store::{Keys, Sending};
 
 use crate::script_changes::ScriptChanges;
 
@@ -226,6 +226,14 @@ impl Work {
         }
     }
 
+    /// S18: the sender that a tool's write names.
+    #[inline]
+    pub fn sending(&self) -> Option<Sending> {
+        let Work::Call(call) = self else { return None };
+        let [sender, number, first_sent_ms, answered_below, repeats] = call.sending()?;
+        Some(Sending { sender, number, first_sent_ms, answered_below, is_repeat: repeats > 0 })
+    }
+
     pub fn is_watched_transaction(&self) -> bool {
         matches!(self, Work::Transaction(transaction) if !transaction.watched.is_empty())
     }
@@ -364,10 +372,6 @@ impl Keyspace for StoreKeys<'_, '_> {
 
     fn version(&self, key: usize) -> u128 {
         self.keys.load_version(key)
-    }
-
-    fn was_written_since(&self, key: usize, version: u128) -> bool {
-        self.keys.has_ended_load_version(key, version)
     }
 
     fn max_value_bytes(&self) -> usize {

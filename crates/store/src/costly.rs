@@ -196,7 +196,6 @@ impl<O: Operation> Run<O> {
             firsts: &firsts,
             versions: &self.ownership.shared.versions,
             listings: self.ownership.listings.get(),
-            earlier_versions: self.ownership.earlier_versions,
             holder: if let [Some(only)] = &values[..] { Some(&only.bytes) } else { None },
             gathered: &values,
             clock,

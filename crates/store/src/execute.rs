@@ -129,7 +129,6 @@ impl<O: Operation> Ownership<O> {
             firsts,
             versions,
             listings: self.listings.get(),
-            earlier_versions: self.earlier_versions,
             holder,
             gathered: &[],
             clock,

@@ -40,7 +40,6 @@ pub struct Keys<'a> {
     pub(crate) firsts: &'a [u32],
     pub(crate) versions: &'a RefCell<Versions>,
     pub(crate) listings: u64,
-    pub(crate) earlier_versions: u64,
     /// What holds the only key's stored value, if that is long and not in the cache's own memory.
     pub(crate) holder: Option<&'a Bytes>,
     pub(crate) clock: &'a Clock,
@@ -158,14 +157,6 @@ impl Keys<'_> {
     /// load that is held up does not outlive a `DEL` or a flush that found nothing to delete.
     pub fn load_version(&self, key: usize) -> u128 {
         self.version_in(&mut self.versions.borrow_mut().loading, key) ^ u128::from(self.listings) << 64
-    }
-
-    /// Whether a write, an update or an expiry of the key is known to have ended that `load_version`. It is not known of
-    /// one that is old, or from before the partition came here.
-    pub fn has_ended_load_version(&self, key: usize, version: u128) -> bool {
-        let loading = &self.versions.borrow().loading;
-        let identity = self.stored[self.first(key)].identity;
-        identity.is_some_and(|identity| loading.has_ended(identity, version, self.earlier_versions))
     }
 
     fn version_in(&self, versions: &mut Table, key: usize) -> u128 {

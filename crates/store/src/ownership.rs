@@ -35,8 +35,6 @@ pub(crate) struct Ownership<O> {
     pub requests: Cell<u64>,
     /// How many listings of its keys have begun.
     pub listings: Cell<u64>,
-    /// How many versions for loads had been issued before this stay.
-    pub earlier_versions: u64,
     /// See [`crate::Store::pool_work`].
     pub pool_work: Cell<u64>,
     pub committing: Cell<bool>,
@@ -134,7 +132,6 @@ impl<O: Operation> Ownership<O> {
             sent_jobs: 0,
             obstacle: None,
         };
-        let earlier_versions = shared.versions.borrow().loading.issued();
         Ownership {
             id,
             number,
@@ -147,7 +144,6 @@ impl<O: Operation> Ownership<O> {
             queues: queues.into(),
             requests: Cell::new(0),
             listings: Cell::new(0),
-            earlier_versions,
             pool_work: Cell::new(0),
             committing: Cell::new(false),
             cycling: Cell::new(false),

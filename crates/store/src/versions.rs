@@ -31,8 +31,6 @@ pub(crate) struct Table {
     /// Random, so that no two workers ever issue the same version.
     issuer: u128,
     issued: u64,
-    /// What `issued` was when `old` and `young` were begun.
-    begun_at: [u64; 2],
     young: FxHashMap<u64, u64>,
     old: FxHashMap<u64, u64>,
 }
@@ -43,7 +41,6 @@ impl Table {
             generation,
             issuer: tenure_host::random(),
             issued: 0,
-            begun_at: [0; 2],
             young: FxHashMap::default(),
             old: FxHashMap::default(),
         }
@@ -53,7 +50,6 @@ impl Table {
     pub fn age(&mut self) {
         if self.young.len() >= self.generation {
             self.old = std::mem::take(&mut self.young);
-            self.begun_at = [self.begun_at[1], self.issued];
         }
     }
 
@@ -66,18 +62,6 @@ impl Table {
         self.issuer ^ u128::from(number)
     }
 
-    pub fn issued(&self) -> u64 {
-        self.issued
-    }
-
-    /// Whether this table gave `version` after its first `issued_before`, and has since been told to forget it.
-    /// One that may merely have aged does not count.
-    pub fn has_ended(&self, identity: u64, version: u128, issued_before: u64) -> bool {
-        let number = (version ^ self.issuer) as u64;
-        (issued_before.max(self.begun_at[0]) + 1..=self.issued).contains(&number)
-            && self.young.get(&identity).or(self.old.get(&identity)) != Some(&number)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.young.is_empty() && self.old.is_empty()
     }
@@ -87,27 +71,5 @@ impl Table {
             self.young.remove(&identity);
             self.old.remove(&identity);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tenure_host::os::block_on;
-
-    use super::*;
-
-    #[test]
-    fn only_a_version_that_was_forgotten_is_known_to_have_ended() {
-        let new = || block_on(async { Table::new(2) }).unwrap();
-        let mut table = new();
-        let [kept, written] = [1, 2].map(|identity| table.of(Some(identity)));
-        table.age();
-        table.forget(2);
-        assert!(table.has_ended(2, written, 0) && !table.has_ended(1, kept, 0));
-        assert!(!table.has_ended(2, written, table.issued()), "it is from an earlier stay");
-        assert!(!table.has_ended(2, new().of(Some(2)), 0), "it is another worker's");
-        [3, 4].into_iter().for_each(|identity| _ = table.of(Some(identity)));
-        table.age();
-        assert!(!table.has_ended(1, kept, 0), "it has aged");
     }
 }

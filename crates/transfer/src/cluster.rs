@@ -11,8 +11,9 @@ use tenure_resp::{SLOT_COUNT, Value};
 
 use crate::connection::{Connection, Endpoint, printable};
 use crate::slot_map::SlotMap;
+use crate::writing::Sender;
 
-/// How long one batch is retried.
+/// How long one batch is retried. Owners keep receipts for twice as long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRIED_ERRORS: [&[u8]; 5] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING", b"UNKNOWN"];
@@ -33,6 +34,7 @@ pub(crate) struct Cluster {
     map: Arc<Mutex<Arc<SlotMap>>>,
     connections: BTreeMap<String, Connection>,
     refreshes: usize,
+    pub sender: Sender,
 }
 
 /// A client of the same cluster, with connections of its own.
@@ -44,6 +46,7 @@ impl Clone for Cluster {
             map: self.map.clone(),
             connections: BTreeMap::new(),
             refreshes: 0,
+            sender: Sender::default(),
         }
     }
 }
@@ -56,7 +59,14 @@ impl Cluster {
         let map = SlotMap::fetch(&mut connection, &seed.address)?;
         let pool = pool_of(&mut connection)?;
         let map = Arc::new(Mutex::new(Arc::new(map)));
-        let cluster = Cluster { seed, pool, map, connections: BTreeMap::new(), refreshes: 0 };
+        let cluster = Cluster {
+            seed,
+            pool,
+            map,
+            connections: BTreeMap::new(),
+            refreshes: 0,
+            sender: Sender::default(),
+        };
         let mut watcher = cluster.clone();
         thread::spawn(move || {
             while Arc::strong_count(&watcher.map) > 1 {
@@ -131,24 +141,24 @@ impl Cluster {
     /// Runs one command for each slot, written by `queue(index, connection)`, and returns the replies in order.
     /// Redirects, passing refusals and unknown outcomes are retried; other error replies are returned.
     pub fn pipeline(&mut self, slots: &[u16], queue: impl Fn(usize, &mut Connection)) -> Result<Vec<Value>> {
-        Ok(self.pipeline_with_doubts(slots, queue)?.into_iter().map(|(reply, _)| reply).collect())
+        self.pipeline_counting(slots, |index, _, connection| queue(index, connection))
     }
 
-    /// As [`Self::pipeline`], and tells of each command whether an earlier try may have been applied.
-    pub fn pipeline_with_doubts(
+    /// As [`Self::pipeline`], and tells `queue` how many earlier tries of that command may have been applied.
+    pub fn pipeline_counting(
         &mut self,
         slots: &[u16],
-        queue: impl Fn(usize, &mut Connection),
-    ) -> Result<Vec<(Value, bool)>> {
+        queue: impl Fn(usize, u32, &mut Connection),
+    ) -> Result<Vec<Value>> {
         let (mut replies, mut open_tries) = (vec![None; slots.len()], vec![0; slots.len()]);
         self.retry(|cluster| cluster.attempt(slots, &queue, &mut replies, &mut open_tries))?;
-        Ok(replies.into_iter().flatten().zip(open_tries.into_iter().map(|tries| tries > 0)).collect())
+        Ok(replies.into_iter().flatten().collect())
     }
 
     fn attempt(
         &mut self,
         slots: &[u16],
-        queue: &impl Fn(usize, &mut Connection),
+        queue: &impl Fn(usize, u32, &mut Connection),
         replies: &mut [Option<Value>],
         open_tries: &mut [u32],
     ) -> Result<()> {
@@ -163,7 +173,7 @@ impl Cluster {
         batches.retain(|(node, indices)| {
             let sent = self.using(node, |connection| {
                 for &index in indices {
-                    queue(index, connection);
+                    queue(index, open_tries[index], connection);
                     open_tries[index] += 1;
                 }
                 connection.flush()

@@ -10,19 +10,19 @@ use tenure_resp::Value;
 
 use crate::cluster::Cluster;
 use crate::connection::printable;
-use crate::doubts::{Doubts, LEFT_ALONE};
 use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::{Omission, Record};
-use crate::writing::write;
+use crate::writing::{Runs, write};
 
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`.
 pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
     let mut cluster = Cluster::open(options.endpoint()?)?;
-    let version =
-        cluster.pipeline(&[0], |_, connection| connection.queue(&["COMMAND", "INFO", "TENURE.DIGEST"]))?;
+    // No key has this version, so nothing is written.
+    let load = ["TENURE.LOAD", "", "0", "0", "", "none", "0", "0", "0", "0", "0"];
+    let answer = cluster.pipeline(&[0], |_, connection| connection.queue(&load))?;
     ensure!(
-        version != [Value::Array(vec![Value::Null])],
+        !matches!(&answer[0], Value::Error(text) if text.starts_with(b"ERR syntax") || text.starts_with(b"ERR wrong number")),
         "the cluster runs an earlier release; upgrade it first"
     );
     ensure!(may_hold_keys || !cluster.has_keys()?, "the cluster already holds keys; {advice}");
@@ -30,8 +30,9 @@ pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &
 }
 
 pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
-    let replies =
-        write(cluster, &Vec::from_iter(keys), None, |index, _| vec![b"TENURE.UNLOAD", &keys[index]])?;
+    let replies = write(cluster, &Vec::from_iter(keys), Runs::AtLeastOnce, |index, _| {
+        vec![b"TENURE.UNLOAD", &keys[index]]
+    })?;
     for (key, reply) in keys.iter().zip(replies) {
         match reply {
             Value::Status(_) => {}
@@ -53,7 +54,7 @@ fn is_over_a_limit(refusal: &str) -> bool {
 pub(crate) enum Existing {
     Replaced,
     Kept,
-    /// It had none. So one that is there when a write is repeated has that write, or an application's later one.
+    /// It had none. So one that is there once its version has changed is an application's.
     Unexpected,
     /// It is an earlier copy. Nothing else uses the cluster, so any write may be repeated.
     Followed,
@@ -72,14 +73,13 @@ impl Loader {
         Loader { pace, omitted: AtomicU64::new(0), existing, present: AtomicU64::new(0) }
     }
 
-    /// Returns the keys that are over a limit, or that were left in doubt. Any other refusal, such as a full pool, is an error.
+    /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
     pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
         let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
         let (keys, numbers): (Vec<_>, Vec<_>) =
             records.iter().map(|record| (&record.key, numbers(record))).unzip();
-        let doubts = (self.existing != Existing::Followed)
-            .then(|| Doubts::new(&records, self.existing == Existing::Replaced));
-        let replies = write(cluster, &keys, doubts, |index, is_repeat| {
+        let runs = if self.existing == Existing::Followed { Runs::AtLeastOnce } else { Runs::Once };
+        let replies = write(cluster, &keys, runs, |index, is_repeat| {
             let keeps =
                 self.existing == Existing::Kept || (self.existing == Existing::Unexpected && is_repeat);
             let command = if keeps { "TENURE.LOADNX" } else { "TENURE.LOAD" };
@@ -99,7 +99,7 @@ impl Loader {
             };
             match refusal {
                 None => loaded.push(record),
-                Some(reason) if is_over_a_limit(&reason) || reason == LEFT_ALONE => {
+                Some(reason) if is_over_a_limit(&reason) => {
                     omissions.push(Omission { key: record.key, reason });
                 }
                 Some(reason) => bail!("cannot write \"{}\": {reason}", record.key.escape_ascii()),

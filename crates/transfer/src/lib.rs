@@ -11,7 +11,6 @@ mod connection;
 mod copier;
 mod deadlines;
 mod destination;
-mod doubts;
 mod follow;
 pub mod import;
 mod listing;

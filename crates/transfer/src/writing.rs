@@ -2,27 +2,60 @@
 //!
 //! An unanswered request may still be in the kernel, a proxy or a frozen node, and arrive after the tool has ended. So
 //! each write names the version that its key had just before. Whatever is written next, its own repetition included,
-//! makes it void. [`crate::doubts`] decides whether one that may have been applied is sent again under a new version.
+//! makes it void.
+//!
+//! A load also has a number, so that its repetition gets its first answer (S18). Only one that was answered `CHANGED`, and so
+//! has not applied and never will, is sent again under a new version and number.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tenure_commands::WRITTEN_SINCE;
 use tenure_resp::{Value, key_slot};
 
 use crate::cluster::{Cluster, PATIENCE};
-use crate::doubts::Doubts;
+use crate::deadlines::time_of;
 
 /// A worker remembers only so many versions, for all jobs together. A job asks for fewer once it has lost most of its own.
 const MOST_KEYS_AT_ONCE: usize = 512;
 
+/// One job, which has all the answers to a pipeline before it sends the next.
+pub(crate) struct Sender {
+    id: u64,
+    next_number: usize,
+    /// The cluster's time at some instant.
+    clock: Option<(u64, Instant)>,
+}
+
+impl Default for Sender {
+    fn default() -> Sender {
+        // The protocol's integers are signed.
+        Sender { id: RandomState::new().hash_one(()) >> 1, next_number: 0, clock: None }
+    }
+}
+
+fn cluster_time(cluster: &mut Cluster) -> Result<u64> {
+    let (unix_ms, at) = match cluster.sender.clock {
+        Some(clock) => clock,
+        None => (time_of(cluster)? as u64, Instant::now()),
+    };
+    cluster.sender.clock = Some((unix_ms, at));
+    Ok(unix_ms + at.elapsed().as_millis() as u64)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Runs {
+    Once,
+    /// Nothing else uses the cluster.
+    AtLeastOnce,
+}
+
 /// Runs `command(index, is_repeat)`, with the version added, for each key. Returns the replies in order.
-/// With no `doubts`, every write is taken to be safe to repeat.
 pub(crate) fn write<'a>(
     cluster: &mut Cluster,
     keys: &[&Bytes],
-    mut doubts: Option<Doubts<'_>>,
+    runs: Runs,
     command: impl Fn(usize, bool) -> Vec<&'a [u8]>,
 ) -> Result<Vec<Value>> {
     let slots_of = |indices: &[usize]| Vec::from_iter(indices.iter().map(|&index| key_slot(keys[index])));
@@ -32,9 +65,7 @@ pub(crate) fn write<'a>(
     while !unwritten.is_empty() {
         let left = unwritten.len();
         let asked = Vec::from_iter(unwritten.drain(left.saturating_sub(at_once)..).rev());
-        if let Some(doubts) = &mut doubts {
-            doubts.look_before(cluster, &asked)?;
-        }
+        let now_ms = (runs == Runs::Once).then(|| cluster_time(cluster)).transpose()?;
         let answers = cluster.pipeline(&slots_of(&asked), |place, connection| {
             connection.queue(&[b"TENURE.VERSION", &keys[asked[place]][..]])
         })?;
@@ -48,29 +79,24 @@ pub(crate) fn write<'a>(
                 refusal => replies[index] = refusal,
             }
         }
-        let answers = cluster.pipeline_with_doubts(&slots_of(&sent), |place, connection| {
-            connection
-                .queue(&[&command(sent[place], is_repeat[sent[place]])[..], &[&versions[place]]].concat())
+        let Sender { id, next_number: first, .. } = cluster.sender;
+        cluster.sender.next_number += sent.len();
+        let answers = cluster.pipeline_counting(&slots_of(&sent), |place, open_tries, connection| {
+            let sending =
+                now_ms.map(|now_ms| [id, (first + place) as u64, now_ms, first as u64, open_tries.into()]);
+            let sending = Vec::from_iter(sending.iter().flatten().map(u64::to_string));
+            let mut arguments = command(sent[place], is_repeat[sent[place]]);
+            arguments.push(&versions[place]);
+            arguments.extend(sending.iter().map(String::as_bytes));
+            connection.queue(&arguments)
         })?;
-        let mut doubted = Vec::new();
-        for (index, (answer, may_have_applied)) in sent.into_iter().zip(answers).rev() {
+        for (index, answer) in sent.into_iter().zip(answers).rev() {
             match answer {
                 Value::Error(text) if text.starts_with(b"CHANGED") => {
                     is_repeat[index] = true;
-                    match may_have_applied && doubts.is_some() {
-                        true => doubted.push((index, text == WRITTEN_SINCE)),
-                        false => unwritten.push(index),
-                    }
+                    unwritten.push(index);
                 }
                 answer => replies[index] = answer,
-            }
-        }
-        if let Some(doubts) = doubts.as_ref().filter(|_| !doubted.is_empty()) {
-            for (&(index, _), reply) in doubted.iter().zip(doubts.settle(cluster, &doubted)?) {
-                match reply {
-                    Some(reply) => replies[index] = reply,
-                    None => unwritten.push(index),
-                }
             }
         }
         if 2 * (left - unwritten.len()) < left.min(at_once) {

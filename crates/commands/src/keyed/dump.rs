@@ -2,15 +2,41 @@
 //! means none.
 //!
 //! A write that names its key's version applies only if nothing has been written there since. So one that its sender gave
-//! up can never land on a later one, wherever it was held meanwhile.
+//! up can never land on a later one, wherever it was held meanwhile. A load that also names its sender gets its first
+//! answer if it is sent again.
 
-use tenure_resp::{Reply, Request};
+use tenure_resp::{Reply, Request, parse_integer};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{integer, store};
 use crate::failure::{Failure, Outcome};
 use crate::fields::{Fields, UnreadableHash};
-use crate::{HASH, STRING, Scope};
+use crate::{Call, HASH, STRING, Scope};
+
+/// Of a load's arguments.
+const VERSION_AT: usize = 5;
+const SENDING_ARGUMENTS: usize = 5;
+
+impl Call {
+    /// What a load gives after its version: its sender, its number, when it was first sent, the number below which the sender
+    /// has all its answers, and how often it may have been applied already.
+    #[inline]
+    pub fn sending(&self) -> Option<[u64; SENDING_ARGUMENTS]> {
+        sending_in(self.request()).filter(|_| matches!(self.command().name, "tenure.load" | "tenure.loadnx"))
+    }
+}
+
+#[inline]
+fn sending_in(request: &Request) -> Option<[u64; SENDING_ARGUMENTS]> {
+    if request.argument_count() != VERSION_AT + 1 + SENDING_ARGUMENTS {
+        return None;
+    }
+    let mut numbers = [0; SENDING_ARGUMENTS];
+    for (number, argument) in numbers.iter_mut().zip(request.arguments_from(VERSION_AT + 1)) {
+        *number = parse_integer(argument)?.try_into().ok()?;
+    }
+    Some(numbers)
+}
 
 /// Answers `[kind, deadline in Unix milliseconds, value]`, or null.
 pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -50,21 +76,25 @@ pub(crate) fn version(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) 
 
 /// `TENURE.UNLOAD key version`
 pub(crate) fn unload(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    check_version(request, 2, keys)?;
+    check_version(request.argument(2), keys)?;
     reply.ok();
     keys.delete(0);
     Ok(())
 }
 
-/// `TENURE.LOAD key kind deadline value [version]`
+/// `TENURE.LOAD key kind deadline value [version [sending]]`
 pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (kind, deadline_ms) = kind_and_deadline(request)?;
-    check_version(request, 5, keys)?;
+    if request.argument_count() > VERSION_AT + 1 && sending_in(request).is_none() {
+        return Err(Failure::Syntax);
+    } else if request.argument_count() > VERSION_AT {
+        check_version(request.argument(VERSION_AT), keys)?;
+    }
     reply.ok();
     store(keys, kind, deadline_ms, request.argument_bytes(4))
 }
 
-/// `TENURE.LOADNX key kind deadline value [version]`, which answers null if the key exists.
+/// `TENURE.LOADNX key kind deadline value [version [sending]]`, which answers null if the key exists.
 pub(crate) fn loadnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     if keys.get(0).is_none() {
         return load(request, keys, reply);
@@ -78,19 +108,13 @@ fn version_text(keys: &Scope<'_>) -> String {
     format!("{:x}", keys.version(0))
 }
 
-/// The version is the last argument, if there is one at `index`.
-fn check_version(request: &Request, index: usize, keys: &Scope<'_>) -> Outcome {
-    match request.argument_count() - index {
-        0 => Ok(()),
-        1 if request.argument(index) == version_text(keys).as_bytes() => Ok(()),
-        1 => {
-            let text = str::from_utf8(request.argument(index)).ok();
-            let version = text.and_then(|text| u128::from_str_radix(text, 16).ok());
-            let was_written = version.is_some_and(|version| keys.was_written_since(0, version));
-            Err(if was_written { Failure::Written } else { Failure::Changed })
-        }
-        _ => Err(Failure::Syntax),
+fn check_version(version: &[u8], keys: &Scope<'_>) -> Outcome {
+    if version == version_text(keys).as_bytes() {
+        return Ok(());
     }
+    let version = str::from_utf8(version).ok().and_then(|text| u128::from_str_radix(text, 16).ok());
+    let was_written = version.is_some_and(|version| keys.was_written_since(0, version));
+    Err(if was_written { Failure::Written } else { Failure::Changed })
 }
 
 fn kind_and_deadline(request: &Request) -> Result<(u8, Option<u64>), Failure> {

@@ -181,20 +181,13 @@ impl Unanswered {
         self
     }
 
-    /// The keys then have `expected`, and the restore fails if it names any as `left_out`.
+    /// The restore then succeeds, and the keys have `expected`.
     #[track_caller]
-    fn finish(self, expected: [&str; 3], left_out: &[&str]) {
+    fn finish(self, expected: [&str; 3]) {
         drop(self.lost);
         let output = self.restore.wait_with_output().unwrap();
         assert_eq!(values(&self.cluster), expected, "it was undone, or not restored");
-        match left_out.len() {
-            0 => assert_ends(&output, 0, " 3 keys"),
-            count => assert_ends(&output, 1, &format!("{count} keys were left out")),
-        }
-        let named = String::from_utf8_lossy(&output.stdout);
-        let mut named = Vec::from_iter(named.lines().filter_map(|line| line.split('"').nth(1)));
-        named.sort();
-        assert_eq!(named, left_out);
+        assert_ends(&output, 0, " 3 keys");
     }
 }
 
@@ -210,28 +203,28 @@ const OLD_VALUES: [&str; 1] = ["MSET {trip}a old {trip}b old {trip}c old"];
 #[test]
 fn a_restore_that_lost_its_replies_does_not_undo_what_came_after() {
     for flags in [&[][..], &["--only-missing"]] {
-        Unanswered::start(flags, &[]).apply(&["SET {trip}a newer"]).finish(["newer", "saved", "saved"], &[]);
+        Unanswered::start(flags, &[]).apply(&["SET {trip}a newer"]).finish(["newer", "saved", "saved"]);
     }
 }
 
 #[test]
 fn a_restore_that_lost_its_replies_does_not_bring_back_a_deleted_key() {
     for flags in [&[][..], &["--only-missing"], &["--overwrite"]] {
-        Unanswered::start(flags, &[]).apply(&["DEL {trip}b"]).finish(["saved", "", "saved"], &KEYS[1..2]);
+        Unanswered::start(flags, &[]).apply(&["DEL {trip}b"]).finish(["saved", "", "saved"]);
     }
 }
 
 #[test]
 fn a_restore_that_overwrites_and_lost_its_replies_does_not_undo_what_came_after() {
     let restore = Unanswered::start(&["--overwrite"], &OLD_VALUES);
-    restore.apply(&["SET {trip}a newer", "SET {trip}b old"]).finish(["newer", "old", "saved"], &KEYS[..2]);
+    restore.apply(&["SET {trip}a newer", "SET {trip}b old"]).finish(["newer", "old", "saved"]);
 }
 
 #[test]
 fn nor_does_it_if_the_owner_has_crashed_since() {
     let restore = Unanswered::start(&["--overwrite"], &OLD_VALUES);
     let restore = restore.apply(&["SET {trip}a newer", "DEL {trip}b"]).crash_owner();
-    restore.finish(["newer", "", "saved"], &KEYS[..2]);
+    restore.finish(["newer", "", "saved"]);
 }
 
 #[test]
@@ -239,13 +232,29 @@ fn writes_that_a_crashed_owner_never_ran_are_repeated() {
     let restore = Unanswered::start(&["--overwrite"], &["SET {trip}a old", "SET {trip}b old PX 1500"]);
     let restore = restore.crash_owner();
     while values(&restore.cluster) != ["old", "", ""] {}
-    restore.finish(["saved"; 3], &[]);
+    restore.finish(["saved"; 3]);
 }
 
-/// See `journal/bugs/B01-late-writes-of-tools.md`.
 #[test]
-#[should_panic(expected = "it was undone")]
+fn old_values_that_expire_while_writes_are_lost_leave_no_key_out() {
+    let restore = Unanswered::start(&["--overwrite"], &["SET {trip}a old", "SET {trip}b old PX 1500"]);
+    while values(&restore.cluster) != ["old", "", ""] {}
+    restore.finish(["saved"; 3]);
+}
+
+#[test]
+fn nor_does_a_scan_that_ends_their_versions_before_they_arrive() {
+    let mut restore = Unanswered::start(&["--only-missing"], &[]);
+    let mut application = restore.cluster.connect();
+    application.say("SCAN 0 COUNT 100000");
+    restore.lost.0.write_all(&[&restore.lost.1[..], b"SET {trip}last 1\r\n"].concat()).unwrap();
+    while application.say("EXISTS {trip}last") != Value::Integer(1) {}
+    assert_eq!(values(&restore.cluster), [""; 3]);
+    restore.finish(["saved"; 3]);
+}
+
+#[test]
 fn a_restore_does_not_undo_a_return_to_the_old_state_around_a_crash() {
     let restore = Unanswered::start(&["--overwrite"], &[]).apply(&["DEL {trip}b"]).crash_owner();
-    restore.finish(["saved", "", "saved"], &KEYS[1..2]);
+    restore.finish(["saved", "", "saved"]);
 }
