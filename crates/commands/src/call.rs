@@ -4,7 +4,9 @@ use bytes::Bytes;
 use tenure_resp::{Reply, Request, key_slot, parse_integer};
 
 use crate::command::{Action, Uses};
+use crate::key_positions::Keys;
 use crate::keyed::set;
+use crate::lookup::find_subcommand;
 use crate::{Access, Command, Keyspace, Scope, ServerCommand, find_command};
 
 /// How much of a client's input an error quotes.
@@ -64,9 +66,21 @@ impl Call {
     #[inline]
     pub fn new(request: Request) -> Result<Call, Rejection> {
         match find_command(request.argument(0)) {
+            Some(container @ Command { action: Action::Container, .. }) if request.argument_count() > 1 => {
+                Call::of_subcommand(container, request)
+            }
             Some(command) if command.accepts(request.argument_count()) => Ok(Call { command, request }),
             Some(command) => Err(Rejection::WrongArity(command.name)),
             None => Err(Rejection::unknown_command(&request)),
+        }
+    }
+
+    #[inline(never)]
+    fn of_subcommand(container: &Command, request: Request) -> Result<Call, Rejection> {
+        match find_subcommand(container, request.argument(1)) {
+            Some(command) if command.accepts(request.argument_count()) => Ok(Call { command, request }),
+            Some(command) => Err(Rejection::WrongArity(command.name)),
+            None => Err(Rejection::unknown_subcommand(&request)),
         }
     }
 
@@ -94,13 +108,13 @@ impl Call {
 
     #[inline]
     pub fn key(&self, key: usize) -> &[u8] {
-        self.request.argument(self.command.keys.position(key))
+        self.request.argument(self.command.keys.position(&self.request, 0, key))
     }
 
     /// The key as an owned slice of the request; nothing is copied.
     #[inline]
     pub fn key_bytes(&self, key: usize) -> Bytes {
-        self.request.argument_bytes(self.command.keys.position(key))
+        self.request.argument_bytes(self.command.keys.position(&self.request, 0, key))
     }
 
     /// The slot that all the keys share. The call must have keys.
@@ -114,9 +128,14 @@ impl Call {
     #[inline]
     pub fn access(&self) -> Access {
         match self.command.action {
+            Action::Keyed(..)
+                if matches!(self.command.keys, Keys::FirstAndStore(_)) && self.key_count() == 1 =>
+            {
+                Access::Read
+            }
             Action::Keyed(access, _) => access,
             Action::Set => set::access(&self.request),
-            Action::Server(_) => Access::Read,
+            Action::Server(_) | Action::Container => Access::Read,
         }
     }
 
@@ -134,7 +153,8 @@ impl Call {
     /// [`Sequence`](crate::Sequence).
     #[inline]
     pub fn is_light(&self) -> bool {
-        self.request.argument_count() <= LIGHT_ARGUMENTS && self.command.uses != Uses::ValueAmplified
+        self.request.argument_count() <= LIGHT_ARGUMENTS
+            && !matches!(self.command.uses, Uses::ValueAmplified | Uses::Counted)
     }
 
     /// Roughly what it is about to allocate, as far as the request tells.
@@ -144,9 +164,10 @@ impl Call {
         offset + self.request.argument_count() * ARGUMENT_BYTES
     }
 
-    /// Runs a keyed command to its end, and appends exactly one reply.
+    /// Runs a [light](Self::is_light) keyed command, and appends exactly one reply.
     #[inline]
     pub fn execute(&self, keys: &mut impl Keyspace, reply: &mut Reply<'_>) {
+        debug_assert!(self.is_light());
         let mut scope = Scope::new(keys, 0, None);
         self.execute_in(&mut scope, reply);
         if let Some(mut unwritten) = scope.unwritten {
@@ -160,7 +181,9 @@ impl Call {
         let outcome = match self.command.action {
             Action::Keyed(_, handler) => handler(&self.request, keys, reply),
             Action::Set => set::set(&self.request, keys, reply),
-            Action::Server(command) => unreachable!("{command:?} is not a keyed command"),
+            Action::Server(_) | Action::Container => {
+                unreachable!("{} is not a keyed command", self.command.name)
+            }
         };
         if let Err(failure) = outcome {
             keys.unwritten = None;

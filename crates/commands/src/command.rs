@@ -1,9 +1,10 @@
 //! What the table says about a command.
 
-use tenure_resp::{Reply, Request, parse_integer};
+use tenure_resp::{Reply, Request};
 
 use crate::Scope;
 use crate::failure::Outcome;
+use crate::key_positions::Keys;
 
 /// What a keyed call needs from the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,21 +70,8 @@ pub(crate) enum Action {
     /// The access depends on the options.
     Set,
     Server(ServerCommand),
-}
-
-/// Which arguments are keys.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Keys {
-    None,
-    First,
-    FirstTwo,
-    All,
-    /// Keys and values in turn.
-    Pairs,
-    /// A count, then that many keys and values in turn.
-    CountedPairs,
-    /// A script, a count, then that many keys.
-    Script,
+    /// Its subcommands are rows of their own, named as in `xgroup|create`.
+    Container,
 }
 
 /// What a keyed command uses of the values that its keys had.
@@ -100,6 +88,8 @@ pub(crate) enum Uses {
     Deadline,
     /// The fields of its key's hash.
     Fields,
+    /// As much of them as it needs, which it counts, so that it can [pause](crate::lengthy).
+    Counted,
 }
 
 pub struct Command {
@@ -119,48 +109,17 @@ impl Command {
         Command { uses, ..self }
     }
 
+    pub fn is_keyed(&self) -> bool {
+        matches!(self.action, Action::Keyed(..) | Action::Set)
+    }
+
+    pub fn is_subcommand(&self) -> bool {
+        self.keys == Keys::AfterSubcommand
+    }
+
     #[inline]
     pub(crate) fn accepts(&self, argument_count: usize) -> bool {
         let needed = usize::from(self.arity.unsigned_abs());
         if self.arity < 0 { argument_count >= needed } else { argument_count == needed }
     }
-}
-
-impl Keys {
-    /// The number of keys of the command whose name is argument `name` of `request`.
-    #[inline]
-    pub(crate) fn count(self, request: &Request, name: usize) -> usize {
-        let operands = request.argument_count() - name - 1;
-        match self {
-            Keys::None => 0,
-            Keys::First => 1,
-            Keys::FirstTwo => 2,
-            Keys::All => operands,
-            Keys::Pairs => operands / 2,
-            // A bad count is the handler's to report, wherever the first key sends the request.
-            Keys::CountedPairs => declared_pairs(request, name).unwrap_or(1),
-            Keys::Script => {
-                let declared =
-                    parse_integer(request.argument(name + 2)).and_then(|count| count.try_into().ok());
-                declared.filter(|&count| count <= operands - 2).unwrap_or(0)
-            }
-        }
-    }
-
-    /// How far after the command's name key number `key` is.
-    #[inline]
-    pub(crate) fn position(self, key: usize) -> usize {
-        match self {
-            Keys::Pairs => 1 + key * 2,
-            Keys::CountedPairs => 2 + key * 2,
-            Keys::Script => 3 + key,
-            _ => 1 + key,
-        }
-    }
-}
-
-/// The count that follows the command's name, if it is positive and that many pairs follow.
-pub(crate) fn declared_pairs(request: &Request, name: usize) -> Option<usize> {
-    let declared = usize::try_from(parse_integer(request.argument(name + 1))?).ok()?;
-    (1..=request.arguments_from(name + 2).len() / 2).contains(&declared).then_some(declared)
 }

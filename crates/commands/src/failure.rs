@@ -35,8 +35,21 @@ pub(crate) enum Failure {
     Pattern(#[from] PatternTooLong),
     #[error(transparent)]
     Hash(#[from] UnreadableHash),
+    #[error(transparent)]
+    Collection(#[from] tenure_collections::Error),
+    #[error("ERR there is nothing to take yet, and this release cannot wait for it; poll instead")]
+    WouldWait,
     #[error("ERR {0}")]
     Other(&'static str),
+    /// With its code.
+    #[error("{0}")]
+    Text(Box<str>),
 }
 
 pub(crate) type Outcome<T = ()> = Result<T, Failure>;
+
+/// A [`Failure::Text`].
+macro_rules! failure {
+    ($($format:tt)*) => { $crate::failure::Failure::Text(format!($($format)*).into()) };
+}
+pub(crate) use failure;

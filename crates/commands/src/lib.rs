@@ -4,37 +4,45 @@
 //! [`Access`], and executes against a [`Keyspace`] that holds those keys. Any other call is a
 //! [`ServerCommand`], which the compute node answers.
 //!
-//! Execution is pure: it touches only the keyspace and the reply, so it may be run again. Every command makes
+//! Execution is pure: it touches only the keyspace and the reply, so it may be run again. What it chooses at random
+//! comes from the keyspace too. Every command makes
 //! all its checks before its first change, so one that fails changes nothing.
 //!
 //! A [`Sequence`] runs many calls, or one that may be long, and stops between steps when its keyspace says so.
 
 mod call;
+mod collection;
 mod command;
 mod describe;
+mod double;
 mod failure;
 mod fields;
 mod float;
 mod glob;
+mod key_positions;
 mod keyed;
 mod keyspace;
 mod kinds;
+mod lengthy;
+mod lookup;
 mod open_hash;
 mod scope;
 mod sequence;
 mod stateless;
+mod stored;
 mod table;
 
 pub use call::{Call, Rejection, quote};
 pub use command::{Access, Command, ServerCommand};
 pub use describe::describe_commands;
+pub use double::double_text;
 pub use failure::WRITTEN_SINCE;
 pub use fields::{UnreadableHash, encode_hash};
 pub use glob::{Pattern, PatternTooLong};
 pub use keyed::dump::digest_of;
 pub use keyspace::{Entry, Keyspace};
 pub use kinds::{HASH, LIST, SET, SORTED_SET, STREAM, STRING, kind_name, type_named, type_of};
+pub use lookup::{commands, find_command};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};
 pub use stateless::{answer_stateless, answer_time};
-pub use table::{commands, find_command};

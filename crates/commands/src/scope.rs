@@ -1,12 +1,21 @@
 //! One call's view of its operation's keys.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
+use tenure_collections::Error;
 use tenure_resp::Reply;
 
 use crate::open_hash::OpenHash;
 use crate::{Entry, Keyspace, STRING};
+
+/// The work between two pauses, in bytes read or written. It takes about a millisecond at most.
+const STEP_EFFORT: usize = 256 << 10;
+/// Of finding, changing or replying with a member, besides its bytes.
+const MEMBER_EFFORT: usize = 64;
+/// What a command may keep about a member that it has met, besides its bytes.
+const MEMBER_BYTES: usize = 24;
 
 pub(crate) struct Scope<'a> {
     keys: &'a mut dyn Keyspace,
@@ -16,12 +25,58 @@ pub(crate) struct Scope<'a> {
     pub hash: Option<&'a mut OpenHash>,
     /// The end of a long reply, left for whoever runs the call.
     pub unwritten: Option<Box<Unwritten>>,
+    /// Whether the call is a whole request. In a transaction or a script, no command waits.
+    pub is_alone: bool,
+    /// Is given the bytes held, and says whether to go on. Without it, a call that takes more than a step is cut short.
+    pub pause: Option<&'a dyn Fn(usize) -> bool>,
+    effort: Cell<usize>,
+    held_bytes: Cell<usize>,
 }
 
 impl<'a> Scope<'a> {
     #[inline]
     pub fn new(keys: &'a mut dyn Keyspace, first: usize, hash: Option<&'a mut OpenHash>) -> Scope<'a> {
-        Scope { keys, first, hash, unwritten: None }
+        Scope {
+            keys,
+            first,
+            hash,
+            unwritten: None,
+            is_alone: false,
+            pause: None,
+            effort: 0.into(),
+            held_bytes: 0.into(),
+        }
+    }
+
+    /// Counts work that keeps nothing. After an error the call must return, having changed nothing.
+    #[inline]
+    pub fn work(&self, effort: usize) -> Result<(), Error> {
+        self.effort.update(|spent| spent.saturating_add(effort));
+        if self.effort.get() <= STEP_EFFORT { Ok(()) } else { self.end_step() }
+    }
+
+    /// As [`Self::work`], for a member or a buffer of this length, which the call may keep or reply with.
+    #[inline]
+    pub fn hold(&self, bytes: usize) -> Result<(), Error> {
+        self.held_bytes.update(|held| held.saturating_add(bytes).saturating_add(MEMBER_BYTES));
+        self.work(bytes.saturating_add(MEMBER_EFFORT))
+    }
+
+    #[cold]
+    fn end_step(&self) -> Result<(), Error> {
+        if !self.pause.is_some_and(|pause| pause(self.held_bytes.get())) {
+            return Err(Error::Missing);
+        }
+        self.effort.set(0);
+        Ok(())
+    }
+
+    pub fn was_cut_short(&self) -> bool {
+        self.effort.get() > STEP_EFFORT
+    }
+
+    pub fn random(&self) -> u64 {
+        self.keys.random()
     }
 
     #[inline]

@@ -7,6 +7,7 @@ use tenure_resp::Reply;
 
 use crate::command::Uses;
 use crate::fields::Fields;
+use crate::lengthy::Lengthy;
 use crate::open_hash::OpenHash;
 use crate::scope::{Scope, Unwritten};
 use crate::{Call, HASH, Keyspace};
@@ -32,6 +33,9 @@ pub struct Sequence {
     open_bytes: usize,
     /// The call has run, and this is left of its reply.
     unwritten: Option<Box<Unwritten>>,
+    /// The call has begun on a stack of its own.
+    lengthy: Option<Box<Lengthy>>,
+    is_alone: bool,
     has_run_alone: bool,
 }
 
@@ -44,11 +48,15 @@ impl Sequence {
         first: usize,
         reply: &mut Reply<'_>,
     ) -> Result<(), Stopped> {
-        if self.unwritten.is_none() {
+        if self.unwritten.is_none() && self.lengthy.is_none() {
             self.check(keys, reply.position() + call.expected_bytes())?;
             self.prepare_hashes(call, keys, first, reply.position())?;
             self.execute(call, keys, first, reply);
         }
+        while let Some(held_bytes) = self.lengthy.as_mut().and_then(|call| call.step(keys, first, reply)) {
+            self.check(keys, reply.position().saturating_add(held_bytes))?;
+        }
+        self.lengthy = None;
         while self.unwritten.as_mut().is_some_and(|unwritten| unwritten.write_next(keys, reply)) {
             self.check(keys, reply.position())?;
         }
@@ -63,6 +71,7 @@ impl Sequence {
         keys: &mut impl Keyspace,
         reply: &mut Reply<'_>,
     ) -> Result<(), Stopped> {
+        self.is_alone = true;
         if !self.has_run_alone {
             self.run(call, keys, 0, reply)?;
             self.has_run_alone = true;
@@ -80,15 +89,25 @@ impl Sequence {
     }
 
     fn check(&self, keys: &mut impl Keyspace, held_bytes: usize) -> Result<(), Stopped> {
-        if keys.must_stop(held_bytes + self.open_bytes) { Err(Stopped) } else { Ok(()) }
+        if keys.must_stop(held_bytes.saturating_add(self.open_bytes)) { Err(Stopped) } else { Ok(()) }
     }
 
     fn execute(&mut self, call: &Call, keys: &mut impl Keyspace, first: usize, reply: &mut Reply<'_>) {
         let mut open = self.open.get_mut(call.key(0)).map(|(_, hash)| hash);
         self.open_bytes -= open.as_deref().map_or(0, OpenHash::memory_bytes);
         let mut scope = Scope::new(keys, first, open.as_deref_mut());
+        scope.is_alone = self.is_alone;
+        let start = reply.position();
         call.execute_in(&mut scope, reply);
+        let was_cut_short = scope.was_cut_short();
         self.unwritten = scope.unwritten;
+        if was_cut_short {
+            reply.rewind(start);
+            match Lengthy::begin(call, keys, first, reply.protocol(), self.is_alone) {
+                Ok(lengthy) => self.lengthy = Some(Box::new(lengthy)),
+                Err(error) => reply.error(format_args!("ERR no stack for a long command: {error}")),
+            }
+        }
         match open {
             Some(hash) if keys.get(first).is_some() => self.open_bytes += hash.memory_bytes(),
             Some(_) => drop(self.open.remove(call.key(0))),

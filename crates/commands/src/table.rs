@@ -1,10 +1,20 @@
 //! Every command that Tenure knows.
 
 use crate::Access::{self, Overwrite, Read, Update};
-use crate::command::Keys::{self, All, CountedPairs, First, FirstTwo, Pairs};
 use crate::command::Uses::{self, Deadline, Fields, Presence, Source, ValueAmplified};
 use crate::command::{Action, Handler};
-use crate::keyed::{counter, dump, expire, generic, hash_read, hash_write, set, string};
+use crate::key_positions::Keys::{
+    self, AfterFirst, AfterSubcommand, All, AllButLast, Counted, CountedPairs, First, FirstAndCounted,
+    FirstAndStore, FirstTwo, Pairs, Streams,
+};
+use crate::keyed::combine::{self, DIFFERENCE, INTERSECTION, UNION};
+use crate::keyed::list::{self, LEFT, RIGHT, ends};
+use crate::keyed::sorted::range::{self, BY_NAME, BY_RANK, BY_SCORE};
+use crate::keyed::sorted::{self, HIGHEST, LOWEST};
+use crate::keyed::{
+    bitfield, bitmap, counter, dump, expire, generic, geo, hash_read, hash_write, hyperloglog, lcs, object,
+    set, sets, sort, stream, string,
+};
 use crate::{Command, ServerCommand as Server};
 
 const fn keyed(
@@ -17,6 +27,23 @@ const fn keyed(
     summary: &'static str,
 ) -> Command {
     Command { name, arity, group, summary, keys, action: Action::Keyed(access, handler), uses: Uses::Value }
+}
+
+/// A keyed command whose work depends on its keys' values.
+const fn counted(
+    group: &'static str,
+    name: &'static str,
+    arity: i8,
+    keys: Keys,
+    access: Access,
+    handler: Handler,
+    summary: &'static str,
+) -> Command {
+    keyed(group, name, arity, keys, access, handler, summary).using(Uses::Counted)
+}
+
+const fn container(group: &'static str, name: &'static str, summary: &'static str) -> Command {
+    Command { name, arity: -2, group, summary, keys: Keys::None, action: Action::Container, uses: Presence }
 }
 
 const fn server(
@@ -36,9 +63,9 @@ const fn server(
     Command { name, arity, group, summary, keys, action: Action::Server(which), uses }
 }
 
-/// `GET` and `SET` must stay first: [`find_command`] tries them before anything else.
+/// `GET` and `SET` must stay first: [`find_command`](crate::find_command) tries them before anything else.
 #[rustfmt::skip]
-const ROWS: &[Command] = &[
+pub(crate) const ROWS: &[Command] = &[
     keyed("string", "get", 2, First, Read, string::get, "Read a string"),
     Command { name: "set", arity: -3, group: "string", summary: "Write a string, optionally on a condition", keys: First, action: Action::Set, uses: Uses::Value },
     keyed("string", "mget", -2, All, Read, string::mget, "Read several strings at one instant").using(ValueAmplified),
@@ -104,6 +131,140 @@ const ROWS: &[Command] = &[
     keyed("hash", "hstrlen", 3, First, Read, hash_read::hstrlen, "Measure a field's value").using(Fields),
     keyed("hash", "hscan", -3, First, Read, hash_read::hscan, "List the fields that match a pattern").using(Fields),
 
+    counted("sorted-set", "zadd", -4, First, Update, sorted::write::zadd, "Add members or change their scores"),
+    counted("sorted-set", "zincrby", 4, First, Update, sorted::write::zincrby, "Add to a member's score"),
+    counted("sorted-set", "zrem", -3, First, Update, sorted::write::zrem, "Remove members"),
+    counted("sorted-set", "zpopmin", -2, First, Update, sorted::write::zpop::<LOWEST>, "Take the lowest members"),
+    counted("sorted-set", "zpopmax", -2, First, Update, sorted::write::zpop::<HIGHEST>, "Take the highest members"),
+    counted("sorted-set", "zmpop", -4, Counted(1), Update, sorted::write::zmpop::<false>, "Take members from the first set that has any"),
+    counted("sorted-set", "bzpopmin", -3, AllButLast, Update, sorted::write::bzpop::<LOWEST>, "Take the lowest member of the first set that has any"),
+    counted("sorted-set", "bzpopmax", -3, AllButLast, Update, sorted::write::bzpop::<HIGHEST>, "Take the highest member of the first set that has any"),
+    counted("sorted-set", "bzmpop", -5, Counted(2), Update, sorted::write::zmpop::<true>, "Take members from the first set that has any"),
+    counted("sorted-set", "zcard", 2, First, Read, sorted::read::zcard, "Count the members"),
+    counted("sorted-set", "zscore", 3, First, Read, sorted::read::zscore, "Read a member's score"),
+    counted("sorted-set", "zmscore", -3, First, Read, sorted::read::zmscore, "Read several members' scores"),
+    counted("sorted-set", "zrank", -3, First, Read, sorted::read::zrank::<LOWEST>, "Count the members below one"),
+    counted("sorted-set", "zrevrank", -3, First, Read, sorted::read::zrank::<HIGHEST>, "Count the members above one"),
+    counted("sorted-set", "zrandmember", -2, First, Read, sorted::read::zrandmember, "Read members at random"),
+    counted("sorted-set", "zscan", -3, First, Read, sorted::read::zscan, "List the members, a page at a time"),
+    counted("sorted-set", "zrange", -4, First, Read, range::zrange, "Read a range of ranks, scores or names"),
+    counted("sorted-set", "zrevrange", -4, First, Read, range::zrangeby::<BY_RANK, HIGHEST>, "Read a range of ranks, downwards"),
+    counted("sorted-set", "zrangebyscore", -4, First, Read, range::zrangeby::<BY_SCORE, LOWEST>, "Read a range of scores"),
+    counted("sorted-set", "zrevrangebyscore", -4, First, Read, range::zrangeby::<BY_SCORE, HIGHEST>, "Read a range of scores, downwards"),
+    counted("sorted-set", "zrangebylex", -4, First, Read, range::zrangeby::<BY_NAME, LOWEST>, "Read a range of names"),
+    counted("sorted-set", "zrevrangebylex", -4, First, Read, range::zrangeby::<BY_NAME, HIGHEST>, "Read a range of names, downwards"),
+    counted("sorted-set", "zrangestore", -5, FirstTwo, Update, range::zrangestore, "Store a range under another key"),
+    counted("sorted-set", "zcount", 4, First, Read, range::zcount::<BY_SCORE>, "Count a range of scores"),
+    counted("sorted-set", "zlexcount", 4, First, Read, range::zcount::<BY_NAME>, "Count a range of names"),
+    counted("sorted-set", "zremrangebyrank", 4, First, Update, range::zremrange::<BY_RANK>, "Remove a range of ranks"),
+    counted("sorted-set", "zremrangebyscore", 4, First, Update, range::zremrange::<BY_SCORE>, "Remove a range of scores"),
+    counted("sorted-set", "zremrangebylex", 4, First, Update, range::zremrange::<BY_NAME>, "Remove a range of names"),
+    counted("sorted-set", "zunion", -3, Counted(1), Read, combine::sorted::<UNION>, "Read the members that are in any set"),
+    counted("sorted-set", "zinter", -3, Counted(1), Read, combine::sorted::<INTERSECTION>, "Read the members that are in every set"),
+    counted("sorted-set", "zdiff", -3, Counted(1), Read, combine::sorted::<DIFFERENCE>, "Read the members that are only in the first set"),
+    counted("sorted-set", "zunionstore", -4, FirstAndCounted, Update, combine::store_sorted::<UNION>, "Store the members that are in any set"),
+    counted("sorted-set", "zinterstore", -4, FirstAndCounted, Update, combine::store_sorted::<INTERSECTION>, "Store the members that are in every set"),
+    counted("sorted-set", "zdiffstore", -4, FirstAndCounted, Update, combine::store_sorted::<DIFFERENCE>, "Store the members that are only in the first set"),
+    counted("sorted-set", "zintercard", -3, Counted(1), Read, combine::zintercard, "Count the members that are in every set"),
+
+    counted("geo", "geoadd", -5, First, Update, geo::geoadd, "Add places or move them"),
+    counted("geo", "geopos", -2, First, Read, geo::geopos, "Read places' coordinates"),
+    counted("geo", "geohash", -2, First, Read, geo::geohash, "Read places' geohashes"),
+    counted("geo", "geodist", -4, First, Read, geo::geodist, "Measure between two places"),
+    counted("geo", "geosearch", -7, First, Read, geo::search::geosearch, "Find the places in a circle, box or polygon"),
+    counted("geo", "geosearchstore", -8, FirstTwo, Update, geo::search::geosearchstore, "Store the places in a circle, box or polygon"),
+    counted("geo", "georadius", -6, FirstAndStore(6), Update, geo::search::georadius::<true>, "Find or store the places around a point"),
+    counted("geo", "georadius_ro", -6, First, Read, geo::search::georadius::<false>, "Find the places around a point"),
+    counted("geo", "georadiusbymember", -5, FirstAndStore(5), Update, geo::search::georadiusbymember::<true>, "Find or store the places around one"),
+    counted("geo", "georadiusbymember_ro", -5, First, Read, geo::search::georadiusbymember::<false>, "Find the places around one"),
+
+    counted("set", "sadd", -3, First, Update, sets::sadd, "Add members"),
+    counted("set", "srem", -3, First, Update, sets::srem, "Remove members"),
+    counted("set", "smove", 4, FirstTwo, Update, sets::smove, "Move a member to another set"),
+    counted("set", "spop", -2, First, Update, sets::spop, "Take members at random"),
+    counted("set", "scard", 2, First, Read, sets::scard, "Count the members"),
+    counted("set", "sismember", 3, First, Read, sets::sismember, "Check for a member"),
+    counted("set", "smismember", -3, First, Read, sets::smismember, "Check for several members"),
+    counted("set", "smembers", 2, First, Read, sets::smembers, "Read all members"),
+    counted("set", "srandmember", -2, First, Read, sets::srandmember, "Read members at random"),
+    counted("set", "sscan", -3, First, Read, sets::sscan, "List the members, a page at a time"),
+    counted("set", "sunion", -2, All, Read, combine::sets::<UNION>, "Read the members that are in any set"),
+    counted("set", "sinter", -2, All, Read, combine::sets::<INTERSECTION>, "Read the members that are in every set"),
+    counted("set", "sdiff", -2, All, Read, combine::sets::<DIFFERENCE>, "Read the members that are only in the first set"),
+    counted("set", "sunionstore", -3, All, Update, combine::store_sets::<UNION>, "Store the members that are in any set"),
+    counted("set", "sinterstore", -3, All, Update, combine::store_sets::<INTERSECTION>, "Store the members that are in every set"),
+    counted("set", "sdiffstore", -3, All, Update, combine::store_sets::<DIFFERENCE>, "Store the members that are only in the first set"),
+    counted("set", "sintercard", -3, Counted(1), Read, combine::sintercard, "Count the members that are in every set"),
+
+    counted("list", "lpush", -3, First, Update, ends::push::<LEFT>, "Add elements at the start"),
+    counted("list", "rpush", -3, First, Update, ends::push::<RIGHT>, "Add elements at the end"),
+    counted("list", "lpushx", -3, First, Update, ends::pushx::<LEFT>, "Add elements at the start of a list that exists"),
+    counted("list", "rpushx", -3, First, Update, ends::pushx::<RIGHT>, "Add elements at the end of a list that exists"),
+    counted("list", "lpop", -2, First, Update, ends::pop::<LEFT>, "Take the first elements"),
+    counted("list", "rpop", -2, First, Update, ends::pop::<RIGHT>, "Take the last elements"),
+    counted("list", "lmpop", -4, Counted(1), Update, ends::lmpop::<false>, "Take elements from the first list that has any"),
+    counted("list", "lmove", 5, FirstTwo, Update, ends::lmove, "Move an element from an end of one list to an end of another"),
+    counted("list", "rpoplpush", 3, FirstTwo, Update, ends::rpoplpush, "Move a list's last element to the start of another"),
+    counted("list", "blpop", -3, AllButLast, Update, ends::bpop::<LEFT>, "Take the first element of the first list that has any"),
+    counted("list", "brpop", -3, AllButLast, Update, ends::bpop::<RIGHT>, "Take the last element of the first list that has any"),
+    counted("list", "blmpop", -5, Counted(2), Update, ends::lmpop::<true>, "Take elements from the first list that has any"),
+    counted("list", "blmove", 6, FirstTwo, Update, ends::lmove, "Move an element from an end of one list to an end of another"),
+    counted("list", "brpoplpush", 4, FirstTwo, Update, ends::rpoplpush, "Move a list's last element to the start of another"),
+    counted("list", "llen", 2, First, Read, list::read::llen, "Count the elements"),
+    counted("list", "lindex", 3, First, Read, list::read::lindex, "Read an element"),
+    counted("list", "lrange", 4, First, Read, list::read::lrange, "Read a range of elements"),
+    counted("list", "lpos", -3, First, Read, list::read::lpos, "Find an element"),
+    counted("list", "lset", 4, First, Update, list::change::lset, "Replace an element"),
+    counted("list", "linsert", 5, First, Update, list::change::linsert, "Add an element beside another"),
+    counted("list", "lrem", 4, First, Update, list::change::lrem, "Remove elements by their value"),
+    counted("list", "ltrim", 4, First, Update, list::change::ltrim, "Keep only a range of elements"),
+
+    counted("stream", "xadd", -5, First, Update, stream::write::xadd, "Add an entry"),
+    counted("stream", "xtrim", -4, First, Update, stream::write::xtrim, "Remove the oldest entries"),
+    counted("stream", "xdel", -3, First, Update, stream::write::xdel, "Remove entries by their ids"),
+    counted("stream", "xsetid", -3, First, Update, stream::write::xsetid, "Set a stream's last id"),
+    counted("stream", "xlen", 2, First, Read, stream::read::xlen, "Count the entries"),
+    counted("stream", "xrange", -4, First, Read, stream::read::xrange::<false>, "Read a range of entries"),
+    counted("stream", "xrevrange", -4, First, Read, stream::read::xrange::<true>, "Read a range of entries, backwards"),
+    counted("stream", "xread", -4, Streams, Read, stream::read::xread::<false>, "Read the entries after an id, in several streams"),
+    counted("stream", "xreadgroup", -7, Streams, Update, stream::read::xread::<true>, "Read new or pending entries as a group's consumer"),
+    counted("stream", "xack", -4, First, Update, stream::claim::xack, "Acknowledge pending entries"),
+    counted("stream", "xpending", -3, First, Read, stream::claim::xpending, "List a group's pending entries"),
+    counted("stream", "xclaim", -6, First, Update, stream::claim::xclaim, "Take over pending entries"),
+    counted("stream", "xautoclaim", -6, First, Update, stream::claim::xautoclaim, "Take over the entries that have been pending for long"),
+    container("stream", "xgroup", "Manage consumer groups"),
+    counted("stream", "xgroup|create", -5, AfterSubcommand, Update, stream::manage::place::<true>, "Make a group"),
+    counted("stream", "xgroup|setid", -5, AfterSubcommand, Update, stream::manage::place::<false>, "Set a group's last delivered id"),
+    counted("stream", "xgroup|destroy", 4, AfterSubcommand, Update, stream::manage::destroy, "Remove a group"),
+    counted("stream", "xgroup|createconsumer", 5, AfterSubcommand, Update, stream::manage::createconsumer, "Add a consumer"),
+    counted("stream", "xgroup|delconsumer", 5, AfterSubcommand, Update, stream::manage::delconsumer, "Remove a consumer and its pending entries"),
+    container("stream", "xinfo", "Describe a stream"),
+    counted("stream", "xinfo|stream", -3, AfterSubcommand, Read, stream::info::stream, "Describe a stream"),
+    counted("stream", "xinfo|groups", 3, AfterSubcommand, Read, stream::info::groups, "List a stream's groups"),
+    counted("stream", "xinfo|consumers", 4, AfterSubcommand, Read, stream::info::consumers, "List a group's consumers"),
+
+    keyed("bitmap", "getbit", 3, First, Read, bitmap::getbit, "Read a bit"),
+    keyed("bitmap", "bitcount", -2, First, Read, bitmap::bitcount, "Count the bits that are set"),
+    keyed("bitmap", "bitpos", -3, First, Read, bitmap::bitpos, "Find the first bit that is set, or clear"),
+    keyed("bitmap", "bitfield_ro", -2, First, Read, bitfield::bitfield::<false>, "Read integers of any width"),
+    keyed("bitmap", "setbit", 4, First, Update, bitmap::setbit, "Set or clear a bit").using(ValueAmplified),
+    keyed("bitmap", "bitfield", -2, First, Update, bitfield::bitfield::<true>, "Read and change integers of any width").using(ValueAmplified),
+    counted("bitmap", "bitop", -4, AfterFirst, Update, bitmap::bitop, "Combine strings bit by bit"),
+    counted("hyperloglog", "pfadd", -2, First, Update, hyperloglog::pfadd, "Note elements"),
+    counted("hyperloglog", "pfcount", -2, All, Read, hyperloglog::pfcount, "Estimate how many distinct elements were noted"),
+    counted("hyperloglog", "pfmerge", -2, All, Update, hyperloglog::pfmerge, "Add other keys' elements to the first's"),
+
+    counted("string", "lcs", -3, FirstTwo, Read, lcs::lcs, "Find the longest sequence that two strings share"),
+    counted("generic", "sort", -2, FirstAndStore(2), Update, sort::sort::<true>, "Read or store a list's or set's members in order"),
+    counted("generic", "sort_ro", -2, First, Read, sort::sort::<false>, "Read a list's or set's members in order"),
+    container("generic", "object", "Describe a value"),
+    keyed("generic", "object|encoding", 3, AfterSubcommand, Read, object::encoding, "Name the encoding that Valkey would use"),
+    keyed("generic", "object|refcount", 3, AfterSubcommand, Read, object::refcount, "Count the keys that share a value").using(Presence),
+    keyed("generic", "object|freq", 3, AfterSubcommand, Read, object::untracked, "Refused, since no key is evicted").using(Presence),
+    keyed("generic", "object|idletime", 3, AfterSubcommand, Read, object::untracked, "Refused, since no key is evicted").using(Presence),
+    container("server", "memory", "Measure a key"),
+    keyed("server", "memory|usage", -3, AfterSubcommand, Read, object::usage, "Count the bytes that a key stores"),
+
     server("generic", "scan", -2, Server::Scan, "List this node's share of the keys, a page at a time"),
     server("transactions", "multi", 1, Server::Multi, "Start a transaction within one slot"),
     server("transactions", "exec", 1, Server::Exec, "Run the queued commands atomically"),
@@ -141,74 +302,3 @@ const ROWS: &[Command] = &[
     server("server", "tenure.scan", 4, Server::ScanPartition, "List the keys of a slot's partition"),
     server("server", "tenure.snapshot", 5, Server::Snapshot, "Read a slot's partition as it was at one instant"),
 ];
-
-static TABLE: &[Command] = ROWS;
-
-pub fn commands() -> impl Iterator<Item = &'static Command> {
-    TABLE.iter()
-}
-
-impl Command {
-    /// Enough for any command's number.
-    pub const NUMBER_BITS: u32 = 9;
-
-    /// Its place among [`commands`].
-    #[inline]
-    pub fn number(&'static self) -> u16 {
-        ((std::ptr::from_ref(self).addr() - TABLE.as_ptr().addr()) / size_of::<Command>()) as u16
-    }
-}
-
-/// Finds a command by its name, in any case.
-#[inline]
-pub fn find_command(name: &[u8]) -> Option<&'static Command> {
-    match name {
-        [b'G' | b'g', b'E' | b'e', b'T' | b't'] => Some(&TABLE[0]),
-        [b'S' | b's', b'E' | b'e', b'T' | b't'] => Some(&TABLE[1]),
-        _ => {
-            let probes = (first_bucket(name)..).map(|bucket| BUCKETS[bucket % BUCKET_COUNT]);
-            let mut candidates = probes.map_while(|row| TABLE.get(usize::from(row)));
-            candidates.find(|command| command.name.as_bytes().eq_ignore_ascii_case(name))
-        }
-    }
-}
-
-const BUCKET_COUNT: usize = 1024;
-const EMPTY: u16 = u16::MAX;
-
-/// An open-addressed index of the table's rows, built at compile time.
-static BUCKETS: [u16; BUCKET_COUNT] = {
-    assert!(ROWS.len() <= 1 << Command::NUMBER_BITS);
-    let mut buckets = [EMPTY; BUCKET_COUNT];
-    let mut row = 0;
-    while row < ROWS.len() {
-        let mut bucket = first_bucket(ROWS[row].name.as_bytes());
-        while buckets[bucket] != EMPTY {
-            bucket = (bucket + 1) % BUCKET_COUNT;
-        }
-        buckets[bucket] = row as u16;
-        row += 1;
-    }
-    buckets
-};
-
-const fn first_bucket(name: &[u8]) -> usize {
-    let [first, second, .., last] = *name else { return 0 };
-    let letters = u32::from_le_bytes([first, second, last, name.len() as u8]) | 0x2020_2020;
-    (letters.wrapping_mul(0x9e37_79b1) >> 16) as usize % BUCKET_COUNT
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{commands, find_command};
-
-    #[test]
-    fn every_command_is_found_in_either_case() {
-        for command in commands() {
-            for name in [command.name.to_owned(), command.name.to_uppercase()] {
-                assert!(std::ptr::eq(find_command(name.as_bytes()).unwrap(), command), "{name}");
-            }
-        }
-        assert!(["", "g", "gets", "lpush"].iter().all(|name| find_command(name.as_bytes()).is_none()));
-    }
-}

@@ -1,55 +1,189 @@
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use tenure_resp::Value;
 
 use crate::script::TIME_STEP_SECONDS;
-use crate::{Script, Server};
+use crate::{Answer, Script, Server};
+
+const SHOWN_COMMANDS: usize = 12;
+/// Of each command and reply in a report.
+const SHOWN_LETTERS: usize = 1500;
 
 /// Sends `steps` commands of the script to both servers, and panics at the first difference.
 pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &mut impl Server) {
     let seed = script.seed();
-    let mut history = Vec::new();
-    let mut queued = Vec::new();
-    for (step, command) in script.take(steps).enumerate() {
+    let mut history = VecDeque::new();
+    let mut queued: Vec<Vec<String>> = Vec::new();
+    for (step, mut command) in script.take(steps).enumerate() {
+        if is_unspecified(&command, valkey, !queued.is_empty()) {
+            continue;
+        }
         let (ours, theirs) = (tenure.ask(&command), valkey.ask(&command));
-        let name = command[0].to_uppercase();
+        command[0].make_ascii_uppercase();
         let same = match (&ours.value, &theirs.value) {
-            (Value::Array(ours), Value::Array(theirs)) if name == "EXEC" && ours.len() == theirs.len() => {
-                let names = mem::take(&mut queued);
-                ours.iter()
-                    .zip(theirs)
-                    .zip(&names)
-                    .all(|((ours, theirs), name): (_, &String)| agree(name, ours, theirs))
+            (Value::Array(ours), Value::Array(theirs))
+                if command[0] == "EXEC" && ours.len() == theirs.len() =>
+            {
+                let mut replies = ours.iter().zip(theirs).zip(mem::take(&mut queued).into_iter().skip(1));
+                replies.all(|((ours, theirs), command)| agree(&command, ours, theirs))
             }
-            (ours, theirs) => agree(&name, ours, theirs),
+            (ours, theirs) => agree(&command, ours, theirs),
         };
-        match theirs.value.as_text() {
-            Some("QUEUED") => queued.push(name),
-            Some("OK") if name == "MULTI" => queued.clear(),
+        let same = same && markers(&ours) == markers(&theirs) || would_wait(&ours.value, &theirs.value);
+        history.truncate(SHOWN_COMMANDS - 1);
+        history.push_front((command.clone(), theirs.value.clone()));
+        assert!(
+            same,
+            "seed {seed}, step {step}:\n{}\nTenure: {}\nValkey: {}",
+            Vec::from_iter(
+                history.iter().rev().map(|(command, reply)| shortened(format!("{command:?} -> {reply:?}")))
+            )
+            .join("\n"),
+            shortened(format!("{ours:?}")),
+            shortened(format!("{theirs:?}")),
+        );
+        match (theirs.value.as_text(), &command[0][..]) {
+            (Some("QUEUED"), _) | (Some("OK"), "MULTI") => queued.push(command),
+            (_, "EXEC" | "DISCARD") => queued.clear(),
+            (_, "SPOP") if command.len() > 1 => pop_the_same(&command[1], &ours.value, &theirs.value, valkey),
             _ => {}
         }
-        history.push(format!("{command:?} -> {:?}", theirs.value));
-        assert!(
-            same && ours.marker == theirs.marker,
-            "seed {seed}, step {step}:\n{}\nTenure: {ours:?}\nValkey: {theirs:?}",
-            history[step.saturating_sub(12)..].join("\n")
-        );
     }
 }
 
-fn agree(command: &str, ours: &Value, theirs: &Value) -> bool {
-    // The two servers read their clocks at different moments. Only times of absolute origin are exact.
+fn shortened(text: String) -> String {
+    text.chars().take(SHOWN_LETTERS).collect()
+}
+
+/// Some replies are in no order.
+fn markers(answer: &Answer) -> Vec<u8> {
+    let mut markers = answer.markers.clone().into_bytes();
+    markers[1..].sort_unstable();
+    markers
+}
+
+/// A polygon cannot cross the meridian of 180°. A range of names means nothing among different scores, and what a large set in Valkey makes of it is chance.
+fn is_unspecified(command: &[String], valkey: &mut impl Server, is_in_transaction: bool) -> bool {
+    let has_degrees =
+        |sign: f64| command.iter().any(|word| word.parse().is_ok_and(|degrees: f64| degrees * sign > 100.0));
+    if command.iter().any(|word| word == "BYPOLYGON") && has_degrees(1.0) && has_degrees(-1.0) {
+        return true;
+    }
+    let is_by_name = command[0].to_uppercase().contains("LEX") || command.iter().any(|word| word == "BYLEX");
+    let Some(key) = command.get(1).filter(|_| is_by_name) else { return false };
+    let mut end = |rank| valkey.ask(&["ZRANGE", key, rank, rank, "WITHSCORES"]).value;
+    let score = |end: Value| leaves(&end).last().map(|&score| score.clone());
+    is_in_transaction
+        || score(end("0")) != score(end("-1"))
+            && valkey.ask(&["OBJECT", "ENCODING", key]).value.as_text() != Some("listpack")
+}
+
+fn would_wait(ours: &Value, theirs: &Value) -> bool {
+    matches!((ours, theirs), (Value::Error(text), Value::Null) if text.starts_with(b"ERR there is nothing to take"))
+}
+
+/// Puts back what Valkey chose, and takes what Tenure chose, which must be distinct members.
+fn pop_the_same(key: &str, ours: &Value, theirs: &Value, valkey: &mut impl Server) {
+    let [ours, theirs] = [ours, theirs].map(|popped| {
+        let members = leaves(popped).into_iter().filter_map(|member| member.as_text());
+        members.collect::<BTreeSet<_>>()
+    });
+    assert_eq!(ours.len(), theirs.len());
+    for (command, one, other) in [("SADD", &theirs, &ours), ("SREM", &ours, &theirs)] {
+        let members = Vec::from_iter(one.difference(other).copied());
+        if !members.is_empty() {
+            let changed = valkey.ask(&[&[command, key], &members[..]].concat()).value;
+            assert_eq!(changed, Value::Integer(members.len() as i64));
+        }
+    }
+}
+
+fn leaves(value: &Value) -> Vec<&Value> {
+    value.as_array().map_or_else(|| vec![value], |items| items.iter().flat_map(leaves).collect())
+}
+
+fn agree(command: &[String], ours: &Value, theirs: &Value) -> bool {
+    if matches!(ours, Value::Error(_)) || matches!(theirs, Value::Error(_)) {
+        return ours == theirs;
+    }
+    let has = |option: &str| command.iter().any(|word| word.eq_ignore_ascii_case(option));
+    let in_any_order = |ours: &Value, theirs: &Value, width: usize| {
+        let [ours, theirs] = [ours, theirs].map(|value| {
+            let mut groups = Vec::from_iter(value.as_array()?.chunks(width));
+            groups.sort();
+            Some(groups)
+        });
+        ours.is_some() && ours == theirs
+    };
+    match &command[0][..] {
+        _ if ours == theirs => true,
+        "SPOP" | "SRANDMEMBER" | "ZRANDMEMBER" => leaves(ours).len() == leaves(theirs).len(),
+        "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" => in_any_order(ours, theirs, 1),
+        "SSCAN" | "ZSCAN" => match (ours.as_array(), theirs.as_array()) {
+            (Some([our_cursor, ours]), Some([cursor, theirs])) => {
+                let width = if command[0] == "SSCAN" || has("NOSCORES") { 1 } else { 2 };
+                our_cursor == cursor
+                    && in_any_order(&with_plain_numbers(ours), &with_plain_numbers(theirs), width)
+            }
+            _ => false,
+        },
+        // Valkey keeps the last count in a HyperLogLog's header.
+        "GETDEL" => [ours, theirs]
+            .map(|value| value.as_bytes()?.strip_prefix(b"HYLL")?.get(12..))
+            .windows(2)
+            .all(|both| both[0].is_some() && both[0] == both[1]),
+        "XINFO" | "XPENDING" => without_circumstances(ours) == without_circumstances(theirs),
+        _ if has("ANY") => leaves(ours).len() == leaves(theirs).len(),
+        name if name.starts_with("GEO") => !has("ASC") && !has("DESC") && in_any_order(ours, theirs, 1),
+        name if name.contains('Z') => with_plain_numbers(ours) == with_plain_numbers(theirs),
+        name => agree_on_time(name, ours, theirs),
+    }
+}
+
+/// Tenure has only one zero. And Valkey sometimes writes 17 digits where fewer would do, or pads an exponent.
+fn with_plain_numbers(value: &Value) -> Value {
+    let is_odd = |text: &&str| *text == "-0" || text.len() > 16 || text.contains("e-");
+    match (value, value.as_text().filter(is_odd).and_then(|text| text.parse().ok())) {
+        (Value::Array(items), _) => Value::Array(items.iter().map(with_plain_numbers).collect()),
+        (_, Some(number)) => Value::Bulk(tenure_commands::double_text(number).into()),
+        _ => value.clone(),
+    }
+}
+
+/// Blanks times, and what Valkey says of its own structures.
+fn without_circumstances(value: &Value) -> Value {
+    let Value::Array(items) = value else { return value.clone() };
+    let is_pending_entry = matches!(&items[..], [Value::Bulk(_), .., Value::Integer(_), Value::Integer(_)]);
+    let is_named = |name: &Value| {
+        name.as_text().is_some_and(|name| {
+            name.starts_with("radix") || name.ends_with("-time") || name == "idle" || name == "inactive"
+        })
+    };
+    let blanked = items.iter().enumerate().map(|(at, item)| match item {
+        Value::Integer(0..)
+            if at > 0 && is_named(&items[at - 1]) || is_pending_entry && at + 2 == items.len() =>
+        {
+            Value::Null
+        }
+        _ => without_circumstances(item),
+    });
+    Value::Array(blanked.collect())
+}
+
+/// The two servers read their clocks at different moments. Only times of absolute origin are exact.
+fn agree_on_time(command: &str, ours: &Value, theirs: &Value) -> bool {
     let (slack, exact_from) = match command {
         "TTL" => (TIME_STEP_SECONDS / 2, i64::MAX),
         "PTTL" => (TIME_STEP_SECONDS * 500, i64::MAX),
         "EXPIRETIME" => (TIME_STEP_SECONDS / 2, 90_000_000_000),
         "PEXPIRETIME" => (TIME_STEP_SECONDS * 500, 90_000_000_000_000),
-        _ => return ours == theirs,
+        _ => return false,
     };
     match (ours, theirs) {
         (&Value::Integer(ours @ 1..), &Value::Integer(theirs @ 1..)) if theirs < exact_from => {
             ours.abs_diff(theirs) < slack
         }
-        _ => ours == theirs,
+        _ => false,
     }
 }

@@ -3,13 +3,33 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tenure_resp::{ReplyParser, Value, write_request};
+use tenure_resp::{Element, ReplyParser, Value, write_request};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Answer {
-    /// The reply's first byte, which tells a map from an array and one null from another.
-    pub marker: char,
+    /// The first byte of each element, which tells a map from an array and one null from another.
+    pub markers: String,
     pub value: Value,
+}
+
+impl Answer {
+    /// `None` if it is not whole yet.
+    pub(crate) fn parse(reply: &[u8]) -> Option<Answer> {
+        let (mut markers, mut rest, mut lacking) = (String::new(), reply, 1);
+        while lacking > 0 {
+            let (element, after) = Element::parse(rest).expect("the reply is RESP")?;
+            markers.push(rest[0].into());
+            lacking += match element {
+                Element::Array(length) | Element::Set(length) => length,
+                Element::Map(pairs) => 2 * pairs,
+                _ => 0,
+            };
+            (rest, lacking) = (after, lacking - 1);
+        }
+        assert!(rest.is_empty(), "one command got more than one reply");
+        let value = ReplyParser::default().parse(&mut reply.into()).expect("the reply is RESP")?;
+        Some(Answer { markers, value })
+    }
 }
 
 pub trait Server {
@@ -36,15 +56,13 @@ impl Server for Connection {
         let mut buffer = BytesMut::new();
         write_request(&mut buffer, command);
         self.0.write_all(&buffer.split()).expect("the server reads");
-        let (mut parser, mut marker, mut chunk) = (ReplyParser::default(), None, [0; 4096]);
+        let mut chunk = [0; 1 << 16];
         loop {
             let received = self.0.read(&mut chunk).expect("the server answers");
             assert!(received > 0, "the server closed the connection");
-            let marker = *marker.get_or_insert(char::from(chunk[0]));
             buffer.extend_from_slice(&chunk[..received]);
-            if let Some(value) = parser.parse(&mut buffer).expect("the reply is RESP") {
-                assert!(buffer.is_empty(), "one command got more than one reply");
-                return Answer { marker, value };
+            if let Some(answer) = Answer::parse(&buffer) {
+                return answer;
             }
         }
     }

@@ -8,10 +8,12 @@ mod compare;
 mod connection;
 mod model;
 mod script;
+mod templates;
 mod valkey;
 
 pub use compare::compare;
 pub use connection::{Answer, Connection, Server};
 pub use model::Model;
 pub use script::Script;
+pub use templates::Family;
 pub use valkey::Valkey;

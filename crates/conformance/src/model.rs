@@ -2,8 +2,8 @@ use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use bytes::{Bytes, BytesMut};
-use tenure_commands::{Access, Call, Entry, Keyspace, ServerCommand, describe_commands};
-use tenure_resp::{Protocol, Reply, ReplyParser, Request};
+use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, ServerCommand, describe_commands};
+use tenure_resp::{Protocol, Reply, Request};
 use tenure_scripts::{Library, Run};
 
 use crate::{Answer, Server};
@@ -16,6 +16,8 @@ pub struct Model {
     pub protocol: Protocol,
     pub now_ms: u64,
     pub max_value_bytes: usize,
+    /// How often a call has asked whether to stop.
+    pub pauses: u64,
     map: Map,
     /// To any key. It serves as every key's version.
     writes: u128,
@@ -29,6 +31,7 @@ impl Model {
             protocol,
             now_ms,
             max_value_bytes: 1 << 20,
+            pauses: 0,
             map: Map::new(),
             writes: 0,
             scripts: Library::default(),
@@ -55,7 +58,12 @@ impl Model {
             }
             Ok(call) => {
                 let mut keys = CheckedKeys::new(self, &call, call.access());
-                call.execute(&mut keys, &mut reply);
+                if call.is_light() {
+                    call.execute(&mut keys, &mut reply);
+                } else {
+                    let mut sequence = Sequence::default();
+                    while sequence.run_alone(&call, &mut keys, &mut reply).is_err() {}
+                }
                 assert!(!keys.changed || output[0] != b'-', "{:?} failed after a change", call.request());
             }
         }
@@ -65,12 +73,7 @@ impl Model {
 
 impl Server for Model {
     fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer {
-        let mut output = self.encoded_reply(command);
-        let marker = char::from(output[0]);
-        let value =
-            ReplyParser::default().parse(&mut output).expect("the reply is RESP").expect("it is whole");
-        assert!(output.is_empty(), "one command got more than one reply");
-        Answer { marker, value }
+        Answer::parse(&self.encoded_reply(command)).expect("the reply is whole")
     }
 }
 
@@ -143,6 +146,7 @@ impl Keyspace for CheckedKeys<'_> {
 
     /// As often as a store may.
     fn must_stop(&mut self, _: usize) -> bool {
+        self.model.pauses += 1;
         self.has_just_stopped = !self.has_just_stopped;
         self.has_just_stopped
     }

@@ -6,24 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// Each lower-case word is a placeholder for [`Script::fill`]; one that ends in `*` is drawn up to three times.
-#[rustfmt::skip]
-const TEMPLATES: &[&str] = &[
-    "GET key", "SET key value", "SET key value option*", "SET key number option*", "SETNX key value",
-    "SETEX key seconds value", "PSETEX key milliseconds value", "GETSET key value", "GETEX key option*",
-    "GETDEL key", "DELIFEQ key value", "MGET key key*", "MSET key value pair*", "MSETNX key value pair*",
-    "MSETEX 2 key value key value option*", "MSETEX count key value option*", "APPEND key value", "STRLEN key",
-    "GETRANGE key index index", "SUBSTR key index index", "SETRANGE key index value", "INCR key", "DECR key",
-    "INCRBY key number", "DECRBY key number", "INCRBYFLOAT key decimal", "DEL key key*", "UNLINK key",
-    "EXISTS key key*", "TOUCH key key*", "TYPE key", "RENAME key key", "RENAMENX key key", "COPY key key copying*",
-    "EXPIRE key seconds condition*", "PEXPIRE key milliseconds condition*", "EXPIREAT key date condition*",
-    "PEXPIREAT key instant condition*", "PERSIST key", "TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key",
-    "HSET key field value entry*", "HSET key field number", "HMSET key field value entry*",
-    "HSETNX key field value", "HGET key field", "HMGET key field field*", "HGETALL key", "HKEYS key", "HVALS key",
-    "HLEN key", "HEXISTS key field", "HSTRLEN key field", "HDEL key field field*", "HGETDEL key FIELDS 2 field field",
-    "HGETDEL key FIELDS index field field*", "HINCRBY key field number", "HINCRBYFLOAT key field decimal",
-    "HSCAN key 0 scanning*",
-];
+use crate::templates::{CHOICES, Family, SHARED};
 
 #[rustfmt::skip]
 const NUMBERS: &[&str] = &[
@@ -45,15 +28,35 @@ pub(crate) const TIME_STEP_SECONDS: u64 = 1000;
 pub struct Script {
     random: ChaCha8Rng,
     seed: u64,
+    family: Family,
+    /// How many different members there are.
+    members: u32,
     transactions: bool,
     lifetimes_drawn: u64,
+    /// Of the latest id for a new entry in a stream.
+    last_ms: u32,
     queued: VecDeque<Vec<String>>,
 }
 
 impl Script {
+    /// Of strings and small hashes.
     pub fn new(seed: u64) -> Script {
+        Script::of(Family::Plain, 6, seed)
+    }
+
+    /// Its collections hold up to this many members.
+    pub fn of(family: Family, members: u32, seed: u64) -> Script {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Script { random, seed, transactions: false, lifetimes_drawn: 0, queued: VecDeque::new() }
+        Script {
+            random,
+            seed,
+            family,
+            members,
+            transactions: false,
+            lifetimes_drawn: 0,
+            last_ms: 0,
+            queued: VecDeque::new(),
+        }
     }
 
     /// Also draws `MULTI` blocks, some under `WATCH`.
@@ -66,7 +69,8 @@ impl Script {
     }
 
     fn command(&mut self) -> Vec<String> {
-        let template = self.pick(TEMPLATES);
+        let is_shared = self.family != Family::Plain && self.random.random_ratio(1, 12);
+        let template = self.pick(if is_shared { SHARED } else { self.family.templates() });
         let mut command = self.expand(template);
         match self.random.random_range(0..60) {
             0 => drop(command.pop()),
@@ -93,7 +97,10 @@ impl Script {
                         self.pick(&["MULTI", "WATCH key", "NOSUCH key", "PING", "UNWATCH", "ECHO value"]);
                     self.expand(odd)
                 }
-                _ => self.command(),
+                // Nothing could undo the difference between two random choices in time.
+                _ => std::iter::repeat_with(|| self.command())
+                    .find(|command| !command[0].eq_ignore_ascii_case("SPOP"))
+                    .expect("it is endless"),
             });
         }
         commands.push(vec![self.pick(&["EXEC", "EXEC", "EXEC", "DISCARD"]).to_owned()]);
@@ -103,33 +110,31 @@ impl Script {
     fn expand(&mut self, template: &str) -> Vec<String> {
         let mut words = Vec::new();
         for word in template.split(' ') {
-            let times = if word.ends_with('*') { self.random.random_range(0..4) } else { 1 };
-            (0..times).for_each(|_| words.extend(self.fill(word.trim_end_matches('*'))));
+            let times = match word.as_bytes() {
+                [b'a'..=b'z', .., b'*'] => self.random.random_range(0..4),
+                [b'a'..=b'z', .., b'?'] => self.random.random_range(0..2),
+                [b'a'..=b'z', .., b'+'] if self.random.random_ratio(1, 3) => {
+                    self.random.random_range(1..=self.members)
+                }
+                [b'a'..=b'z', .., b'+'] => self.random.random_range(1..4),
+                _ => {
+                    words.extend(self.fill(word));
+                    continue;
+                }
+            };
+            (0..times).for_each(|_| words.extend(self.fill(&word[..word.len() - 1])));
         }
         words
     }
 
     fn fill(&mut self, word: &str) -> Vec<String> {
-        let templates: &[&str] = match word {
-            "pair" => &["key value"],
-            "entry" => &["field value"],
-            "value" => &["text", "text", "number", "decimal"],
-            "option" => &[
-                "NX",
-                "XX",
-                "get",
-                "IFEQ value",
-                "KEEPTTL",
-                "PERSIST",
-                "EX seconds",
-                "px milliseconds",
-                "EXAT date",
-                "PXAT instant",
-            ],
-            "condition" => &["NX", "XX", "gt", "LT", "LT", "GT", "SOON"],
-            "copying" => &["REPLACE", "replace", "DB 0", "DB 1", "OTHER"],
-            "scanning" => &["MATCH pattern", "MATCH pattern", "COUNT index", "NOVALUES"],
-            _ => return vec![self.word(word)],
+        if let Some(counted) = word.strip_prefix('#').filter(|rest| rest.starts_with(char::is_lowercase)) {
+            let (count, mut words) = (self.random.random_range(1..4), Vec::new());
+            (0..count).for_each(|_| words.extend(self.fill(counted)));
+            return [vec![count.to_string()], words].concat();
+        }
+        let Some((_, templates)) = CHOICES.iter().find(|(name, _)| *name == word) else {
+            return vec![self.word(word)];
         };
         let template = self.pick(templates);
         self.expand(template)
@@ -139,6 +144,33 @@ impl Script {
         match word {
             "key" => format!("{{{}}}{}", self.seed, self.random.random_range(0..4)),
             "field" => self.pick(&["a", "b", "ab", "abc", "b-]", ""]).to_owned(),
+            "member" => match self.random.random_range(0..self.members) {
+                0 => String::new(),
+                1 => "long-".repeat(20),
+                number if number % 2 == 0 => number.to_string(),
+                number => format!("m{number}"),
+            },
+            "(name" | "[name" => word[..1].to_owned() + &self.word("member"),
+            "(whole" => format!("({}", self.word("whole")),
+            "whole" => self.random.random_range(-3..=self.members as i32 / 2).to_string(),
+            "natural" => self.random.random_range(0..=self.members).to_string(),
+            "rising" => {
+                self.last_ms += self.random.random_range(0..2);
+                let sequence = self.pick(&["*", "*", "*", "0", "1"]);
+                format!("{}-{sequence}", self.last_ms)
+            }
+            "recent" => {
+                let ms = self.last_ms.saturating_sub(self.random.random_range(0..self.members));
+                format!("{ms}{}", self.pick(&["", "-0", "-0", "-1"]))
+            }
+            "(recent" => format!("({}", self.word("recent")),
+            "absent" => format!("{{{}}}absent", self.seed),
+            "rank" => self.random.random_range(-(self.members as i32)..=self.members as i32).to_string(),
+            // Few digits, since Valkey does not always print the fewest.
+            "quarters" => (f64::from(self.random.random_range(-400..400)) / 4.0).to_string(),
+            "east" => self.degrees(180.0),
+            "north" => self.degrees(85.0),
+            "length" => format!("{:.3}", self.spread() * self.random.random_range(0.0..150.0)),
             "text" => self.pick(&["x", "x", "free", "two\r\nlines", "\0é", ""]).to_owned(),
             // Never a count that would turn an option into a key, which would be in another slot.
             "count" => self.pick(&["1", "1", "0", "-1", "9", "x"]).to_owned(),
@@ -170,6 +202,28 @@ impl Script {
         }
     }
 
+    /// How far a script's places lie from its centre, in degrees.
+    fn spread(&self) -> f64 {
+        [0.05, 2.0, 0.05, 40.0, 2.0][self.seed as usize % 5]
+    }
+
+    /// Some scripts' centres are on the edge of the map, where longitudes wrap.
+    fn degrees(&mut self, most: f64) -> String {
+        let centre = most * [0.0, 0.44, 1.0, -0.9, -0.3, 0.6, -1.0][self.seed as usize % 7];
+        let degrees = centre + self.spread() * self.random.random_range(-1.0..1.0);
+        let beyond = (degrees.abs() - most).max(0.0) * degrees.signum();
+        format!(
+            "{:.6}",
+            if beyond == 0.0 {
+                degrees
+            } else if most == 180.0 {
+                beyond - most * degrees.signum()
+            } else {
+                degrees - 2.0 * beyond
+            }
+        )
+    }
+
     /// Multiplying by a number coprime to the modulus visits every residue, out of order.
     fn lifetime(&mut self) -> u64 {
         self.lifetimes_drawn += 1;
@@ -189,20 +243,5 @@ impl Iterator for Script {
             self.queue_transaction();
         }
         Some(self.queued.pop_front().unwrap_or_else(|| self.command()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::TEMPLATES;
-
-    #[test]
-    fn every_command_shared_with_valkey_has_a_template() {
-        let shared = tenure_commands::commands()
-            .filter(|command| ["string", "hash", "generic"].contains(&command.group))
-            .filter(|command| command.name != "scan" && !command.name.starts_with("tenure."));
-        for prefix in shared.map(|command| command.name.to_uppercase() + " ") {
-            assert!(TEMPLATES.iter().any(|template| template.starts_with(&prefix)), "{prefix}");
-        }
     }
 }

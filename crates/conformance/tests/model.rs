@@ -100,7 +100,10 @@ fn errors_quote_little_and_escape_it() {
 #[test]
 fn the_manual_lists_every_command() {
     let manual = include_str!("../../../docs/commands.md");
-    for name in tenure_commands::commands().map(|command| command.name.to_uppercase()) {
+    for name in tenure_commands::commands()
+        .filter(|command| !command.is_subcommand())
+        .map(|command| command.name.to_uppercase())
+    {
         assert!(manual.contains(&format!("`{name}`")), "{name}");
     }
 }

@@ -8,7 +8,7 @@ use tenure_resp::{Protocol, Request};
 
 use crate::interpreter::CHUNK_NAME;
 use crate::pause::{self, with_context};
-use crate::{from_reply, json, metered, strings, to_reply};
+use crate::{from_reply, json, metered, strings};
 
 /// How far up the stack the script's own frame can be, from inside a built-in function.
 const BUILTIN_LEVELS: usize = 8;
@@ -152,7 +152,9 @@ fn command(lua: &Lua, (arguments, count): (Table, usize)) -> Result<(Value, bool
                 joined.extend_from_slice(&text);
             }
             Value::Integer(number) => joined.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
-            Value::Number(number) => joined.extend_from_slice(to_reply::shortest(number).as_bytes()),
+            Value::Number(number) => {
+                joined.extend_from_slice(tenure_commands::double_text(number).as_bytes())
+            }
             _ => return refuse("-ERR Command arguments must be strings or integers\r\n"),
         }
         ends.push(joined.len());

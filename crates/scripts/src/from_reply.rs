@@ -16,6 +16,10 @@ pub(crate) fn read(lua: &Lua, input: &mut &[u8]) -> Result<Value> {
         Element::Status(text) => tagged("ok", Value::String(lua.create_string(text)?)),
         Element::Error(text) => tagged("err", Value::String(lua.create_string(text)?)),
         Element::Integer(number) => Ok(Value::Number(number as f64)),
+        Element::Double(text) => {
+            let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
+            tagged("double", Value::Number(number.expect("a command writes only numbers")))
+        }
         Element::Bulk(content) => {
             pause::copying(content.len(), rest.len())?;
             lua.create_string(content).map(Value::String)
@@ -31,9 +35,18 @@ pub(crate) fn read(lua: &Lua, input: &mut &[u8]) -> Result<Value> {
         Element::Map(length) => {
             let map = lua.create_table_with_capacity(0, length)?;
             for _ in 0..length {
+                pause::work(1, input.len())?;
                 map.raw_set(read(lua, input)?, read(lua, input)?)?;
             }
             tagged("map", Value::Table(map))
+        }
+        Element::Set(length) => {
+            let set = lua.create_table_with_capacity(0, length)?;
+            for _ in 0..length {
+                pause::work(1, input.len())?;
+                set.raw_set(read(lua, input)?, true)?;
+            }
+            tagged("set", Value::Table(set))
         }
         _ => unreachable!("no command that a script can call replies with {element:?}"),
     }

@@ -1,6 +1,7 @@
 //! A script's result as a reply.
 
 use mlua::{Result, Table, Value};
+use tenure_commands::double_text;
 use tenure_resp::{Protocol, Reply};
 
 use crate::pause::{self, with_context};
@@ -38,8 +39,7 @@ fn write_table(table: &Table, reply: &mut Reply<'_>, depth: usize) -> Result<()>
         pause::copying(text.as_bytes().len(), reply.position())?;
         write_line(b"+", &text.as_bytes(), reply);
     } else if let Some(number) = as_number(&field("double")?) {
-        let text = shortest(number);
-        if is_resp3 { write_line(b",", text.as_bytes(), reply) } else { reply.bulk(text) }
+        reply.double(&double_text(number));
     } else if let Value::String(digits) = field("big_number")? {
         let digits = digits.as_bytes();
         pause::copying(digits.len(), reply.position())?;
@@ -99,17 +99,4 @@ fn write_line(kind: &[u8], text: &[u8], reply: &mut Reply<'_>) {
 /// So that a script cannot forge a second reply.
 fn one_line(text: &[u8]) -> Vec<u8> {
     text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }).collect()
-}
-
-/// The fewest digits that give the number back, with an exponent where Valkey uses one.
-pub(crate) fn shortest(number: f64) -> String {
-    if number.fract() == 0.0 && number.abs() <= (1u64 << 62) as f64 {
-        return (number as i64).to_string();
-    }
-    let scientific = format!("{number:e}");
-    let Some((digits, exponent)) = scientific.split_once('e') else { return scientific.to_lowercase() };
-    let exponent: i32 = exponent.parse().expect("it was just written");
-    let decimals = digits.bytes().filter(u8::is_ascii_digit).count() as i32 - 1 - exponent;
-    let is_plain = if decimals <= 0 { decimals > -8 } else { decimals < 7 || exponent.abs() < 4 };
-    if is_plain { number.to_string() } else { format!("{digits}e{exponent:+}") }
 }

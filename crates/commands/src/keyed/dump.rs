@@ -10,8 +10,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{integer, store};
 use crate::failure::{Failure, Outcome};
-use crate::fields::{Fields, UnreadableHash};
-use crate::{Call, HASH, STRING, Scope};
+use crate::{Call, Scope, stored};
 
 /// Of a load's arguments.
 const VERSION_AT: usize = 5;
@@ -120,11 +119,7 @@ fn check_version(version: &[u8], keys: &Scope<'_>) -> Outcome {
 fn kind_and_deadline(request: &Request) -> Result<(u8, Option<u64>), Failure> {
     let deadline_ms = u64::try_from(integer(request.argument(3))?);
     let deadline_ms = deadline_ms.map_err(|_| Failure::InvalidExpireTime("tenure.load"))?;
-    let kind = match u8::try_from(integer(request.argument(2))?) {
-        Ok(STRING) => STRING,
-        Ok(HASH) if Fields::decode(request.argument(4))?.has_distinct_names() => HASH,
-        Ok(HASH) => return Err(UnreadableHash.into()),
-        _ => return Err(Failure::Other("this release does not know that kind of value")),
-    };
+    let kind = u8::try_from(integer(request.argument(2))?).unwrap_or(u8::MAX);
+    stored::check(kind, request.argument(4))?;
     Ok((kind, Some(deadline_ms).filter(|&deadline_ms| deadline_ms != 0)))
 }

@@ -101,6 +101,8 @@ pub(crate) fn hscan(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
             pattern = Some(operand()?);
         } else if is(option, "novalues") {
             items_each = 1;
+        } else if is(option, "noscores") {
+            return Err(Failure::Other("NOSCORES option can only be used in ZSCAN"));
         } else if !is(option, "count") || integer(operand()?)? < 1 {
             return Err(Failure::Syntax);
         }

@@ -1,15 +1,31 @@
 //! The keyed commands, a file for each family, and the checks that they share.
 
+mod arguments;
+pub(crate) mod bitfield;
+pub(crate) mod bitmap;
+pub(crate) mod combine;
 pub(crate) mod counter;
 mod deadline;
 pub(crate) mod dump;
 pub(crate) mod expire;
 pub(crate) mod generic;
+pub(crate) mod geo;
 pub(crate) mod hash_read;
 pub(crate) mod hash_write;
+pub(crate) mod hyperloglog;
+pub(crate) mod lcs;
+pub(crate) mod list;
+pub(crate) mod object;
+mod sample;
+mod scan;
 pub(crate) mod set;
+pub(crate) mod sets;
+pub(crate) mod sort;
+pub(crate) mod sorted;
+pub(crate) mod stream;
 pub(crate) mod string;
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -21,6 +37,8 @@ use crate::{Entry, Rejection, Scope};
 /// Naming one large value many times would otherwise let a small request ask for a reply of any size.
 const MAX_REPLY_BYTES: usize = 64 * 1024 * 1024;
 const SHORT_REPLY_BYTES: usize = 64 << 10;
+const SORTED_AT_ONCE: usize = 4096;
+const COMPARISON_EFFORT: usize = 8;
 
 /// The first key's entry, which must be of `kind` if it exists.
 #[inline]
@@ -85,4 +103,16 @@ fn integer(text: &[u8]) -> Outcome<i64> {
 #[inline]
 fn is(argument: &[u8], keyword: &str) -> bool {
     argument.eq_ignore_ascii_case(keyword.as_bytes())
+}
+
+/// Sorts with pauses.
+fn sort_by<T>(items: &mut [T], keys: &Scope<'_>, order: &impl Fn(&T, &T) -> Ordering) -> Outcome {
+    if items.len() <= SORTED_AT_ONCE {
+        keys.work(items.len() * COMPARISON_EFFORT * 8)?;
+        items.sort_unstable_by(order);
+        return Ok(());
+    }
+    keys.work(items.len() * COMPARISON_EFFORT)?;
+    let (lower, _, higher) = items.select_nth_unstable_by(items.len() / 2, order);
+    sort_by(lower, keys, order).and_then(|()| sort_by(higher, keys, order))
 }

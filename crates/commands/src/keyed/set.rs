@@ -8,8 +8,8 @@ use tenure_resp::{Reply, Request, parse_integer};
 use super::deadline::Unit;
 use super::string::string_value;
 use super::{check_size, is, put_unless_past, store, whole_pairs};
-use crate::command::declared_pairs;
 use crate::failure::{Failure, Outcome};
+use crate::key_positions::declared_pairs;
 use crate::{Access, STRING, Scope};
 
 #[derive(Clone, Copy)]

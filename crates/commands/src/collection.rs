@@ -1,0 +1,127 @@
+//! A key's collection, from opening it to storing it.
+//!
+//! A command opens its keys, reads and changes them, finishes them all, and only then stores any.
+
+use std::ops::{Deref, DerefMut};
+
+use tenure_collections::{Collection, Error, Map, PageId, Pages, Update};
+
+use crate::failure::{Failure, Outcome};
+use crate::{STREAM, Scope};
+
+/// Every type keeps one entry for each of its members in this map.
+pub(crate) const MEMBERS: Map = 0;
+
+impl Pages for Scope<'_> {
+    fn page(&self, _: PageId) -> Result<&[u8], Error> {
+        Err(Error::Damaged)
+    }
+
+    fn max_record_bytes(&self) -> usize {
+        self.max_value_bytes()
+    }
+
+    #[inline]
+    fn work(&self, bytes: usize) -> Result<(), Error> {
+        self.hold(bytes)
+    }
+}
+
+pub(crate) struct Open<'a> {
+    collection: Collection<'a>,
+    key: usize,
+    pub kind: u8,
+    pub deadline_ms: Option<u64>,
+    /// Whether the key held anything.
+    pub exists: bool,
+    /// Whether what it held is gone, even if the collection is not changed.
+    replaces: bool,
+}
+
+#[must_use]
+pub(crate) struct Finished {
+    key: usize,
+    change: Change,
+}
+
+enum Change {
+    None,
+    Delete,
+    Put { kind: u8, deadline_ms: Option<u64>, update: Update },
+}
+
+impl<'a> Open<'a> {
+    /// An absent key opens as an empty collection.
+    #[inline]
+    pub fn existing(keys: &'a Scope<'_>, key: usize, kind: u8) -> Outcome<Open<'a>> {
+        let (collection, deadline_ms, exists) = match keys.get(key) {
+            None => (Collection::new(keys), None, false),
+            Some(entry) if entry.kind != kind => return Err(Failure::WrongType),
+            Some(entry) => (Collection::open(entry.value, keys)?, entry.deadline_ms, true),
+        };
+        Ok(Open { collection, key, kind, deadline_ms, exists, replaces: false })
+    }
+
+    /// An empty collection without a deadline, in place of whatever the key holds.
+    pub fn replacing(keys: &'a Scope<'_>, key: usize, kind: u8) -> Open<'a> {
+        let (collection, exists) = (Collection::new(keys), keys.get(key).is_some());
+        Open { collection, key, kind, deadline_ms: None, exists, replaces: true }
+    }
+
+    /// For a value that no key holds.
+    pub fn keyless(collection: Collection<'a>, kind: u8) -> Open<'a> {
+        Open { collection, key: 0, kind, deadline_ms: None, exists: false, replaces: true }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.collection.len(MEMBERS)
+    }
+
+    /// A collection that has lost its last member is deleted, unless it is a stream.
+    pub fn finish(self) -> Outcome<Finished> {
+        let change = if !self.replaces && !self.collection.is_changed() {
+            Change::None
+        } else if self.count() > 0 || self.kind == STREAM {
+            Change::Put { kind: self.kind, deadline_ms: self.deadline_ms, update: self.collection.finish()? }
+        } else if self.exists {
+            Change::Delete
+        } else {
+            Change::None
+        };
+        Ok(Finished { key: self.key, change })
+    }
+}
+
+impl<'a> Deref for Open<'a> {
+    type Target = Collection<'a>;
+
+    fn deref(&self) -> &Collection<'a> {
+        &self.collection
+    }
+}
+
+impl DerefMut for Open<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.collection
+    }
+}
+
+impl Finished {
+    /// It never fails, but is what a handler ends with.
+    pub fn store(self, keys: &mut Scope<'_>) -> Outcome {
+        match self.change {
+            Change::None => {}
+            Change::Delete => keys.delete(self.key),
+            Change::Put { kind, deadline_ms, update } => {
+                assert!(update.pages.is_empty(), "a scope has no pages");
+                keys.put(self.key, kind, deadline_ms, update.head);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Stored bytes of a known length.
+pub(crate) fn exactly<const LENGTH: usize>(bytes: &[u8]) -> Result<[u8; LENGTH], Error> {
+    bytes.try_into().map_err(|_| Error::Damaged)
+}

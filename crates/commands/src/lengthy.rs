@@ -1,0 +1,161 @@
+//! A call that takes more than a step.
+//!
+//! Handlers are plain functions that [count their work](Scope::work). One that counts too much is cut short, and
+//! begins again here, on a machine stack of its own, from which it can pause. It borrows nothing meanwhile: it has
+//! its own handles on its keys' values, and its own reply. Its changes are made when it has ended, so it may be
+//! dropped at any pause. A handler that counts its work must therefore not read a key after it has changed one.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use corosensei::stack::DefaultStack;
+use corosensei::{Coroutine, CoroutineResult, Yielder};
+use tenure_resp::{Protocol, Reply};
+
+use crate::{Call, Entry, Keyspace, Scope};
+
+/// Pages that stay untouched cost nothing.
+const STACK_BYTES: usize = 1 << 20;
+const COPIED_AT_ONCE: usize = 1 << 20;
+
+/// A kind, a deadline and a value, or `None` for an absent key.
+type State = Option<(u8, Option<u64>, Bytes)>;
+/// `None` ends the call.
+type Answer = Option<u64>;
+
+enum Question {
+    /// May it go on, holding this many bytes?
+    Pause(usize),
+    Now,
+    HasPassed(u64),
+}
+
+struct Ended {
+    reply: BytesMut,
+    changes: Vec<(usize, State)>,
+}
+
+pub(crate) struct Lengthy {
+    handler: Coroutine<Answer, Question, Ended>,
+    /// Once the handler has ended.
+    unwritten: BytesMut,
+}
+
+impl Lengthy {
+    pub fn begin(
+        call: &Call,
+        keys: &impl Keyspace,
+        first: usize,
+        protocol: Protocol,
+        is_alone: bool,
+    ) -> io::Result<Lengthy> {
+        // A value that is named many times is copied once at most.
+        let mut by_name = BTreeMap::new();
+        let state = |key| keys.get(key).map(|entry| (entry.kind, entry.deadline_ms, keys.bytes(key)));
+        let states = (0..call.key_count())
+            .map(|key| by_name.entry(call.key(key)).or_insert_with(|| state(first + key)).clone())
+            .collect();
+        let (call, max_value_bytes, random) = (call.clone(), keys.max_value_bytes(), keys.random());
+        let handler = Coroutine::with_stack(DefaultStack::new(STACK_BYTES)?, move |yielder, _| {
+            let mut keys = Detached { yielder, states, changes: Vec::new(), max_value_bytes, random };
+            let (mut reply, pause) =
+                (BytesMut::new(), |bytes| yielder.suspend(Question::Pause(bytes)).is_some());
+            let mut scope = Scope::new(&mut keys, 0, None);
+            scope.pause = Some(&pause);
+            scope.is_alone = is_alone;
+            call.execute_in(&mut scope, &mut Reply::new(&mut reply, protocol));
+            Ended { reply, changes: keys.changes }
+        });
+        Ok(Lengthy { handler, unwritten: BytesMut::new() })
+    }
+
+    /// Returns the bytes that it holds, or `None` once its changes are made and its reply is written.
+    pub fn step(&mut self, keys: &mut impl Keyspace, first: usize, reply: &mut Reply<'_>) -> Option<usize> {
+        let mut answer = 0;
+        while !self.handler.done() {
+            match self.handler.resume(Some(answer)) {
+                CoroutineResult::Yield(Question::Pause(held_bytes)) => return Some(held_bytes),
+                CoroutineResult::Yield(Question::Now) => answer = keys.now_ms(),
+                CoroutineResult::Yield(Question::HasPassed(ms)) => answer = keys.has_passed(ms).into(),
+                CoroutineResult::Return(ended) => {
+                    self.unwritten = ended.reply;
+                    for (key, state) in ended.changes {
+                        match state {
+                            Some((kind, deadline_ms, value)) => {
+                                keys.put(first + key, kind, deadline_ms, value)
+                            }
+                            None => keys.delete(first + key),
+                        }
+                    }
+                }
+            }
+        }
+        let length = self.unwritten.len().min(COPIED_AT_ONCE);
+        reply.raw(&self.unwritten[..length]);
+        self.unwritten.advance(length);
+        (!self.unwritten.is_empty()).then_some(self.unwritten.len())
+    }
+}
+
+/// A release build cannot unwind the handler's frames, so it is made to return.
+impl Drop for Lengthy {
+    fn drop(&mut self) {
+        while !self.handler.done() {
+            self.handler.resume(None);
+        }
+    }
+}
+
+struct Detached<'a> {
+    yielder: &'a Yielder<Answer, Question>,
+    states: Vec<State>,
+    changes: Vec<(usize, State)>,
+    max_value_bytes: usize,
+    random: u64,
+}
+
+impl Detached<'_> {
+    fn state(&self, key: usize) -> &State {
+        assert!(self.changes.is_empty(), "a handler read a key after it had changed one");
+        &self.states[key]
+    }
+}
+
+impl Keyspace for Detached<'_> {
+    fn now_ms(&self) -> u64 {
+        self.yielder.suspend(Question::Now).unwrap_or(0)
+    }
+
+    fn has_passed(&self, deadline_ms: u64) -> bool {
+        self.yielder.suspend(Question::HasPassed(deadline_ms)) == Some(1)
+    }
+
+    fn get(&self, key: usize) -> Option<Entry<'_>> {
+        self.state(key).as_ref().map(|&(kind, deadline_ms, ref value)| Entry { kind, deadline_ms, value })
+    }
+
+    fn bytes(&self, key: usize) -> Bytes {
+        self.state(key).as_ref().expect("the key is present").2.clone()
+    }
+
+    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+        self.changes.push((key, Some((kind, deadline_ms, value))));
+    }
+
+    fn delete(&mut self, key: usize) {
+        self.changes.push((key, None));
+    }
+
+    fn version(&self, _: usize) -> u128 {
+        unreachable!("no command that counts its work asks for a version")
+    }
+
+    fn max_value_bytes(&self) -> usize {
+        self.max_value_bytes
+    }
+
+    fn random(&self) -> u64 {
+        self.random
+    }
+}
