@@ -2,9 +2,6 @@ use crate::Rejection;
 use crate::fields::UnreadableHash;
 use crate::glob::PatternTooLong;
 
-/// The `CHANGED` of an owner that knows it for certain.
-pub const WRITTEN_SINCE: &str = "CHANGED the key has been written since that version";
-
 /// Why a keyed command failed. Displays as the error reply, in Valkey's words where it has them, because
 /// applications match on them.
 #[derive(Debug, thiserror::Error)]
@@ -25,8 +22,6 @@ pub(crate) enum Failure {
     ReplyTooLarge(usize),
     #[error("CHANGED the key may have been written since that version")]
     Changed,
-    #[error("{WRITTEN_SINCE}")]
-    Written,
     #[error("ERR Unsupported option {0}")]
     UnsupportedOption(Box<str>),
     #[error(transparent)]

@@ -36,10 +36,6 @@ pub trait Keyspace {
     fn delete(&mut self, key: usize);
     /// Two executions get the same one only if the key was not written between them.
     fn version(&self, key: usize) -> u128;
-    /// Whether `version`, which the key no longer has, is known to have been ended by a request for that key.
-    fn was_written_since(&self, _key: usize, _version: u128) -> bool {
-        false
-    }
     fn max_value_bytes(&self) -> usize;
     /// For the commands that choose at random. Another execution may choose otherwise.
     fn random(&self) -> u64;

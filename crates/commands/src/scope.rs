@@ -123,10 +123,6 @@ impl<'a> Scope<'a> {
         self.keys.version(self.first + key)
     }
 
-    pub fn was_written_since(&self, key: usize, version: u128) -> bool {
-        self.keys.was_written_since(self.first + key, version)
-    }
-
     #[inline]
     pub fn max_value_bytes(&self) -> usize {
         self.keys.max_value_bytes()

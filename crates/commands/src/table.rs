@@ -107,7 +107,6 @@ pub(crate) const ROWS: &[Command] = &[
     keyed("generic", "pttl", 2, First, Read, expire::pttl, "Read the milliseconds that a key has left").using(Presence),
     keyed("generic", "expiretime", 2, First, Read, expire::expiretime, "Read a key's deadline in Unix seconds").using(Presence),
     keyed("generic", "pexpiretime", 2, First, Read, expire::pexpiretime, "Read a key's deadline in Unix milliseconds").using(Presence),
-    keyed("generic", "tenure.digest", 2, First, Update, dump::digest, "Read a key's deadline and a hash of its value, after all writes that have begun"),
     keyed("generic", "tenure.dump", 2, First, Read, dump::dump, "Read a key's kind, deadline and stored value at one instant"),
     keyed("generic", "tenure.load", -5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned").using(Presence),
     keyed("generic", "tenure.loadnx", -5, First, Update, dump::loadnx, "Write a key from what TENURE.DUMP returned, if it is absent").using(Presence),

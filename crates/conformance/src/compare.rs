@@ -4,7 +4,7 @@ use std::mem;
 use tenure_resp::Value;
 
 use crate::script::TIME_STEP_SECONDS;
-use crate::{Answer, Script, Server};
+use crate::{Script, Server};
 
 const SHOWN_COMMANDS: usize = 12;
 /// Of each command and reply in a report.
@@ -30,7 +30,8 @@ pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &
             }
             (ours, theirs) => agree(&command, ours, theirs),
         };
-        let same = same && markers(&ours) == markers(&theirs) || would_wait(&ours.value, &theirs.value);
+        let same = same && (ours.marker, &ours.markers) == (theirs.marker, &theirs.markers)
+            || would_wait(&ours.value, &theirs.value);
         history.truncate(SHOWN_COMMANDS - 1);
         history.push_front((command.clone(), theirs.value.clone()));
         assert!(
@@ -40,8 +41,8 @@ pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &
                 history.iter().rev().map(|(command, reply)| shortened(format!("{command:?} -> {reply:?}")))
             )
             .join("\n"),
-            shortened(format!("{ours:?}")),
-            shortened(format!("{theirs:?}")),
+            shortened(format!("{} {:?}", ours.markers.escape_ascii(), ours.value)),
+            shortened(format!("{} {:?}", theirs.markers.escape_ascii(), theirs.value)),
         );
         match (theirs.value.as_text(), &command[0][..]) {
             (Some("QUEUED"), _) | (Some("OK"), "MULTI") => queued.push(command),
@@ -56,19 +57,16 @@ fn shortened(text: String) -> String {
     text.chars().take(SHOWN_LETTERS).collect()
 }
 
-/// Some replies are in no order.
-fn markers(answer: &Answer) -> Vec<u8> {
-    let mut markers = answer.markers.clone().into_bytes();
-    markers[1..].sort_unstable();
-    markers
-}
-
 /// A polygon cannot cross the meridian of 180°. A range of names means nothing among different scores, and what a large set in Valkey makes of it is chance.
 fn is_unspecified(command: &[String], valkey: &mut impl Server, is_in_transaction: bool) -> bool {
     let has_degrees =
         |sign: f64| command.iter().any(|word| word.parse().is_ok_and(|degrees: f64| degrees * sign > 100.0));
     if command.iter().any(|word| word == "BYPOLYGON") && has_degrees(1.0) && has_degrees(-1.0) {
         return true;
+    }
+    // Its error leaves no new consumer behind.
+    if command[0].eq_ignore_ascii_case("XREADGROUP") && command.iter().any(|word| word == "BLOCK") {
+        return !is_in_transaction;
     }
     let is_by_name = command[0].to_uppercase().contains("LEX") || command.iter().any(|word| word == "BYLEX");
     let Some(key) = command.get(1).filter(|_| is_by_name) else { return false };

@@ -7,18 +7,20 @@ use tenure_resp::{Element, ReplyParser, Value, write_request};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Answer {
-    /// The first byte of each element, which tells a map from an array and one null from another.
-    pub markers: String,
+    /// The reply's first byte, which tells a map from an array and one null from another.
+    pub marker: char,
+    /// Those of all its elements, sorted, since some replies are in no order.
+    pub markers: Vec<u8>,
     pub value: Value,
 }
 
 impl Answer {
     /// `None` if it is not whole yet.
     pub(crate) fn parse(reply: &[u8]) -> Option<Answer> {
-        let (mut markers, mut rest, mut lacking) = (String::new(), reply, 1);
+        let (mut markers, mut rest, mut lacking) = (Vec::new(), reply, 1);
         while lacking > 0 {
             let (element, after) = Element::parse(rest).expect("the reply is RESP")?;
-            markers.push(rest[0].into());
+            markers.push(rest[0]);
             lacking += match element {
                 Element::Array(length) | Element::Set(length) => length,
                 Element::Map(pairs) => 2 * pairs,
@@ -28,7 +30,8 @@ impl Answer {
         }
         assert!(rest.is_empty(), "one command got more than one reply");
         let value = ReplyParser::default().parse(&mut reply.into()).expect("the reply is RESP")?;
-        Some(Answer { markers, value })
+        markers.sort_unstable();
+        Some(Answer { marker: reply[0].into(), markers, value })
     }
 }
 

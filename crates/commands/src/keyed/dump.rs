@@ -6,7 +6,6 @@
 //! answer if it is sent again.
 
 use tenure_resp::{Reply, Request, parse_integer};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{integer, store};
 use crate::failure::{Failure, Outcome};
@@ -50,23 +49,6 @@ pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> 
     Ok(())
 }
 
-/// Answers `[deadline, digest]`, or null. It counts as an update, since a read may precede a write that is being saved.
-pub(crate) fn digest(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    let Some(entry) = keys.get(0) else {
-        reply.null();
-        return Ok(());
-    };
-    reply.array(2);
-    reply.integer(entry.deadline_ms.unwrap_or(0) as i64);
-    reply.bulk(digest_of(entry.kind, entry.value));
-    Ok(())
-}
-
-/// What `TENURE.DIGEST` gives for a stored value.
-pub fn digest_of(kind: u8, value: &[u8]) -> String {
-    format!("{:x}", xxh3_128_with_seed(value, kind.into()))
-}
-
 /// `TENURE.VERSION key`. It needs no old value, and so counts as an overwrite.
 pub(crate) fn version(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.bulk(version_text(keys));
@@ -108,12 +90,7 @@ fn version_text(keys: &Scope<'_>) -> String {
 }
 
 fn check_version(version: &[u8], keys: &Scope<'_>) -> Outcome {
-    if version == version_text(keys).as_bytes() {
-        return Ok(());
-    }
-    let version = str::from_utf8(version).ok().and_then(|text| u128::from_str_radix(text, 16).ok());
-    let was_written = version.is_some_and(|version| keys.was_written_since(0, version));
-    Err(if was_written { Failure::Written } else { Failure::Changed })
+    if version == version_text(keys).as_bytes() { Ok(()) } else { Err(Failure::Changed) }
 }
 
 fn kind_and_deadline(request: &Request) -> Result<(u8, Option<u64>), Failure> {
