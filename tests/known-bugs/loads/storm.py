@@ -208,9 +208,11 @@ class World:
     def say(self, what: str) -> None:
         self.events.append((time.time(), what))
         lines = [
-            f"{h.address} {h.ip}:{PORT + 1} {int(not (h.frozen or h.sick))}\n"
+            f"{h.ip}:{port} {h.ip}:{PORT + 1} {int(not (h.frozen or h.sick))}\n"
             for h in self.compute
             if h.up() and not h.leaving
+            # Further threads pass over the any-key port.
+            for port in [PORT, *range(PORT + 2, PORT + 1 + int(h.words[h.words.index("--threads") + 1]))]
         ]
         (self.folder / "nodes.new").write_text("".join(lines))
         (self.folder / "nodes.new").rename(self.folder / "nodes")
