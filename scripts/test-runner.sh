@@ -8,7 +8,7 @@ set -euo pipefail
 # Only tests are built into deps/.
 if [[ $1 == */deps/* ]]; then
     export RUST_TEST_THREADS=${RUST_TEST_THREADS:-$((($(nproc) + 3) / 4))}
-    free_gib=$(($(df --output=avail --block-size=M /dev/shm | tail -1) / 1024))
+    free_gib=$(df --output=avail --block-size=1G /dev/shm | tail -1)
     # Memory nodes write with O_DIRECT, which tmpfs has had since Linux 6.6.
     if [ -z "${TMPDIR:-}" ] && ((free_gib >= 2 * RUST_TEST_THREADS + 2)) && probe=$(mktemp --tmpdir=/dev/shm); then
         dd if=/dev/zero of="$probe" bs=4k count=1 oflag=direct 2>/dev/null && export TMPDIR=/dev/shm
