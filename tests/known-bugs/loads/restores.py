@@ -1,7 +1,7 @@
 """Restores and imports, one after another, each through one kind of fault. Each must exit 0 and leave an exact copy.
 
 Settings are NAME=VALUE words: seed, seconds, keys, threads, modes (as plain,overwrite), faults (as kill,cut), and
-app (scan lists keys meanwhile; write deletes or replaces each key that it sees restored, and then exit 1 is allowed).
+app (scan lists keys meanwhile; write deletes or replaces each key that it sees restored).
 """
 
 import signal
@@ -135,7 +135,7 @@ def case(lab, _):
         print(mode, fault, was_running, f"{now() - began:.1f} s: exit {status}, {len(wrong)} wrong", shown, flush=True)
         if status:
             print("   ", said[0][:200], said[-1][:300], flush=True)
-        if wrong or status and APP != "write":
+        if wrong or status:
             bad.append((mode, fault))
     return judge(not bad, f"of {runs} runs, these failed: {bad}")
 
