@@ -13,7 +13,7 @@ use rand::RngExt;
 use crate::command::{Answer, Command, NO_SUCH_KEY, Request, Side};
 use crate::record::{Operation, Outcome};
 use crate::recording::Shared;
-use crate::traffic::{FIRST_SENTRY_GROUP, Traffic, read_everything};
+use crate::traffic::{FIRST_SENTRY_GROUP, Traffic, read_collections, read_everything};
 use crate::wire::{Connection, Reply, SlotMap, slot};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -72,7 +72,11 @@ impl<'a> Client<'a> {
             shared,
             number,
             role,
-            traffic: Traffic::new(shared.options.seed ^ number as u64, shared.options.largest_value),
+            traffic: Traffic::new(
+                shared.options.seed ^ number as u64,
+                shared.options.largest_value,
+                shared.options.collections,
+            ),
             map: SlotMap::default(),
             maps_asked_for: 0,
             post: FIRST_SENTRY_GROUP,
@@ -113,8 +117,12 @@ impl<'a> Client<'a> {
     }
 
     pub fn read_back(&mut self, group: u32, deadline: Instant) -> bool {
-        self.send(vec![(group, read_everything())]).is_none()
-            || self.insist(group, &read_everything(), || Instant::now() < deadline)
+        let mut reads =
+            [read_everything()].into_iter().chain(self.shared.options.collections.then(read_collections));
+        reads.all(|read| {
+            self.send(vec![(group, read.clone())]).is_none()
+                || self.insist(group, &read, || Instant::now() < deadline)
+        })
     }
 
     /// A group is back when it takes a write. Reads go first, because unanswered ones do not slow the check.

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::collection::{self, Action, Collection, Kind};
 use crate::text::{self, Piece, Text};
 use crate::wire::Reply;
 
-/// The two plain strings of a group. It also has a counter, a hash, and a lock that expires.
+/// The two plain strings of a group. It also has a counter, a hash, a lock that expires, and two of each collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Side {
     Left,
@@ -21,7 +22,7 @@ impl Side {
 /// An error that is an answer, not a refusal: it says that `RENAME` found nothing.
 pub const NO_SUCH_KEY: &str = "ERR no such key";
 pub const FIELDS: [&str; 3] = ["x", "y", "z"];
-const LOCK_KEY: u8 = 1 << 4;
+const LOCK_KEY: u16 = 1 << 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -59,6 +60,7 @@ pub enum Command {
     },
     SetDeadline(u64),
     Persist,
+    Collection(Kind, Side, Action),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ pub enum Answer {
     Number(i64),
     Text(Text),
     List(Vec<Answer>),
+    Members(Collection),
     /// No command is ever rightly answered so.
     Garbled(String),
 }
@@ -124,6 +127,7 @@ impl Command {
             Self::GetDeadline => vec![word("PEXPIRETIME"), key("lock")],
             Self::SetDeadline(unix_ms) => vec![word("PEXPIREAT"), key("lock"), word(&unix_ms.to_string())],
             Self::Persist => vec![word("PERSIST"), key("lock")],
+            Self::Collection(kind, side, action) => action.words(*kind, *side, tag),
             Self::Lock { holder, until_unix_ms, if_absent } => {
                 [word("SET"), key("lock"), holder.bytes(), word("PXAT"), word(&until_unix_ms.to_string())]
                     .into_iter()
@@ -134,7 +138,7 @@ impl Command {
     }
 
     /// One bit for each key that it names.
-    fn keys(&self) -> u8 {
+    fn keys(&self) -> u16 {
         match self {
             Self::Get(side)
             | Self::Length(side)
@@ -159,6 +163,10 @@ impl Command {
             Self::GetLock | Self::GetDeadline | Self::Lock { .. } | Self::SetDeadline(_) | Self::Persist => {
                 LOCK_KEY
             }
+            Self::Collection(kind, side, action) => {
+                let sides = if action.names_both_sides() { 0b11 } else { 1 << *side as u8 };
+                sides << (5 + 2 * *kind as u8)
+            }
         }
     }
 
@@ -177,7 +185,7 @@ impl Command {
                 | Self::GetFields
                 | Self::GetLock
                 | Self::GetDeadline
-        )
+        ) || matches!(self, Self::Collection(.., action) if action.is_read())
     }
 }
 
@@ -189,7 +197,7 @@ impl Request {
         }
     }
 
-    pub fn keys(&self) -> u8 {
+    pub fn keys(&self) -> u16 {
         self.commands().iter().fold(0, |keys, command| keys | command.keys())
     }
 
@@ -215,7 +223,8 @@ impl From<Reply> for Answer {
             Reply::Status(other) | Reply::Error(other) => Self::Garbled(other),
             Reply::Nil => Self::Nil,
             Reply::Integer(number) => Self::Number(number),
-            Reply::Array(replies) => Self::List(replies.into_iter().map(Self::from).collect()),
+            Reply::Array(replies) => collection::read_members(&replies)
+                .unwrap_or_else(|| Self::List(replies.into_iter().map(Self::from).collect())),
             Reply::Bulk(bytes) => {
                 let number = str::from_utf8(&bytes).ok().and_then(|digits| digits.parse().ok());
                 number.map(Self::Number).or_else(|| text::decode(&bytes).map(Self::Text)).unwrap_or_else(

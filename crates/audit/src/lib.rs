@@ -6,6 +6,7 @@
 //! expiry, durability, and that a refused request changes nothing.
 
 mod client;
+mod collection;
 mod command;
 mod linearizability;
 mod model;

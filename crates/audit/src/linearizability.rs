@@ -95,7 +95,7 @@ pub fn explain(operations: &[&Operation], clock_error_ms: u64) -> Result<(), Une
 #[derive(Default)]
 struct PipelineOrder {
     pipeline: (usize, u64),
-    held_keys: u8,
+    held_keys: u16,
 }
 
 impl PipelineOrder {

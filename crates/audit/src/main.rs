@@ -51,6 +51,9 @@ struct Run {
     /// Clients that each time one run of slots. Give the number of partitions, to miss no stuck one
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1024))]
     sentries: u16,
+    /// Also use sorted sets, sets, lists and large hashes, which take about 5 MB of the pool a second
+    #[arg(long)]
+    collections: bool,
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Between a client's pipelines
@@ -81,6 +84,7 @@ fn record(run: Run) -> Result<Record> {
     let mut options = Options {
         clock_error: run.clock_error,
         pause: run.pause,
+        collections: run.collections,
         expected_errors: run.expect_error,
         ..Options::new(run.nodes.clone())
     };

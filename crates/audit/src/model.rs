@@ -1,5 +1,6 @@
 //! What a group of keys does when requests come one at a time.
 
+use crate::collection::{Collection, KINDS};
 use crate::command::{Answer, Command, FIELDS, Request, Side};
 use crate::text::{Piece, Text};
 
@@ -12,6 +13,7 @@ pub struct Group {
     fields: [Option<Piece>; FIELDS.len()],
     /// The holder, and the deadline in Unix milliseconds.
     lock: Option<(Piece, u64)>,
+    collections: [[Collection; 2]; KINDS.len()],
 }
 
 impl Group {
@@ -141,6 +143,9 @@ impl Group {
             Command::Persist => {
                 let expiring = self.lock.as_mut().filter(|lock| lock.1 != NO_DEADLINE);
                 flag(expiring.map(|lock| lock.1 = NO_DEADLINE).is_some())
+            }
+            Command::Collection(kind, side, action) => {
+                action.apply(kind, side, &mut self.collections[kind as usize])
             }
             Command::GetLock => one_piece(self.lock.map(|lock| lock.0)),
             Command::Lock { if_absent: true, .. } if self.lock.is_some() => Answer::Nil,

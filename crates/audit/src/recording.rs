@@ -27,6 +27,8 @@ pub struct Options {
     /// Between a client's pipelines.
     pub pause: Duration,
     pub largest_value: u32,
+    /// Also use sorted sets, sets, lists and large hashes.
+    pub collections: bool,
     /// How far a node's wall clock may be from this machine's.
     pub clock_error: Duration,
     /// Parts of the errors that the caller's faults should cause, besides retry hints.
@@ -44,6 +46,7 @@ impl Options {
             timeout: Duration::from_secs(1),
             pause: Duration::from_millis(1),
             largest_value: 1 << 20,
+            collections: false,
             clock_error: Duration::from_millis(20),
             expected_errors: Vec::new(),
         }

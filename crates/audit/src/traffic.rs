@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::collection::{Action, KINDS};
 use crate::command::{Answer, Command, FIELDS, Request, Side};
 use crate::text::{Piece, Text};
 
@@ -20,6 +21,7 @@ const HOT_GROUP: u32 = u32::MAX;
 pub struct Traffic {
     pub random: SmallRng,
     largest_value: u32,
+    has_collections: bool,
     /// The latest value read from a left string, and its group: something for `IFEQ` to match.
     seen: Option<(u32, Text)>,
 }
@@ -39,9 +41,14 @@ pub fn read_everything() -> Request {
     ])
 }
 
+pub fn read_collections() -> Request {
+    let both = |kind| [Side::Left, Side::Right].map(|side| Command::Collection(kind, side, Action::ReadAll));
+    Request::Transaction(KINDS.into_iter().flat_map(both).collect())
+}
+
 impl Traffic {
-    pub fn new(seed: u64, largest_value: u32) -> Self {
-        Self { random: SmallRng::seed_from_u64(seed), largest_value, seen: None }
+    pub fn new(seed: u64, largest_value: u32, has_collections: bool) -> Self {
+        Self { random: SmallRng::seed_from_u64(seed), largest_value, has_collections, seen: None }
     }
 
     pub fn observe(&mut self, group: u32, request: &Request, answer: &Answer) {
@@ -97,7 +104,18 @@ impl Traffic {
         }
     }
 
+    /// Two times in three, if there are collections.
+    fn on_collection(&mut self, action: fn(&mut SmallRng) -> Action) -> Option<Command> {
+        (self.has_collections && self.random.random_ratio(2, 3)).then(|| {
+            let kind = KINDS[self.random.random_range(0..KINDS.len())];
+            Command::Collection(kind, self.side(), action(&mut self.random))
+        })
+    }
+
     fn read(&mut self) -> Command {
+        if let Some(command) = self.on_collection(Action::random_read) {
+            return command;
+        }
         match self.random.random_range(0..15) {
             0..4 => Command::Get(self.side()),
             4..6 => Command::GetBoth,
@@ -111,6 +129,9 @@ impl Traffic {
     }
 
     fn write(&mut self, unix_ms: u64) -> Command {
+        if let Some(command) = self.on_collection(Action::random_write) {
+            return command;
+        }
         let field = self.random.random_range(0..FIELDS.len());
         match self.random.random_range(0..47) {
             0..6 => Command::Set(self.side(), self.piece()),

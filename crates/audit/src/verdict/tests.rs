@@ -228,7 +228,7 @@ fn brute_force(state: &Group, operations: &[Operation]) -> bool {
 fn the_search_agrees_with_brute_force() {
     let mut counts = [0; 2];
     for seed in 0..5000 {
-        let (mut random, mut traffic) = (SmallRng::seed_from_u64(seed), Traffic::new(seed, 9));
+        let (mut random, mut traffic) = (SmallRng::seed_from_u64(seed), Traffic::new(seed, 9, false));
         let mut state = Group::default();
         let requests = std::iter::repeat_with(|| traffic.burst(Duration::ZERO, 1 << 40).1).flatten();
         let mut operations = Vec::new();
