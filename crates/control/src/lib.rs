@@ -21,6 +21,7 @@ mod elections;
 mod follower;
 mod holder;
 mod inspect;
+mod intake;
 mod listers;
 mod meter;
 mod mover;

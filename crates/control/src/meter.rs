@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tenure_host::{Instant, now, time_behind};
+use tenure_host::{Instant, now, time_behind, time_busy};
 use tenure_pool::{PartitionId, Pool};
 
 use crate::board::cell::REPORT_BYTES;
@@ -30,6 +30,8 @@ const FLARE: u32 = 4;
 const STRAINED: f32 = 500_000.0;
 /// Clients that wait for the slowest worker send to all the others in bursts, so those are strained too, and yet have room.
 const SATURATED: f32 = 900_000.0;
+/// A worker will soon be short once it is busy for this many. That is at about 70% of its capacity (journal/busyness.md).
+const NEAR: f32 = 600_000.0;
 /// The pool holds a worker back once its unfinished requests are this long's worth, and more than a few slow ones.
 const QUEUEING: Duration = Duration::from_millis(20);
 const SHORTEST_QUEUE: usize = 100;
@@ -90,6 +92,7 @@ pub struct Meter {
     slots: BTreeMap<u16, u32>,
     traffic: Gauge,
     behind: Gauge,
+    busy: Gauge,
     gauges: Vec<PartitionGauges>,
 }
 
@@ -99,6 +102,10 @@ fn pool_bytes(pool: &Pool) -> u64 {
 
 fn micros_behind() -> u64 {
     time_behind().as_micros() as u64
+}
+
+fn micros_busy() -> u64 {
+    time_busy().as_micros() as u64
 }
 
 impl Meter {
@@ -116,6 +123,7 @@ impl Meter {
             slots,
             traffic,
             behind,
+            busy: Gauge::new(micros_busy()),
             gauges,
         }
     }
@@ -166,8 +174,9 @@ impl Meter {
         self.gauges = held.into_iter().map(sample).collect();
         self.traffic = self.traffic.sample(pool_bytes(&shared.pool), seconds);
         self.behind = self.behind.sample(micros_behind(), seconds);
+        self.busy = self.busy.sample(micros_busy(), seconds);
 
-        let Meter { gauges, traffic, behind, .. } = self;
+        let Meter { gauges, traffic, behind, busy, .. } = self;
         let report = &mut *shared.heartbeat.report.borrow_mut();
         let counts_pool_work = shared.log.view().plan.counts_pool_work;
         let rate = |PartitionGauges { partition, requests, pool_work }: &_| {
@@ -177,7 +186,7 @@ impl Meter {
         // Not smoothed, because slots' rates are not: else a load that is rising would make slots seem hot.
         report.requests_per_second =
             gauges.iter().map(|latest| latest.requests.latest_per_second).sum::<f32>() as u32;
-        let limit = limit(behind, holder.unfinished_requests(), report.requests_per_second);
+        let limit = limit(behind, busy, holder.unfinished_requests(), report.requests_per_second);
         report.effort = Effort { limit, counts_pool_work };
         report.pool_bytes_per_second = traffic.per_second as u64;
         report.busy_slots = busiest(slots, seconds);
@@ -198,7 +207,7 @@ impl Meter {
 }
 
 /// The latest sample counts at once, since the planner believes rates until it hears of a limit.
-fn limit(behind: &Gauge, unfinished: usize, requests_per_second: u32) -> Limit {
+fn limit(behind: &Gauge, busy: &Gauge, unfinished: usize, requests_per_second: u32) -> Limit {
     let behind = behind.per_second.max(behind.latest_per_second);
     let is_queueing =
         unfinished >= SHORTEST_QUEUE.max((requests_per_second as f32 * QUEUEING.as_secs_f32()) as usize);
@@ -206,6 +215,7 @@ fn limit(behind: &Gauge, unfinished: usize, requests_per_second: u32) -> Limit {
         (true, true) => Limit::Processor,
         (true, false) => Limit::Strain,
         (false, true) => Limit::Pool,
+        (false, false) if busy.per_second >= NEAR => Limit::Near,
         (false, false) => Limit::None,
     }
 }
@@ -277,10 +287,12 @@ mod tests {
     fn a_queue_is_a_limit_only_if_it_is_long_for_the_rate() {
         let idle = Gauge::new(0);
         let limits =
-            [(900, 200_000), (15_000, 20_000), (5, 10)].map(|(queue, rate)| limit(&idle, queue, rate));
+            [(900, 200_000), (15_000, 20_000), (5, 10)].map(|(queue, rate)| limit(&idle, &idle, queue, rate));
         assert_eq!(limits, [Limit::None, Limit::Pool, Limit::None]);
-        let after = |behind| limit(&idle.sample(0, 0.1).sample(0, 0.1).sample(behind, 0.1), 0, 0);
+        let after = |behind| limit(&idle.sample(0, 0.1).sample(0, 0.1).sample(behind, 0.1), &idle, 0, 0);
         assert_eq!([70_000, 95_000].map(after), [Limit::Strain, Limit::Processor]);
+        let when_busy = |micros| limit(&idle, &idle.sample(micros, 0.1), 0, 0);
+        assert_eq!([50_000, 65_000].map(when_busy), [Limit::None, Limit::Near]);
     }
 
     #[test]

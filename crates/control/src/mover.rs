@@ -1,4 +1,4 @@
-//! Carries out the plan's moves and the watch's takeovers, all partitions at once.
+//! Carries out the watch's takeovers, all at once, and the plan's moves as this worker has room for them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use tenure_host::{Instant, hooks, now, random_below, spawn, timeout};
 use tenure_pool::PartitionId;
 
 use crate::holder::Holder;
+use crate::intake::Intake;
 use crate::plan::Placement;
 use crate::shared::{Shared, Stats};
 use crate::succession::timing::OUT_OF_REACH;
@@ -19,8 +20,11 @@ use crate::worker::{CellId, State};
 /// How long a giver waits for an offer before it looks at the plan again.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How long an offer stands while the plan wants it. One that is withdrawn just as it is accepted costs a takeover, and
-/// the next attempt reads everything again, so it outlasts a giver that is busy or has a checkpoint to end.
-const OFFER_LIFE: Duration = Duration::from_secs(5);
+/// the next attempt reads everything again, so it outlasts a giver that is busy or has a checkpoint to end. It runs out
+/// only where the two reach different seats.
+const OFFER_LIFE: Duration = Duration::from_secs(15);
+/// A receiver whose attempts have failed for this long leaves its moves to others.
+const FUTILE: Duration = Duration::from_secs(2);
 /// A giver may accept it for this long after the plan has changed.
 const LATE_GIVER: Duration = PATIENCE.saturating_mul(2);
 /// The pause before the same move is tried again, and the most that failures stretch it to.
@@ -54,6 +58,8 @@ impl Duty {
 struct Attempt {
     duty: Duty,
     pause: Duration,
+    /// When the first in a row of such attempts began.
+    first_began: Instant,
     /// `None` while it runs.
     ended: Option<Instant>,
 }
@@ -64,13 +70,14 @@ pub struct Mover<H> {
     /// In order of partition.
     duties: RefCell<Vec<(PartitionId, Duty)>>,
     attempts: RefCell<BTreeMap<PartitionId, Attempt>>,
+    intake: Cell<Intake>,
     is_content: Cell<bool>,
 }
 
 impl<H: Holder> Mover<H> {
     pub fn new(shared: Rc<Shared>, holder: Rc<H>) -> Rc<Mover<H>> {
-        let (duties, attempts, is_content) = Default::default();
-        Rc::new(Mover { shared, holder, duties, attempts, is_content })
+        let (duties, attempts, intake, is_content) = Default::default();
+        Rc::new(Mover { shared, holder, duties, attempts, intake, is_content })
     }
 
     /// Whether nothing has changed hands lately.
@@ -105,6 +112,8 @@ impl<H: Holder> Mover<H> {
         self.attempts.borrow_mut().retain(|_, attempt| is_recent(attempt));
         let disagree = |partition| shared.with_watch(|watch| watch.handle_discrepancy(partition, now()));
         let is_leaving = shared.heartbeat.state() == State::Leaving;
+        let room = self.intake.get().room(now());
+        shared.heartbeat.report.borrow_mut().room = room;
         if shared.releasing.get() {
             held.iter().for_each(|&partition| self.start(partition, Duty::Release));
         } else {
@@ -114,7 +123,9 @@ impl<H: Holder> Mover<H> {
                     // After a handover the plan follows in a moment, and it already names the receiver.
                     (Duty::HandOver, Local::Absent) if self.attempts.borrow().contains_key(&partition) => {}
                     (Duty::HandOver | Duty::Hold, Local::Absent) => disagree(partition),
-                    (Duty::Receive, Local::Absent) if !is_leaving && self.can_receive(partition) => {
+                    (Duty::Receive, Local::Absent)
+                        if !is_leaving && self.receiving() < room.into() && self.can_receive(partition) =>
+                    {
                         self.start(partition, duty)
                     }
                     _ => {}
@@ -134,6 +145,10 @@ impl<H: Holder> Mover<H> {
             .set(held.len() + attempts.values().filter(|attempt| attempt.ended.is_none()).count());
         shared.is_serving.set(is_leaving && held.len() > self.holder.stuck().len());
         self.is_content.set(attempts.is_empty() && !is_leaving);
+    }
+
+    fn receiving(&self) -> usize {
+        self.attempts.borrow().values().filter(|it| it.duty == Duty::Receive && it.ended.is_none()).count()
     }
 
     /// Once the giver is overdue, this worker may be the only heir that there is.
@@ -170,22 +185,26 @@ impl<H: Holder> Mover<H> {
     fn start(self: &Rc<Self>, partition: PartitionId, duty: Duty) {
         let mut attempts = self.attempts.borrow_mut();
         let is_takeover = matches!(duty, Duty::TakeOver { .. });
-        let pause = match attempts.get(&partition) {
+        let (pause, first_began) = match attempts.get(&partition) {
             Some(Attempt { ended: None, .. }) => return,
-            Some(&Attempt { duty: last, pause, ended: Some(ended) }) if last == duty => {
+            Some(&Attempt { duty: last, pause, first_began, ended: Some(ended) }) if last == duty => {
                 if ended.elapsed() < pause && !is_takeover {
                     return;
                 }
-                (pause * 2).min(SLOWEST_RETRY)
+                ((pause * 2).min(SLOWEST_RETRY), first_began)
             }
-            _ => RETRY,
+            _ => (RETRY, now()),
         };
-        attempts.insert(partition, Attempt { duty, pause, ended: None });
+        attempts.insert(partition, Attempt { duty, pause, first_began, ended: None });
         self.is_content.set(false);
         let mover = self.clone();
         spawn(async move {
             let outcome = mover.perform(partition, duty).await;
-            mover.attempts.borrow_mut().insert(partition, Attempt { duty, pause, ended: Some(now()) });
+            let attempt = Attempt { duty, pause, first_began, ended: Some(now()) };
+            mover.attempts.borrow_mut().insert(partition, attempt);
+            if duty == Duty::Receive {
+                mover.note_reception(partition, outcome.is_ok(), first_began);
+            }
             // Only the first failure in a row is worth a line.
             if let (Err(error), RETRY) = (&outcome, pause) {
                 tracing::info!(partition, ?duty, %error, "a partition did not change hands");
@@ -199,6 +218,22 @@ impl<H: Holder> Mover<H> {
                 mover.shared.news.notify();
             }
         });
+    }
+
+    fn note_reception(self: &Rc<Self>, partition: PartitionId, has_arrived: bool, first_began: Instant) {
+        if has_arrived {
+            self.intake.update(|intake| {
+                intake.after_arrival(first_began.elapsed(), self.shared.round_trip.get(), now())
+            });
+            self.attend();
+        } else if first_began.elapsed() >= FUTILE
+            && self.is_planned_here(partition)
+            && self.can_receive(partition)
+        {
+            hooks::probe("control: a receiver gave up");
+            tracing::warn!(partition, "cannot receive a partition, and takes none for a while");
+            self.intake.set(Intake::after_failure(now()));
+        }
     }
 
     async fn perform(&self, partition: PartitionId, duty: Duty) -> Result<(), String> {

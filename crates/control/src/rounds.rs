@@ -16,6 +16,8 @@ use crate::succession::Watch;
 use crate::succession::timing::{BEAT, SILENCE};
 
 const SEATS_A_READ: usize = 512;
+/// With each slower beat, the quickest counts as slower by one part in this many. That doubles it in a minute or so.
+const FORGETTING: u32 = 4096;
 
 pub struct Rounds {
     shared: Rc<Shared>,
@@ -72,10 +74,11 @@ impl Rounds {
     async fn round(self: &Rc<Self>, member: MemberId) -> Result<(), PoolError> {
         let (shared, pool) = (&self.shared, &self.shared.pool);
         let read = async |cell| Ok((cell, board::read_beat(pool, member, cell).await?));
-        let wards = shared.with_watch(|watch| watch.wards(member));
+        let (wards, began) = (shared.with_watch(|watch| watch.wards(member)), now());
         let (has_landed, beats) =
             try_join(shared.heartbeat.beat_on(member), try_join_all(wards.into_iter().map(read))).await?;
         if has_landed {
+            shared.round_trip.update(|least| (least + least / FORGETTING).min(began.elapsed()));
             shared.with_watch(|watch| watch.handle_round(member, beats, now()));
             shared.news.notify();
             self.prepare(member);

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_host::{Instant, Signal, now};
 use tenure_pool::Pool;
@@ -9,6 +10,7 @@ use tenure_pool::Pool;
 use crate::board::heartbeat::Heartbeat;
 use crate::plan::log::PlanLog;
 use crate::succession::Watch;
+use crate::succession::timing::LONGEST;
 use crate::view::View;
 use crate::worker::{NodeId, State, Worker};
 
@@ -48,6 +50,8 @@ pub struct Shared {
     pub unfinished: Cell<usize>,
     /// Leaving, and able to serve some partition, when the mover last looked.
     pub is_serving: Cell<bool>,
+    /// Of its quickest beat lately.
+    pub round_trip: Cell<Duration>,
     pub stats: Cell<Stats>,
 }
 
@@ -70,6 +74,7 @@ impl Shared {
             releasing: Cell::default(),
             unfinished: Cell::default(),
             is_serving: Cell::default(),
+            round_trip: Cell::new(LONGEST),
             stats: Cell::default(),
         }
     }

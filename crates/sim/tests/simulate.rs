@@ -88,6 +88,7 @@ const SABOTAGES: &[&str] = &[
     "C14.firm",
     "C14.ignored",
     "C14.lifted",
+    "M3.unread",
 ];
 
 fn cores() -> usize {

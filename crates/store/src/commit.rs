@@ -36,6 +36,9 @@ impl<O: Operation> Ownership<O> {
                     Ok(()) => ownership.acknowledge(&partition),
                     Err(error) => ownership.recover_from(error),
                 }
+                if ownership.is_last_batch.get() && ownership.serving().is_some() {
+                    ownership.pause();
+                }
                 if !ownership.cycling.get() && partition.tail_urgency().is_due() {
                     ownership.start_cycle();
                 }

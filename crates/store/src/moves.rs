@@ -11,8 +11,8 @@ use tenure_pool::PartitionId;
 use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
 
-/// How long a giver waits for its running cycle and its last append.
-const SETTLING_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a giver relies on an offer that it has seen, while it waits for its running cycle and its last append.
+const OFFER_FRESHNESS: Duration = Duration::from_secs(1);
 const DAMAGE_POLL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,14 +68,13 @@ impl<O: Operation> Store<O> {
     /// Gives the partition to the worker that offers to receive it.
     pub async fn hand_over(&self, id: PartitionId, patience: Duration) -> Result<(), MoveError> {
         let (ownership, partition) = self.to_give(id)?;
-        let receiver = partition.await_offer(now() + patience).await?;
-        self.give(&ownership, &partition, Some(receiver)).await
+        ownership.give(&partition, async || partition.await_offer(now() + patience).await.map(Some)).await
     }
 
     /// Leaves the partition unowned, so that the next owner need revoke nobody.
     pub async fn release(&self, id: PartitionId) -> Result<(), MoveError> {
         let (ownership, partition) = self.to_give(id)?;
-        self.give(&ownership, &partition, None).await
+        ownership.give(&partition, async || Ok(None)).await
     }
 
     /// Stops serving a partition that is known to have another owner. Nothing is written.
@@ -132,39 +131,53 @@ impl<O: Operation> Store<O> {
         let partition = ownership.serving().ok_or(MoveError::NotServing)?.clone();
         Ok((ownership, partition))
     }
-
-    async fn give(
-        &self,
-        ownership: &Rc<Ownership<O>>,
-        partition: &Partition,
-        receiver: Option<Offer>,
-    ) -> Result<(), MoveError> {
-        let deadline = now() + SETTLING_PATIENCE;
-        // The keys go on being served until the running cycle has ended.
-        ownership.cycles_barred.set(true);
-        ownership.progressed.notify();
-        let is_between_cycles = ownership.reaches(deadline, || !ownership.cycling.get()).await;
-        ownership.cycles_barred.set(false);
-        if !is_between_cycles {
-            return Err(Error::TimedOut("a checkpoint to end").into());
-        }
-        ownership.serving().ok_or(MoveError::NotServing)?;
-        // C5: nobody revokes this worker, so it stops answering before it changes the seats.
-        ownership.pause();
-        if !ownership.reaches(deadline, || !ownership.committing.get()).await {
-            hooks::probe("store: a handover was called off");
-            ownership.set_standing(Standing::Serving);
-            ownership.resume();
-            return Err(Error::TimedOut("an append to end").into());
-        }
-        // S3: from here on this worker stays silent, whatever becomes of the CAS.
-        let handed = partition.hand_over(receiver).await;
-        ownership.depart();
-        Ok(handed?)
-    }
 }
 
 impl<O: Operation> Ownership<O> {
+    /// However long a cycle or an append takes, the keys are served until both have ended.
+    async fn give(
+        self: &Rc<Self>,
+        partition: &Partition,
+        find_receiver: impl AsyncFn() -> Result<Option<Offer>, Error>,
+    ) -> Result<(), MoveError> {
+        let stopping = async {
+            loop {
+                let receiver = find_receiver().await?;
+                self.cycles_barred.set(true);
+                self.progressed.notify();
+                if self.stops_by(now() + OFFER_FRESHNESS).await? {
+                    return Ok::<_, MoveError>(receiver);
+                }
+                hooks::probe("store: a giver looked for its offer again");
+            }
+        };
+        let receiver = stopping.await;
+        self.cycles_barred.set(false);
+        // S3: from here on this worker stays silent, whatever becomes of the CAS.
+        let handed = partition.hand_over(receiver?).await;
+        self.depart();
+        Ok(handed?)
+    }
+
+    /// C5: nobody revokes a giver, so it stops answering before it changes the seats. False if it still serves.
+    async fn stops_by(self: &Rc<Self>, deadline: Instant) -> Result<bool, MoveError> {
+        let is_between_cycles = self.reaches(deadline, || !self.cycling.get()).await;
+        self.serving().ok_or(MoveError::NotServing)?;
+        if !is_between_cycles {
+            return Ok(false);
+        }
+        self.is_last_batch.set(true);
+        self.reaches(deadline, || !self.committing.get()).await;
+        self.is_last_batch.set(false);
+        match self.standing.get() {
+            Standing::Serving if self.committing.get() => return Ok(false),
+            Standing::Serving => self.pause(),
+            _ => {}
+        }
+        self.progressed.until(|| !self.committing.get()).await;
+        Ok(true)
+    }
+
     /// A damaged partition is held under no lease, so nothing else tells this worker that another has taken it,
     /// or that the right disk is back.
     async fn watch_damage(self: Rc<Self>) {

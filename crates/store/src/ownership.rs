@@ -42,6 +42,8 @@ pub(crate) struct Ownership<O> {
     pub resuming: Cell<bool>,
     /// A handover is waiting for the running cycle, so no other may start.
     pub cycles_barred: Cell<bool>,
+    /// A handover is waiting for the batch in flight, so the partition pauses when that has ended.
+    pub is_last_batch: Cell<bool>,
     /// Notified when a commit or a cycle ends, and when the standing changes.
     pub progressed: Signal,
 }
@@ -149,6 +151,7 @@ impl<O: Operation> Ownership<O> {
             cycling: Cell::new(false),
             resuming: Cell::new(false),
             cycles_barred: Cell::new(false),
+            is_last_batch: Cell::new(false),
             progressed: Signal::default(),
         }
     }

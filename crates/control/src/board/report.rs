@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tenure_pool::PartitionId;
 
+use crate::intake::FIRST_ROOM;
 use crate::reach::Reach;
 use crate::worker::{Identity, State};
 
@@ -38,6 +39,8 @@ pub enum Limit {
     Pool,
     /// Nothing yet, but it is behind for most of its time.
     Strain,
+    /// Nothing yet, but it could not take much more.
+    Near,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +96,8 @@ pub struct Report {
     pub pool_bytes_per_second: u64,
     /// What receiving a partition has lately read from the pool. Zero if it has received none.
     pub bytes_per_move: u32,
+    /// M2: how many partitions it would be receiving at once. None if it has just failed to.
+    pub room: u8,
     /// How late its beats have been.
     pub lateness_ms: u16,
     pub effort: Effort,
@@ -120,6 +125,7 @@ impl Report {
             requests_per_second: 0,
             pool_bytes_per_second: 0,
             bytes_per_move: 0,
+            room: FIRST_ROOM,
             lateness_ms: 0,
             effort: Effort::default(),
             has_failed_to_plan: false,
@@ -133,9 +139,8 @@ impl Report {
         }
     }
 
-    /// Release 0.3.0 stored nothing after `busiest`. Zeros stand for those fields.
     pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
-        postcard::from_bytes(&[bytes, &[0; 4]].concat()).ok()
+        postcard::from_bytes(bytes).ok()
     }
 
     pub(crate) fn sum_of_rates(&self) -> f32 {
@@ -146,7 +151,7 @@ impl Report {
 
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
-        const OTHER_FIELDS_BYTES: usize = 76;
+        const OTHER_FIELDS_BYTES: usize = 77;
         (most_bytes - OTHER_FIELDS_BYTES - self.identity.address.len()) / 3
     }
 
@@ -184,14 +189,6 @@ pub(crate) mod tests {
             reach: Reach::largest(),
             ..Report::new(Identity { node: NodeId(u128::MAX), address, thread: u16::MAX, threads: u16::MAX })
         }
-    }
-
-    #[test]
-    fn a_report_of_release_0_3_0_opens() {
-        // Node 7 at "a", its only thread; active, with 5 partitions and nothing else to say.
-        let report = Report::decode(&[7, 1, b'a', 0, 1, 1, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]).unwrap();
-        let identity = Identity { node: NodeId(7), address: "a".into(), thread: 0, threads: 1 };
-        assert_eq!(report, Report { state: State::Active, partitions: 5, ..Report::new(identity) });
     }
 
     #[test]

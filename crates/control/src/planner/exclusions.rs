@@ -9,19 +9,16 @@ use crate::board::report::Report;
 use crate::plan::Workers;
 use crate::worker::{CellId, NodeId};
 
-/// After a node has lost a partition, or failed to receive one.
+/// After a node has lost a partition, or failed to take one that had no owner.
 const REST: Duration = Duration::from_secs(3);
 /// Or while its beats are this much later than those of the fleet's best quarter. What delays all is held against none.
 const LATER_MS: u16 = 300;
-/// If even the best quarter are that late, a move would stop its keys for long. For at most this long, only leavers' move.
-const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
 /// By node, because its workers share a network.
 #[derive(Default)]
 pub struct Exclusions {
     failed_at: BTreeMap<NodeId, Instant>,
     excluded: BTreeSet<NodeId>,
-    all_late_since: Option<Instant>,
 }
 
 impl Exclusions {
@@ -34,20 +31,16 @@ impl Exclusions {
         let mut lateness = Vec::from_iter(reports.clone().map(|report| report.lateness_ms));
         lateness.sort_unstable();
         let usual = lateness.get(lateness.len().saturating_sub(1) / 4).copied().unwrap_or(0);
-        self.all_late_since = (usual > LATER_MS).then(|| self.all_late_since.unwrap_or(now));
         // A worker that is late because it has too much must stay with those who are balanced.
         let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
         let is_overloaded = |report: &Report| {
             report.effort.is_strained()
                 && u64::from(report.requests_per_second) * lateness.len() as u64 > total
         };
-        let late = reports.filter(|it| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it));
+        let is_late = |it: &Report| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it);
+        let unfit = reports.filter(|it| it.room == 0 || is_late(it));
         self.excluded =
-            late.map(|report| report.identity.node).chain(self.failed_at.keys().copied()).collect();
-    }
-
-    pub fn holds_moves(&self, now: Instant) -> bool {
-        self.all_late_since.is_some_and(|since| now - since < LONGEST_HOLD)
+            unfit.map(|report| report.identity.node).chain(self.failed_at.keys().copied()).collect();
     }
 
     pub fn has(&self, node: NodeId) -> bool {
@@ -63,27 +56,25 @@ mod tests {
     use crate::worker::State;
     use crate::worker::tests::worker;
 
-    /// The nodes that are excluded, and whether moves are held.
-    fn review(exclusions: &mut Exclusions, lateness_ms: [u16; 4], now: Instant) -> (Vec<u128>, bool) {
+    /// The nodes that are excluded.
+    fn review(exclusions: &mut Exclusions, lateness_ms: [u16; 4], now: Instant) -> Vec<u128> {
         let report =
             |(cell, lateness_ms)| Report { lateness_ms, ..Report::new(worker(cell, State::Active).identity) };
         exclusions.review(Vec::from_iter((0..).zip(lateness_ms).map(report)).iter(), now);
-        ((0..4).filter(|&node| exclusions.has(NodeId(node))).collect(), exclusions.holds_moves(now))
+        (0..4).filter(|&node| exclusions.has(NodeId(node))).collect()
     }
 
     #[test]
     fn a_node_that_lost_a_partition_rests_for_as_long_as_its_beats_stand_out() {
         let (mut exclusions, now) = (Exclusions::default(), Instant(0));
         exclusions.note_failure(&Workers::from([(2, Rc::new(worker(2, State::Active)))]), 2, now);
-        assert_eq!(review(&mut exclusions, [0; 4], now), (vec![2], false));
-        assert_eq!(review(&mut exclusions, [0, 900, 900, 100], now + REST), (vec![1, 2], false));
-        assert_eq!(review(&mut exclusions, [0, 200, 200, 0], now + REST), (vec![], false));
+        assert_eq!(review(&mut exclusions, [0; 4], now), [2]);
+        assert_eq!(review(&mut exclusions, [0, 900, 900, 100], now + REST), [1, 2]);
+        assert_eq!(review(&mut exclusions, [0, 200, 200, 0], now + REST), []);
     }
 
     #[test]
-    fn what_delays_all_benches_none_and_holds_moves_for_a_while() {
-        let mut exclusions = Exclusions::default();
-        assert_eq!(review(&mut exclusions, [900; 4], Instant(0)), (vec![], true));
-        assert_eq!(review(&mut exclusions, [900; 4], Instant(0) + LONGEST_HOLD), (vec![], false));
+    fn what_delays_all_benches_none() {
+        assert_eq!(review(&mut Exclusions::default(), [900; 4], Instant(0)), []);
     }
 }

@@ -12,15 +12,15 @@ enum Role {
     Receiver(Bin),
     /// Hands over all that it has: it is leaving, or unreachable.
     Leaver,
-    /// Keeps what it has, but is given nothing: it is joining, or excluded.
-    Bystander,
+    /// Would be a receiver, but is given nothing new for now.
+    Excluded,
+    Joiner,
 }
 
 #[derive(Default, PartialEq, Eq)]
 pub struct Fleet {
     roles: Vec<Role>,
     receivers: Vec<CellId>,
-    alive: usize,
 }
 
 impl Fleet {
@@ -29,15 +29,14 @@ impl Fleet {
         for (&cell, worker) in workers.iter().filter(|(_, worker)| worker.is_alive()) {
             fleet.roles.resize(cell as usize, Role::Absent);
             fleet.roles.push(match worker.state {
-                state if state == receiving && is_excluded(worker) => Role::Bystander,
+                state if state == receiving && is_excluded(worker) => Role::Excluded,
                 state if state == receiving => {
                     fleet.receivers.push(cell);
                     Role::Receiver(fleet.receivers.len() - 1)
                 }
                 State::Leaving | State::Unreachable => Role::Leaver,
-                _ => Role::Bystander,
+                _ => Role::Joiner,
             });
-            fleet.alive += 1;
         }
         fleet
     }
@@ -46,8 +45,18 @@ impl Fleet {
         self.roles.get(cell as usize).copied().unwrap_or(Role::Absent)
     }
 
-    pub fn len(&self) -> usize {
-        self.alive
+    /// Those that are to have a share, whether or not they may be given any just now.
+    pub fn members(&self) -> impl Iterator<Item = CellId> {
+        (0..self.roles.len() as CellId).filter(|&cell| self.is_member(cell))
+    }
+
+    pub fn is_member(&self, cell: CellId) -> bool {
+        matches!(self.role(cell), Role::Receiver(_) | Role::Excluded)
+    }
+
+    /// The members, and those that soon will be.
+    pub fn stayers(&self) -> impl Iterator<Item = CellId> {
+        (0..self.roles.len() as CellId).filter(|&cell| self.stays(cell))
     }
 
     /// The cell of each bin.

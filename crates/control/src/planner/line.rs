@@ -13,6 +13,8 @@ use crate::worker::CellId;
 pub struct Line {
     pub placement: Placement,
     pub goal: Option<CellId>,
+    /// The receiver of its last move, if that was withdrawn. The giver may yet accept its offer.
+    pub former_target: Option<CellId>,
     pub load: f32,
     /// When its seats were last read in this term.
     pub read_at: Option<Instant>,
@@ -32,6 +34,7 @@ impl Line {
 
     pub fn order(&mut self, target: Option<CellId>, now: Instant) {
         if self.placement.target != target {
+            self.former_target = self.placement.target.or(self.former_target);
             (self.placement.target, self.ordered_at) = (target, Some(now));
         }
     }

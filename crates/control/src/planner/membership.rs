@@ -11,6 +11,7 @@ use tenure_host::Instant;
 
 use crate::board::cell::{Beat, BoardCell, Serial};
 use crate::board::report::{Dispute, Report};
+use crate::intake::FIRST_ROOM;
 use crate::plan::Workers;
 use crate::succession::timing::IDLE_BEAT;
 use crate::worker::{CellId, Occupant, State, Worker};
@@ -177,6 +178,14 @@ impl Membership {
     pub fn reports(&self) -> impl Iterator<Item = (CellId, &Report)> + Clone {
         let alive = self.entries.iter().filter(|(_, entry)| entry.worker.is_alive());
         alive.filter_map(|(&cell, entry)| Some((cell, entry.report.as_ref()?)))
+    }
+
+    /// How many partitions the worker would be receiving at once.
+    pub fn room(&self, cell: CellId) -> u8 {
+        self.entries
+            .get(&cell)
+            .and_then(|entry| entry.report.as_ref())
+            .map_or(FIRST_ROOM, |report| report.room)
     }
 
     /// Whether the worker lives, and says that it reaches the seats of all that it owns.

@@ -2,8 +2,8 @@
 //! names relays and publishes the map. It takes nothing from anyone.
 //!
 //! Its [`membership`] says who is there, [`reachability`] who can have clients, and its [`survey`] who really owns what. The [`assignments`] keep a goal for each
-//! partition, which [`balance`] revises, and turns goals into [`moves`] as fast as the [`pace`] allows. The
-//! [`publisher`] copies each plan to the keepers. A new planner needs nothing from the last but the plan.
+//! partition, which [`balance`] revises if there is [`need`], and turns goals into [`moves`] as fast as receivers and the
+//! [`pace`] allow. The [`publisher`] copies each plan to the keepers. A new planner needs nothing from the last but the plan.
 
 mod assignments;
 mod balance;
@@ -13,6 +13,7 @@ mod line;
 mod machines;
 mod membership;
 mod moves;
+mod need;
 mod pace;
 mod publisher;
 mod reachability;

@@ -1,4 +1,4 @@
-//! How fast moves may start. A move costs the bytes that load its pointers, and then the misses of a cold
+//! How fast moves may start, however much room their receivers have. A move costs the bytes that load its pointers, and then the misses of a cold
 //! cache, which go with its load. Each has a budget that grows with the fleet's traffic.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ const SLOWEST_REBALANCE: Duration = Duration::from_secs(30);
 const HURRIED_REBALANCE: Duration = Duration::from_secs(8);
 /// Of the fleet's load, each second. A move holds up whatever is pipelined behind a request for its keys, and at this
 /// pace that is under a hundredth of all requests.
-const LOAD_SHARE: f64 = 0.1;
+const LOAD_SHARE: f64 = 0.15;
 /// How many times as fast it moves in a hurry.
 const HURRY: f64 = 2.0;
 const LEAST_LOAD_PER_SECOND: f64 = 10_000.0;

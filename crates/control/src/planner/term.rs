@@ -14,6 +14,7 @@ use super::exclusions::Exclusions;
 use super::fleet::Fleet;
 use super::machines;
 use super::membership::Membership;
+use super::need::Reason;
 use super::pace::Pace;
 use super::publisher::Publisher;
 use super::reachability::Reachability;
@@ -168,7 +169,8 @@ impl Term {
         self.planned_at = now();
 
         let is_reachable = |partition| self.survey.reaches(partition);
-        for cell in self.assignments.withdraw(&self.fleet, is_reachable, now()) {
+        let room = |cell| self.membership.borrow().room(cell);
+        for cell in self.assignments.withdraw(&self.fleet, room, is_reachable, now()) {
             self.exclusions.note_failure(&workers, cell, now());
         }
         let has_gathered =
@@ -180,12 +182,14 @@ impl Term {
         };
         if has_gathered || workers.values().any(|worker| worker.state == State::Unreachable) {
             let turn = random_below(1 << 16) as usize;
-            let is_held = self.exclusions.holds_moves(now());
-            let is_leavers =
-                |at| view.plan.placement(at).owner.is_some_and(|owner| self.fleet.is_leaving(owner));
-            let may_move =
-                |at| is_reachable(at) && (has_gathered || is_unreachable(at)) && (!is_held || is_leavers(at));
-            self.assignments.order_moves(&self.fleet, &mut self.pace, may_move, turn, now());
+            let may_move = |at| is_reachable(at) && (has_gathered || is_unreachable(at));
+            let begun =
+                self.assignments.order_moves(&self.fleet, &mut self.pace, room, may_move, turn, now());
+            if let Some((reason, partitions)) = begun {
+                let short = if let Reason::Shortage(cell) = reason { workers.get(&cell) } else { None };
+                let (workers, short) = (self.fleet.members().count(), short.map(|it| &it.identity.address));
+                tracing::info!(partitions, workers, short, "moving partitions, because {reason}");
+            }
         }
         let mut plan = Plan {
             version: view.plan.version,
@@ -244,11 +248,14 @@ impl Term {
             fleet = Fleet::new(&workers, |_| false);
         }
         if fleet != self.fleet {
-            if self.fleet_changed_at.elapsed() >= GATHERING {
-                self.gathering_since = now();
+            if fleet.stayers().ne(self.fleet.stayers()) || fleet.members().ne(self.fleet.members()) {
+                if self.fleet_changed_at.elapsed() >= GATHERING {
+                    self.gathering_since = now();
+                }
+                self.fleet_changed_at = now();
             }
-            self.assignments.forget_goals();
-            (self.fleet, self.fleet_changed_at, *urgent) = (fleet, now(), true);
+            self.assignments.note_fleet(&fleet);
+            (self.fleet, *urgent) = (fleet, true);
         }
         if workers == *published { published } else { Rc::new(workers) }
     }

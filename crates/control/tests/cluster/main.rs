@@ -104,24 +104,30 @@ fn one_board_member_is_enough_to_replace_a_planner() {
 }
 
 #[test]
-fn a_busy_partition_gets_a_worker_to_itself() {
+fn a_busy_partition_gets_a_worker_to_itself_only_once_that_is_short_of_capacity() {
     let cluster = Cluster::start(2, 3);
+    // The levelling that follows a join is over by then.
+    std::thread::sleep(Duration::from_secs(3));
+    let before = cluster.wait_until_balanced();
     cluster
         .loads
         .lock()
         .unwrap()
         .extend((0..PARTITIONS).map(|id| (id, [if id == 30 { 100_000 } else { 1000 }, 0])));
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(cluster.statuses().iter().all(|(number, status)| status.held == before[number].held));
+    cluster.tell((0..3).find(|number| before[number].held.contains(&30)).unwrap(), Order::FallBehind);
     cluster.wait_for("its owner to be cleared", |statuses| {
         is_whole(statuses.values()) && statuses.values().any(|status| status.held == [30])
     });
 }
 
 #[test]
-fn costly_partitions_are_spread_once_any_worker_is_strained() {
+fn costly_partitions_are_spread_once_their_worker_is_strained() {
     let cluster = Cluster::start(2, 4);
     let statuses = cluster.wait_until_balanced();
-    let [strained, other] = [1, 2].map(|after| (cluster.planner() + after) % 4);
-    let costly = &statuses[&other].held;
+    let strained = (cluster.planner() + 1) % 4;
+    let costly = &statuses[&strained].held;
     let load = |id| (id, [10_000, if costly.contains(&id) { 90_000 } else { 0 }]);
     cluster.loads.lock().unwrap().extend((0..PARTITIONS).map(load));
     cluster.tell(strained, Order::FallBehind);

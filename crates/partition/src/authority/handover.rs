@@ -1,27 +1,33 @@
 //! C5: passing a partition between live workers. The receiver posts an offer beside each seat, and the giver, once it
-//! has stopped answering for good, moves its promises to the receiver. Nobody is revoked.
+//! has stopped answering for good, moves its promises to the receiver. Nobody is revoked. That is the only commit for
+//! which the keys stop: see `following`.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::{join, select};
 use futures_util::stream::FuturesUnordered;
-use tenure_host::{Instant, hooks, now, sleep_until, timeout};
+use tenure_host::{Instant, hooks, now, sleep, sleep_until, timeout};
 use tenure_pool::{Lease, MemberId, PartitionId, Pool, PoolError};
 
 use super::Recovery;
 use super::quorum::{Held, Sighting, gather, greatest_epoch, look_again, read_root};
+use crate::format::root::Root;
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, decode_offer, encode_offer};
 use crate::{Error, Partition, Site};
 
-/// The keys are not served from the giver's last answer until the receiver has noticed, so it keeps to this period for
-/// as long as a giver may take to read the plan and end a cycle.
+/// The keys are not served from the giver's last answer until the receiver has noticed, so it keeps to this period, or
+/// half a commit, for as long as a giver may take to read the plan and end a cycle.
 const SEAT_POLL: Duration = Duration::from_millis(1);
 const USUAL_WAIT: Duration = Duration::from_millis(150);
 const OFFER_POLL: Duration = Duration::from_millis(4);
-const SLOWEST_POLL: Duration = Duration::from_millis(16);
+const SLOWEST_POLL: Duration = Duration::from_millis(32);
+/// How often a receiver that waits reads what has been appended.
+const FOLLOWING: Duration = Duration::from_millis(50);
 /// A receiver posts its offers together, so this long after a majority the last is there, or will not come.
 const LAST_OFFER: Duration = Duration::from_millis(100);
 /// The longest that a giver takes to move its promises.
@@ -48,19 +54,26 @@ impl Site {
     ) -> Result<Offering, Error> {
         let (segments, pool) = (&self.segments, &self.segments.pool);
         let preload = async |root| {
-            let recovery = Recovery::read_ahead(segments, id, root).await?;
+            let (mut recovery, began) = (Recovery::begin(segments, id, root).await?, now());
+            if recovery.follow(segments, root).await.is_err() {
+                recovery = Recovery::read_ahead(segments, id, root).await?;
+            }
             recovery.checkpoint.load_pages_up_to(segments, room(recovery.checkpoint.page_bytes())).await?;
+            // What is left to read when the offer is accepted keeps the keys waiting.
+            if began.elapsed() > FOLLOWING {
+                _ = recovery.follow(segments, read_root(pool, id).await?.0).await;
+            }
             Ok(recovery)
         };
         for _ in 0..PRELOAD_ATTEMPTS {
             let (root, sightings) = read_root(pool, id).await?;
-            // An earlier attempt was given the partition, and then failed. Nobody is left to accept, so it takes a takeover.
-            let is_given = |Sighting { seat, .. }: &Sighting| {
+            // It has been released, or an earlier attempt was given it and then failed. Only a takeover will do.
+            let has_no_giver = |Sighting { seat, .. }: &Sighting| {
                 seat.promise.bid.epoch == greatest_epoch(&sightings)
-                    && seat.promise.lease.is_some_and(|lease| Some(lease.word) == self.leases.cell())
+                    && seat.promise.lease.is_none_or(|lease| Some(lease.word) == self.leases.cell())
             };
-            if sightings.iter().any(is_given) {
-                hooks::probe("authority: the seats named a receiver before its offer");
+            if sightings.iter().any(has_no_giver) {
+                hooks::probe("authority: a receiver found nobody to accept an offer");
                 return Err(Error::TimedOut("an owner other than this worker"));
             }
             match preload(root).await {
@@ -89,15 +102,17 @@ impl Offering {
         deadline: Instant,
         is_wanted: impl Fn() -> bool,
     ) -> Result<Rc<Partition>, Error> {
-        let Offering { site, bid, recovery } = self;
-        let (pool, id) = (&site.segments.pool, recovery.id);
+        let Offering { site, bid, mut recovery } = self;
+        let (segments, pool, id) = (&*site.segments, &site.segments.pool, recovery.id);
+        let (seats, newest_root) = (recovery.root.seats.members(), Cell::new(recovery.root));
         // Once the giver has moved one promise it will not answer again, so the others are worth waiting for.
         let was_given = Cell::new(false);
         let is_over = || now() >= deadline || !is_wanted() && !was_given.get();
         let await_promise = async |member| {
             let lease = site.leases.hold(member).await?;
             let promise = Promise { bid, lease: Some(lease.id()) };
-            let offer = write_offer(pool, id, &lease, &read_offer(pool, id, &lease).await?, promise).await?;
+            let (old, began) = (read_offer(pool, id, &lease).await?, now());
+            let offer = write_offer(pool, id, &lease, &old, promise).await?;
             let (offered_at, mut last_look_at) = (now(), None);
             loop {
                 if last_look_at.is_none() && is_over() {
@@ -120,12 +135,28 @@ impl Offering {
                 if is_last_look {
                     return Err(Error::TimedOut("the owner to hand over"));
                 }
-                next_beat(SEAT_POLL, offered_at + USUAL_WAIT).await;
+                let later = |root: &Root| root.rank > newest_root.get().rank;
+                sighting.seat.root.filter(later).inspect(|&root| newest_root.set(root));
+                next_beat(SEAT_POLL, ((offered_at - began) / 2).max(stretch(offered_at + USUAL_WAIT))).await;
             }
         };
-        let (_, given) = gather(pool, id, recovery.root.seats.members(), await_promise).await?;
-        let (root, held) = look_again(pool, id, given).await?;
-        let partition = Recovery::finish(Some(recovery), &site, id, (bid, root, held), false).await?;
+        // Whatever fails here is read again below.
+        let keep_up = async {
+            loop {
+                sleep(FOLLOWING).await;
+                _ = recovery.follow(segments, newest_root.get()).await;
+            }
+        };
+        let (last_root, given) =
+            select(pin!(gather(pool, id, seats, await_promise)), pin!(keep_up)).await.factor_first().0?;
+        let catch_up =
+            async { hooks::sabotaged("M3.unread") || recovery.follow(segments, last_root).await.is_ok() };
+        let (seen_again, has_caught_up) = join(look_again(pool, id, given), catch_up).await;
+        let choice = seen_again.map(|(root, held)| (bid, root, held))?;
+        let partition = match has_caught_up && recovery.may_go_on(segments, &choice) {
+            true => recovery.go_on(&site, choice),
+            false => Recovery::finish(Some(recovery), &site, id, choice, false).await?,
+        };
         partition.check_witnesses(false).await?;
         Ok(partition)
     }
@@ -168,7 +199,7 @@ impl Partition {
             if let Some(offer) = offer.filter(is_for_next) {
                 return Some(offer);
             }
-            next_beat(OFFER_POLL, began).await;
+            next_beat(OFFER_POLL, stretch(began)).await;
         }
         None
     }
@@ -176,7 +207,17 @@ impl Partition {
     /// Passes the partition to the maker of `offer`, or to nobody. The caller has stopped answering for good and has
     /// no append or cycle running: whatever this returns, the seats may have changed (S3).
     pub async fn hand_over(&self, offer: Option<Offer>) -> Result<(), Error> {
+        // M3: nothing may land on an open run once the receiver has read it.
+        let began = now();
+        while self.log.borrow().markings > 0 && self.authority.has_open_run() {
+            hooks::probe("authority: a giver waited for its last marker");
+            sleep(SEAT_POLL).await;
+            if began.elapsed() > GIVING {
+                self.authority.close_run();
+            }
+        }
         let (pool, held) = (&self.segments().pool, self.authority.give_up());
+        let last_root = self.authority.own_root();
         let unowned = Promise { bid: Bid::new(self.epoch() + 1), lease: None };
         // Any seat may fail from now on, so the one whose offer has yet to be seen is given too.
         let promise_for = async |lease: &Lease| {
@@ -193,9 +234,10 @@ impl Partition {
             let promise = promise_for(&held.lease).await.ok_or(Error::TimedOut("an offer"))?;
             let link = held.lease.link().await?;
             let mut old = held.sighting.clone();
-            // It changes neither root nor trust, and only where its own promise still stands.
+            // It changes no seat's trust, and nothing unless its own promise still stands there.
             while old.seat.promise.bid == self.authority.bid {
-                match old.replace(pool, self.id, &link, Seat { promise, ..old.seat }).await? {
+                let root = last_root.filter(|_| old.is_trusted()).or(old.seat.root);
+                match old.replace(pool, self.id, &link, Seat { promise, root, ..old.seat }).await? {
                     Some(given) => return Ok(given),
                     None => old = Sighting::read(pool, self.id, member, &link).await?,
                 }
@@ -232,10 +274,15 @@ async fn write_offer(
     }
 }
 
-/// Polls fall on multiples of their period, so that those of concurrent moves share a frame. A partner is
-/// usually late because something is overloaded, so the period doubles to stay near an eighth of the wait.
-async fn next_beat(first_period: Duration, waiting_since: Instant) {
-    let stretch = (waiting_since.elapsed().div_duration_f32(8 * first_period) as u32).max(1);
-    let period = (first_period * (1 << stretch.ilog2())).min(SLOWEST_POLL);
+/// A partner is usually late because something is overloaded, so a poll's period stays near an eighth of the wait.
+fn stretch(waiting_since: Instant) -> Duration {
+    waiting_since.elapsed() / 8
+}
+
+/// Polls fall on multiples of their period, so that those of concurrent moves share a frame. That is `shortest`, doubled
+/// as often as stays within `wanted`.
+async fn next_beat(shortest: Duration, wanted: Duration) {
+    let doublings = (wanted.min(SLOWEST_POLL).div_duration_f32(shortest) as u32).max(1).ilog2();
+    let period = shortest * (1 << doublings);
     sleep_until(Instant((now().0 + 1).next_multiple_of(period.as_nanos() as u64))).await;
 }

@@ -3,11 +3,13 @@
 //!
 //! - `quorum` reads seats, and chooses the root that they stand for.
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
+//! - `following` is a receiver's shorter way, which rests on what its giver promises.
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
 //! - `moving` takes a seat to another memory node.
 //! - `suspension` does without a seat whose memory node has stopped, if `hearsay` agrees.
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
+mod following;
 mod handover;
 mod hearsay;
 mod held;

@@ -150,7 +150,19 @@ impl Recovery {
         Ok(partition)
     }
 
-    /// S6: what was loaded counts only if it came from the chosen root's own checkpoint and runs.
+    /// S6: what was loaded counts for `root` only if it came from that root's own checkpoint and runs. The rest is read again.
+    pub(super) async fn adopt(&mut self, segments: &Segments, root: Root) -> Result<(), Error> {
+        if !self.root.has_checkpoint_of(&root) && !hooks::sabotaged("S6.checkpoint") {
+            *self = Recovery::begin(segments, self.id, root).await?;
+        } else if self.root.run != root.run {
+            let mut ended = Replay::new(self.id, root.replay, self.checkpoint.manifest.clock);
+            ended.read_ended_runs(segments, &root).await?;
+            (self.ended, self.walks) = (ended, Vec::new());
+        }
+        self.root = root;
+        Ok(())
+    }
+
     async fn settle(
         loaded: Option<Recovery>,
         segments: &Segments,
@@ -158,15 +170,8 @@ impl Recovery {
         bid: Bid,
         root: Root,
     ) -> Result<(Checkpoint, Settled), Error> {
-        let loaded =
-            loaded.filter(|loaded| loaded.root.has_checkpoint_of(&root) || hooks::sabotaged("S6.checkpoint"));
         let Recovery { checkpoint, ended, walks, .. } = match loaded {
-            Some(loaded) if loaded.root.run == root.run => loaded,
-            Some(loaded) => {
-                let mut ended = Replay::new(id, root.replay, loaded.checkpoint.manifest.clock);
-                ended.read_ended_runs(segments, &root).await?;
-                Recovery { ended, walks: Vec::new(), ..loaded }
-            }
+            Some(mut loaded) => loaded.adopt(segments, root).await.map(|()| loaded)?,
             None => Recovery::begin(segments, id, root).await?,
         };
         let settled = match root.run.end {

@@ -369,8 +369,11 @@ impl Partition {
             Some(cursor.advance(self.id, Marker::fresh(self.epoch(), 0), &mut bytes));
         let written = self.segments().write(self.id, &[Piece { at: cursor, bytes: bytes.freeze() }], &links);
         let (partition, run) = (self.clone(), self.log.borrow().end.run);
+        self.log.borrow_mut().markings += 1;
         spawn(async move {
-            match written.await {
+            let written = written.await;
+            partition.log.borrow_mut().markings -= 1;
+            match written {
                 Written::Saved => {}
                 Written::Refused | Written::Disputed => partition.authority.depose(),
                 Written::Unanswered(_) if partition.authority.opening().previous_end.run == run => {

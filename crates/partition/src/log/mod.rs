@@ -115,6 +115,8 @@ pub(crate) struct Log {
     spares: Vec<Claimed>,
     is_fetching_spare: bool,
     pub is_appending: bool,
+    /// Unanswered writes of a marker alone.
+    pub markings: usize,
     /// Nothing has been appended since it was last tended.
     was_quiet: bool,
 }
@@ -130,6 +132,7 @@ impl Log {
             spares: Vec::new(),
             is_fetching_spare: false,
             is_appending: false,
+            markings: 0,
             was_quiet: false,
         }
     }

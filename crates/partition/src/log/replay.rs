@@ -83,15 +83,15 @@ impl Replay {
         }
     }
 
-    /// Reads all the runs that have been ended. Stops at the start of the last if that is open.
+    /// Reads on through all the runs that have been ended. Stops at the start of the last if that is open.
     pub async fn read_ended_runs(&mut self, segments: &Segments, root: &Root) -> Result<(), Error> {
-        let mut runs = vec![(root.run.start, root.run.end)];
-        while let Some(&(start, _)) = runs.last().filter(|(start, _)| start.generation != root.replay.run) {
+        let (mut runs, present) = (vec![(root.run.start, root.run.end)], self.position.run);
+        while let Some(&(start, _)) = runs.last().filter(|(start, _)| start.generation != present) {
             let opening = self.read_opening(segments, start).await?;
             runs.push((opening.previous_start, Some(opening.previous_end)));
         }
         for (start, end) in runs.into_iter().rev() {
-            if start.generation != root.replay.run {
+            if start.generation != present {
                 self.enter_run(start);
             }
             if let Some(end) = end {

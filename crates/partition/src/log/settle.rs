@@ -21,8 +21,8 @@ use super::LoneBatches;
 use super::replay::{Closed, Ending, Replay};
 use crate::Error;
 use crate::format::place::{Location, Place};
-use crate::format::record::Marker;
-use crate::format::root::Run;
+use crate::format::record::{MARKER_BYTES, Marker};
+use crate::format::root::{LogPosition, Run};
 use crate::segments::{Cursor, Segments};
 
 /// One copy of the open run, as far as it has been read.
@@ -34,6 +34,8 @@ pub(crate) struct Walk {
     pub replay: Replay,
     /// `None` until it has been read.
     ending: Option<Ending>,
+    /// It has been read to its end before.
+    is_resumed: bool,
     pub is_restamped: bool,
     /// Shared with the walk of the other copy.
     closed: Closed,
@@ -57,6 +59,7 @@ impl Walk {
             boot,
             replay: replay.clone(),
             ending: None,
+            is_resumed: false,
             is_restamped: false,
             closed: closed.clone(),
         };
@@ -71,6 +74,13 @@ impl Walk {
         self.replay.boundaries.len() - 1
     }
 
+    /// As far as no cut can undo.
+    pub fn saved(&self) -> Replay {
+        let (mut replay, unsaved) = (self.replay.clone(), self.marker().map_or(1, |it| it.unsaved_batches));
+        replay.cut_at(self.batches().saturating_sub(unsaved.into()));
+        replay
+    }
+
     /// The records that this copy does not know the other to have.
     pub fn unsaved(&self) -> Vec<Location> {
         let unsaved = self.marker().map_or(0, |marker| marker.unsaved_batches.into());
@@ -78,14 +88,22 @@ impl Walk {
         listings.iter().map(|&(slot, listing)| self.replay.chain.locate(listing.pointer(slot))).collect()
     }
 
-    async fn read(&mut self, segments: &Segments) -> Result<(), Error> {
-        let is_resumed = self.ending.take().is_some();
+    pub async fn read(&mut self, segments: &Segments) -> Result<(), Error> {
+        self.ending = None;
         self.ending = Some(match segments.pool.is_lost(self.member) {
             // C13: a lost copy counts as untrusted, read and empty.
             true => Ending::Invalid,
-            false => self.replay.walk(segments, self.member, is_resumed, &self.closed).await?,
+            false => self.replay.walk(segments, self.member, self.is_resumed, &self.closed).await?,
         });
+        self.is_resumed = true;
         Ok(())
+    }
+
+    /// Where appends would go on, if this copy is trusted and was read to a marker with nothing after it.
+    pub fn cursor(&self, segments: &Segments, run: &Run) -> Option<Cursor> {
+        let Some(Ending::Marker(marker, bytes)) = &self.ending else { return None };
+        let is_sound = bytes.len() == MARKER_BYTES && segments.pool.boot(self.member) == Some(self.boot);
+        is_sound.then(|| cursor_at(self.replay.position, *marker, run))
     }
 
     /// Reads to the end. If the copy is trusted, puts a marker there, so that no earlier epoch's append can follow.
@@ -134,6 +152,13 @@ impl Walk {
             }
         }
     }
+}
+
+fn cursor_at(position: LogPosition, marker: Marker, run: &Run) -> Cursor {
+    let boot_of = |member| run.boots[usize::from(run.start.members()[0] != member)];
+    let mut boots = position.segment.members().into_iter().map(boot_of);
+    let boots = std::array::from_fn(|_| boots.next().unwrap_or(0));
+    Cursor { segment: position.segment, offset: position.offset as usize, marker, boots }
 }
 
 /// Runs `step` on each walk. Once one that `suffices` has ended, the other is not waited for if its node lags.
@@ -224,11 +249,7 @@ pub(crate) async fn settle(
     }
     if is_all_trusted && is_level {
         hooks::probe("settle: went on in the same run");
-        let (position, marker) = (source.replay.position, source.marker().expect("it was re-stamped"));
-        let boot_of = |member| run.boots[usize::from(run.start.members()[0] != member)];
-        let mut boots = position.segment.members().into_iter().map(boot_of);
-        let boots = std::array::from_fn(|_| boots.next().unwrap_or(0));
-        let cursor = Cursor { segment: position.segment, offset: position.offset as usize, marker, boots };
+        let cursor = cursor_at(source.replay.position, source.marker().expect("it was re-stamped"), run);
         return Ok(Settled { replay: source.replay, cursor: Some(cursor), lone: None });
     }
 

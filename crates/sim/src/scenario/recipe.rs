@@ -347,7 +347,7 @@ impl Recipe {
             "S7.order" | "S9.boot" => Recipe::LateVerbs,
             "C11.waits" => Recipe::LongOutage,
             "C13.check" | "C13.heir" => Recipe::Rollbacks,
-            _ if rule.starts_with('C') => Recipe::Contest,
+            _ if rule.starts_with(['C', 'M']) => Recipe::Contest,
             _ if rule.starts_with("S16") => Recipe::HotKey,
             _ if ["S5.", "S6.", "S7."].iter().any(|family| rule.starts_with(family)) => Recipe::ColdReads,
             _ => Recipe::Rivals,

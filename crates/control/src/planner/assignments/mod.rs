@@ -12,7 +12,8 @@ use tenure_pool::PartitionId;
 use super::balance::{Balancer, Spot};
 use super::fleet::Fleet;
 use super::line::{Line, is_within};
-use super::moves::{Moves, STUCK};
+use super::moves::Backlog;
+use super::need::{Need, Reason};
 use super::pace::Pace;
 use super::strain::common_scale;
 use super::traffic::{IDLE_LOAD, Traffic};
@@ -29,7 +30,10 @@ const SECOND_LOOK: Duration = Duration::from_millis(200);
 /// A load is about a second's count, so its error is its square root. The balancer looks at many pairs of loads
 /// several times a second, and must not be misled by this many standard deviations of their difference.
 const DEVIATIONS: f64 = 4.0;
-/// A move costs its clients more than a brief imbalance does. So in a fleet that has not changed, goals change only once
+/// An unowned partition is offered to another worker after this long. An offer may be accepted for as long after its move
+/// was withdrawn.
+const STUCK: Duration = Duration::from_secs(3);
+/// A move costs its clients more than a brief shortage does. So in a fleet that has not changed, goals change only once
 /// the balancer has wanted that for this long...
 const PERSISTENT: Duration = Duration::from_secs(1);
 /// ...or, if it is urgent, for long enough that every worker has reported: a change in traffic reaches them all.
@@ -37,10 +41,14 @@ const CONFIRMED: Duration = Duration::from_millis(300);
 
 pub struct Assignments {
     lines: Vec<Line>,
-    moves: Moves,
+    /// No partition had a move or needed one, when moves were last ordered.
+    is_settled: bool,
+    need: Need,
+    /// Why the goals last changed, until a move has been ordered for that.
+    untold: Option<Reason>,
     traffic: Traffic,
     taken_over_at: Option<Instant>,
-    /// When the balancer will have its way, if it wants a change.
+    /// When the balancer will have its way, if it wants to relieve a worker.
     revise_at: Option<Instant>,
 }
 
@@ -49,6 +57,7 @@ impl Assignments {
         let lines = plan.placements.iter().map(|&placement| Line {
             placement,
             goal: placement.target,
+            former_target: None,
             load: 0.0,
             read_at: None,
             arrived_at: None,
@@ -56,15 +65,17 @@ impl Assignments {
         });
         Assignments {
             lines: lines.collect(),
-            moves: Moves::default(),
+            is_settled: false,
+            need: Need::default(),
+            untold: None,
             traffic: Traffic::default(),
             taken_over_at: None,
-            revise_at: Some(now),
+            revise_at: None,
         }
     }
 
     pub fn is_settled(&self) -> bool {
-        self.moves.is_settled
+        self.is_settled
     }
 
     pub fn placement(&self, partition: PartitionId) -> Placement {
@@ -113,22 +124,21 @@ impl Assignments {
         uncertain
     }
 
-    /// True if the partition has gone somewhere that was not ordered.
+    /// True if the partition has gone somewhere that was never ordered.
     pub fn note_owner(&mut self, partition: PartitionId, owner: Option<CellId>, now: Instant) -> bool {
         let line = &mut self.lines[usize::from(partition)];
         line.read_at = Some(now);
         if owner == line.placement.owner {
             return false;
         }
-        let is_surprise = owner.is_none() || owner != line.placement.target;
-        if is_surprise {
-            self.taken_over_at = line.placement.owner.and(owner).map(|_| now).or(self.taken_over_at);
-            line.goal = None;
-        } else if let (Some(_), Some(receiver), Some(then)) = (line.placement.owner, owner, line.ordered_at) {
-            self.moves.congestion.note_arrival(receiver, now - then);
+        let is_surprise = owner.is_none() || ![line.placement.target, line.former_target].contains(&owner);
+        line.goal.take_if(|_| is_surprise);
+        if is_surprise && let (Some(from), Some(_)) = (line.placement.owner, owner) {
+            self.taken_over_at = Some(now);
+            self.need.note_takeover(from);
         }
         line.placement = Placement { owner, target: None };
-        (line.arrived_at, line.ordered_at) = (Some(now), None);
+        (line.arrived_at, line.ordered_at, line.former_target) = (Some(now), None, None);
         is_surprise
     }
 
@@ -138,9 +148,6 @@ impl Assignments {
         now: Instant,
     ) {
         self.traffic.note_reports(reports.clone(), now);
-        if self.traffic.is_misleading(now) {
-            return;
-        }
         let scale = common_scale(reports.clone().map(|(_, report)| report));
         let mut other_rates = Vec::new();
         for (cell, report) in reports.clone() {
@@ -170,10 +177,12 @@ impl Assignments {
         line.load = line.load.max(rate as f32);
     }
 
-    /// When the fleet has changed. Goals that count as met would have partitions pass through on their way elsewhere.
-    pub fn forget_goals(&mut self) {
-        self.lines.iter_mut().for_each(|line| line.goal = line.placement.target);
-        (self.moves.is_settled, self.revise_at) = (false, Some(Instant::default()));
+    /// After a change of members, goals that count as met would have partitions pass through on their way elsewhere.
+    pub fn note_fleet(&mut self, fleet: &Fleet) {
+        if self.need.note_fleet(fleet) {
+            self.lines.iter_mut().for_each(|line| line.goal = line.placement.target);
+        }
+        self.is_settled = false;
     }
 
     /// Revises the goals.
@@ -185,80 +194,111 @@ impl Assignments {
         {
             return;
         }
-        let spot = |line: &Line| {
-            let bin = |cell: Option<CellId>| fleet.bin(cell?);
-            match (bin(line.goal).or(bin(line.placement.owner)), line.placement.owner) {
-                (_, Some(owner)) if !fleet.is_alive(owner) => Spot::Elsewhere,
-                (Some(bin), _) => Spot::With(bin),
-                (None, None) => Spot::Orphaned,
-                (None, Some(owner)) if fleet.is_leaving(owner) => Spot::Draining,
-                (None, Some(_)) => Spot::Elsewhere,
-            }
-        };
+        let unmet =
+            self.lines.iter().filter_map(|line| line.goal.filter(|_| line.goal != line.placement.owner));
+        unmet.filter(|&goal| fleet.bin(goal).is_none()).for_each(|goal| self.need.owe(goal));
+        let saturated = BTreeSet::from_iter(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)));
+        let levelling =
+            self.need.begin_pass(|cell| fleet.bin(cell).is_some_and(|bin| !saturated.contains(&bin)));
+
         let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
         let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
-        let before = Vec::from_iter(self.lines.iter().map(spot));
+        let before = Vec::from_iter(self.lines.iter().map(|line| spot(line, fleet)));
         let mut balancer = Balancer::new(
             before.clone(),
             self.lines.iter().map(|line| f64::from(line.load) + idle).collect(),
             receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
         )
         .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
-        .with_saturated(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)).collect());
+        .with_saturated(saturated);
+        let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
+        if levelling.is_none() {
+            balancer = balancer.only_relieving(short.clone());
+        }
         while balancer.step() {}
-        let patience = match balancer.is_urgent() {
-            _ if before.iter().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining)) => Duration::ZERO,
-            true => CONFIRMED,
-            false => PERSISTENT,
-        };
+        let patience = if balancer.is_urgent() { CONFIRMED } else { PERSISTENT };
         let after = balancer.into_spots();
+
+        let changed = || before.iter().zip(&after).filter(|(before, after)| before != after).map(|it| *it.0);
+        let is_housing = changed().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
+        let relieved = changed().find_map(|spot| spot.bin().filter(|bin| short.contains(bin)));
         let revise_at = self.revise_at.map_or(now + patience, |then| then.min(now + patience));
-        self.revise_at = (after != before).then_some(revise_at);
-        for (line, spot) in self.lines.iter_mut().zip(if now >= revise_at { after } else { before }) {
-            line.goal = if let Spot::With(bin) = spot { Some(receivers[bin]) } else { None };
+        self.revise_at = relieved.map(|_| revise_at);
+        let reason = levelling
+            .or(is_housing.then_some(Reason::Leave))
+            .or(relieved.filter(|_| now >= revise_at).map(|bin| Reason::Shortage(receivers[bin])));
+        match after == before {
+            true => self.need.note_level(),
+            false => self.untold = reason.or(self.untold),
+        }
+        for (line, spot) in self.lines.iter_mut().zip(if reason.is_some() { after } else { before }) {
+            line.goal = spot.bin().map(|bin| receivers[bin]);
         }
     }
 
-    /// Withdraws the moves that no longer make sense. Returns the targets that were too slow.
+    /// Withdraws the moves that can no longer happen. M2: a slow one is left to its receiver, which says if it has given up.
+    /// Returns the workers that failed to take a partition that had no owner.
     pub fn withdraw(
         &mut self,
         fleet: &Fleet,
+        room: impl Fn(CellId) -> u8,
         is_reachable: impl Fn(PartitionId) -> bool,
         now: Instant,
     ) -> BTreeSet<CellId> {
-        let (can_receive, mut too_slow) = (|cell: &CellId| fleet.bin(*cell).is_some(), BTreeSet::new());
+        let mut too_slow = BTreeSet::new();
         for (partition, line) in (0..).zip(&mut self.lines) {
-            let Placement { owner, target } = line.placement;
-            match target {
-                Some(to) if !can_receive(&to) || owner.is_some() && line.is_orphan(fleet) => {}
-                Some(_) if line.ordered_within(self.moves.congestion.patience(), now) => continue,
-                Some(_) if !is_reachable(partition) && owner.is_none() => continue,
-                Some(to) => too_slow.extend(is_reachable(partition).then_some(to)),
-                None => continue,
+            let Placement { owner, target: Some(to) } = line.placement else { continue };
+            match owner {
+                _ if !fleet.is_member(to) => {}
+                Some(_) if line.is_orphan(fleet) || room(to) == 0 => self.need.owe(to),
+                None if is_reachable(partition) && !line.ordered_within(STUCK, now) => {
+                    self.need.owe(to);
+                    too_slow.insert(to);
+                }
+                _ => continue,
             }
             hooks::probe("control: a move was withdrawn");
             line.order(None, now);
             line.goal = None;
         }
-        if !too_slow.is_empty() {
-            self.moves.congestion.note_time_out(too_slow.iter().copied());
-        }
         too_slow
     }
 
-    /// An unowned partition is placed at once.
+    /// An unowned partition is placed at once. If the first moves for new goals begin, returns why, and how many await.
     pub fn order_moves(
         &mut self,
         fleet: &Fleet,
         pace: &mut Pace,
-        is_reachable: impl Fn(PartitionId) -> bool,
+        room: impl Fn(CellId) -> u8,
+        may_move: impl Fn(PartitionId) -> bool,
         turn: usize,
         now: Instant,
-    ) {
+    ) -> Option<(Reason, usize)> {
         for line in self.lines.iter_mut().filter(|line| line.placement == Placement::default()) {
             line.order(line.goal.filter(|&cell| fleet.bin(cell).is_some()), now);
         }
-        pace.set_hurried(!self.traffic.is_busy(now) || self.traffic.saturated().next().is_some());
-        self.moves.order(&mut self.lines, fleet, pace, is_reachable, turn, now);
+        let backlog = Backlog::new(&self.lines, fleet, may_move);
+        let waiting = backlog.waiting();
+        self.is_settled = backlog.is_settled();
+        pace.set_hurried(!self.traffic.is_busy() || self.traffic.saturated().next().is_some());
+        pace.refill(waiting, now);
+        let room = |cell| fleet.bin(cell).map_or(0, |_| room(cell).into());
+        let is_leavers = |line: &Line| line.placement.owner.is_some_and(|owner| fleet.is_leaving(owner));
+        let admit = |line: &Line| pace.admit(line.load.into(), is_leavers(line));
+        let has_ordered = backlog.order(&mut self.lines, room, admit, turn, now);
+        self.untold.take_if(|_| has_ordered).map(|reason| (reason, waiting))
+    }
+}
+
+/// Where the balancer finds a partition: a goal counts as met.
+fn spot(line: &Line, fleet: &Fleet) -> Spot {
+    let (Placement { owner, target }, bin) = (line.placement, |cell: Option<CellId>| fleet.bin(cell?));
+    match (bin(line.goal).or(bin(target)).or(bin(owner)), owner) {
+        (_, Some(owner)) if !fleet.is_alive(owner) => Spot::Elsewhere,
+        _ if target.is_some_and(|to| fleet.is_member(to)) && bin(target).is_none() => Spot::Elsewhere,
+        (Some(bin), _) => Spot::With(bin),
+        (None, None) => Spot::Orphaned,
+        (None, Some(owner)) if fleet.is_leaving(owner) => Spot::Draining,
+        (None, Some(_)) => Spot::Elsewhere,
     }
 }

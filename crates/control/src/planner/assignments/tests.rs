@@ -5,18 +5,19 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::State::{self, Active, Dead, Joining, Leaving};
+use crate::intake::FIRST_ROOM;
 use crate::plan::Workers;
-use crate::planner::moves::WINDOW;
-use crate::planner::traffic::LONGEST_PAUSE;
 use crate::worker::tests::worker;
-use crate::{Effort, Rate};
+use crate::{Effort, Limit, Rate};
 
 const PARTITIONS: usize = 64;
 
 struct Rig {
     assignments: Assignments,
     pace: Pace,
-    fleet: Fleet,
+    /// Of the workers that do not have the usual.
+    rooms: BTreeMap<CellId, u8>,
+    told: Vec<Reason>,
     now: Instant,
 }
 
@@ -31,7 +32,8 @@ impl Rig {
         Rig {
             assignments,
             pace: Pace::new(Instant(0)),
-            fleet: Fleet::default(),
+            rooms: BTreeMap::new(),
+            told: Vec::new(),
             now: Instant(0) + UNMEASURED,
         }
     }
@@ -39,13 +41,13 @@ impl Rig {
     /// Plans once, a tenth of a second later, and returns each move's partition, owner and target.
     fn plan(&mut self, states: &[State]) -> Vec<(PartitionId, CellId, CellId)> {
         self.now = self.now + Duration::from_millis(100);
-        let fleet = Fleet::new(&workers(states), |_| false);
-        if fleet != std::mem::replace(&mut self.fleet, Fleet::new(&workers(states), |_| false)) {
-            self.assignments.forget_goals();
-        }
+        let room = |cell| self.rooms.get(&cell).copied().unwrap_or(FIRST_ROOM);
+        let fleet = Fleet::new(&workers(states), |worker| room(worker.occupant.cell) == 0);
+        self.assignments.note_fleet(&fleet);
         self.assignments.balance(&fleet, &BTreeMap::new(), self.now);
-        self.assignments.withdraw(&fleet, |_| true, self.now);
-        self.assignments.order_moves(&fleet, &mut self.pace, |_| true, 0, self.now);
+        self.assignments.withdraw(&fleet, room, |_| true, self.now);
+        let begun = self.assignments.order_moves(&fleet, &mut self.pace, room, |_| true, 0, self.now);
+        self.told.extend(begun.map(|(reason, _)| reason));
         let placements = (0..).zip(self.assignments.placements());
         placements.filter_map(|(at, placement)| Some((at, placement.owner?, placement.target?))).collect()
     }
@@ -83,13 +85,15 @@ fn workers(states: &[State]) -> Workers {
 }
 
 #[test]
-fn a_joiner_gets_nothing_until_it_is_active_and_then_a_window_at_a_time() {
+fn a_joiner_gets_nothing_until_it_is_active_and_then_what_it_has_room_for() {
     let mut rig = Rig::new(1);
     assert_eq!(rig.plan(&[Active, Joining]), []);
-    for _ in 0..5 {
-        assert!((1..=WINDOW.start).contains(&rig.plan(&[Active, Active]).len()));
+    for room in [1, 1, 3, 3, 6] {
+        rig.rooms.insert(1, room);
+        assert_eq!(rig.plan(&[Active, Active]).len(), usize::from(room));
     }
     assert_eq!(rig.settle(&[Active, Active]), [32, 32]);
+    assert_eq!(rig.told, [Reason::Join]);
 }
 
 #[test]
@@ -108,44 +112,38 @@ fn a_leaver_is_emptied() {
 }
 
 #[test]
-fn a_move_is_withdrawn_when_either_end_dies_or_it_takes_too_long() {
+fn a_move_is_withdrawn_when_either_end_dies() {
     for states in [[Dead, Active], [Active, Dead]] {
         let mut rig = Rig::new(1);
         assert_ne!(rig.plan(&[Active, Active]), []);
         assert_eq!(rig.plan(&states), []);
     }
-    let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active; 2]), |_| false));
-    rig.plan(&[Active; 2]);
-    assert_eq!(rig.assignments.withdraw(&fleet, |_| true, rig.now + STUCK), [1].into());
 }
 
 #[test]
-fn a_leaver_is_emptied_even_if_every_move_takes_far_longer_than_usual() {
-    let (mut rig, mut since) = (Rig::new(8), BTreeMap::new());
-    let mut states = [Active; 8];
-    states[0] = Leaving;
-    for _ in 0..2000 {
-        let orders = rig.plan(&states);
-        since.retain(|order, _| orders.contains(order));
-        for order in orders {
-            if rig.now - *since.entry(order).or_insert(rig.now) > 4 * STUCK {
-                rig.assignments.note_owner(order.0, Some(order.2), rig.now);
-            }
-        }
-    }
-    assert!(!rig.assignments.owners(8)[0]);
+fn a_slow_move_is_neither_withdrawn_nor_joined_by_more() {
+    let mut rig = Rig::new(2);
+    let first = rig.plan(&[Leaving, Active]);
+    assert_eq!(first.len(), usize::from(FIRST_ROOM));
+    (0..2000).for_each(|_| assert_eq!(rig.plan(&[Leaving, Active]), first));
 }
 
 #[test]
-fn slow_moves_are_not_joined_by_more() {
-    let mut rig = Rig::new(1);
-    for _ in 0..25 {
-        assert!(rig.plan(&[Active, Active]).len() <= WINDOW.start);
-    }
-    let (before, (partition, ..)) =
-        (rig.assignments.moves.congestion.fleet_window(0), rig.plan(&[Active, Active])[0]);
-    rig.assignments.note_owner(partition, Some(1), rig.now);
-    assert!(rig.assignments.moves.congestion.fleet_window(0) < before);
+fn a_receiver_that_gives_up_is_passed_over_and_gets_its_share_later() {
+    let (mut rig, states) = (Rig::new(2), [Leaving, Active, Active]);
+    assert!(rig.plan(&states).iter().any(|order| order.2 == 2));
+    rig.rooms.insert(2, 0);
+    assert_eq!(rig.settle(&states), [0, 64, 0]);
+    rig.rooms.clear();
+    assert_eq!(rig.settle(&states), [0, 32, 32]);
+}
+
+#[test]
+fn an_unowned_partition_that_is_not_taken_is_offered_afresh() {
+    let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active]), |_| false));
+    rig.assignments.note_owner(5, None, rig.now);
+    rig.plan(&[Active]);
+    assert_eq!(rig.assignments.withdraw(&fleet, |_| 1, |_| true, rig.now + STUCK), [0].into());
 }
 
 #[test]
@@ -166,6 +164,7 @@ fn an_even_load_that_cannot_be_divided_evenly_moves_nothing() {
     for (workers, rate) in [(20, 30.0), (20, 600.0), (27, 100.0), (14, 20_000.0)] {
         let (mut rig, states) = (Rig::new(workers), vec![Active; workers]);
         for _ in 0..500 {
+            report(&mut rig, workers as CellId, |_| rate, |_| Limit::Near);
             for line in &mut rig.assignments.lines {
                 // As wide as the error of a second's count.
                 let error = random.random_range(-1.7..1.7) * f32::sqrt(rate);
@@ -177,35 +176,41 @@ fn an_even_load_that_cannot_be_divided_evenly_moves_nothing() {
 }
 
 #[test]
-fn a_pause_in_traffic_moves_nothing_until_it_has_lasted() {
-    const STATES: [State; 2] = [Active; 2];
-    // Reports these rates, with a third of the load on partition 0.
-    let run = |rig: &mut Rig, per_second: u32| {
-        let report = |cell| Report {
-            requests_per_second: per_second / 2,
-            other_rate: Rate::new(per_second as f32 / 96.0),
-            busiest: vec![(0, Rate::new(per_second as f32 / 3.0))],
-            ..Report::new(worker(cell, Active).identity)
-        };
-        rig.assignments.note_loads((0..).zip(&[report(0), report(1)]), rig.now);
-        rig.settle(&STATES)
-    };
-    let mut rig = Rig::new(2);
-    let busy = run(&mut rig, 100_000);
-    assert!(busy[0] < 24, "{busy:?}");
-    for per_second in [0, 0, 100_000, 0] {
-        assert_eq!(run(&mut rig, per_second), busy);
+fn no_imbalance_moves_anything_while_all_have_capacity_to_spare() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    for hot in (0..4).cycle().take(8) {
+        report(&mut rig, 4, |cell| if cell == hot { 3000.0 } else { 10.0 }, |_| Limit::None);
+        (0..60).for_each(|_| assert_eq!(rig.plan(&states), []));
     }
-    rig.now = rig.now + LONGEST_PAUSE;
-    assert!(run(&mut rig, 0)[0] > 27);
 }
 
-/// Each worker reports `rate(cell)` for each of its partitions, and whether it `is_strained`.
-fn report(rig: &mut Rig, workers: CellId, rate: impl Fn(CellId) -> f32, is_strained: fn(CellId) -> bool) {
+#[test]
+fn only_a_worker_that_is_short_of_capacity_is_relieved() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    let limit = |cell| if cell == 1 { Limit::Near } else { Limit::None };
+    report(&mut rig, 4, |cell| if cell < 2 { 4000.0 } else { 1000.0 }, limit);
+    assert_eq!(rig.settle(&states)[..2], [16, 9]);
+    assert_eq!(rig.told, [Reason::Shortage(1)]);
+}
+
+#[test]
+fn a_join_levels_the_fleet_once() {
+    let (mut rig, states) = (Rig::new(4), [Active; 8]);
+    rig.settle(&states[..4]);
+    report(&mut rig, 4, |_| 1000.0, |_| Limit::None);
+    assert_eq!(rig.settle(&states), [8; 8]);
+    report(&mut rig, 8, |cell| if cell == 0 { 5000.0 } else { 1000.0 }, |_| Limit::None);
+    assert_eq!(rig.settle(&states), [8; 8]);
+}
+
+/// Each worker reports `rate(cell)` for each of its partitions, and its `limit`.
+fn report(rig: &mut Rig, workers: CellId, rate: impl Fn(CellId) -> f32, limit: fn(CellId) -> Limit) {
     let report = |cell| Report {
         requests_per_second: 50_000,
         other_rate: Rate::new(rate(cell)),
-        effort: Effort::strained_if(is_strained(cell)),
+        effort: Effort { limit: limit(cell), ..Effort::default() },
         ..Report::new(worker(cell, Active).identity)
     };
     rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..workers).map(report))), rig.now);
@@ -216,20 +221,20 @@ fn a_saturated_worker_that_serves_less_is_not_given_more_nor_while_its_means_rec
     let (mut rig, states) = (Rig::new(4), [Active; 4]);
     let first_is_slow = |cell| if cell == 0 { 1000.0 } else { 4000.0 };
     for step in 0..125 {
-        report(&mut rig, 4, first_is_slow, if step < 100 { |_| true } else { |_| false });
+        report(&mut rig, 4, first_is_slow, if step < 100 { |_| Limit::Processor } else { |_| Limit::Near });
         assert_eq!(rig.plan(&states), []);
     }
     rig.now = rig.now + Duration::from_secs(1);
-    report(&mut rig, 4, first_is_slow, |_| false);
+    report(&mut rig, 4, first_is_slow, |_| Limit::Near);
     assert!(rig.settle(&states)[0] > 20);
 }
 
 #[test]
 fn a_saturated_fleet_feeds_its_joiners_and_empties_its_leavers() {
     let mut rig = Rig::new(2);
-    report(&mut rig, 4, |_| 4000.0, |cell| cell < 2);
+    report(&mut rig, 4, |_| 4000.0, |cell| if cell < 2 { Limit::Processor } else { Limit::None });
     assert_eq!(rig.settle(&[Active; 4]), [16; 4]);
-    report(&mut rig, 4, |_| 4000.0, |_| true);
+    report(&mut rig, 4, |_| 4000.0, |_| Limit::Processor);
     assert!(matches!(rig.settle(&[Active, Active, Leaving, Leaving])[..], [31..=33, 31..=33, 0, 0]));
 }
 
@@ -238,9 +243,9 @@ fn an_imbalance_must_last_and_a_gross_one_less_long() {
     for (rate, patience) in [(5600.0, PERSISTENT), (12_000.0, CONFIRMED)] {
         let (mut rig, states) = (Rig::new(4), [Active; 4]);
         for is_lasting in [false, true] {
-            report(&mut rig, 4, |_| 4000.0, |_| false);
+            report(&mut rig, 4, |_| 4000.0, |_| Limit::Near);
             assert_eq!(rig.plan(&states), []);
-            report(&mut rig, 4, |cell| if cell == 0 { rate } else { 4000.0 }, |_| false);
+            report(&mut rig, 4, |cell| if cell == 0 { rate } else { 4000.0 }, |_| Limit::Near);
             for _ in 0..patience.as_millis() / 100 {
                 assert_eq!(rig.plan(&states), []);
             }

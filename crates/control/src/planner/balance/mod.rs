@@ -65,6 +65,8 @@ pub struct Balancer {
     /// Bins that are saturated, so that their loads may be any amount more than they seem. They are given only
     /// partitions that have no worker.
     saturated: BTreeSet<Bin>,
+    /// If any are named, only these give anything away, and nothing is tidied.
+    givers: Option<BTreeSet<Bin>>,
     is_urgent: bool,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
     forced: BTreeSet<usize>,
@@ -97,6 +99,7 @@ impl Balancer {
             unplaced: unplaced.collect(),
             moods: vec![Direction::Content; bins],
             saturated: BTreeSet::new(),
+            givers: None,
             is_urgent: false,
             forced: BTreeSet::new(),
             levelling_steps_left: 8 * bins + 32,
@@ -111,6 +114,10 @@ impl Balancer {
 
     pub fn with_saturated(self, saturated: BTreeSet<Bin>) -> Balancer {
         Balancer { saturated, ..self }
+    }
+
+    pub fn only_relieving(self, givers: BTreeSet<Bin>) -> Balancer {
+        Balancer { givers: Some(givers), tidying_steps_left: 0, ..self }
     }
 
     /// Whether this pass has relieved a bin that is saturated, or likely to be.
@@ -185,7 +192,9 @@ impl Balancer {
         let Some(lightest) = takers.min_by(by_load) else { return false };
         let someone_is_hungry = self.moods[lightest] == Direction::Filling;
         let may_give = |&bin: &Bin| match self.moods[bin] {
-            _ if self.spread.count(bin) < 2 => false,
+            _ if self.spread.count(bin) < 2 || self.givers.as_ref().is_some_and(|it| !it.contains(&bin)) => {
+                false
+            }
             Direction::Shedding => true,
             Direction::Content => someone_is_hungry && self.spread.load(bin) > FED * self.share,
             Direction::Filling | Direction::Stuck => false,
@@ -249,6 +258,7 @@ impl Balancer {
             .min_by(|a, b| a.1.total_cmp(&b.1))?;
         (lump < 0.75 * weight && lump + weight < OVERLOADED * self.share).then(|| {
             self.forced.insert(partition);
+            self.givers.iter_mut().for_each(|givers| _ = givers.insert(receiver));
             (partition..partition + 1, receiver)
         })
     }

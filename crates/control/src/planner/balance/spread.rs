@@ -13,6 +13,12 @@ pub enum Spot {
     Elsewhere,
 }
 
+impl Spot {
+    pub fn bin(self) -> Option<Bin> {
+        if let Spot::With(bin) = self { Some(bin) } else { None }
+    }
+}
+
 /// A worker that may be given partitions, numbered from zero.
 pub type Bin = usize;
 
@@ -140,17 +146,14 @@ impl Spread {
     /// The lightest bin that has a partition within `reach` of `run`.
     pub fn lightest_near(&self, run: &Range<usize>, reach: usize) -> Option<Bin> {
         let near = &self.spots[run.start.saturating_sub(reach)..self.spots.len().min(run.end + reach)];
-        let bins = near.iter().filter_map(|spot| if let Spot::With(bin) = *spot { Some(bin) } else { None });
+        let bins = near.iter().filter_map(|spot| spot.bin());
         bins.min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b]))
     }
 
     /// The bin that has the partition just beyond this end of `run`.
     pub fn neighbour(&self, run: &Range<usize>, end: End) -> Option<Bin> {
         let beyond = if end == End::Low { run.start.checked_sub(1)? } else { run.end };
-        match self.spots.get(beyond)? {
-            Spot::With(bin) => Some(*bin),
-            _ => None,
-        }
+        self.spots.get(beyond)?.bin()
     }
 
     /// The chunk at this end of `run` whose weight is nearest to `amount` without passing `limit`. It is
