@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{hooks, next_turn, now, spawn};
+use tenure_host::{hooks, now, spawn};
 use tenure_partition::Error;
 
 use crate::job::Job;
@@ -75,7 +75,8 @@ impl<O: Operation> Ownership<O> {
                             }
                         }
                     });
-                    next_turn().await;
+                    // A busy partition's jobs may never run out, so partitions go on in rotation.
+                    ownership.shared.resuming.next().await;
                 }
             }
             ownership.resuming.set(false);

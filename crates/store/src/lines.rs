@@ -14,7 +14,7 @@ use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 use tenure_cache::prefetch;
-use tenure_host::{hooks, next_turn, spawn};
+use tenure_host::{hooks, spawn};
 use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
 use tenure_pool::Moment;
 
@@ -58,15 +58,6 @@ impl Line {
             self.jobs.drain(..std::mem::take(&mut self.first));
         }
         self.first += 1;
-    }
-
-    /// What the next job may copy, if the value has already served another.
-    #[inline]
-    fn shared_bytes(&self) -> usize {
-        match &self.loaded {
-            Some(Ok(Some(value))) if self.first > 0 => value.bytes.len(),
-            _ => 0,
-        }
     }
 }
 
@@ -380,7 +371,7 @@ impl<O: Operation> Ownership<O> {
     ) {
         for step in 0.. {
             if step >= UNTIMED_STEPS && !stirred.is_empty() && self.shared.advancing.seems_over() {
-                return self.advance_next_turn(partition, stirred);
+                return self.advance_later(partition, stirred);
             }
             let Some(line) = stirred.pop() else { return };
             let Some(position) = queues.lines.next_ready(line as usize) else { continue };
@@ -394,11 +385,6 @@ impl<O: Operation> Ownership<O> {
             if executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
                 queues.lines.leave_out_values(position, CHEAP_BYTES);
                 queues.lines.crowded_out.push_back(line);
-                continue;
-            }
-            if executed.is_none() && !self.shared.may_copy(queues.lines.lines[line as usize].shared_bytes()) {
-                hooks::probe("store: a line of large replies waited for the next turn");
-                self.advance_next_turn(partition, smallvec![line]);
                 continue;
             }
             let Waiting { mut job, lines, costly, .. } = queues.lines.waiting.remove(position);
@@ -422,11 +408,13 @@ impl<O: Operation> Ownership<O> {
         }
     }
 
+    /// A hot key's line may never empty, so lines that have been stopped go on in rotation.
     #[cold]
-    fn advance_next_turn(self: &Rc<Self>, partition: &Rc<Partition>, stirred: Stirred) {
+    fn advance_later(self: &Rc<Self>, partition: &Rc<Partition>, stirred: Stirred) {
+        hooks::probe("store: a line waited for its turn");
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
-            next_turn().await;
+            ownership.shared.advancing.next().await;
             ownership
                 .run_jobs(|queues, finished| ownership.advance_all(&partition, queues, stirred, finished));
         });

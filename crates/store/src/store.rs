@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
-use tenure_host::{Instant, Signal, TimeSlice, hooks, next_turn, spawn};
+use tenure_host::{Instant, Signal, TimeSlice, spawn};
 use tenure_partition::{Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
@@ -20,8 +20,6 @@ use crate::room::Rooms;
 use crate::stats::{Counters, count};
 use crate::versions::Versions;
 use crate::{Clock, Operation, Outcome, Outlet};
-
-const COPIED_BYTES_BETWEEN_PAUSES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -76,29 +74,6 @@ pub(crate) struct Shared {
     /// Until then, no job that could take long is tried on the spot.
     pub wary_until: Cell<Instant>,
     pub outlet: Rc<Outlet>,
-    copied_bytes: Cell<usize>,
-}
-
-impl Shared {
-    /// One load can have thousands of readers. Copying a large value for all of them at once would keep the
-    /// worker from its beats, and load alone must never cause a takeover. So after
-    /// each [`COPIED_BYTES_BETWEEN_PAUSES`], however many turns that took, copying stops until the next turn.
-    #[inline]
-    pub fn may_copy(self: &Rc<Self>, bytes: usize) -> bool {
-        if bytes == 0 || self.copied_bytes.get() >= COPIED_BYTES_BETWEEN_PAUSES {
-            return bytes == 0;
-        }
-        let bytes = if hooks::provoke("store: copy much") { COPIED_BYTES_BETWEEN_PAUSES } else { bytes };
-        self.copied_bytes.update(|copied| copied + bytes);
-        if self.copied_bytes.get() >= COPIED_BYTES_BETWEEN_PAUSES {
-            let shared = self.clone();
-            spawn(async move {
-                next_turn().await;
-                shared.copied_bytes.set(0);
-            });
-        }
-        true
-    }
 }
 
 pub(crate) struct Inner<O> {
@@ -150,7 +125,6 @@ impl<O: Operation> Store<O> {
             shortage_tick: Cell::new(None),
             wary_until: Cell::default(),
             outlet: Rc::default(),
-            copied_bytes: Cell::new(0),
         };
         let store = Store(Rc::new(Inner {
             shared: Rc::new(shared),

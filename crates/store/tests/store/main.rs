@@ -4,6 +4,7 @@ mod capacity;
 mod collisions;
 mod counters;
 mod damage;
+mod fairness;
 mod floods;
 mod losses;
 mod patience;
