@@ -7,6 +7,7 @@
 mod ballast;
 mod changes;
 mod clocks;
+mod collections;
 mod disks;
 mod faults;
 mod frees;
