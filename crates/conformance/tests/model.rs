@@ -107,3 +107,10 @@ fn the_manual_lists_every_command() {
         assert!(manual.contains(&format!("`{name}`")), "{name}");
     }
 }
+
+#[test]
+fn a_script_is_told_which_command_is_unknown() {
+    let error =
+        error_of(Model::new(Protocol::Resp2).ask(&["EVAL", "redis.call('nosuch', 'secret')", "0"]).value);
+    assert_eq!(error, "ERR Unknown command called from script: 'nosuch' script: on @user_script:1.");
+}

@@ -8,7 +8,7 @@ use tenure_resp::{Protocol, Request};
 
 use crate::interpreter::CHUNK_NAME;
 use crate::pause::{self, with_context};
-use crate::{from_reply, json, metered, strings};
+use crate::{from_reply, json, metered, packing, strings};
 
 /// How far up the stack the script's own frame can be, from inside a built-in function.
 const BUILTIN_LEVELS: usize = 8;
@@ -44,6 +44,13 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
         rep: strings::rep,
         encode_json: json::encode,
         decode_json: json::decode,
+        pack_message: |lua, given| packing::call(lua, "pack", packing::message::pack, given),
+        unpack_message: |lua, given| packing::call(lua, "unpack", packing::message::unpack, given),
+        unpack_one_message: |lua, given| packing::call(lua, "unpack_one", packing::message::unpack_one, given),
+        unpack_limit_message: |lua, given| packing::call(lua, "unpack_limit", packing::message::unpack_limit, given),
+        pack_layout: |lua, given| packing::call(lua, "pack", packing::layout::pack, given),
+        unpack_layout: |lua, given| packing::call(lua, "unpack", packing::layout::unpack, given),
+        size_layout: |lua, given| packing::call(lua, "size", packing::layout::size, given),
         note_line: |lua, error: Value| {
             with_context(|context| context.failed_line.set(script_line(lua, BUILTIN_LEVELS)));
             Ok(error)

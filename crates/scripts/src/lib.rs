@@ -14,6 +14,7 @@ mod interpreter;
 mod json;
 mod library;
 mod metered;
+mod packing;
 mod pattern;
 mod pause;
 mod run;

@@ -117,7 +117,11 @@ impl Run {
             Err(Rejection::WrongArity(_)) => {
                 Err("ERR Wrong number of args calling command from script".into())
             }
-            Err(_) => Err("ERR Unknown command called from script".into()),
+            Err(Rejection::UnknownCommand(words)) => {
+                let name = words.split(", with args").next().unwrap_or_default();
+                Err(format!("ERR Unknown command called from script: {name}"))
+            }
+            Err(rejection) => Err(rejection.to_string()),
             Ok(call) if call.server_command().is_some() => {
                 return answer_keyless(&call, keys, &mut Reply::new(&mut self.output, protocol));
             }

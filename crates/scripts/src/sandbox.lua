@@ -177,6 +177,24 @@ globals.bit = freeze(bit)
 
 globals.cjson = freeze { encode = builtins.encode_json, decode = builtins.decode_json, null = builtins.null }
 
+-- cmsgpack and struct
+
+local function packing(kind, names)
+  local library = {}
+  for name in names:gmatch("%S+") do
+    local action = builtins[name .. "_" .. kind]
+    library[name] = as_builtin(function(...)
+      local results, count = action({ ... }, select("#", ...))
+      if not count then error(results, CALLER) end
+      return unpack(results, 1, count)
+    end)
+  end
+  return freeze(library)
+end
+
+globals.cmsgpack = packing("message", "pack unpack unpack_one unpack_limit")
+globals.struct = packing("layout", "pack unpack size")
+
 -- server
 
 local function refuse(message) error { err = "ERR " .. message } end

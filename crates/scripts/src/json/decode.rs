@@ -94,8 +94,15 @@ impl<'a> Decoder<'a> {
                 let length =
                     rest.iter().take_while(|byte| byte.is_ascii_alphanumeric() || b"+-.".contains(byte));
                 let word = str::from_utf8(&rest[..length.count()]).expect("it is ASCII");
-                match word.parse() {
-                    Ok(number) if *first != b'.' => (Token::Number(number), word.len()),
+                // Lua's own reader knows hexadecimal too.
+                let number = match word.parse() {
+                    Err(_) if word.contains(['x', 'X']) => {
+                        self.lua.coerce_number(Value::String(self.lua.create_string(word)?))?
+                    }
+                    number => number.ok(),
+                };
+                match number {
+                    Some(number) if *first != b'.' => (Token::Number(number), word.len()),
                     _ if matches!(first, b'+' | b'-' | b'0'..=b'9') => (Token::Invalid("invalid number"), 0),
                     _ => (Token::Invalid("invalid token"), 0),
                 }
