@@ -15,8 +15,8 @@ segment header by the tool, cannot tell a short copy from a dead segment without
 and a rule for a copy that is half made. The cleaner already moves live records under S7 and C10, and copies no garbage. Draining is the same, with
 the member's segments as victims.
 
-**The tool only asks.** It keeps changing a notice word that workers watch, and they stop two seconds after the last change. So an interrupted
-`repair` leaves no state, and there is no job to resume or cancel.
+**The tool only asks.** It keeps changing a notice word that workers watch, and they stop two seconds after the last change. At first an interrupted
+`repair` left no state. Now [the planner asks in its place](standing-orders.md).
 
 **Pacing.** A worker rests at least as long as each cycle took. One that has requests also keeps to 4 MiB a second, in small cycles, unless its round trips are too slow
 to reach that without large ones (`copies/pace.rs`). Rests alone did not suit both a fast network and a slow one: see [below](#latency).

@@ -23,6 +23,23 @@ groups:
         annotations:
           summary: Some data has only one copy.
           description: Run `tenure repair`.
+      - alert: TenureDataExposed
+        expr: sum by (job, namespace) (tenure_exposed_bytes) > 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: Some data has had only one copy in reach for half an hour.
+          description: Bring the memory node back, or run `tenure repair --lost`. If `repair --after` is set, the planner's log says why it has not acted.
+      - alert: TenureCannotLoseAZone
+        expr: >-
+          max by (job, namespace) (tenure_pool_zones) > 1 and (
+          sum by (job, namespace) (tenure_live_bytes) > max by (job, namespace) (tenure_pool_capacity_without_a_zone_bytes)
+          or sum by (job, namespace) (tenure_same_zone_bytes) > 0)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of a zone would stop writes, or cost data.
+          description: "`tenure status` says what to add, or to run `tenure repair`."
       - alert: TenurePoolFull
         expr: max by (job, namespace) (tenure_pool_full) > 0
         for: 10s

@@ -14,8 +14,11 @@ The seed is zero where nothing has departed, so no format changes.
 
 **Elsewhere.** `--lost` on a node that still ran had the same window, and the same rule closes it.
 
-**Not covered.** A worker that owned nothing, and could read no keeper throughout the drain, might later take a partition and write there over a link that it had kept.
+**A second case.** A worker that owned nothing, and could read no keeper throughout the drain, later took a partition and wrote to the drained node over a link that it had kept. The drill `deaf-heir`
+showed it: with that node stopped and one more lost, an acknowledged write could not be read. A hash says only that two owners differ, not which is behind. So the root now also counts the departures that its
+owner knew, and an heir or receiver that knows fewer reads the directories first (C18). That costs nothing otherwise. Reading the directory at every takeover would have added a round trip to each.
 
-**Test.** The drill `unheard-drain`, with the sabotage `C13.unheard`.
+**Test.** The drill `unheard-drain`, with the sabotage `C13.unheard`, and `deaf-heir`, with `C18`.
 
 **Wrong guess.** Revoking every lease. Appends do not depend on one.
+The first two versions of `deaf-heir` passed without the fix: its worker heard the news from another member, or took the drained node for a slow one.

@@ -6,7 +6,6 @@
   "the pool has no memory node 3", `status` omits that node, and most keys stay unserved. Three runs of three. With the new node's address in `--pool` it all ends well, but nothing says so.
 - **Promise.** In `--pool`, one memory node that is up is enough. The manual's steps for a loss end in a well pool, and those for an addition do not change `TENURE_POOL`.
 - **Cause.** Only `repair` spreads the directory, so a node that returns keeps its old copy. [B127](B127-moved-together-stay-strangers.md) has the same root.
-- **Fix.** A worker that saw a member fail gives it the other members' entries once it is back. Its own entry is left, since that shows a disk which a move left behind (B103).
-- **Not chosen.** Doing so at every admission, which would add a read for each member to each link of every joiner.
-- **Left.** If no running worker saw it absent, it learns only at the next `repair`. Listing the new node in `--pool` covers that.
-- **Test.** `a_member_that_missed_an_addition_is_told_by_a_worker`, seen to fail without the fix.
+- **First fix.** A worker that had seen a member fail gave it the other members' entries once it was back. If no running worker had seen that, it learnt only at the next `repair`.
+- **Fix.** A worker exchanges directories with each member that it uses, once for each boot and each change (C19), whatever it saw. That is one read of the entries in use, in the background, so admission waits for nothing.
+- **Test.** `a_member_that_missed_an_addition_is_told_by_a_worker`, and `a_member_that_missed_an_addition_unseen_is_told_by_the_next_worker`.

@@ -12,6 +12,8 @@ With no limit, on four nodes of 32 MiB, a drain to about 88% ended in 0.8 s, and
 
 **Cost.** A few drains that would just fit are refused, the test's among them. It reads every manifest and log first, and the index pages if the answer is close.
 
-**Not covered.** A drain still cannot be cancelled. If puts fill the pool meanwhile, it takes `add-memory` or deletes.
+**Cancelling.** Puts can still fill the pool during a drain, so `repair --cancel` returns the node to service. Its entry counts such returns, and that outranks every stage but a loss. Its seats move back.
+Keeping them where they had gone was simpler, but a member that has departed is never dealt seats again, so a pool of four could not have replaced a later loss. A command that has found the node empty removes it only if
+nothing has departed or returned since. After a later loss, a cancellation is refused if it would want two of a partition's seats elsewhere at once.
 
-**Test.** `changes::a_drain_that_cannot_fit_is_refused`, which also drains once keys have been deleted.
+**Test.** `changes::a_drain_that_cannot_fit_is_refused`, which also drains once keys have been deleted, and the drill `abandoned-drain`.

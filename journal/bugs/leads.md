@@ -115,11 +115,11 @@ Seen, and not traced:
 - In a full pool with a node down, `FLUSHALL` needed three tries, and blamed the node rather than space.
 - After a freeze of 2 s, default redis-py's transactions raise `TryAgainError` (3 runs of 3).
 - On a healthy, loaded cluster, `status` was twice not ok because of `partitions.unchecked`.
-- With one memory node 300 ms away, `repair` fails and blames compute nodes or space (2 runs). At 500 ms a second compute node got slots only after 40 to 50 s.
+- With one memory node 500 ms away, a second compute node got slots only after 40 to 50 s.
 - Two or three writes got `UNKNOWN` around drains, in one run of two.
 - With one copy, `check` named the same member again after `accept-loss` had exited 0, beside a paused rival (6 rounds of 7).
 - After a stall of 2 s under heavy writes, a `SET` of 300 KB waited 5.5 s.
-- A memory node that restarts on an empty directory passes `/ready` at once, and so does one whose pool has a `host_warning`.
+- A memory node whose pool has a `host_warning` passes `/ready`.
 - `SCRIPT` with a wrong subcommand is queued in `MULTI`, where Valkey refuses it. `EVAL_RO` runs a `#!lua` script without `no-writes` until its first write.
 
 By the code:

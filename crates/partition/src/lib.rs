@@ -40,8 +40,9 @@ mod space;
 pub use authority::{Offer, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check};
 pub use copies::{
-    Progress, RepairError, Wholeness, declare_lost, drain, insist_on_room_after_moves, insist_on_room_at,
-    repair, replace_empty_disks, survey,
+    Need, Progress, RepairError, Wholeness, cancel_repair, capacity_without_a_zone, declare_lost, drain,
+    exposed_bytes, insist_on_room_after_moves, insist_on_room_at, keep_orders, repair, replace_empty_disks,
+    survey, zone_warning,
 };
 pub use cycle::Urgency;
 pub use error::Error;

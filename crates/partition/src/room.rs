@@ -11,12 +11,7 @@ use crate::space::quota;
 
 /// In bytes of one copy. The last member with room has no partner, and nor has the last of several hosts.
 pub(crate) fn room_for_two_copies(pool: &Pool, members: impl IntoIterator<Item = MemberId>) -> u64 {
-    let usable = |member| {
-        let kept_back = pool.layout().seat_pages() + quota(pool, member).total as u32;
-        u64::from(pool.segment_count(member).saturating_sub(kept_back))
-            * u64::from(pool.layout().segment_bytes)
-    };
-    let sizes = Vec::from_iter(members.into_iter().map(|member| (member, usable(member))));
+    let sizes = Vec::from_iter(members.into_iter().map(|member| (member, usable(pool, member))));
     let spans_hosts = pool.least_sharing(sizes.iter().map(|&(member, _)| member)) < Some(Sharing::Host);
     let beside = |&(member, _): &(MemberId, u64)| {
         let is_beside =
@@ -26,6 +21,18 @@ pub(crate) fn room_for_two_copies(pool: &Pool, members: impl IntoIterator<Item =
     let (total, largest) =
         (sizes.iter().map(|(_, size)| size).sum::<u64>(), sizes.iter().map(beside).max().unwrap_or(0));
     (total / 2).min(total - largest)
+}
+
+/// The same, with no two copies in one of the `zones`.
+pub(crate) fn room_apart(pool: &Pool, zones: &[Vec<MemberId>]) -> u64 {
+    let sizes = zones.iter().map(|zone| zone.iter().map(|&member| usable(pool, member)).sum::<u64>());
+    let total: u64 = sizes.clone().sum();
+    (total / 2).min(total - sizes.max().unwrap_or(0))
+}
+
+fn usable(pool: &Pool, member: MemberId) -> u64 {
+    let kept_back = pool.layout().seat_pages() + quota(pool, member).total as u32;
+    u64::from(pool.segment_count(member).saturating_sub(kept_back)) * u64::from(pool.layout().segment_bytes)
 }
 
 /// Of one partition. Unless `is_exact` it reads no index page, and so counts what the log has replaced too.

@@ -1,4 +1,4 @@
-//! C13: a member that is lost, replaced or drained. Only an operator's command does this, and each can be run again.
+//! C13: a member that is lost, replaced or drained. Only an operator's command or order does this, and each can be run again.
 
 use std::fmt::Display;
 
@@ -11,6 +11,7 @@ use crate::loss::excusing;
 use crate::member::Member;
 use crate::membership::{PATIENCE, announce, copy_directory, decide_and_publish, publish_all, revised};
 use crate::order::{Change, decide};
+use crate::placement::Placement;
 use crate::records::{Departure, Entry, Stage};
 use crate::{AdminError, MemberId, Pool, Refusal};
 
@@ -152,9 +153,41 @@ pub async fn begin_leaving<Failure: From<AdminError>>(
     decide_and_publish(pool, Some(id), propose).await
 }
 
-/// For a member that no root uses any more.
-pub async fn finish_leaving(pool: &Pool, id: MemberId) -> Result<(), AdminError> {
-    decide_and_publish(pool, Some(id), async || Ok(departure(pool, id, Stage::Lost))).await
+/// For a member that no root used any more when there had been this many [departures](Pool::departures). It does nothing
+/// if there has been another since, which may have been the drain's cancellation.
+pub async fn finish_leaving(pool: &Pool, id: MemberId, departures: u16) -> Result<(), AdminError> {
+    let propose = async || Ok(departure(pool, id, Stage::Lost).filter(|_| pool.departures() == departures));
+    decide_and_publish(pool, Some(id), propose).await
+}
+
+/// Returns a member that is leaving to service, with its seats. Heirs watch the seats that the directory wants, so
+/// those must stay within one move of the real ones. After a later departure that takes the word of `are_seats_placed`.
+pub async fn cancel_leaving(
+    pool: &Pool,
+    id: MemberId,
+    are_seats_placed: impl AsyncFn() -> bool,
+) -> Result<(), AdminError> {
+    let propose = async || {
+        let mut directory = pool.directory();
+        let Some(entry) = directory.get(&id).filter(|entry| entry.stage == Stage::Leaving).cloned() else {
+            return Ok(None);
+        };
+        let is_latest = directory.values().all(|other| other.departure <= entry.departure);
+        let (returns, revision) = (entry.returns + 1, entry.revision + 1);
+        let entry = Entry { returns, revision, stage: Stage::Active, departure: None, ..entry };
+        directory.insert(id, entry.clone());
+        let mut seats = Placement::new(pool.layout(), &directory).seats.into_iter().zip(0..);
+        let is_near =
+            seats.all(|(seats, at)| seats.iter().filter(|seat| pool.seats(at).contains(seat)).count() >= 2);
+        if is_latest || is_near && are_seats_placed().await {
+            return Ok(Some((id, entry)));
+        }
+        Err(AdminError::Invalid(format!(
+            "memory node {id} cannot stay, since seats have been dealt out again after its drain began; nothing was \
+             changed. Let the drain finish, with `tenure add-memory` if it lacks room"
+        )))
+    };
+    decide_and_publish(pool, None, propose).await
 }
 
 /// `None` if the member is at that stage already, or past it.

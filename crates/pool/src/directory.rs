@@ -1,15 +1,14 @@
 //! Following the directory: which members there are, and where.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join3, try_join_all};
+use futures_util::future::{join, join_all, join3};
 use tenure_host::{sleep, timeout};
 use tenure_verbs::{Link, LinkLost};
 
 use crate::member::Member;
-use crate::membership::publish;
 use crate::pool::WeakPool;
 use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{MemberId, Pool};
@@ -22,7 +21,7 @@ impl Pool {
     /// Takes in one copy of a member's entry, unless a later one is known.
     pub(crate) fn learn(&self, id: MemberId, entry: Entry) {
         let new = || {
-            self.0.placement.take();
+            self.note_directory_change();
             Rc::new(Member::new(id, entry.clone()))
         };
         let member = self.0.members.borrow_mut().entry(id).or_insert_with(new).clone();
@@ -34,13 +33,18 @@ impl Pool {
             tracing::info!(member = %id, address = entry.address, "a memory node has moved");
             member.relocate(&entry.address);
         }
-        self.0.placement.take();
+        self.note_directory_change();
         if entry.incarnation != known.incarnation || entry.stage == Stage::Lost {
             member.doubt();
             // The disk that has gone may still be running, and nobody posts notices there.
             member.side.for_each(Link::close);
         }
         member.entry.replace(entry);
+    }
+
+    fn note_directory_change(&self) {
+        self.0.placement.take();
+        self.0.directory_changes.update(|changes| changes + 1);
     }
 
     /// Takes in a member's whole copy of the directory, and its level.
@@ -84,21 +88,6 @@ impl Pool {
         (0..).map(MemberId).find(|&id| self.member(id).is_err()).expect("a pool has few members")
     }
 
-    /// Tells the members that were `away`, and are back, of the others: no command waits for an absent one.
-    async fn update_returned(&self, away: &mut BTreeSet<MemberId>) {
-        let members = Vec::from_iter(self.0.members.borrow().values().cloned());
-        away.extend(members.iter().filter(|member| member.admitted.has_failed()).map(|member| member.id));
-        let update = async |member: &Rc<Member>| {
-            let link = member.admitted.any_live()?;
-            // Its own entry is what shows that a move left this disk behind.
-            let others = Vec::from_iter(self.directory().into_iter().filter(|(id, _)| *id != member.id));
-            let published = try_join_all(others.iter().map(|(id, entry)| publish(self, &link, *id, entry)));
-            timeout(LOOK_UP_PATIENCE, published).await?.ok().map(|_| member.id)
-        };
-        let updated = join_all(members.iter().filter(|member| away.contains(&member.id)).map(update)).await;
-        away.retain(|id| !updated.contains(&Some(*id)));
-    }
-
     /// The members that may have moved or finished joining. A keeper that was away may have missed the notice.
     fn unsettled_ids(&self) -> Vec<MemberId> {
         let members = self.0.members.borrow();
@@ -111,7 +100,7 @@ impl Pool {
 }
 
 pub(crate) async fn follow_directory(weak: WeakPool) {
-    let (mut notices, mut away) = (BTreeMap::new(), BTreeSet::new());
+    let (mut notices, mut told) = (BTreeMap::new(), BTreeMap::new());
     loop {
         let Some(pool) = weak.upgrade() else { return };
         let unsettled = pool.unsettled_ids();
@@ -120,7 +109,7 @@ pub(crate) async fn follow_directory(weak: WeakPool) {
                 pool.look_up(&unsettled).await;
             }
         };
-        join3(pool.check_notices(&mut notices), look_up, pool.update_returned(&mut away)).await;
+        join3(pool.check_notices(&mut notices), look_up, pool.gossip(&mut told)).await;
         drop(pool);
         sleep(FOLLOW_INTERVAL).await;
     }

@@ -155,6 +155,15 @@ impl Pool {
         members.map(|other| self.sharing(&[first, other])).min()
     }
 
+    /// The members that take new segments, by zone.
+    pub fn zones(&self) -> Vec<Vec<MemberId>> {
+        let mut zones = BTreeMap::<u64, Vec<MemberId>>::new();
+        for (&member, site) in self.placement().domains.sites.iter().filter(|(_, site)| site.is_active) {
+            zones.entry(site.zone).or_default().push(member);
+        }
+        zones.into_values().collect()
+    }
+
     /// Whether all active members are on one host, and `address` is on another.
     pub fn is_second_host(&self, address: &str) -> bool {
         let domains = &self.placement().domains;

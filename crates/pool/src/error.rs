@@ -110,8 +110,8 @@ pub enum AdminError {
     )]
     OtherSettings(String),
     #[error(
-        "too few memory nodes are up to agree on a change of members. Bring back those that are not ({}); if two are \
-         gone for good, start them on empty directories and run `tenure accept-loss`",
+        "too few memory nodes are up to agree on a change of members. Bring back those that are not ({}). If one is \
+         gone for good, first declare it lost with `tenure repair --lost`; if two are, start them on empty directories and run `tenure accept-loss`",
         absent.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ")
     )]
     TooFewVoters { absent: Vec<MemberId> },

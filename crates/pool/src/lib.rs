@@ -11,6 +11,7 @@ mod directory;
 mod disk;
 mod domains;
 mod error;
+mod gossip;
 mod health;
 mod init;
 mod layout;
@@ -25,6 +26,7 @@ mod notice;
 mod open;
 mod options;
 mod order;
+mod orders;
 mod placement;
 mod pool;
 mod records;
@@ -34,7 +36,9 @@ mod spelling;
 mod swap;
 mod witness;
 
-pub use departure::{begin_leaving, declare_lost, finish_leaving, mend_records, spread_directory};
+pub use departure::{
+    begin_leaving, cancel_leaving, declare_lost, finish_leaving, mend_records, spread_directory,
+};
 pub use domains::Sharing;
 pub use error::{AdminError, PoolError, Refusal};
 pub use health::{Health, SECOND_CHOICE_AFTER};
@@ -46,6 +50,7 @@ pub use loss::accept_loss;
 pub use membership::{add_member, set_address};
 pub use migration::{Migration, MigrationOptions, Phase, lift};
 pub use options::Options;
+pub use orders::Orders;
 pub use pool::{Lane, Pool};
 pub use records::{checksum, checksum_of, fresh_stamp};
 pub use seat_table::SEAT_BYTES;

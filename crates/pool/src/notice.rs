@@ -1,22 +1,27 @@
-//! The word by which operators' commands speak to running workers. Each keeper has one, and it is only advice.
+//! The word by which operators' commands speak to running workers. Each keeper has one.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::{join, join_all};
+use futures_util::stream::FuturesUnordered;
 use tenure_host::{now, random_below, sleep, timeout};
 use zerocopy::little_endian::{U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::layout::NOTICE_BYTES;
 use crate::member::Member;
+use crate::orders::StoredOrders;
 use crate::{MemberId, Pool};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Workers go on repairing for this long after they have seen a request. They look twice a second.
 const REQUEST_LIFE: Duration = Duration::from_millis(1200);
 const PATIENCE: Duration = Duration::from_millis(500);
+const MAJORITY_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A field is set to a random number whenever what it stands for happens.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -27,9 +32,10 @@ pub(crate) struct Notice {
     repair_request: U64,
     /// Except this, which each run of `repair` raises.
     reading_request: U64,
+    pub orders: StoredOrders,
 }
 
-const NOTICE_BYTES: u32 = size_of::<Notice>() as u32;
+const _: () = assert!(size_of::<Notice>() == NOTICE_BYTES as usize);
 
 impl Notice {
     /// A notice has no checksum, and whatever is found there must leave room to count on.
@@ -49,7 +55,7 @@ impl Pool {
     pub async fn ask_for_repair(&self, reading: u64) {
         let ask = |notice: &mut Notice, number| {
             notice.repair_request = number;
-            notice.reading_request = notice.reading_request().max(reading).into();
+            notice.reading_request = notice.reading_request().max(reading).max(self.reading_request()).into();
         };
         join(self.post(ask), sleep(REQUEST_INTERVAL)).await;
     }
@@ -70,7 +76,35 @@ impl Pool {
         self.post(|notice, number| notice.directory_change = number).await;
     }
 
-    async fn post(&self, change: impl Fn(&mut Notice, U64)) {
+    /// Of the keepers that answer.
+    pub(crate) async fn read_notices(&self) -> Vec<Notice> {
+        let read = async |keeper| {
+            let link = self.side_link(keeper).await.ok()?;
+            Notice::read_from_bytes(&link.read(self.layout().notice_address(), NOTICE_BYTES).await.ok()?).ok()
+        };
+        self.ask_keepers(&self.keepers(), read).await
+    }
+
+    /// Waits long for a majority, and briefly for the rest.
+    async fn ask_keepers<'a, T>(
+        &self,
+        keepers: &'a [Rc<Member>],
+        ask: impl AsyncFn(&'a Rc<Member>) -> Option<T>,
+    ) -> Vec<T> {
+        let (mut open, mut answers) =
+            (FuturesUnordered::from_iter(keepers.iter().map(|it| ask(it))), Vec::new());
+        let began = now();
+        loop {
+            let patience = if answers.len() < self.majority() { MAJORITY_PATIENCE } else { PATIENCE };
+            match timeout(patience.saturating_sub(began.elapsed()), open.next()).await.flatten() {
+                Some(answer) => answers.extend(answer),
+                None => return answers,
+            }
+        }
+    }
+
+    /// Returns how many keepers took it.
+    pub(crate) async fn post(&self, change: impl Fn(&mut Notice, U64)) -> usize {
         let address = self.layout().notice_address();
         let post_on = async |keeper| loop {
             let link = self.side_link(keeper).await.ok()?;
@@ -82,7 +116,7 @@ impl Pool {
                 return Some(());
             }
         };
-        timeout(PATIENCE, join_all(self.keepers().iter().map(post_on))).await;
+        self.ask_keepers(&self.keepers(), post_on).await.len()
     }
 
     /// Acts on what has changed in the notices since they were `last` read. It reads them all, because nobody tells a
@@ -97,13 +131,19 @@ impl Pool {
             }
             if before.is_some_and(|before| before.repair_request != notice.repair_request) {
                 self.0.repair_wanted_until.set(Some(now() + REQUEST_LIFE));
-                self.0.reading_request.set(notice.reading_request());
+                self.0.reading_request.update(|known| known.max(notice.reading_request()));
             }
             Some((keeper.id, notice))
         };
         let keepers = self.keepers();
         let read = join_all(keepers.iter().map(|keeper| timeout(PATIENCE, check(keeper)))).await;
         *last = read.into_iter().flatten().flatten().collect();
+        // A keeper that is new, or was away, has an earlier number.
+        if let Some(request) =
+            last.values().map(Notice::reading_request).max().filter(|_| self.is_repair_wanted())
+        {
+            self.0.reading_request.set(request);
+        }
         // Keepers that have been lost together can be replaced only if the news comes from elsewhere.
         let is_keeper = |member: &Rc<Member>| keepers.iter().any(|keeper| keeper.id == member.id);
         let others = || self.first_members(usize::MAX).into_iter().filter(|member| !is_keeper(member));

@@ -1,8 +1,11 @@
 //! C13: changes to the pool's members are decided one at a time, each against the outcome of all before it.
 //!
-//! With two copies the members keep one register of Paxos, which holds the latest change. A quorum is two of the first
-//! partition's seats, so it outlives whatever the data outlives. Every other member in reach takes part too, so that an
-//! old disk hides nothing. A member takes a change only once its directory has all the earlier ones.
+//! With two copies the members keep one register of Paxos, which holds the latest change. The deciders are the first
+//! partition's seats, so it outlives whatever the data outlives. Every other member in reach takes part too. A member takes
+//! a change only once its directory has all the earlier ones.
+//!
+//! C19: a disk that has restarted may be old. So a quorum is two deciders that have caught up in their present boots, or
+//! else all that have not been given up.
 //!
 //! A change takes effect when it first reaches a directory. One that was decided but got no further is finished by
 //! whoever comes next, unless the disk that it concerns is in service: then its checks are out of date, and it is revoked.
@@ -12,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{hooks, random_below, sleep, timeout};
 use tenure_verbs::Link;
@@ -90,10 +93,22 @@ struct Vote {
 
 impl Vote {
     async fn read(pool: &Pool, voter: &Rc<Member>) -> Option<Vote> {
-        let link = pool.side_link(voter).await.ok()?;
+        let vote = Vote::read_on(pool, voter.id, pool.side_link(voter).await.ok()?).await?;
+        pool.read_directory(&vote.link).await.ok()?;
+        Some(vote).filter(|vote| vote.is_of_present_disk(pool))
+    }
+
+    async fn read_on(pool: &Pool, voter: MemberId, link: Link) -> Option<Vote> {
         let word = link.read(pool.layout().ballot_address(), BALLOT_BYTES).await.ok()?;
-        pool.read_directory(&link).await.ok()?;
-        (link.greeting().disk == voter.entry.borrow().disk).then_some(Vote { voter: voter.id, link, word })
+        Some(Vote { voter, link, word })
+    }
+
+    fn is_of_present_disk(&self, pool: &Pool) -> bool {
+        pool.member(self.voter).is_ok_and(|voter| voter.entry.borrow().disk == self.link.greeting().disk)
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.ballot().boot == self.link.greeting().boot || hooks::sabotaged("C19")
     }
 
     fn ballot(&self) -> Ballot {
@@ -158,7 +173,11 @@ impl<'a> Turn<'a> {
         let accept = async |vote: &Vote| {
             publish_directory(self.pool, &vote.link).await.ok()?;
             let accepted = Some((self.number, change.clone()));
-            vote.replace(self.pool, Ballot { promised: self.number, accepted }).await
+            vote.replace(
+                self.pool,
+                Ballot { promised: self.number, accepted, boot: vote.link.greeting().boot },
+            )
+            .await
         };
         is_quorum(&canvass(self.promises.iter().map(accept), &self.deciders).await, &self.deciders)
     }
@@ -224,7 +243,34 @@ async fn restamp_entry(pool: &Pool, member: &Rc<Member>, id: MemberId) -> Option
 }
 
 fn is_quorum(votes: &[Vote], deciders: &[MemberId]) -> bool {
-    votes.iter().filter(|vote| deciders.contains(&vote.voter)).count() >= QUORUM
+    let deciding = || votes.iter().filter(|vote| deciders.contains(&vote.voter));
+    deciding().count() >= QUORUM.max(deciders.len())
+        || deciding().filter(|vote| vote.has_caught_up()).count() >= QUORUM
+}
+
+/// C19: gives the member on `link` all that a quorum knows, and so its vote, unless it has that already.
+pub(crate) async fn catch_up(pool: &Pool, member: MemberId, link: &Link) -> Option<()> {
+    let own = Vote::read_on(pool, member, link.clone()).await?;
+    if own.has_caught_up() {
+        return Some(());
+    }
+    let deciders = Members::from_iter(pool.seats(0).into_iter().filter(|&decider| !pool.is_lost(decider)));
+    let read = async |&decider: &MemberId| {
+        Vote::read_on(pool, decider, pool.side_link(&pool.member(decider).ok()?).await.ok()?).await
+    };
+    let votes = canvass(deciders.iter().map(read), &deciders).await;
+    is_quorum(&votes, &deciders).then_some(())?;
+    let known = pool.0.directory_changes.get();
+    try_join_all(votes.iter().map(|vote| pool.exchange_directories(vote.voter, &vote.link))).await.ok()?;
+    // News may have changed who decides.
+    (pool.0.directory_changes.get() == known && votes.iter().all(|vote| vote.is_of_present_disk(pool)))
+        .then_some(())?;
+    pool.exchange_directories(member, link).await.ok()?;
+    let ballots = || votes.iter().chain([&own]).map(Vote::ballot);
+    let (promised, accepted) =
+        (ballots().map(|it| it.promised).max()?, ballots().filter_map(|it| it.accepted).max());
+    hooks::probe("pool: a restarted member caught up");
+    own.replace(pool, Ballot { promised, accepted, boot: link.greeting().boot }).await.map(drop)
 }
 
 async fn canvass(

@@ -44,6 +44,7 @@ pub(crate) struct Shared {
     /// Computed when first needed after a change of the directory.
     pub placement: RefCell<Option<Placement>>,
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
+    pub directory_changes: Cell<u64>,
     pub secrets: Secrets,
     /// Only a migration uses disks whatever their superblocks say, and before they have seats.
     pub takes_any_format: Cell<bool>,
@@ -73,6 +74,7 @@ impl Pool {
             belief: Belief::default(),
             placement: RefCell::default(),
             members: RefCell::default(),
+            directory_changes: Cell::default(),
             secrets: secrets.clone(),
             takes_any_format: Cell::default(),
             traffic: Rc::default(),
@@ -126,13 +128,24 @@ impl Pool {
         self.members().into_iter().filter(|&member| !self.is_active(member)).collect()
     }
 
-    /// Two workers get the same number if they have heard of the same drains, losses and replacements. Zero for none.
-    pub fn departures(&self) -> u64 {
+    pub fn latest_leaver(&self) -> Option<MemberId> {
+        self.leaving().into_iter().max_by_key(|id| self.0.members.borrow()[id].entry.borrow().departure)
+    }
+
+    pub fn has_cancelled_a_drain(&self) -> bool {
+        self.0.members.borrow().values().any(|member| member.entry.borrow().returns > 0)
+    }
+
+    /// Two workers get the same number if they have heard of the same drains, cancellations, losses and replacements.
+    /// Each raises it, from zero.
+    pub fn departures(&self) -> u16 {
         let steps = |member: &Rc<Member>| {
             let entry = member.entry.borrow();
-            3 * u64::from(entry.incarnation) + (entry.stage as u64).saturating_sub(Stage::Active as u64)
+            3 * u64::from(entry.incarnation)
+                + 2 * u64::from(entry.returns)
+                + (entry.stage as u64).saturating_sub(Stage::Active as u64)
         };
-        self.0.members.borrow().values().map(steps).sum()
+        self.0.members.borrow().values().map(steps).sum::<u64>().min(u16::MAX.into()) as u16
     }
 
     /// C13: whether an operator has declared the member lost, and has not given it a new disk.

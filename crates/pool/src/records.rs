@@ -333,6 +333,8 @@ pub(crate) struct Ballot {
     pub promised: u64,
     /// The latest change that it took, and in which turn.
     pub accepted: Option<(u64, (MemberId, Entry))>,
+    /// C19: the boot in which it was last known to have forgotten nothing.
+    pub boot: u128,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -342,11 +344,16 @@ struct StoredBallot {
     accepted: U64,
     member: U16,
     entry: [u8; ENTRY_BYTES as usize],
+    boot: U128,
 }
 
 impl Ballot {
     pub fn encode(&self) -> Bytes {
-        let mut stored = StoredBallot { promised: self.promised.into(), ..FromZeros::new_zeroed() };
+        let mut stored = StoredBallot {
+            promised: self.promised.into(),
+            boot: self.boot.into(),
+            ..FromZeros::new_zeroed()
+        };
         if let Some((turn, (member, entry))) = &self.accepted {
             (stored.accepted, stored.member) = ((*turn).into(), member.0.into());
             stored.entry.copy_from_slice(&entry.encode());
@@ -357,7 +364,11 @@ impl Ballot {
     pub fn decode(record: &[u8]) -> Option<Ballot> {
         let stored: StoredBallot = unseal(record)?;
         let accepted = |entry| (stored.accepted.get(), (MemberId(stored.member.get()), entry));
-        Some(Ballot { promised: stored.promised.get(), accepted: Entry::decode(&stored.entry).map(accepted) })
+        Some(Ballot {
+            promised: stored.promised.get(),
+            accepted: Entry::decode(&stored.entry).map(accepted),
+            boot: stored.boot.get(),
+        })
     }
 }
 

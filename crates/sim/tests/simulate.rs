@@ -89,6 +89,11 @@ const SABOTAGES: &[&str] = &[
     "C14.ignored",
     "C14.lifted",
     "M3.unread",
+    "C14.refused",
+    "C18",
+    "C19",
+    "C20.alone",
+    "C20.dropped",
 ];
 
 fn cores() -> usize {

@@ -61,6 +61,12 @@ pub struct Stats {
     pub stranded_bytes: u64,
     /// Of segments that are known to lack their second copy.
     pub single_copy_bytes: u64,
+    /// Those, and segments with a copy that this worker cannot reach.
+    pub exposed_bytes: u64,
+    /// Of segments with both copies on one host or in one zone, where the pool has others.
+    pub same_zone_bytes: u64,
+    /// Of the pool: the live bytes with which it could take writes without any one zone.
+    pub capacity_without_a_zone: u64,
     /// Partitions that the stopping of one more memory node might stop.
     pub exposed_partitions: u64,
 }
@@ -111,6 +117,9 @@ impl<O: Operation> Store<O> {
             pool_free_share,
             stranded_bytes,
             single_copy_bytes: footprints.iter().map(|(partition, _)| partition.single_copy_bytes()).sum(),
+            exposed_bytes: footprints.iter().map(|(partition, _)| partition.exposed_bytes()).sum(),
+            same_zone_bytes: footprints.iter().map(|(partition, _)| partition.same_zone_bytes()).sum(),
+            capacity_without_a_zone: tenure_partition::capacity_without_a_zone(&shared.pool),
             exposed_partitions: footprints
                 .iter()
                 .filter(|(partition, _)| !partition.can_spare_a_node())

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use tenure_control::inspect;
 use tenure_host::{now, sleep};
 use tenure_memory::Config;
-use tenure_pool::{Lane, Pool};
+use tenure_pool::{Lane, Pool, PoolError};
 use tenure_tls::{Tls, Trust};
 
 use crate::flags::with_pool;
@@ -26,9 +26,14 @@ pub fn hold_back(config: &Config, trust: Option<Trust>) -> Result<()> {
     standing.is_out_of_service.store(true, Relaxed);
     thread::Builder::new().name("readiness".into()).spawn(move || {
         standing.recovered.wait();
-        // A disk that is in no pool yet has nothing to wait for.
-        if let Err(error) = with_pool(Tls { trust, ..Tls::default() }, vec![listen], secrets, await_service) {
-            tracing::info!("/ready does not wait for the pool, which cannot be opened here: {error:#}");
+        let tls = Tls { trust, ..Tls::default() };
+        while let Err(error) = with_pool(tls.clone(), vec![listen.clone()], secrets.clone(), await_service) {
+            // An empty disk cannot tell whether a pool misses it, so it waits until it has been given a place in one.
+            if !matches!(error.downcast_ref(), Some(PoolError::NotReady(_))) {
+                tracing::info!("/ready does not wait for the pool, which cannot be opened here: {error:#}");
+                break;
+            }
+            thread::sleep(LEAST_PAUSE);
         }
         standing.is_out_of_service.store(false, Relaxed);
     })?;

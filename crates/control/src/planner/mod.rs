@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use futures_util::future::select;
 use tenure_host::{Mailbox, Postbox, Signal, sleep};
+use tenure_partition::keep_orders;
 use tenure_pool::{Health, Layout, Pool};
 use tenure_verbs::Secrets;
 
@@ -146,7 +147,7 @@ async fn serve_term(pool: &Pool, log: &Rc<PlanLog>, election: Election, vitals: 
         select(pin!(log.changed.notified()), sleep(TICK)).await;
     }
     if log.view().plan.version.election() == election {
-        Term::new(pool.clone(), log.clone()).serve(vitals).await;
+        select(pin!(Term::new(pool.clone(), log.clone()).serve(vitals)), pin!(keep_orders(pool))).await;
         tracing::info!(term = election.0, "no longer the planner");
     }
 }

@@ -129,6 +129,8 @@ impl Recovery {
         id: PartitionId,
         choice: (Bid, Root, Vec<Held>),
     ) -> Result<Rc<Partition>, Error> {
+        // C18: a repair may have ended on the last owner's word that it writes to a member no more.
+        site.segments.pool.hear_of_departures(choice.1.check.departures).await?;
         let (checkpoint, Settled { replay, cursor, lone }) =
             Recovery::settle(loaded, &site.segments, id, choice.0, choice.1).await?;
         let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));

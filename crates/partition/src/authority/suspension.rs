@@ -76,7 +76,11 @@ impl Authority {
         let can_vote = |name| self.held_in_reach(name).is_some_and(|held| held.sighting.is_trusted());
         let has_voters = root.seats.iter().all(|name| name == stopped || can_vote(name));
         let is_agreed = || {
-            self.hearsay.do_others_miss(self.pool(), self.leases.cell(), stopped.member)
+            // A refusal comes from the disk itself, so it is no broken link, and other owners leave no sign of it.
+            self.pool()
+                .failure(stopped.member)
+                .is_some_and(|failure| failure.is_permanent() && !hooks::sabotaged("C14.refused"))
+                || self.hearsay.do_others_miss(self.pool(), self.leases.cell(), stopped.member)
                 || hooks::sabotaged("C14.alone")
         };
         (has_voters && self.needs_suspension(stopped) && is_agreed() && !hooks::sabotaged("C14"))

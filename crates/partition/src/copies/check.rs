@@ -171,7 +171,7 @@ impl Partition {
         let pool = &self.segments().pool;
         self.members_in_use().into_iter().filter(|&member| {
             let checked = self.cleaner.borrow().checks.boots.get(&member).copied();
-            pool.health(member) == Health::Sound && (checked.is_none() || checked != pool.boot(member))
+            !pool.is_out_of_service(member) && (checked.is_none() || checked != pool.boot(member))
         })
     }
 
@@ -196,7 +196,7 @@ impl Partition {
     fn copy_check(&self) -> CopyCheck {
         let (segments, members, checks) =
             (self.segments(), self.members_in_use(), &self.cleaner.borrow().checks.boots);
-        let mut check = CopyCheck::default();
+        let mut check = CopyCheck { departures: segments.pool.departures(), ..CopyCheck::default() };
         members.iter().for_each(|&member| check.add(member));
         if !self.is_cut_off(check) {
             check.boots =

@@ -1,10 +1,14 @@
 //! C13: what is checked before a member is given up, drained or added. The pool runs each check in its turn, so it sees every
 //! earlier change, and a refusal changes nothing.
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool};
+use std::time::Duration;
 
-use super::{RepairError, Wholeness, survey};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tenure_host::{hooks, timeout};
+use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, PoolError, Sharing};
+
+use super::{RepairError, Wholeness, is_gone, survey};
 use crate::authority::{Recovery, read_root};
 use crate::check::check_ends;
 use crate::index::Inherited;
@@ -16,6 +20,7 @@ const FULLEST_AFTER_DRAIN: f64 = 0.85;
 /// The manual's rule for sizing a pool.
 const FULLEST_SECOND_HOST: f64 = 0.8;
 const PARTITIONS_AT_ONCE: usize = 16;
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Declares the member lost, for good. If an empty disk is served at `address`, or else where the member was, that
 /// takes its place, and this returns true. Otherwise its seats go to other members.
@@ -45,6 +50,42 @@ pub async fn replace_empty_disks(pool: &Pool) -> Result<Vec<MemberId>, RepairErr
     Ok(replaced)
 }
 
+/// Whether the member's own disk answers a read.
+pub(super) async fn answers(pool: &Pool, member: MemberId) -> bool {
+    timeout(ANSWER_PATIENCE, pool.read(member, Lane::Control, 0, 1)).await.is_some_and(|read| read.is_ok())
+}
+
+/// C20: as an operator would for a member that stays away, but only if its owners miss it too, and the rest have room.
+pub(super) async fn give_up_absent(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
+    let failure = pool.failure(member);
+    if failure.as_ref().is_some_and(PoolError::is_damaged_disk) {
+        return Ok(tenure_pool::mend_records(pool, member, format_member).await?);
+    }
+    // With an address it is replaced or left as it is.
+    let is_emptied = failure.is_some_and(|failure| failure.is_empty_disk()) && pool.is_active(member);
+    let address = pool.address(member).filter(|_| is_emptied);
+    let check = async || {
+        if !is_emptied {
+            let members = pool.members();
+            let answered = join_all(members.iter().map(|&member| answers(pool, member))).await;
+            let present =
+                Vec::from_iter(members.into_iter().zip(answered).filter(|(_, it)| *it).map(|(it, _)| it));
+            // An owner calls its check finished only while it reaches all its members, but for those that are refused.
+            let is_heard = !is_gone(pool, member) && survey(pool).await.heard.contains(&member);
+            if present.contains(&member) || is_heard && !hooks::sabotaged("C20.alone") {
+                return Err(RepairError::InReach(member));
+            }
+            let staying = Vec::from_iter(present.into_iter().filter(|&other| pool.is_active(other)));
+            if pool.least_sharing(staying.iter().copied()).is_none_or(|sharing| sharing == Sharing::Host) {
+                return Err(RepairError::OneHostLeft);
+            }
+            insist_on_room(pool, staying).await?;
+        }
+        refuse_other_losses(pool, member).await
+    };
+    tenure_pool::declare_lost(pool, member, address.as_deref(), check, format_member).await.map(drop)
+}
+
 /// Has the owners move everything off a member that is up, after which [`repair`](super::repair) removes it.
 pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
     insist_on_two_copies(pool)?;
@@ -54,12 +95,14 @@ pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
             pool.link(other, Lane::Request).await.map_err(RepairError::Absent)?;
         }
         // Heirs watch the seats that the directory wants, so those stay within one move of the real ones.
-        if let Some(&earlier) = pool.leaving().first()
+        let earlier = pool.latest_leaver().map(RepairError::EarlierDrain);
+        if let Some(refusal) = earlier.or(pool.has_cancelled_a_drain().then_some(RepairError::SeatsReturning))
             && survey(pool).await.misplaced > 0
         {
-            return Err(RepairError::EarlierDrain(earlier));
+            return Err(refusal);
         }
-        insist_on_room(pool, member).await
+        insist_on_room(pool, pool.members().into_iter().filter(|&it| it != member && pool.is_active(it)))
+            .await
     };
     tenure_pool::begin_leaving(pool, member, check).await
 }
@@ -95,8 +138,7 @@ async fn try_without(rest: &Pool, member: MemberId, found: Wholeness) -> Result<
     cause.map_or(Ok(()), |cause| Err((partition, cause)))
 }
 
-async fn insist_on_room(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
-    let staying = pool.members().into_iter().filter(|&other| other != member && pool.is_active(other));
+async fn insist_on_room(pool: &Pool, staying: impl IntoIterator<Item = MemberId>) -> Result<(), RepairError> {
     let most = (room::room_for_two_copies(pool, staying) as f64 * FULLEST_AFTER_DRAIN) as u64;
     live_bytes_beyond(pool, most).await?.map_or(Ok(()), |live| Err(RepairError::NoRoom { live, most }))
 }
@@ -163,16 +205,25 @@ pub(super) async fn live_bytes_of_each(pool: &Pool, is_exact: bool) -> Result<Ve
     each.buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await
 }
 
-async fn live_bytes(segments: &Segments, id: PartitionId, is_exact: bool) -> Result<usize, Error> {
+pub(super) async fn live_bytes(segments: &Segments, id: PartitionId, is_exact: bool) -> Result<usize, Error> {
+    recover(segments, id, async |recovery| {
+        let logged = Inherited::new(recovery.log().committed());
+        room::live_bytes(segments, Some(&recovery.checkpoint), &logged, is_exact).await
+    })
+    .await
+}
+
+/// Reads a partition's index beside its owner, and counts something in it.
+pub(super) async fn recover<T>(
+    segments: &Segments,
+    id: PartitionId,
+    count: impl AsyncFn(Recovery) -> Result<T, Error>,
+) -> Result<T, Error> {
     let mut root = read_root(&segments.pool, id).await?.0;
     loop {
-        let count = async {
-            let recovery = Recovery::read_ahead(segments, id, root).await?;
-            let logged = Inherited::new(recovery.log().committed());
-            room::live_bytes(segments, Some(&recovery.checkpoint), &logged, is_exact).await
-        };
+        let count = async { count(Recovery::read_ahead(segments, id, root).await?).await };
         let failure = match count.await {
-            Ok(bytes) => return Ok(bytes),
+            Ok(counted) => return Ok(counted),
             Err(failure) => failure,
         };
         // The owner may have freed what was being read.

@@ -31,15 +31,28 @@ pub(super) struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    pub async fn new(pool: &Pool) -> Goal<'_> {
+    async fn new(pool: &Pool, number: u64) -> Goal<'_> {
         let goal = Goal {
             pool,
-            request: Cell::default(),
+            request: Cell::new(number - 1),
             with_invalid_headers: Cell::new(find_invalid_headers(pool).await.0),
             least_shared: Cell::default(),
         };
         goal.begin_reading(&survey(pool).await).await;
         goal
+    }
+
+    /// For a repair that was ordered under this number. What has been read since then is not read again.
+    pub async fn of_order(pool: &Pool, number: u64) -> Goal<'_> {
+        match pool.last_reading_request().await {
+            request if request >= number => Goal {
+                pool,
+                request: request.into(),
+                with_invalid_headers: Cell::default(),
+                least_shared: Cell::default(),
+            },
+            _ => Goal::new(pool, number).await,
+        }
     }
 
     /// A root has room for only part of the number, so it is one that no root seems to have done already.

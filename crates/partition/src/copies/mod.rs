@@ -2,10 +2,12 @@
 //!
 //! The owner `check`s its copies on each memory node that has restarted, and records the outcome in its root, where a
 //! `survey` finds it. While an operator's `repair` runs, owners also do a `reading` of all their copies, and the segments
-//! that lack one, or have both in one place, are the cleaner's victims.
+//! that lack one, or have both in one place, are the cleaner's victims. A `caretaker` goes on where the command left off.
 
+mod caretaker;
 mod check;
 mod departure;
+mod exposure;
 mod goal;
 mod pace;
 mod reading;
@@ -17,12 +19,14 @@ use std::collections::BTreeSet;
 use tenure_host::hooks;
 use tenure_pool::{MemberId, Pool};
 
+pub use self::caretaker::{Need, keep_orders};
 pub(crate) use self::check::Checks;
 pub use self::departure::{
     declare_lost, drain, insist_on_room_after_moves, insist_on_room_at, replace_empty_disks,
 };
+pub use self::exposure::{capacity_without_a_zone, exposed_bytes, zone_warning};
 pub(crate) use self::pace::Pace;
-pub use self::repair::{Progress, RepairError, repair};
+pub use self::repair::{Progress, RepairError, cancel_repair, repair};
 pub use self::survey::{Wholeness, survey};
 use crate::Partition;
 use crate::format::place::Segment;
@@ -38,7 +42,7 @@ fn is_gone(pool: &Pool, member: MemberId) -> bool {
 fn hash_of_boots(boots: impl Iterator<Item = (MemberId, Option<u128>)>, pool: &Pool) -> u64 {
     let encode =
         |(member, boot): (MemberId, Option<u128>)| (boot.unwrap_or(0) ^ u128::from(member.0)).to_le_bytes();
-    let departures = if hooks::sabotaged("C13.unheard") { 0 } else { pool.departures() };
+    let departures = if hooks::sabotaged("C13.unheard") { 0 } else { pool.departures().into() };
     xxhash_rust::xxh3::xxh3_64_with_seed(&boots.flat_map(encode).collect::<Vec<u8>>(), departures).max(1)
 }
 

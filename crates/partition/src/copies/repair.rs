@@ -1,25 +1,30 @@
 //! An operator's side of repair: asking the owners to restore copies until nothing lacks one.
 //!
-//! Every step can be interrupted and run again. The owners stop copying within two seconds of the last request.
+//! Every step can be interrupted and run again. The owners stop copying within two seconds of the last request, so the
+//! [caretaker](super::caretaker) asks when no command does.
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
-use tenure_host::{now, sleep};
+use futures_util::future::{Either, join, select};
+use tenure_host::{now, sleep, timeout};
 use tenure_pool::{AdminError, MemberId, PartitionId, Pool, PoolError};
 
-use super::Wholeness;
 use super::departure::live_bytes_of_each;
 use super::goal::Goal;
+use super::{Wholeness, survey};
 use crate::used_segments;
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+/// A survey of a large pool takes long, and the planner has other work.
+const PAUSE_FACTOR: u32 = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A keeper that was away may come back, and be the only one that some owner hears.
 const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// The owners have stopped if nothing changes for this long.
 const STALLED: Duration = Duration::from_secs(30);
+const LAG_PATIENCE: Duration = Duration::from_secs(1);
 /// Besides, a reading shows nothing until it has ended, and may have a small share of a narrow link.
 const SLOWEST_READING_BYTES_PER_SECOND: usize = 256 << 10;
 
@@ -36,6 +41,10 @@ pub enum RepairError {
     )]
     OtherLoss { member: MemberId, partition: PartitionId, down: Option<MemberId> },
     #[error(
+        "seats are still moving back after a drain was cancelled; nothing was changed. Try again in a few seconds"
+    )]
+    SeatsReturning,
+    #[error(
         "memory node {0} is still being drained; nothing was changed. Let `tenure repair` finish that first"
     )]
     EarlierDrain(MemberId),
@@ -49,6 +58,10 @@ pub enum RepairError {
         "everything has two copies, but memory node {0} cannot leave until `tenure add-memory` has added a third"
     )]
     NoSuccessor(MemberId),
+    #[error("some compute node still reaches memory node {0}")]
+    InReach(MemberId),
+    #[error("the memory nodes that answer are all on one host")]
+    OneHostLeft,
     #[error("{0}; bring it back, or declare it lost with `tenure repair --lost`")]
     Absent(PoolError),
     #[error(
@@ -83,11 +96,35 @@ pub async fn repair(pool: &Pool, progress: Progress<'_>) -> Result<Wholeness, Re
     if pool.layout().copies == 1 {
         return Err(RepairError::OneCopy);
     }
-    tenure_pool::spread_directory(pool).await;
-    let goal = Goal::new(pool).await;
+    carry_on(pool, pool.order_repair().await?, progress).await
+}
+
+/// Ends the repair that is under way, and returns to service the members that were being drained.
+pub async fn cancel_repair(pool: &Pool) -> Result<Vec<MemberId>, RepairError> {
+    pool.refresh_directory().await;
+    let mut leaving = pool.leaving();
+    while let Some(member) = pool.latest_leaver() {
+        tenure_pool::cancel_leaving(pool, member, async || survey(pool).await.misplaced == 0).await?;
+    }
+    pool.end_repair(None).await?;
+    leaving.retain(|&member| pool.is_active(member));
+    Ok(leaving)
+}
+
+/// The same, for a repair that has been ordered under this number.
+pub(super) async fn carry_on(
+    pool: &Pool,
+    number: u64,
+    progress: Progress<'_>,
+) -> Result<Wholeness, RepairError> {
+    join(tenure_pool::spread_directory(pool), pool.catch_up_members()).await;
+    let goal = Goal::of_order(pool, number).await;
     let Either::Left((outcome, _)) =
         select(pin!(await_wholeness(pool, &goal, progress)), pin!(keep_asking(&goal))).await;
-    outcome
+    let wholeness = outcome?;
+    // If that fails, the caretaker finds it done.
+    _ = pool.end_repair(Some(number)).await;
+    Ok(wholeness)
 }
 
 async fn keep_asking(goal: &Goal<'_>) -> Infallible {
@@ -104,17 +141,19 @@ async fn await_wholeness(
     let (mut last, mut changed_at, mut spread_at) = (Wholeness::default(), now(), now());
     let mut reading_time = None;
     loop {
+        let began = now();
         let wholeness = goal.survey().await;
+        let pause = SURVEY_INTERVAL.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE);
         progress(&wholeness);
-        let leaving = pool.leaving();
-        let is_drained = leaving.iter().all(|member| !wholeness.members_in_use.contains(member));
+        let (leaving, departures) = (pool.leaving(), pool.departures());
+        let is_drained = leaving.iter().all(|member| !wholeness.users.contains_key(member));
         let has_seats_to_fill = pool.members().len() - leaving.len() >= pool.layout().seats();
         let is_seated = wholeness.misplaced == 0 && (wholeness.short_of_seats == 0 || !has_seats_to_fill);
         if wholeness.single_copy_bytes == 0 && wholeness.unchecked == 0 && is_seated {
             match leaving.first() {
                 None if goal.is_met(&wholeness).await => return Ok(wholeness),
                 // Every partition is unchecked again, until its owner has heard that and so can write there no more.
-                Some(&member) if is_drained => tenure_pool::finish_leaving(pool, member).await?,
+                Some(&member) if is_drained => tenure_pool::finish_leaving(pool, member, departures).await?,
                 Some(&member) if !has_seats_to_fill => return Err(RepairError::NoSuccessor(member)),
                 _ => {}
             }
@@ -139,10 +178,14 @@ async fn await_wholeness(
                 reading_time = Some(longest_reading(pool, &wholeness).await);
             }
             if reading_time < Some(changed_at.elapsed() - STALLED) {
-                return Err(RepairError::Stalled(wholeness.into()));
+                let straggler = timeout(LAG_PATIENCE, pool.straggler(&pool.members(), |_| true)).await;
+                let stalled = || RepairError::Stalled(wholeness.into());
+                return Err(
+                    straggler.map_or_else(stalled, |member| RepairError::Absent(pool.why_unsound(member)))
+                );
             }
         }
-        sleep(SURVEY_INTERVAL).await;
+        sleep(pause).await;
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::{join_all, try_join_all};
 use serde::Serialize;
-use tenure_pool::{MemberId, PartitionId, Pool, PoolError};
+use tenure_pool::{MemberId, PartitionId, Pool, PoolError, Sharing};
 use tenure_verbs::Link;
 
 use crate::authority::{Sighting, greatest_root};
@@ -28,13 +28,19 @@ pub struct Wholeness {
     /// Partitions with a seat that has yet to move to where the directory wants it.
     #[serde(skip)]
     pub misplaced: u32,
+    /// Partitions with two seats on one host or in one zone, where the pool has others.
+    #[serde(skip)]
+    pub(super) seats_together: u32,
+    /// For each member, the partitions that have a seat or a copy there.
+    #[serde(skip)]
+    pub(super) users: BTreeMap<MemberId, Vec<PartitionId>>,
+    /// The members that some owner reached when it last wrote its root.
+    #[serde(skip)]
+    pub(super) heard: BTreeSet<MemberId>,
     /// How many partitions last had both copies of everything read for each request.
     #[serde(skip)]
     pub(super) readings: BTreeMap<Reading, u32>,
-    /// Those that hold a seat or a copy.
-    #[serde(skip)]
-    pub members_in_use: BTreeSet<MemberId>,
-    /// The pairs of those that some partition uses both of, the lower first.
+    /// The pairs of members that some partition uses both of, the lower first.
     #[serde(skip)]
     pub pairs_in_use: BTreeSet<[MemberId; 2]>,
     /// For each member, a partition there that may lack a seat or a copy elsewhere too.
@@ -68,6 +74,10 @@ impl Wholeness {
         if pool.layout().copies == 1 {
             return;
         }
+        let members = root.seats.members();
+        let is_together =
+            |at: usize| pool.sharing(&[members[at], members[(at + 1) % members.len()]]) != Sharing::Nothing;
+        self.seats_together += u32::from((0..members.len()).any(is_together));
         self.single_copy_bytes += root.check.single_copy_bytes;
         self.same_zone_bytes +=
             u64::from(root.check.colocated_segments) * u64::from(pool.layout().segment_bytes);
@@ -88,7 +98,8 @@ impl Wholeness {
             None => !boots.contains_key(member) || pool.incarnation(*member) > 0,
         };
         for &member in &used {
-            self.members_in_use.insert(member);
+            self.users.entry(member).or_default().push(id);
+            self.heard.extend((root.check.boots != 0).then_some(member));
             if !is_checked {
                 self.unchecked_on.entry(member).or_default().push(id);
             }

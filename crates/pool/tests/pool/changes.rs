@@ -1,9 +1,12 @@
 //! Changes of members are ordered, and a refused one leaves nothing behind.
 
+use std::time::Duration;
+
+use tenure_host::timeout;
 use tenure_memory::testing::TestNode;
 use tenure_pool::{
     AdminError, Lane, MemberId, Options, Pool, PoolError, Refusal, STAMP_BYTES, accept_loss, add_member,
-    declare_lost, fresh_stamp, init, mend_records,
+    begin_leaving, cancel_leaving, declare_lost, finish_leaving, fresh_stamp, init, mend_records,
 };
 use tenure_verbs::Secrets;
 
@@ -26,6 +29,7 @@ fn an_old_keeper_gives_out_no_number_twice() {
     run(async {
         let (mut nodes, added) = (with_two_copies(5).await, start(2));
         let old = copy_disk(&mut nodes[0]);
+        open(&nodes).await.catch_up_members().await;
         nodes[1].stop();
         assert_eq!(add_member(&open(&nodes).await, added[0].address(), None, format).await, Ok(MemberId(5)));
         // Now no keeper that is up knows of it.
@@ -33,6 +37,10 @@ fn an_old_keeper_gives_out_no_number_twice() {
         nodes[2].stop();
         replace_disk(&mut nodes[0], &old);
         let through_the_old = open(&nodes[..1]).await;
+        let refused = add_member(&through_the_old, added[1].address(), None, format).await;
+        assert_eq!(refused, Err(AdminError::TooFewVoters { absent: vec![MemberId(2)] }));
+        nodes[2].restart();
+        eventually(async || word(&through_the_old, MemberId(2)).await.ok()).await;
         assert_eq!(add_member(&through_the_old, added[1].address(), None, format).await, Ok(MemberId(6)));
     });
 }
@@ -141,5 +149,55 @@ fn a_zone_that_had_every_keeper_is_given_up_and_running_workers_hear_of_it() {
             assert_eq!(give_up(&open(&nodes).await, member, None).await, Ok(false));
         }
         eventually(async || (running.members().len() == 2).then_some(())).await;
+    });
+}
+
+#[test]
+fn a_member_that_missed_an_addition_unseen_is_told_by_the_next_worker() {
+    run(async {
+        let (mut nodes, added) = (with_two_copies(4).await, start(1));
+        nodes[3].stop();
+        add_member(&open(&nodes).await, added[0].address(), None, format).await.unwrap();
+        nodes[3].restart();
+        let running = open(&nodes).await;
+        eventually(async || word(&running, MemberId(3)).await.ok()).await;
+        let open_alone = async || Pool::open_now(&addresses(&nodes[3..]), &Secrets::none()).await.unwrap();
+        let told = eventually(async || (open_alone().await.members().len() == 5).then_some(()));
+        assert!(timeout(Duration::from_secs(20), told).await.is_some());
+    });
+}
+
+#[test]
+fn a_drain_that_was_cancelled_is_not_finished_by_a_command_that_had_not_heard() {
+    run(async {
+        let (nodes, member) = (with_two_copies(4).await, MemberId(1));
+        let (pool, rival) = (open(&nodes).await, open(&nodes).await);
+        let seats = pool.seats(0);
+        begin_leaving(&pool, member, async || Ok::<_, AdminError>(())).await.unwrap();
+        let departures = pool.departures();
+        cancel_leaving(&rival, member, async || true).await.unwrap();
+        finish_leaving(&pool, member, departures).await.unwrap();
+        let after = open(&nodes).await;
+        assert!(after.is_active(member) && after.seats(0) == seats && after.departures() > departures);
+    });
+}
+
+#[test]
+fn a_standing_order_outlives_its_keepers_and_so_does_its_withdrawal() {
+    run(async {
+        let (mut nodes, patience) = (with_two_copies(6).await, Some(Duration::from_secs(600)));
+        let pool = open(&nodes).await;
+        pool.order_repair_after(patience).await.unwrap();
+        for member in 0..3 {
+            nodes[usize::from(member)].stop();
+            give_up(&pool, member, None).await.unwrap();
+            assert_eq!(pool.spread_orders().await.unwrap().repair_after(), patience);
+        }
+        nodes[3].stop();
+        pool.order_repair_after(None).await.unwrap();
+        nodes[4].stop();
+        assert_eq!(pool.orders().await, None);
+        nodes[3].restart();
+        assert_eq!(eventually(async || pool.orders().await).await.repair_after(), None);
     });
 }

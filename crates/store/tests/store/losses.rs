@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tempfile::TempDir;
+use tenure_host::sleep;
 use tenure_memory::testing::TestNode;
-use tenure_partition::{accept_loss, format_member, lacks_data};
+use tenure_partition::{accept_loss, format_member, lacks_data, survey};
 use tenure_pool::{AdminError, MemberId};
 
 use crate::rig::{Rig, Worker, eventually, with_members};
@@ -143,6 +145,10 @@ fn after_a_cut_two_lost_disks_cost_only_partitions_that_lay_on_both() {
             rig.nodes[1].stop();
             write(&owner, 2).await;
             rig.nodes[1].restart();
+            // Until then the last roots are on two seats only, and may be lost with those.
+            while !survey(&owner.pool).await.is_whole() {
+                sleep(Duration::from_millis(20)).await;
+            }
             for partition in 0..PARTITIONS {
                 owner.store.release(partition).await.unwrap();
             }

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use tenure_host::{Instant, now, sleep};
 use tenure_partition::{
-    Wholeness, declare_lost, drain, migrate_laggard, repair, replace_empty_disks, survey,
+    Need, RepairError, Wholeness, cancel_repair, declare_lost, drain, migrate_laggard, repair,
+    replace_empty_disks, survey,
 };
 use tenure_pool::{Lane, MemberId, Pool};
 
@@ -17,7 +18,6 @@ use super::patience::{Patience, insist_on_answers};
 use crate::flags::{self, PoolArgs};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const SEPARATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +33,13 @@ pub struct Args {
     /// Move everything off this memory node, and remove it from the pool: its number or address
     #[arg(long, value_name = "MEMBER")]
     drain: Option<String>,
+    /// Leave a standing order in the pool: restore missing copies, and declare lost any memory node that has been away
+    /// this long, such as 10m. `never` withdraws it
+    #[arg(long, value_name = "TIME", value_parser = after)]
+    after: Option<After>,
+    /// Stop the repair that is under way, and keep any memory node that is being drained
+    #[arg(long, conflicts_with_all = ["lost", "drain", "watch"])]
+    cancel: bool,
     /// Keep running, and restore copies whenever some are missing. It declares nothing lost by itself
     #[arg(long)]
     watch: bool,
@@ -40,8 +47,32 @@ pub struct Args {
     patience: Patience,
 }
 
+#[derive(Clone, Copy)]
+struct After(Option<Duration>);
+
+fn after(text: &str) -> Result<After> {
+    if ["never", "off"].contains(&&*text.to_lowercase()) {
+        return Ok(After(None));
+    }
+    let time = humantime::parse_duration(text).ok().filter(|time| time.as_secs() > 0);
+    Ok(After(Some(time.context("expected a time of a second or more, such as 10m, or `never`")?)))
+}
+
 pub fn run(args: Args) -> Result<()> {
     args.pool.with_pool(async move |pool| {
+        if let Some(after) = args.after {
+            leave_order(&pool, after).await?;
+        }
+        if args.cancel {
+            return cancel(&pool).await;
+        }
+        let has_more_to_do = args.lost.is_some() || args.drain.is_some() || args.watch;
+        // An order alone calls for no reading of every copy.
+        if let Some(After(patience)) = args.after.filter(|_| !has_more_to_do)
+            && (patience.is_none() || survey(&pool).await.is_whole())
+        {
+            return Ok(());
+        }
         if !args.watch {
             let lost = args.lost.as_ref().map(|name| find_member(&pool, name)).transpose()?;
             insist_on_answers(&pool, pool.members().into_iter().filter(|&member| Some(member) != lost))
@@ -68,7 +99,7 @@ pub fn run(args: Args) -> Result<()> {
         if args.watch {
             return watch(&pool).await;
         }
-        repair_once(&pool).await
+        repair_once(&pool).await.map(drop)
     })
 }
 
@@ -113,23 +144,40 @@ async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience:
 }
 
 async fn watch(pool: &Pool) -> Result<()> {
+    let mut need = Need::default();
     loop {
-        repair_once(pool).await.unwrap_or_else(|error| tracing::warn!("{error}"));
-        // What has no room to be separated is tried again only now and then: each repair reads the whole pool.
-        let (left, ended_at) = (survey(pool).await.same_zone_bytes, now());
+        match repair_once(pool).await {
+            Ok(left) => need = Need::after(&left),
+            Err(error) => tracing::warn!("{error}"),
+        }
         loop {
             sleep(REPORT_INTERVAL).await;
-            let Wholeness { single_copy_bytes, same_zone_bytes, .. } = survey(pool).await;
-            if single_copy_bytes > 0
-                || same_zone_bytes > 0 && (left == 0 || ended_at.elapsed() > SEPARATION_INTERVAL)
-            {
+            if need.has_arisen(pool).await {
                 break;
             }
         }
     }
 }
 
-async fn repair_once(pool: &Pool) -> Result<()> {
+async fn cancel(pool: &Pool) -> Result<()> {
+    for member in cancel_repair(pool).await? {
+        say(format_args!("Memory node {member} stays in the pool."))?;
+    }
+    say(format_args!("No repair is ordered now."))
+}
+
+async fn leave_order(pool: &Pool, After(patience): After) -> Result<()> {
+    ensure!(pool.layout().copies > 1, RepairError::OneCopy);
+    pool.order_repair_after(patience).await?;
+    match patience.map(humantime::format_duration) {
+        Some(time) => say(format_args!(
+            "From now on, a memory node that is away for {time} is declared lost, and repaired."
+        )),
+        None => say(format_args!("From now on, only an operator declares a memory node lost.")),
+    }
+}
+
+async fn repair_once(pool: &Pool) -> Result<Wholeness> {
     let (began, reported_at) = (now(), Cell::new(None::<Instant>));
     let report = |left: &Wholeness| {
         if !left.is_whole() && reported_at.get().is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
@@ -155,7 +203,7 @@ async fn repair_once(pool: &Pool) -> Result<()> {
             "Two memory nodes remain, and neither can be spared. Add one with `tenure add-memory`."
         ))?;
     }
-    Ok(())
+    Ok(wholeness)
 }
 
 fn find_member(pool: &Pool, name: &str) -> Result<MemberId> {

@@ -9,11 +9,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, join3};
 use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
-use tenure_partition::Wholeness;
+use tenure_partition::{Wholeness, exposed_bytes, zone_warning};
 use tenure_pool::{MemberId, Pool};
 use tenure_tls::Trust;
 
@@ -38,10 +38,21 @@ pub struct Survey {
     copies: u32,
     /// Known to have no second copy.
     single_copy_bytes: u64,
+    /// That, and what has its other copy out of reach.
+    exposed_bytes: u64,
     /// Has both copies on one host or in one zone, where the pool has others.
     same_zone_bytes: u64,
     /// Any one memory node can be stopped now, and every key will still be served.
     safe_to_stop_a_memory_node: bool,
+    /// Every key would be read and written without any one zone, for as long as it stayed away.
+    can_lose_a_zone: bool,
+    /// Why not, and what to do.
+    zone_warning: Option<String>,
+    zones: usize,
+    /// A repair has been ordered, and has not ended.
+    repairing: bool,
+    /// The standing order: how long a memory node may be away before it is declared lost.
+    repair_after_seconds: Option<u64>,
     /// Why the way that the pool lies on its hosts allows no stop, if so.
     host_warning: Option<String>,
     /// Few more memory nodes can be added.
@@ -126,17 +137,30 @@ impl Surveyor {
             join(join_all(pool.members().into_iter().map(describe)), tenure_partition::survey(pool)).await;
         let (copies, &Wholeness { short_of_seats, unchecked, .. }) = (pool.layout().copies, &wholeness);
         let used_bytes = memory_nodes.iter().filter_map(|node| node.used_bytes).sum();
-        let is_all_up = memory_nodes.iter().all(|node| node.error.is_none());
+        let absent = memory_nodes.iter().filter(|node| node.error.is_some());
+        let absent = Vec::from_iter(absent.map(|node| MemberId(node.id)));
+        let (exposed_bytes, zone_warning, orders) = join3(
+            exposed_bytes(pool, &wholeness, &absent),
+            zone_warning(pool, &wholeness, used_bytes),
+            pool.orders(),
+        )
+        .await;
         let host_warning = host_warning(pool, &wholeness);
         let mut survey = Survey {
             ok: false,
             copies,
             single_copy_bytes: if copies == 1 { used_bytes } else { wholeness.single_copy_bytes },
+            exposed_bytes: if copies == 1 { used_bytes } else { exposed_bytes },
             same_zone_bytes: wholeness.same_zone_bytes,
             safe_to_stop_a_memory_node: copies > 1
-                && is_all_up
+                && absent.is_empty()
                 && wholeness.is_whole()
                 && host_warning.is_none(),
+            can_lose_a_zone: zone_warning.is_none() && absent.is_empty(),
+            zone_warning,
+            zones: pool.zones().len(),
+            repairing: orders.is_some_and(|orders| orders.open_repair().is_some()),
+            repair_after_seconds: orders.and_then(|orders| Some(orders.repair_after()?.as_secs())),
             host_warning,
             member_warning: pool.shortage_of_numbers(),
             memory_pairs_in_use: wholeness.pairs_in_use.len(),

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 
@@ -28,13 +29,28 @@ impl Display for Survey {
         )?;
         match (self.copies, self.safe_to_stop_a_memory_node) {
             (1, _) => writeln!(formatter, "One copy: a memory node that stops takes its keys with it")?,
+            (_, true) if self.can_lose_a_zone => {
+                writeln!(formatter, "Two copies: any one memory node can be stopped, or a whole zone")?
+            }
             (_, true) => writeln!(formatter, "Two copies: any one memory node can be stopped")?,
             (_, false) => writeln!(
                 formatter,
-                "Two copies: NO memory node can be spared; {} has one copy, {short_of_seats} partitions are short of a seat, \
+                "Two copies: NO memory node can be spared; {} has one copy in reach, {short_of_seats} partitions are short of a seat, \
                  and {unchecked} are unchecked",
-                ByteSize(self.single_copy_bytes)
+                ByteSize(self.exposed_bytes)
             )?,
+        }
+        if self.repairing {
+            writeln!(formatter, "A repair is under way")?;
+        }
+        if let Some(seconds) = self.repair_after_seconds {
+            let time = humantime::format_duration(Duration::from_secs(seconds));
+            writeln!(formatter, "A memory node that is away for {time} is declared lost, and repaired")?;
+        }
+        if let Some(warning) =
+            self.zone_warning.as_ref().filter(|_| self.zones > 1 && self.safe_to_stop_a_memory_node)
+        {
+            writeln!(formatter, "! no zone can be spared: {warning}")?;
         }
         if self.same_zone_bytes > 0 {
             writeln!(

@@ -2,6 +2,8 @@
 //!
 //! Each loopback address is a host.
 
+mod unattended;
+
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::Range;
 use std::process::Command;

@@ -50,9 +50,9 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     let start_third =
         |address| Tenure::start(&format!("{} --metrics-listen {probe}", line(address, "third")));
     let node = start_third(third);
-    await_readiness(probe);
     let pool = format!("--pool {first},{second},{third}");
     succeeds(&format!("init {pool}"));
+    await_readiness(probe);
     let compute = Tenure::start(&format!("compute --listen {seed} --threads 1 {pool}"));
     write_keys(seed, "kept");
 
@@ -63,6 +63,14 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     succeeds(&format!("move-memory --address {elsewhere} {pool}"));
     await_readiness(probe);
     assert_eq!(status(&pool)["safe_to_stop_a_memory_node"], true);
+
+    // It has lost its disk, and so cannot know that it has a pool.
+    drop(node);
+    std::fs::remove_dir_all(directory.path().join("third")).unwrap();
+    let node = start_third(elsewhere);
+    assert_stays_unready(probe);
+    succeeds(&format!("repair {pool}"));
+    await_readiness(probe);
 
     // With no compute node there is nobody to wait for.
     drop((compute, node));

@@ -6,6 +6,7 @@ mod clocks;
 mod hidden;
 mod losses;
 mod members;
+mod news;
 mod owners;
 mod puppet;
 mod repeats;
@@ -76,6 +77,16 @@ pub enum Drill {
     UnpublishedDeclaration,
     /// A drill: a frozen owner has not heard of a drain
     UnheardDrain,
+    /// A drill: a worker misses a whole drain, and then takes a partition
+    DeafHeir,
+    /// A drill: a member that missed an addition and an old disk are asked to agree on another
+    ForgetfulVoters,
+    /// A drill: a drain's command dies, and the planner finishes it unless it is cancelled
+    AbandonedDrain,
+    /// A drill: a standing order meets dead members, empty and old disks, and a planner that is cut off
+    UnattendedLosses,
+    /// A drill: a memory node returns at once with an empty disk, and another restarts
+    RestartBesideTheEmpty,
     /// A drill: one copy restarts, and then the other dies with the owner
     RestartThenLoss,
     /// A drill: one copy of a closed run is old
@@ -150,6 +161,7 @@ impl Drill {
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
+            DeafHeir | ForgetfulVoters | AbandonedDrain | UnattendedLosses | RestartBesideTheEmpty => Some(2),
             _ => Some(1),
         }
     }
@@ -158,7 +170,9 @@ impl Drill {
         (setup.drill, setup.compute_nodes) = (Some(self), 0);
         setup.members = match self {
             Drill::TwoLosses => 3,
-            Drill::StoppedInADrain => 5,
+            Drill::StoppedInADrain | Drill::UnattendedLosses => 5,
+            Drill::AbandonedDrain => 4,
+            Drill::DeafHeir => 7,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
             Drill::StaleDeclaration | Drill::UnpublishedDeclaration => 4,
             Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
@@ -172,6 +186,8 @@ impl Drill {
             _ => 2 * setup.pool.copies as usize - 1,
         };
         let (segments, partitions) = match self {
+            Drill::DeafHeir => (SEGMENTS, 4),
+            Drill::RestartBesideTheEmpty => (SEGMENTS, 2),
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
@@ -211,6 +227,11 @@ impl Drill {
             Drill::StaleDeclaration => told(members::stale_declaration(cluster).await),
             Drill::UnpublishedDeclaration => told(members::unpublished_declaration(cluster).await),
             Drill::UnheardDrain => told(members::unheard_drain(cluster).await),
+            Drill::DeafHeir => told(news::deaf_heir(cluster).await),
+            Drill::ForgetfulVoters => told(news::forgetful_voters(cluster).await),
+            Drill::AbandonedDrain => told(news::abandoned_drain(cluster).await),
+            Drill::UnattendedLosses => told(news::unattended_losses(cluster).await),
+            Drill::RestartBesideTheEmpty => told(suspensions::restart_beside_the_empty(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
             Drill::ShortCopy => told(runs::short_copy(cluster).await),
             Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),

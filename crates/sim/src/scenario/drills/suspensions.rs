@@ -85,6 +85,19 @@ pub async fn restart_beside_the_dead(cluster: &Rc<Cluster>) -> Outcome {
     read_afresh(cluster, &[&owner]).await
 }
 
+/// Other owners leave no sign that they miss a disk which they refuse.
+pub async fn restart_beside_the_empty(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, _neighbour) = (Puppet::owner(cluster).await?, Puppet::neighbour(cluster).await?);
+    let (nodes, [emptied, restarted, _]) = (cluster.memory_nodes(), draw_parts(cluster));
+    cluster.afflict(&nodes[emptied], Ailment::Emptied);
+    sleep(NOTICE).await;
+    owner.tend_a_while().await?;
+    nodes[restarted].kill(&cluster.world, Death::Kill);
+    owner.tend_a_while().await?;
+    owner.write().await?;
+    read_afresh(cluster, &[&owner]).await
+}
+
 /// One owner misses a memory node that another reaches. It fails with a second, and its heir needs the first.
 pub async fn missed_by_one(cluster: &Rc<Cluster>) -> Outcome {
     let (owner, _neighbour) = (Puppet::owner(cluster).await?, Puppet::neighbour(cluster).await?);

@@ -1,0 +1,108 @@
+//! What the pool says of its exposure, and what it does about it while no command runs.
+
+use super::*;
+
+const KEYS: Range<usize> = 0..1000;
+
+impl Site {
+    fn states(&self) -> String {
+        let nodes = self.status()["memory_nodes"].take();
+        Vec::from_iter(nodes.as_array().into_iter().flatten().filter_map(|node| node["state"].as_str()))
+            .join(" ")
+    }
+
+    fn reading(&self, name: &str) -> u64 {
+        let Reply::Bulk(info) = call(self.port.address, &["INFO"]) else { panic!("INFO failed") };
+        let info = String::from_utf8_lossy(&info);
+        info.lines().find_map(|line| line.strip_prefix(&format!("{name}:"))?.parse().ok()).unwrap()
+    }
+
+    /// With no compute node to do the work, so that all of it is left.
+    fn abandon(&mut self, command: &str) {
+        self.compute = None;
+        let _tool = Tenure::start(&self.line(command));
+        self.await_status("repairing");
+    }
+}
+
+#[test]
+fn what_has_its_other_copy_on_a_node_that_is_down_is_exposed() {
+    let mut site = Site::new(&[1, 2, 3], 32, "");
+    site.write(KEYS);
+    assert_eq!(site.await_status("can_lose_a_zone")["exposed_bytes"], 0);
+    assert_eq!(site.reading("exposed_bytes"), 0);
+    site.stop(&[0]);
+    let (status, all) = (site.status(), (KEYS.len() * VALUE_BYTES) as u64);
+    let exposed = status["exposed_bytes"].as_u64().unwrap();
+    assert!((all / 2..all * 3 / 2).contains(&exposed) && status["can_lose_a_zone"] == false, "{status}");
+    eventually("the owner's count", || (site.reading("exposed_bytes") > all / 2).then_some(()));
+    site.start(0);
+    assert_eq!(site.await_status("can_lose_a_zone")["exposed_bytes"], 0);
+}
+
+#[test]
+fn a_zone_can_be_lost_only_of_three_and_with_room_to_spare() {
+    let site = Site::new(&[1; 4], 16, "--zones a,a,b,b");
+    let status = site.await_status(SAFE);
+    assert!(status["can_lose_a_zone"] == false && status["zone_warning"].to_string().contains("three zones"));
+
+    let site = Site::new(&[1; 3], 16, "--zones a,b,c");
+    site.await_status("can_lose_a_zone");
+    site.write(0..site.reading("pool_capacity_without_a_zone_bytes") as usize / VALUE_BYTES + 50);
+    assert_eq!(site.await_status(SAFE)["can_lose_a_zone"], false);
+    assert!(succeeds(&site.line("status")).contains("of memory nodes to each zone"));
+}
+
+#[test]
+fn a_drain_goes_on_without_its_command_unless_it_is_cancelled() {
+    let mut site = Site::new(&[1; 4], 32, "");
+    site.write(KEYS);
+    site.await_status(SAFE);
+    site.abandon("repair --drain 1");
+    assert!(succeeds(&site.line("repair --cancel")).contains("Memory node 1 stays"));
+    site.restart_compute();
+    site.read_without(&[0], KEYS);
+    assert_eq!(site.await_status(SAFE)["repairing"], false);
+    assert_eq!(site.states(), "up up up up");
+
+    site.abandon("repair --drain 1");
+    site.restart_compute();
+    eventually("the drain's end", || (site.status()["repairing"] == false).then_some(()));
+    assert_eq!(site.states(), "up up up");
+    site.read_without(&[1, 2], KEYS);
+}
+
+#[test]
+fn a_standing_order_repairs_one_loss_after_another_while_the_rest_have_room() {
+    // Two copies fit on three nodes, and not on two.
+    const KEYS: Range<usize> = 0..3400;
+    let mut site = Site::new(&[1; 5], 16, "");
+    site.write(KEYS);
+    site.await_status(SAFE);
+    succeeds(&site.line("repair --after 1s"));
+    for (member, left) in [(0, "up up up up"), (1, "up up up")] {
+        site.stop(&[member]);
+        eventually("the loss", || (site.states() == left).then_some(()));
+        assert_eq!(site.await_status(SAFE)["exposed_bytes"], 0);
+    }
+    site.stop(&[2]);
+    site.compute.as_ref().unwrap().expect("is not declared lost: the pool holds");
+    assert_eq!(site.states(), "down up up");
+    site.restart_compute();
+    site.read(KEYS);
+    succeeds(&site.line("repair --after never"));
+    assert_eq!(site.status()["repair_after_seconds"], Value::Null);
+}
+
+#[test]
+fn a_distant_memory_node_is_checked_when_it_restarts() {
+    let mut site = Site::new(&[1; 3], 32, "");
+    site.write(0..200);
+    site.await_status(SAFE);
+    site.delay_ms = 150;
+    site.start(2);
+    site.write(200..220);
+    site.compute.as_ref().unwrap().expect("a memory node lags");
+    site.start(2);
+    site.await_status(SAFE);
+}
