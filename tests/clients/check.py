@@ -96,7 +96,8 @@ def check_tools(cluster: Cluster) -> None:
     complaints = report.replace("WARNING: Cluster slots configuration changed", "").lower()
     assert "error" not in complaints and "warn" not in complaints, report
     output_of(sys.executable, "tests/clients/redis_py_features.py", cluster.seed)
-    print(output_of(sys.executable, "examples/assign_driver.py", cluster.seed), end="")
+    for example in ["assign_driver", "nearest_driver"]:
+        print(output_of(sys.executable, f"examples/{example}.py", cluster.seed), end="")
 
 
 def warm_up(clients: list[Traffic]) -> None:

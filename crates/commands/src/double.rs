@@ -9,7 +9,7 @@ fn parse_rounded(text: &[u8]) -> Option<f64> {
 
 /// As [`parse_rounded`], where nothing at all is zero.
 pub(crate) fn parse_loosely(text: &[u8]) -> Option<f64> {
-    if text.is_empty() { Some(0.0) } else { parse_rounded(text.trim_ascii_start()) }
+    if text.is_empty() { Some(0.0) } else { parse_rounded(text) }
 }
 
 /// As [`parse_rounded`], but such numbers are refused.

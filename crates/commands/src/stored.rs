@@ -10,7 +10,7 @@ use crate::keyed::sorted::{ORDER, decode_score, ordered};
 use crate::keyed::stream::Stream;
 use crate::{HASH, LIST, SET, SORTED_SET, STREAM, STRING};
 
-const WHOLE: &Inline = &Inline { max_record_bytes: usize::MAX };
+pub(crate) const WHOLE: &Inline = &Inline { max_record_bytes: usize::MAX };
 
 /// Checks all that commands rely on, for `TENURE.LOAD`.
 pub(crate) fn check(kind: u8, value: &[u8]) -> Outcome {

@@ -1,7 +1,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use tenure_resp::Value;
+use tenure_commands::Call;
+use tenure_resp::{Request, Value};
 
 use crate::script::TIME_STEP_SECONDS;
 use crate::{Script, Server};
@@ -16,7 +17,7 @@ pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &
     let mut history = VecDeque::new();
     let mut queued: Vec<Vec<String>> = Vec::new();
     for (step, mut command) in script.take(steps).enumerate() {
-        if is_unspecified(&command, valkey, !queued.is_empty()) {
+        if crosses_slots(&command) || is_unspecified(&command, valkey, !queued.is_empty()) {
             continue;
         }
         let (ours, theirs) = (tenure.ask(&command), valkey.ask(&command));
@@ -51,6 +52,31 @@ pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &
             _ => {}
         }
     }
+}
+
+/// Reads each key whole from both servers, and panics at the first difference.
+pub fn assert_same_keys(keys: &[String], one: &mut impl Server, other: &mut impl Server) {
+    for key in keys {
+        let read = match other.ask(&["TYPE", key]).value.as_text() {
+            Some("zset") => "ZRANGE key 0 -1 WITHSCORES",
+            Some("set") => "SMEMBERS key",
+            Some("list") => "LRANGE key 0 -1",
+            Some("stream") => "XINFO STREAM key FULL COUNT 0",
+            Some("hash") => "HGETALL key",
+            _ => "GET key",
+        };
+        for question in [read, "PEXPIRETIME key"] {
+            let command = Vec::from_iter(question.split(' ').map(|word| word.replace("key", key)));
+            let (ours, theirs) = (one.ask(&command).value, other.ask(&command).value);
+            let shown = |value: &Value| shortened(format!("{value:?}"));
+            assert!(agree(&command, &ours, &theirs), "{command:?}:\n{}\n{}", shown(&ours), shown(&theirs));
+        }
+    }
+}
+
+/// An argument too many can make a key of another. Only a cluster minds.
+fn crosses_slots(command: &[String]) -> bool {
+    Call::new(Request::from_arguments(command)).is_ok_and(|call| call.key_count() > 1 && call.slot().is_err())
 }
 
 fn shortened(text: String) -> String {
@@ -127,7 +153,7 @@ fn agree(command: &[String], ours: &Value, theirs: &Value) -> bool {
             _ => false,
         },
         // Valkey keeps the last count in a HyperLogLog's header.
-        "GETDEL" => [ours, theirs]
+        "GET" | "GETDEL" => [ours, theirs]
             .map(|value| value.as_bytes()?.strip_prefix(b"HYLL")?.get(12..))
             .windows(2)
             .all(|both| both[0].is_some() && both[0] == both[1]),

@@ -11,7 +11,7 @@ mod script;
 mod templates;
 mod valkey;
 
-pub use compare::compare;
+pub use compare::{assert_same_keys, compare};
 pub use connection::{Answer, Connection, Server};
 pub use model::Model;
 pub use script::Script;

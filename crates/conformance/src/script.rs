@@ -18,6 +18,7 @@ const DECIMALS: &[&str] = &[
     "0.1", "0.2", "-0.3", "1e3", "5.", ".5", "+2.5E-3", "1e-18", "-1e-20", "1e25", "1e99999", "1e-99999", "inf",
     "-Infinity", "nan", "1e", " 1", "1 ", "", "-0",
 ];
+const KEYS: u32 = 4;
 const BAD_TIMES: &[&str] = &["0", "-1", "x", "1.5", "9223372036854775806", "-9223372036854775808"];
 
 /// Lifetimes are multiples of this, and never repeat in a script, so that no answer depends on how long the
@@ -62,6 +63,11 @@ impl Script {
     /// Also draws `MULTI` blocks, some under `WATCH`.
     pub fn with_transactions(self) -> Script {
         Script { transactions: true, ..self }
+    }
+
+    /// All that it uses.
+    pub fn keys(&self) -> Vec<String> {
+        (0..KEYS).map(|number| format!("{{{}}}{number}", self.seed)).collect()
     }
 
     pub fn seed(&self) -> u64 {
@@ -142,7 +148,7 @@ impl Script {
 
     fn word(&mut self, word: &str) -> String {
         match word {
-            "key" => format!("{{{}}}{}", self.seed, self.random.random_range(0..4)),
+            "key" => format!("{{{}}}{}", self.seed, self.random.random_range(0..KEYS)),
             "field" => self.pick(&["a", "b", "ab", "abc", "b-]", ""]).to_owned(),
             "member" => match self.random.random_range(0..self.members) {
                 0 => String::new(),

@@ -173,7 +173,7 @@ pub(crate) const CHOICES: &[(&str, &[&str])] = &[
     ("score", &["whole", "whole", "quarters", "quarters", "inf", "-inf", "+inf", "1e22", "1.5e-9", "nan", "1e999", "1e-999", "x", ""]),
     ("weight", &["whole", "whole", "0.5", "0", "-1", "inf", "x"]),
     ("adding", &["NX", "XX", "ch", "CH", "GT", "LT", "INCR", "incr"]),
-    ("bound", &["whole", "whole", "(whole", "(whole", "quarters", "-inf", "-inf", "+inf", "inf", "(inf", "(-inf", "score", "("]),
+    ("bound", &["whole", "whole", "(whole", "(whole", "quarters", "-inf", "-inf", "+inf", "inf", "(inf", "(-inf", "score", "(", "number"]),
     ("name", &["[name", "[name", "[name", "(name", "(name", "(name", "-", "-", "+", "+", "x"]),
     ("ranging", &["WITHSCORES", "withscores", "REV", "LIMIT natural place", "LIMIT 1 2", "LIMIT 0 -1"]),
     ("withscore", &["WITHSCORE"]),

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use tenure_commands::STREAM;
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::destination::Loader;
@@ -24,12 +25,13 @@ pub(crate) struct Copier {
     batcher: Batcher,
 }
 
-/// What became of the keys that were not written.
+/// The keys that were not written, and those that need more care.
 #[derive(Default)]
-pub(crate) struct Unwritten {
+pub(crate) struct Remarks {
     pub omissions: Vec<Omission>,
     /// The source no longer has these.
     pub gone: Vec<Bytes>,
+    pub streams: Vec<Bytes>,
 }
 
 impl Copier {
@@ -46,16 +48,18 @@ impl Copier {
         thread::scope(|scope| run_jobs(threads, self, list_ahead(scope, self.nodes.clone()), work))
     }
 
-    pub fn copy(&mut self, job: &Job, loader: &Loader) -> Result<Unwritten> {
-        let (mut keys, mut unwritten) = (&job.keys[..], Unwritten::default());
+    pub fn copy(&mut self, job: &Job, loader: &Loader) -> Result<Remarks> {
+        let (mut keys, mut remarks) = (&job.keys[..], Remarks::default());
         while let Some(names) = self.batcher.take(&mut keys) {
             let batch = self.read(job.node, names)?;
             self.batcher.observe(&batch.records);
-            unwritten.gone.extend(batch.absent(names));
-            unwritten.omissions.extend(batch.omissions);
-            unwritten.omissions.extend(loader.load(&mut self.cluster, batch.records)?);
+            let streams = batch.records.iter().filter(|record| record.kind == STREAM);
+            remarks.streams.extend(streams.map(|record| Bytes::copy_from_slice(&record.key)));
+            remarks.gone.extend(batch.absent(names));
+            remarks.omissions.extend(batch.omissions);
+            remarks.omissions.extend(loader.load(&mut self.cluster, batch.records)?);
         }
-        Ok(unwritten)
+        Ok(remarks)
     }
 
     /// With its deadlines in the cluster's time.

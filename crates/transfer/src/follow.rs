@@ -16,7 +16,7 @@ use indicatif::HumanCount;
 use signal_hook::consts::SIGUSR1;
 
 use crate::changes::Changes;
-use crate::copier::{Copier, Unwritten};
+use crate::copier::{Copier, Remarks};
 use crate::destination::{Loader, delete};
 use crate::listing::{Job, jobs_of};
 use crate::source::Source;
@@ -51,13 +51,15 @@ pub(crate) struct Follower<'a> {
     unfinished: AtomicUsize,
     /// The keys that could not be taken when they were last read.
     left_out: Mutex<HashSet<Bytes>>,
+    /// With their nodes. The source reports no change to a consumer group, so a cut-over copies them all again.
+    streams: Mutex<HashSet<(usize, Bytes)>>,
 }
 
 impl Follower<'_> {
     pub fn subscribe<'a>(copier: &Copier, loader: &'a Loader, cut_over: CutOver) -> Result<Follower<'a>> {
         let changes = Changes::subscribe(&Vec::from_iter(copier.nodes.iter().map(|node| &node.endpoint)))?;
-        let (unfinished, left_out) = Default::default();
-        Ok(Follower { loader, changes, cut_over, unfinished, left_out })
+        let (unfinished, left_out, streams) = Default::default();
+        Ok(Follower { loader, changes, cut_over, unfinished, left_out, streams })
     }
 
     /// Returns when the cluster has all that the source has, but for the keys that the loader counts as left out.
@@ -101,14 +103,7 @@ impl Follower<'_> {
             let started = Instant::now();
             let (keys, heard_until) = self.changes.take()?;
             let may_end = heard_until >= still_since + STILLNESS;
-            self.unfinished.store(keys.len(), Relaxed);
-            let jobs = jobs_of(keys);
-            let busy = jobs.len().min(copiers.len());
-            run_jobs_on(&mut copiers[..busy], jobs.into_iter().map(Ok), |copier, job| {
-                self.copy(copier, &job)?;
-                self.unfinished.fetch_sub(job.keys.len(), Relaxed);
-                Ok(())
-            })?;
+            self.copy_all(keys, &mut copiers)?;
             copier.confirm()?;
             *lock(whole_at) = heard_until;
 
@@ -118,23 +113,40 @@ impl Follower<'_> {
             } else if may_end {
                 let latest = copier.ask_each(Source::unreported_writes)?;
                 // Readers use `BITFIELD` too, and go on after the writers have stopped.
-                if std::mem::replace(&mut unreported, latest) == unreported || has_copied_still_source {
+                let is_reported = std::mem::replace(&mut unreported, latest) == unreported;
+                let streams = Vec::from_iter(std::mem::take(&mut *lock(&self.streams)));
+                if has_copied_still_source || is_reported && streams.is_empty() {
                     return self.changes.confirm();
+                } else if is_reported {
+                    self.copy_all(streams, &mut copiers)?;
+                } else {
+                    eprintln!(
+                        "The source ran BITFIELD or PFDEBUG, whose changes it may not report. Copying all keys again."
+                    );
+                    copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;
                 }
-                eprintln!(
-                    "The source ran BITFIELD or PFDEBUG, whose changes it may not report. Copying all keys again."
-                );
-                copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;
                 has_copied_still_source = true;
             }
             sleep(SHORTEST_ROUND.saturating_sub(started.elapsed()));
         }
     }
 
+    fn copy_all(&self, keys: Vec<(usize, Bytes)>, copiers: &mut [Copier]) -> Result<()> {
+        self.unfinished.store(keys.len(), Relaxed);
+        let jobs = jobs_of(keys);
+        let busy = jobs.len().min(copiers.len());
+        run_jobs_on(&mut copiers[..busy], jobs.into_iter().map(Ok), |copier, job| {
+            self.copy(copier, &job)?;
+            self.unfinished.fetch_sub(job.keys.len(), Relaxed);
+            Ok(())
+        })
+    }
+
     /// Makes the cluster's keys what the source's are now. One that cannot be taken is removed, not left stale.
     fn copy(&self, copier: &mut Copier, job: &Job) -> Result<()> {
         self.changes.confirm()?;
-        let Unwritten { omissions, mut gone } = copier.copy(job, self.loader)?;
+        let Remarks { omissions, mut gone, streams } = copier.copy(job, self.loader)?;
+        lock(&self.streams).extend(streams.into_iter().map(|key| (job.node, key)));
         gone.extend(omissions.iter().map(|omission| omission.key.clone()));
         delete(&mut copier.cluster, &gone)?;
 

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use tenure_commands::{HASH, STRING, encode_hash};
-use tenure_resp::{Limits, Value, key_slot};
+use tenure_commands::{HASH, STREAM, STRING, encode_hash, encode_whole, type_named, whole_read};
+use tenure_resp::{Value, key_slot};
 
 use crate::connection::{Connection, Endpoint, printable};
 use crate::deadlines::SourceTime;
@@ -14,12 +14,11 @@ use crate::record::{Omission, Record};
 use crate::wholeness::DataSet;
 
 const SCAN_KEYS: &str = "1000";
-/// More fields than this cannot fit in a request, so the source is not asked to send them.
-const MAX_FIELDS: i64 = Limits::DEFAULT.request_bytes as i64 / 8;
 /// Stands for the present where a source gives only the time left. Zero would mean no deadline.
 const RELATIVE_ORIGIN_MS: u64 = 1;
 /// How often a connection asks whether the source is still whole, so that an import which cannot succeed stops early.
 const CONFIRMATION_PAUSE: Duration = Duration::from_millis(100);
+const TYPE_CHANGED: &str = "its type changed while it was read";
 const HASH_ATTEMPTS: usize = 4;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
 const LASTING: Value = Value::Integer(-1);
@@ -107,7 +106,9 @@ impl Source {
         let mut batch = Batch::default();
         let mut others = Vec::new();
         let groups: Vec<_> = keys.chunk_by(|one, other| key_slot(one) == key_slot(other)).collect();
-        for (keys, (deadlines, reply)) in groups.iter().zip(self.with_deadlines("MGET", &groups)?) {
+        for (keys, (deadlines, reply)) in
+            groups.iter().zip(self.with_deadlines(&groups, |group| naming(b"MGET", groups[group]))?)
+        {
             let values = reply.as_array().filter(|values| values.len() == keys.len());
             let values = values.context("the reply to MGET is malformed")?;
             for ((key, deadline), value) in keys.iter().cloned().zip(deadlines).zip(values) {
@@ -120,7 +121,10 @@ impl Source {
                 }
             }
         }
-        let mut hashes = self.keep_hashes(others, &mut batch)?;
+        let (hashes, collections): (Vec<_>, _) =
+            self.kinds_of(others, &mut batch)?.into_iter().partition(|&(_, kind)| kind == HASH);
+        self.read_collections(&collections, &mut batch)?;
+        let mut hashes = Vec::from_iter(hashes.into_iter().map(|(key, _)| key));
         for _ in 0..HASH_ATTEMPTS {
             hashes = self.read_hashes(&hashes, &mut batch)?;
         }
@@ -138,7 +142,8 @@ impl Source {
             if !self.has_absolute_deadlines {
                 return Ok(Some(SourceTime { unix_ms: RELATIVE_ORIGIN_MS as i64, asked }));
             }
-            let (deadlines, left) = self.with_deadlines("PTTL", &[std::slice::from_ref(key)])?.remove(0);
+            let (deadlines, left) =
+                self.with_deadlines(&[std::slice::from_ref(key)], |_| vec![b"PTTL", key])?.remove(0);
             if let (Some(deadline_ms @ 1..), Some(left_ms @ 1..)) = (deadlines[0], left.as_integer()) {
                 return Ok(Some(SourceTime { unix_ms: deadline_ms as i64 - left_ms, asked }));
             }
@@ -146,23 +151,37 @@ impl Source {
         Ok(None)
     }
 
-    fn keep_hashes(&mut self, keys: Vec<Bytes>, batch: &mut Batch) -> Result<Vec<Bytes>> {
-        for key in &keys {
-            self.connection.queue(&[b"TYPE", &key[..]]);
-            self.connection.queue(&[b"HLEN", &key[..]]);
-        }
-        let mut hashes = Vec::new();
+    fn kinds_of(&mut self, keys: Vec<Bytes>, batch: &mut Batch) -> Result<Vec<(Bytes, u8)>> {
+        keys.iter().for_each(|key| self.connection.queue(&[b"TYPE", &key[..]]));
+        let mut kinds = Vec::new();
         for key in keys {
-            let (kind, length) = (self.receive()?, self.receive()?);
-            match (kind.as_text().context("the reply to TYPE is malformed")?, length.as_integer()) {
-                ("none", _) => {}
-                ("hash", Some(MAX_FIELDS..)) => batch.omit(key, "the hash has too many fields"),
-                ("hash", _) => hashes.push(key),
-                ("string", _) => batch.omit(key, "its type changed while it was read"),
-                (kind, _) => batch.omit(key, &format!("Tenure has no {} type", printable(kind.as_bytes()))),
+            let name = self.receive()?;
+            let name = name.as_bytes().context("the reply to TYPE is malformed")?;
+            match type_named(name) {
+                Some(STRING) => batch.omit(key, TYPE_CHANGED),
+                Some(kind) => kinds.push((key, kind)),
+                None if name == "none" => {}
+                None => batch.omit(key, &format!("Tenure has no {} type", printable(name))),
             }
         }
-        Ok(hashes)
+        Ok(kinds)
+    }
+
+    fn read_collections(&mut self, keys: &[(Bytes, u8)], batch: &mut Batch) -> Result<()> {
+        let groups = Vec::from_iter(keys.iter().map(|(key, _)| std::slice::from_ref(key)));
+        let replies = self.with_deadlines(&groups, |group| whole_read(keys[group].1, &keys[group].0))?;
+        for ((key, kind), (deadlines, reply)) in keys.iter().cloned().zip(replies) {
+            let Some(deadline_ms) = deadlines[0] else { continue };
+            match (&reply, encode_whole(kind, &reply)) {
+                (_, Some(value)) => batch.records.push(Record { key, kind, deadline_ms, value }),
+                (Value::Error(text), _) if text.starts_with(b"WRONGTYPE") => batch.omit(key, TYPE_CHANGED),
+                _ if kind == STREAM => {
+                    batch.omit(key, "the source cannot describe a whole stream, as Redis 6 can")
+                }
+                _ => bail!("the source's reply about {} is malformed", printable(&key)),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the keys to read again. Their fields' deadlines take a second round trip, and a field that is gone by
@@ -170,10 +189,12 @@ impl Source {
     fn read_hashes(&mut self, keys: &[Bytes], batch: &mut Batch) -> Result<Vec<Bytes>> {
         let mut hashes = Vec::new();
         let groups: Vec<_> = keys.chunks(1).collect();
-        for (key, (deadlines, reply)) in keys.iter().cloned().zip(self.with_deadlines("HGETALL", &groups)?) {
+        for (key, (deadlines, reply)) in
+            keys.iter().cloned().zip(self.with_deadlines(&groups, |group| naming(b"HGETALL", groups[group]))?)
+        {
             let Some(deadline_ms) = deadlines[0] else { continue };
             let Some(items) = reply.as_array() else {
-                batch.omit(key, "its type changed while it was read");
+                batch.omit(key, TYPE_CHANGED);
                 continue;
             };
             // All its fields have expired, and the source has yet to remove it.
@@ -210,22 +231,22 @@ impl Source {
         Ok(changed)
     }
 
-    /// Runs `command` on each group of keys, in one transaction with reads of their deadlines. A deadline is
+    /// Runs a command on each group of keys, which `read` makes from the group's number, in one
+    /// transaction with reads of their deadlines. A deadline is
     /// `None` if the key is gone, and 0 if it has none.
-    fn with_deadlines(
+    fn with_deadlines<'a>(
         &mut self,
-        command: &str,
         groups: &[&[Bytes]],
+        read: impl Fn(usize) -> Vec<&'a [u8]>,
     ) -> Result<Vec<(Vec<Option<u64>>, Value)>> {
         let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
             true => ("PEXPIRETIME", 0),
             false => ("PTTL", RELATIVE_ORIGIN_MS),
         };
-        for keys in groups {
+        for (group, keys) in groups.iter().enumerate() {
             self.connection.queue(&["MULTI"]);
             keys.iter().for_each(|key| self.connection.queue(&[deadline_command.as_bytes(), key]));
-            let read = [command.as_bytes()].into_iter().chain(keys.iter().map(|key| &key[..]));
-            self.connection.queue(&read.collect::<Vec<_>>());
+            self.connection.queue(&read(group));
             self.connection.queue(&["EXEC"]);
         }
         let deadline = |reply: &Value| match reply.as_integer() {
@@ -261,6 +282,10 @@ impl Source {
             reply => Ok(reply),
         }
     }
+}
+
+fn naming<'a>(command: &'a [u8], keys: &'a [Bytes]) -> Vec<&'a [u8]> {
+    [command].into_iter().chain(keys.iter().map(|key| &key[..])).collect()
 }
 
 impl Batch {

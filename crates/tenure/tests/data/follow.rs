@@ -194,11 +194,34 @@ fn a_slot_that_moves_ends_a_follow_and_stops_an_import() {
 }
 
 #[test]
+fn a_cut_over_takes_what_consumer_groups_did_unreported() {
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
+    let mut source = valkey.connect();
+    for command in
+        ["XADD events 1 a b", "XADD events 2 c d", "XGROUP CREATE events riders 0", "ZADD pings 1 ana"]
+    {
+        source.say(command);
+    }
+    let mut import = Import::start(&cluster, &valkey, &[]);
+    import.says("Following");
+    for command in
+        ["XREADGROUP GROUP riders ana STREAMS events >", "XACK events riders 1", "ZADD pings 2 ana 3 bo"]
+    {
+        source.say(command);
+    }
+    import.cut_over();
+    import.ends(0, "is a whole copy");
+    for question in ["XINFO GROUPS events", "XPENDING events riders", "ZRANGE pings 0 -1 WITHSCORES"] {
+        assert_eq!(cluster.connect().say(question), source.say(question), "{question}");
+    }
+}
+
+#[test]
 fn a_cut_over_counts_the_keys_that_cannot_be_taken_by_then() {
     let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
     let mut source = valkey.connect();
     let long = format!("SET {} text", "k".repeat(100_000));
-    for command in ["RPUSH mended a", "SET retyped text", "SET grown text"] {
+    for command in ["SETRANGE mended 10000000 x", "SET retyped text", "SET grown text"] {
         source.say(command);
     }
     let mut import = Import::start(&cluster, &valkey, &[]);
@@ -206,7 +229,7 @@ fn a_cut_over_counts_the_keys_that_cannot_be_taken_by_then() {
     for command in [
         "SET mended text",
         "DEL retyped",
-        "RPUSH retyped a",
+        "SETRANGE retyped 10000000 x",
         "SETRANGE grown 10000000 x",
         &long,
         "SELECT 2",

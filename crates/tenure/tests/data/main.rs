@@ -2,6 +2,8 @@
 
 mod backup;
 #[cfg(feature = "valkey")]
+mod collections;
+#[cfg(feature = "valkey")]
 mod follow;
 mod late_writes;
 #[cfg(feature = "valkey")]

@@ -41,7 +41,7 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
         "SET expiring text PXAT 90000000000123",
         "HSET trip rider ana fare 12",
         "PEXPIREAT trip 90000000000456",
-        "RPUSH queue\n a",
+        "SETRANGE wide\n 10000000 x",
         "HSETEX partly EX 100000 FIELDS 1 name value",
         "SETRANGE large 10000000 x",
         "SETRANGE huge 20000000 x",
@@ -61,7 +61,7 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
     let named = String::from_utf8(output.stdout).unwrap();
     let mut named: Vec<_> = named.lines().map(|line| line.split_once('\t').unwrap().0).collect();
     named.sort();
-    assert_eq!(named, [r#""huge""#, r#""large""#, r#""partly""#, r#""queue\n""#, "1 keys in db3"]);
+    assert_eq!(named, [r#""huge""#, r#""large""#, r#""partly""#, r#""wide\n""#, "1 keys in db3"]);
 
     let mut imported = cluster.connect();
     for question in

@@ -22,7 +22,7 @@ pub(crate) const ORDER: Map = 1;
 const SIGN: u64 = 1 << 63;
 
 /// A score and its member.
-pub(super) type Scored<'a> = (f64, &'a [u8]);
+pub(crate) type Scored<'a> = (f64, &'a [u8]);
 
 /// There is only one zero.
 pub(crate) fn encode_score(score: f64) -> [u8; 8] {
@@ -46,7 +46,7 @@ fn scored(key: Result<&[u8], Error>) -> Outcome<Scored<'_>> {
     Ok((decode_score(score)?, member))
 }
 
-pub(super) struct SortedSet<'a>(pub Open<'a>);
+pub(crate) struct SortedSet<'a>(pub Open<'a>);
 
 impl<'a> SortedSet<'a> {
     pub fn open(keys: &'a Scope<'_>, key: usize) -> Outcome<SortedSet<'a>> {

@@ -99,14 +99,18 @@ impl<'a> Stream<'a> {
     }
 
     /// It makes the key, if that was absent.
-    pub fn finish(mut self) -> Outcome<Finished> {
+    fn finish(self) -> Outcome<Finished> {
+        self.into_open().finish()
+    }
+
+    pub fn into_open(mut self) -> Open<'a> {
         let History { last_id, max_deleted_id, entries_added } = self.history;
         self.open.set_meta(&joined(&[
             &last_id.bytes(),
             &max_deleted_id.bytes(),
             &entries_added.to_be_bytes(),
         ]));
-        self.open.finish()
+        self.open
     }
 
     /// Of a stream that comes from outside.
