@@ -16,7 +16,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from harness.checks import Bug, Failure, now
+from harness.checks import Bug, Failure, now, wait_for
 from harness.clients import Client, Unknown
 from harness.hosts import Hosts
 from harness.network import free_address, text
@@ -183,6 +183,42 @@ class Operator(Hosts):
         self.roughly("repair", "--drain", self.number(node))
         self.forget(node)
 
+    def is_member(self, node):
+        return any(it["address"] == text(node.listen) for it in self.look()["memory_nodes"])
+
+    def step_cancel(self, node):
+        """The drain may have ended first."""
+        if len(self.memory) <= len(self.hosts):
+            self.step_add(node)
+        drain = self.begin("repair", "--drain", self.number(node))
+        time.sleep(RANDOM.choice([0.05, 0.3, 1, 3]) * RANDOM.random())
+        drain.send_signal(RANDOM.choice([signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT]))
+        self.roughly("repair", "--cancel")
+        drain.send_signal(signal.SIGCONT)
+        self.end(drain, 45)
+        self.must("repair")
+        if not self.is_member(node):
+            self.forget(node)
+
+    def step_abandon(self, node):
+        """A node dies or freezes under a standing order, and may return as it is given up."""
+        if len(self.memory) <= len(self.hosts):
+            self.step_add(node)
+        self.must("repair", "--after", "1s")
+        node.signal(RANDOM.choice([signal.SIGKILL, signal.SIGSTOP]))
+        time.sleep(RANDOM.uniform(1, 5))
+        if RANDOM.random() < 0.5:
+            self.crash()
+        if RANDOM.random() < 0.5:
+            node.signal(signal.SIGCONT) if node.running() else self.boot(node)
+            time.sleep(3)
+        else:
+            wait_for(lambda: not self.is_member(node), "it is given up", 60)
+        self.must("repair", "--after", "never")
+        self.must("repair")
+        if not self.is_member(node):
+            self.forget(node)
+
     def step_lose(self, node):
         if len(self.memory) <= len(self.hosts):
             self.step_add(node)
@@ -264,7 +300,7 @@ class Operator(Hosts):
 
 def case(lab, _):
     pool, deadline, done = Operator(lab), now() + int(SET.get("seconds", "120")), Counter()
-    steps = SET.get("steps", "add,drain,lose,replace,wipe,snapshot,rollback,move,backup").split(",")
+    steps = SET.get("steps", "add,drain,cancel,abandon,lose,replace,wipe,snapshot,rollback,move,backup").split(",")
     while now() < deadline:
         step, node = RANDOM.choice(steps), RANDOM.choice(pool.memory)
         say("==", step, text(node.listen))
