@@ -86,3 +86,25 @@ Each deleted script was compared with the test that its bug names. These are bac
 | Lacks part of the load | B42 (long `MGET`s and a hang-up), B59 (clients, and names that lag) |
 
 Of the 60 deleted scripts, 31 were run once on `0afdc07`, those of lost data first, and none showed its bug. That of B37 was stopped after 100 s with no verdict. The other 28 were not run.
+
+## Changes since `9493c1a`
+
+Somebody who wrote no product code compared these with their forms at that commit.
+
+| Test | Verdict |
+|---|---|
+| `loads/record`, the audit | Stricter: a write cannot land after "will not be later". In `record`, nor after a later answered request on its key and connection. |
+| `tests/known-bugs/run` | Stricter: it fails if a fixed bug shows, and CI runs the script of every fixed loss or wrong answer. |
+| `forwarding`, a client that only follows redirects; `libraries` and `refusals`, a slot that has come back | **Looser, with the promise.** A node that is alone may answer `TRYAGAIN` once after a leave, where it redirected to itself ([B126](bugs/B126-redirect-to-itself.md)). The test checks that it is alone, and that it closes. |
+| `scanning`, ioredis | Stricter: any one node must list every key. The check that few nodes repeat them went with that feature. |
+| `check_watches.py`, `libraries` (redis-rs), `security`, `startup`, `flags`, `upgrades`, the comparison of RESP3 types | Stricter. |
+| Serving tests that ran on two or three threads, and now on one | As strict for a node, which is now one thread. `serving/threads` and the audit have several. The test of a write that queues between threads, and B172's script, went with that queue. |
+| The simulator's `stopped-clock` | It asks the any-key port, since the first port is now one thread's. |
+| `data/late_writes`, `loads/restores` | Stricter: exit 0 is required, and the test that was expected to panic must pass. They have both cases of B169's script, which passed before it was deleted. |
+| The control plane, a busy partition and costly ones | **Changed, with the rule (M1).** They move only from a worker that is short of capacity, and the first must not move before. |
+| The planner's windows, time-outs and pause in traffic | Replaced along with those mechanisms. A slow move must now never be withdrawn. |
+| Pool, an old keeper | Stricter: it must first refuse. |
+| `readiness` | **Reversed, with its fix (B181).** An empty disk is not ready before `init`. |
+| Store, two lost disks after a cut | It now waits for the restarted seat. That removes a case of three faults, which was never promised, and came only by chance. |
+| Imports of a key that Tenure cannot hold | An oversized string takes the place of a list. A type that Tenure lacks, such as a module's, has no test now. |
+| The comparison with Valkey | It skips new commands whose result Valkey leaves open, and those that cross slots. No earlier template is lost. |

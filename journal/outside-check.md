@@ -623,3 +623,29 @@ It also did so with no fault, when scripts queued for longer than its time-out o
 After a kill and a pause, node-redis and GLIDE gave errors, and node-redis waited over 5 s. A paused node failed one transaction of each redis-py client with `TRYAGAIN`.
 
 Not repeated: upgrades, backups, torn disks, pools of one copy, and anything at full size. B126's fleet of one node was not tried.
+
+## The checks since `9493c1a`
+
+A model that wrote no product code checked each piece as it was merged, on debug builds, with fresh seeds, on four cores of a busy machine.
+
+| Piece | Commit | Run | Checked | Result |
+|---|---|---|---|---|
+| Scans and named watches | `7786e72` | The 25 scripts of fixed losses and wrong answers | Once each | None showed |
+| A node for each thread | `fac1c02` | `storm`, 3 seeds, with 1 to 3 threads | 2,167,068 requests, 207 events | Held. The longest wait was 2.6 s |
+| Receipts | `e70671e` | `restores` beside an application | 19 runs, each through a fault | Each exited 0, and no key was wrong |
+| Handover in one commit | `8a17c6a` | `storm`, 3 seeds, mostly leaves beside old disks and power cuts | 2,032,269 requests, 162 events | Held, with waits of up to 3.8 s. One group of 20,090 was undecided |
+| The same | `8a17c6a` | The simulator | 604 seeds, 2,214,099 operations | One failed, in `unreachable`. That scenario alone failed 19 seeds of 45 |
+| New types | `8a17c6a` | Random commands with odd arguments beside Valkey 9.1, comparing the keys too | 62,826 commands | A score's bound with a leading space was accepted. The other differences are documented, or are Valkey's own faults |
+| Standing orders, cancelled drains, format 4 | `c667eb1` | `operators`, once on a migrated pool of `9493c1a` | 39 steps, 483,499 requests | No key was wrong. A drain that somebody else had cancelled exited 0 |
+
+### Collections in the audit
+
+The search copies a group's state at each step, so a collection of thousands of members cannot be part of it. Members come in six batches of 1 to 900, which one command adds or removes whole,
+and the state is a version for each. The batches' names and scores interleave, so each write touches every page, and a read of half a write matches no state. Ranks follow by arithmetic.
+One client for each collection, with an exact copy, would have been simpler, but cannot see a stale read by another. The model was first run against Valkey: 208,238 answers, and no violation.
+
+### Two commands that were overdue
+
+An outside load once failed its limit on recovery, in one run of four, by two commands. It excuses a fault's keys for 4.75 s, and gives a command that is sent at the end of that time only 0.25 s more.
+In two runs of `9493c1a`, no recovery took over 1.35 s, and a late partition would have made thousands overdue. With files in memory no wait outside a fault passed 90 ms. On a shared disk, five seconds
+with no fault had waits of 264 to 779 ms. So a stalled sync at the end of an excuse is the likely cause. The failure itself was not reproduced.
