@@ -11,13 +11,12 @@
 //! single-threaded and deterministic, and knows nothing of the pool.
 
 mod footprint;
-mod prefetch;
 mod shortcuts;
 mod split;
 mod values;
 
 pub use footprint::{affordable, allocated};
-pub use prefetch::prefetch;
 pub use shortcuts::Shortcuts;
 pub use split::{Demand, Policy, Served, Shares, Split};
+pub use tenure_host::prefetch;
 pub use values::{Cached, Prefetched, Values};

@@ -79,10 +79,6 @@ impl Config {
         (0..self.threads).map(|_| node(ports.next()?)).collect()
     }
 
-    pub(crate) fn has_passwords(&self) -> bool {
-        !self.passwords.is_empty() || !self.admin_passwords.is_empty()
-    }
-
     /// A peer can reach every key, so where there is no cluster secret it must know a client password.
     pub(crate) fn peer_secrets(&self) -> &Secrets {
         if self.secrets.is_empty() { &self.passwords } else { &self.secrets }

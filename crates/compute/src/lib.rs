@@ -1,43 +1,27 @@
-//! The compute node: everything between a client's socket and the store.
+//! The compute node: a front and an owner, joined to the pool and the control plane.
 //!
 //! A [`Process`] has one [`NodeTask`] for each thread. Each is a node of its own, with its own address, runtime, pool links,
 //! store and clients. The nodes of a process reach each other as any others do.
 //!
-//! The modules are layers, and each uses only those below it:
-//!
 //! | Module | Job |
 //! |---|---|
-//! | `node` | Starts the threads, and leaves the cluster |
-//! | `serving` | Accepts connections, reads their requests and writes their replies |
-//! | `commands`, `metrics` | Answers a request about the node; redirects one that has keys, or admits it as an operation |
-//! | `forward` | Carries channels to other nodes, and admits the operations that come on them |
-//! | `routing` | Gives an operation to this worker's store or to a channel, or holds it until its partition is served |
-//! | `execution` | Runs it when the store calls back, which encodes the reply |
-//! | `replies` | Puts the reply in its connection's or its channel's queue, which the layer that owns the socket empties |
-//! | `worker` | One thread's state, for all the layers above |
-//! | `operation`, `channel`, `client`, `shared` | The parts of that state |
-//! | `flight`, `work`, `heat`, `latency`, `config` | Plain data |
+//! | `process`, `common`, `http` | The threads, and the little that they share |
+//! | `lifecycle`, `address_conflicts` | How a node starts and leaves |
+//! | `node`, `routes`, `readings` | What a node is to its front and its owner |
+//! | `holder` | What it is to the control plane |
 
-mod channel;
-mod client;
-mod commands;
+mod address_conflicts;
+mod common;
 mod config;
-mod execution;
-mod flight;
-mod forward;
-mod heat;
-mod latency;
-mod metrics;
+mod holder;
+mod http;
+mod lifecycle;
 mod node;
-mod operation;
-mod replies;
-mod routing;
-mod script_changes;
-mod serving;
-mod shared;
-mod work;
-mod worker;
+mod process;
+mod readings;
+mod routes;
 
+pub use common::Handle;
 pub use config::Config;
-pub use node::{Error, LONGEST_LEAVE, NodeTask, PlannerTask, Process};
-pub use shared::Handle;
+pub use lifecycle::{Error, LONGEST_LEAVE, NodeTask};
+pub use process::{PlannerTask, Process};

@@ -11,7 +11,7 @@ use super::setup::{MIXED_CACHE, Setup, Theme};
 use crate::world::RIVALS;
 
 const RELAYS: &str = "control: the busiest slot counts as hot";
-const SHARED_READS: &str = "compute: share a read of a cool key";
+const SHARED_READS: &str = "front: share a read of a cool key";
 const EARLY_CYCLES: &str = "cycle: early";
 const ANY_VICTIM: &str = "cycle: any victim";
 
@@ -304,6 +304,8 @@ impl Recipe {
             "S10.return" => Recipe::Drill(Drill::ManySmallDeletes),
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
+            "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),
+            "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,

@@ -102,7 +102,7 @@ fn a_client_that_only_follows_redirects_meets_no_error_through_joins_and_leaves(
 }
 
 #[test]
-fn a_write_forwarded_to_a_node_that_goes_silent_is_neither_refused_nor_sent_twice() {
+fn a_write_forwarded_to_a_node_that_goes_silent_is_applied_once_by_its_heir() {
     let mut cluster = Cluster::start(1, 1);
     let port = cluster.add_with_port("--any-key-listen").1;
     let (mut writer, mut reader) = (Wire::connect(port), Wire::connect(port));
@@ -132,14 +132,11 @@ fn a_write_forwarded_to_a_node_that_goes_silent_is_neither_refused_nor_sent_twic
         is_forwarded
     });
 
-    thread::scope(|scope| {
-        scope.spawn(|| assert_eq!(error_code(&writer.receive().unwrap()), Some("UNKNOWN")));
-        eventually("the key is back", || Wire::connect(port).call(&format!("GET {key}")) == bulk("1"));
-    });
+    assert_eq!(writer.receive().unwrap(), Value::Integer(2));
     cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
     cluster.wait_until_all_have_slots();
-    assert_eq!(writer.call(&format!("GET {key}")), bulk("1"));
-    assert_eq!(reader.counter("unknown_outcomes"), 1);
+    assert_eq!(writer.call(&format!("GET {key}")), bulk("2"));
+    assert_eq!(reader.counter("unknown_outcomes"), 0);
 }
 
 #[test]

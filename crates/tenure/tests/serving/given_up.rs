@@ -2,11 +2,13 @@
 
 mod bursts;
 mod late;
+mod repeats;
+mod seen_hang_ups;
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,10 +22,10 @@ use crate::support::*;
 struct Link {
     target: OnceLock<SocketAddr>,
     stalls_at: Mutex<Option<&'static [u8]>>,
-    /// How often the word passes first.
-    spared: AtomicUsize,
     /// Of everything that comes back.
     delay: Mutex<Duration>,
+    /// Of everything on the way there, which goes on flowing.
+    lag: Mutex<Duration>,
     /// After each 64 KiB on the way there.
     pace: Mutex<Duration>,
     /// Connections that have stalled, and that the node has not yet read to their ends.
@@ -46,7 +48,7 @@ impl Link {
     }
 
     fn carry(&self, mut near: &TcpStream) -> io::Result<()> {
-        let mut far = &TcpStream::connect(self.target.wait())?;
+        let far = &TcpStream::connect(self.target.wait())?;
         [near, far].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
         self.callers.lock().unwrap().push(near.try_clone()?);
         let (mut buffer, mut has_stalled) = (vec![0; 1 << 16], false);
@@ -59,20 +61,27 @@ impl Link {
                     _ = { near }.write_all(&buffer[..length]);
                 }
             });
+            let (lagging, pieces) = mpsc::channel::<(Instant, Vec<u8>)>();
+            let carrier = scope.spawn(move || {
+                for (due, piece) in pieces {
+                    thread::sleep(due.saturating_duration_since(Instant::now()));
+                    _ = { far }.write_all(&piece);
+                }
+            });
             while let Ok(length @ 1..) = near.read(&mut buffer) {
                 let word = *self.stalls_at.lock().unwrap();
-                if word.is_some_and(|word| buffer[..length].windows(word.len()).any(|it| it == word))
-                    && self.spared.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_err()
-                {
+                if word.is_some_and(|word| buffer[..length].windows(word.len()).any(|it| it == word)) {
                     let before = self.deliveries.load(SeqCst);
                     self.stalled.fetch_add(1, SeqCst);
                     eventually("it is delivered", || self.deliveries.load(SeqCst) != before);
                     has_stalled = true;
                 }
-                _ = far.write_all(&buffer[..length]);
+                _ = lagging.send((Instant::now() + *self.lag.lock().unwrap(), buffer[..length].to_vec()));
                 let pace = *self.pace.lock().unwrap();
                 thread::sleep(pace.mul_f64(length as f64 / buffer.len() as f64));
             }
+            drop(lagging);
+            carrier.join().unwrap();
             _ = far.shutdown(Shutdown::Write);
         });
         self.stalled.fetch_sub(has_stalled.into(), SeqCst);
@@ -126,7 +135,6 @@ fn gateway() -> (Cluster, SocketAddr, Arc<Link>) {
 fn a_forwarded_write_of_unknown_outcome_does_not_land_after_a_later_one() {
     let (_cluster, port, link) = gateway();
     let mut wire = Wire::connect(port);
-    // The first write to reach a new owner is sent twice.
     assert_eq!(for_each_key(&mut wire, "SET k# first"), vec![ok(); 256]);
     let reply = link.stall(b"delayed", || {
         for_each_key(&mut wire, "SET k# delayed").into_iter().find(|reply| *reply != ok()).unwrap_or(ok())
@@ -147,11 +155,14 @@ fn a_write_that_is_said_to_have_ended_is_not_still_being_saved() {
         assert_eq!(for_each_key(&mut Wire::connect(port), "SET k# old"), vec![ok(); KEYS]);
         // Each has a connection to itself, so that no reply waits for another.
         let mut wires = Vec::from_iter((0..KEYS).map(|_| Wire::connect(port)));
+        // After this silence any hang-up is a time-out, so no write is sent again.
+        thread::sleep(Duration::from_millis(200));
         cluster.fleet.freeze(slow).unwrap();
         for (key, wire) in wires.iter_mut().enumerate() {
             wire.stream.write_all(&encode(&[format!("SET k{key} new")])).unwrap();
         }
         thread::sleep(Duration::from_millis(5));
+        wires.iter().for_each(|wire| wire.stream.shutdown(Shutdown::Write).unwrap());
         link.sever();
         let seen = thread::scope(|scope| {
             let read_if_ended = |(key, mut wire): (usize, Wire)| {
@@ -186,6 +197,19 @@ fn a_flush_that_has_failed_deletes_nothing_that_is_written_afterwards() {
     });
     link.deliver();
     assert_eq!(for_each_key(&mut Wire::connect(port), "GET k#"), vec![bulk("new"); 256]);
+}
+
+#[test]
+fn a_flush_whose_delete_may_yet_land_bars_its_connections_listings() {
+    let (cluster, port, link) = gateway();
+    cluster.await_plan();
+    let mut wire = Wire::connect(port);
+    assert_eq!(for_each_key(&mut wire, "SET key# old"), vec![ok(); 256]);
+    // The deletes name keys, and so do the reads that would show them to have ended. Listings do not.
+    *link.stalls_at.lock().unwrap() = Some(b"\r\nkey");
+    let [flush, scan] = ["FLUSHALL", "SCAN 0"].map(|command| format!("{:?}", wire.call(command)));
+    assert!(flush.contains("may yet be"), "{flush}");
+    assert!(scan.contains("TRYAGAIN an earlier request"), "{scan}");
 }
 
 #[test]
@@ -306,25 +330,18 @@ fn when_another_node_dies_a_connection_stays_and_gets_every_answer_that_is_known
             > 16
     });
     assert_eq!(for_each_key(&mut wire, "SET k# 0"), vec![ok(); 256]);
-    let before = observer.counter("forwarded_requests");
     cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
     let commands = (0..64).flat_map(|key| [format!("GET k{key}"), format!("INCR k{key}")]);
     wire.stream.write_all(&encode(&Vec::from_iter(commands))).unwrap();
-    let is_forwarded = observer.counter("forwarded_requests") >= before + 2;
+    assert_eq!(observer.call("PING"), status("PONG"));
     cluster.fleet.kill(NodeId::Compute(0)).unwrap();
 
     let replies = Vec::from_iter((0..64).map(|_| [(); 2].map(|()| wire.receive().unwrap())));
-    let (counts, mut unknown) = (for_each_key(&mut wire, "GET k#"), 0);
-    for (replies, count) in replies.iter().zip(counts) {
-        if error_code(&replies[1]) == Some("UNKNOWN") {
-            // Had the write been applied, a read that was sent again would have seen it.
-            assert_eq!((error_code(&replies[0]), count), (Some("UNKNOWN"), bulk("0")));
-            unknown += 1;
-        } else {
-            assert_eq!((replies, count), (&[bulk("0"), Value::Integer(1)], bulk("1")));
-        }
+    for ([read, write], count) in replies.into_iter().zip(for_each_key(&mut wire, "GET k#")) {
+        // Had the write been applied, a read that was sent again would have seen it.
+        assert!(read == bulk("0") || error_code(&read) == Some("UNKNOWN"), "{read:?}");
+        assert_eq!((write, count), (Value::Integer(1), bulk("1")));
     }
-    assert!(unknown < 64 && (unknown > 0 || !is_forwarded), "{unknown}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod actor;
 mod clocks;
+mod forwarding;
 mod hidden;
 mod losses;
 mod members;
@@ -133,6 +134,10 @@ pub enum Drill {
     SharedNames,
     /// A drill: writes whose replies are lost are sent again, through stalls and changes of owner
     Repeats,
+    /// A drill: a client times out on forwarded writes, and writes again by another way
+    GivenUpWrites,
+    /// A drill: the answers to forwarded writes are lost
+    LostAnswers,
     /// A drill: frees are cut short a thousand times
     CutFrees,
     /// A drill: one machine's wall clock after another is hours wrong
@@ -148,7 +153,7 @@ impl Drill {
         use Drill::*;
         match self {
             LateTakeover | LateConfirmation | TalkativeGiver | DeposedWriter | RottenRecords => None,
-            WrongClock | StoppedClock => None,
+            WrongClock | StoppedClock | GivenUpWrites | LostAnswers => None,
             ForgottenHeir | ForgottenRoot | TwoMajorities | RestartThenLoss | ShortCopy | OldCopyAlone => {
                 Some(2)
             }
@@ -264,6 +269,8 @@ impl Drill {
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
             Drill::SharedNames => hidden::share_names(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
+            Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
+            Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
@@ -92,25 +93,60 @@ fn key_beyond_link(cluster: &Cluster) -> String {
         .unwrap()
 }
 
+/// The link is slow, and never silent. The client hangs up while the owner asks about its write, or while the answer crosses.
 #[test]
-fn a_write_that_was_held_up_on_its_second_crossing_does_not_run_either() {
+fn a_write_to_a_key_that_others_write_is_never_trusted_after_its_client_has_gone() {
+    let (cluster, port, link) = gateway();
+    let (key, mut direct) = (key_beyond_link(&cluster), cluster.connect(2));
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _end = SetOnDrop(&is_over);
+        scope.spawn(|| {
+            let mut busy = Wire::connect(port);
+            while !is_over.load(SeqCst) {
+                busy.call(&format!("SET {{{key}}}other 1"));
+            }
+        });
+        *link.lag.lock().unwrap() = Duration::from_millis(300);
+        for time_out_ms in [200, 450] {
+            thread::sleep(Duration::from_secs(1));
+            let mut wire = Wire::connect(port);
+            wire.stream.write_all(&encode(&[format!("SET {key} delayed")])).unwrap();
+            assert_eq!(direct.call(&format!("SET {key} another")), ok());
+            thread::sleep(Duration::from_millis(time_out_ms));
+            wire.stream.shutdown(Shutdown::Write).unwrap();
+            assert_eq!(direct.call(&format!("SET {key} new")), ok());
+            wire.receive().unwrap();
+            assert_eq!(
+                direct.call(&format!("GET {key}")),
+                bulk("new"),
+                "with a time-out of {time_out_ms} ms"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_key_does_not_wait_long_for_a_node_that_is_too_slow_to_vouch_for_its_write() {
+    const WORD: &[u8] = b"\x02\0\0\0\x43";
     let (cluster, port, link) = gateway();
     let (key, mut wire, mut direct) = (key_beyond_link(&cluster), Wire::connect(port), cluster.connect(2));
-    assert_eq!(wire.call(&format!("SET {key} first")), ok());
-    // On a quiet channel it is sent twice.
+    let increment = format!("INCR {key}");
+    assert_eq!(wire.call(&format!("SET {key} 0")), ok());
     thread::sleep(Duration::from_millis(300));
-    link.spared.store(1, SeqCst);
-    *link.stalls_at.lock().unwrap() = Some(b"delayed");
-    wire.stream.write_all(&encode(&[format!("SET {key} delayed")])).unwrap();
-    eventually("the link stalls", || link.stalled.load(SeqCst) > 0);
+    assert_eq!(direct.call(&increment), Value::Integer(1));
+    *link.stalls_at.lock().unwrap() = Some(WORD);
+    wire.stream.write_all(&encode(&[&increment])).unwrap();
+    eventually("the word stalls", || link.stalled.load(SeqCst) > 0);
     *link.stalls_at.lock().unwrap() = None;
-    thread::sleep(Duration::from_millis(200));
-    wire.stream.shutdown(Shutdown::Write).unwrap();
-    assert_eq!(direct.call(&format!("SET {key} new")), ok());
-
+    let began = std::time::Instant::now();
+    assert_eq!(direct.call(&increment), Value::Integer(2));
+    assert!(began.elapsed() < Duration::from_secs(2));
+    // Its second crossing is behind the word, which shows the node to be slow.
+    thread::sleep(Duration::from_millis(100));
     link.deliver_and_go_on();
     assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
-    assert_eq!(direct.call(&format!("GET {key}")), bulk("new"));
+    assert_eq!(direct.call(&increment), Value::Integer(3));
 }
 
 #[test]
@@ -199,6 +235,32 @@ fn a_half_closed_write_outlasts_a_slow_owner_unless_its_key_is_written_meanwhile
         assert_eq!(wire.receive().unwrap() == ok(), expected == "delayed");
         assert_eq!(direct.call(&format!("GET {key}")), bulk(expected));
     }
+}
+
+/// Clients follow `MOVED` at once, so the second write would run first.
+#[test]
+fn no_write_is_redirected_behind_one_that_is_refused_later() {
+    let (cluster, _, link) = gateway();
+    let (far, mut wire) = (key_beyond_link(&cluster), cluster.connect(1));
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let near = keys.find(|key| wire.named_for(key) == Some(cluster.address(1))).unwrap();
+    eventually("the key is redirected", || {
+        moved_to(&cluster.connect(1).call(&format!("GET {far}"))).is_some()
+    });
+    // While it watches, its requests are forwarded.
+    assert_eq!(wire.call(&format!("WATCH {near}")), ok());
+    *link.stalls_at.lock().unwrap() = Some(b"delayed");
+    let pipeline =
+        [format!("SET {far} delayed"), "UNWATCH".into(), format!("GET {near}"), format!("SET {far} 2")];
+    wire.stream.write_all(&encode(&pipeline)).unwrap();
+    eventually("the link stalls", || link.stalled.load(SeqCst) > 0);
+    *link.stalls_at.lock().unwrap() = None;
+    thread::sleep(Duration::from_millis(200));
+    wire.stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(cluster.connect(2).call(&format!("SET {far} new")), ok());
+    link.deliver_and_go_on();
+    let [first, _, _, second] = pipeline.map(|_| wire.receive().unwrap());
+    assert_eq!([&first, &second].map(error_code), [Some("TRYAGAIN"); 2]);
 }
 
 #[test]

@@ -1,0 +1,213 @@
+//! The front's end of a channel to another node's owner.
+
+pub mod numbers;
+mod questions;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use slab::Slab;
+use tenure_host::{Instant, Signal, end_of_turn};
+use tenure_orders::link::WINDOW_BYTES;
+use tenure_orders::wire::Notice;
+use tenure_orders::{Answer, Work};
+
+use self::numbers::Numbers;
+use self::questions::{Asked, Questions};
+use crate::client::Connection;
+use crate::operation::{Operation, Operations};
+
+/// A question has room for this many reads from the start.
+const FIRST_READERS: usize = 4;
+
+/// What waits for one answer.
+enum Waiter {
+    One(Box<Operation>),
+    /// With the reads that share it.
+    Question(Box<Asked>, Operations),
+}
+
+struct Pending {
+    waiter: Waiter,
+    has_left: bool,
+}
+
+pub struct Channel {
+    /// By id.
+    pending: RefCell<Slab<Pending>>,
+    unsent: RefCell<Vec<u32>>,
+    /// They go ahead of any order that has not left.
+    pub notices: RefCell<Vec<Notice>>,
+    questions: RefCell<Questions>,
+    pub numbers: Rc<Numbers>,
+    /// The `answered_below` that the owner has been told.
+    acknowledged: Cell<u64>,
+    /// The id and serial of each write that the owner has doubted, and has had no word of.
+    pub doubted: RefCell<Vec<(u32, Option<u64>)>>,
+    /// Of the long answers that have come, and that the owner still counts against its window.
+    pub untaken_bytes: Cell<usize>,
+    /// Notified when there is something new to send, to take or to vouch for.
+    pub activity: Signal,
+    /// The owner's, as it last told them. It has no count of zero.
+    pub arrivals: Cell<u64>,
+    pub clock: Cell<Instant>,
+    pub heard_at: Cell<Instant>,
+    pub answers_received: Cell<u64>,
+    /// This end has stopped reading, so the other's silence means nothing.
+    pub is_held_up: Cell<bool>,
+    /// Since when the owner has owed answers and given none, as of the last check.
+    pub quiet_since: Cell<Option<Instant>>,
+    /// Asks whoever carries it to close it.
+    pub given_up: Cell<bool>,
+    is_closed: Cell<bool>,
+}
+
+impl Channel {
+    /// It is this `number` among those of its `front`.
+    pub fn new(front: u128, number: u64) -> Channel {
+        let sender = tenure_host::random() as u64;
+        Channel {
+            pending: RefCell::default(),
+            unsent: RefCell::default(),
+            notices: RefCell::new(vec![Notice::Opening { front, number, sender }]),
+            questions: RefCell::default(),
+            numbers: Numbers::new(sender),
+            acknowledged: Cell::new(0),
+            doubted: RefCell::default(),
+            untaken_bytes: Cell::new(0),
+            activity: Signal::default(),
+            arrivals: Cell::new(0),
+            clock: Cell::default(),
+            heard_at: Cell::default(),
+            answers_received: Cell::new(0),
+            is_held_up: Cell::new(false),
+            quiet_since: Cell::new(None),
+            given_up: Cell::new(false),
+            is_closed: Cell::new(false),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.is_closed.get()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.pending.borrow().is_empty()
+    }
+
+    /// Whether the owner may have answers that it cannot send until this end makes room.
+    pub fn holds_up_answers(&self) -> bool {
+        self.is_held_up.get() || self.untaken_bytes.get() >= WINDOW_BYTES
+    }
+
+    pub fn notify(&self, notice: Notice) {
+        self.notices.borrow_mut().push(notice);
+        self.activity.notify();
+    }
+
+    pub fn has_more_to_acknowledge(&self) -> bool {
+        self.acknowledged.get() != self.numbers.answered_below()
+    }
+
+    pub fn tell_taken(&self, bytes: usize) {
+        self.acknowledged.set(self.numbers.answered_below());
+        self.notify(Notice::Taken { bytes: bytes as u64, answered_below: self.acknowledged.get() });
+    }
+
+    /// Keeps the operation until its answer comes. Returns whether it joined another's question.
+    pub fn send(&self, operation: Box<Operation>) -> bool {
+        let (mut pending, mut questions) = (self.pending.borrow_mut(), self.questions.borrow_mut());
+        let (id, order) = (pending.vacant_key(), &operation.order);
+        let waiter = match &order.work {
+            Work::Call(get) if operation.may_share => {
+                if let Some(Pending { waiter: Waiter::Question(asked, readers), .. }) =
+                    questions.unsent(order.session, get.key(0)).and_then(|id| pending.get_mut(id))
+                    && asked.is_for(order.session, order.protocol, get.key(0))
+                {
+                    readers.push(operation);
+                    return true;
+                }
+                let asked = questions.ask(id, get, order.session, order.protocol);
+                let mut readers = Vec::with_capacity(FIRST_READERS);
+                readers.push(operation);
+                Waiter::Question(asked.into(), readers)
+            }
+            work => {
+                questions.close_before(order.session, work);
+                Waiter::One(operation)
+            }
+        };
+        pending.insert(Pending { waiter, has_left: false });
+        let mut unsent = self.unsent.borrow_mut();
+        unsent.push(id as u32);
+        if unsent.len() == 1 {
+            self.activity.notify();
+        }
+        false
+    }
+
+    /// Waits for something to send, and then for the end of the turn, so that all travels together. Gives the ids of orders.
+    pub async fn next_batch(&self, batch: &mut Vec<u32>) {
+        self.activity.until(|| !self.unsent.borrow().is_empty() || !self.notices.borrow().is_empty()).await;
+        end_of_turn().await;
+        self.questions.borrow_mut().mark_sent();
+        std::mem::swap(batch, &mut self.unsent.borrow_mut());
+    }
+
+    /// Has an order of a batch encoded. `encode` is also given the question, if one stands for its work.
+    #[inline]
+    pub fn leave(&self, id: u32, encode: impl FnOnce(&mut Operation, Option<&Work>)) {
+        let pending = &mut self.pending.borrow_mut()[id as usize];
+        pending.has_left = true;
+        match &mut pending.waiter {
+            Waiter::One(operation) => encode(operation, None),
+            Waiter::Question(asked, readers) => encode(&mut readers[0], Some(&asked.work)),
+        }
+    }
+
+    pub fn with_write<T>(&self, id: u32, look: impl FnOnce(&Operation) -> T) -> Option<T> {
+        match &self.pending.borrow().get(id as usize)?.waiter {
+            Waiter::One(write) if write.order.writes() => Some(look(write)),
+            _ => None,
+        }
+    }
+
+    /// The clients that have a write on it.
+    pub fn writers(&self) -> Vec<Rc<Connection>> {
+        let pending = self.pending.borrow();
+        pending
+            .iter()
+            .filter_map(|(id, _)| self.with_write(id as u32, |write| write.client().cloned())?)
+            .collect()
+    }
+
+    /// Gives the answer that has come to each operation that waited for it.
+    #[inline]
+    pub fn take_answered(&self, id: u32, answer: Answer, settle: impl Fn(Box<Operation>, Answer)) {
+        self.answers_received.update(|count| count + 1);
+        if !self.pending.borrow().get(id as usize).is_some_and(|pending| pending.has_left) {
+            return;
+        }
+        let Pending { waiter, .. } = self.pending.borrow_mut().remove(id as usize);
+        match waiter {
+            Waiter::One(operation) => settle(operation, answer),
+            Waiter::Question(asked, readers) => {
+                let answer = self.questions.borrow_mut().interpret(&asked, answer);
+                readers.into_iter().for_each(|read| settle(read, answer.clone()));
+            }
+        }
+    }
+
+    /// Returns what still waited, and whether each may have reached the owner.
+    pub fn close(&self) -> impl Iterator<Item = (Box<Operation>, bool)> {
+        self.is_closed.set(true);
+        self.questions.take();
+        self.pending.take().into_iter().flat_map(|(_, Pending { waiter, has_left })| {
+            let operations = match waiter {
+                Waiter::One(operation) => vec![operation],
+                Waiter::Question(_, readers) => readers,
+            };
+            operations.into_iter().map(move |operation| (operation, has_left))
+        })
+    }
+}

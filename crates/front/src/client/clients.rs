@@ -1,0 +1,119 @@
+//! All of a front's connections, and which of them have something to read or to write.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use tenure_host::{Signal, Stream};
+
+use super::anonymous::AnonymousClients;
+use super::arena::Arena;
+use super::connection::Connection;
+use super::pauses::Pauses;
+use crate::flight::Flight;
+
+const READ_ARENA_BYTES: usize = 1 << 20;
+/// Any socket takes this much at once.
+const SOCKET_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct Rotation {
+    pub to_visit: RefCell<VecDeque<Rc<Connection>>>,
+    pub visit_wanted: Signal,
+}
+
+pub struct Clients {
+    pub connections: RefCell<BTreeMap<u64, Rc<Connection>>>,
+    /// Those that have sent something, and those that have not. A visit to the latter may be a TLS handshake, which
+    /// costs as much as hundreds of requests.
+    pub rotations: [Rotation; 2],
+    pub to_write: RefCell<VecDeque<Rc<Connection>>>,
+    pub write_wanted: Signal,
+    pub arena: RefCell<Arena>,
+    /// The sum of what each connection was last charged for its buffers.
+    pub buffered_bytes: Cell<usize>,
+    pub flight: Rc<Flight>,
+    pub most_bytes: usize,
+    pub pauses: Pauses,
+    pub anonymous: AnonymousClients,
+}
+
+impl Clients {
+    pub fn new(most_bytes: usize, flight: Flight) -> Clients {
+        Clients {
+            connections: RefCell::default(),
+            rotations: Default::default(),
+            to_write: RefCell::default(),
+            write_wanted: Signal::default(),
+            arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
+            buffered_bytes: Cell::new(0),
+            flight: flight.into(),
+            most_bytes,
+            anonymous: AnonymousClients::default(),
+            pauses: Pauses::default(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.connections.borrow().len()
+    }
+
+    /// Of all the front's requests and replies.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.buffered_bytes.get() + self.flight.bytes()
+    }
+
+    /// Counts the replies that the connection expects, and those that it is reading if it keeps up.
+    #[inline]
+    pub fn note_replies(&self, connection: &Connection) {
+        let (pacing, ready) = (&connection.pacing, connection.output.borrow().ready_bytes());
+        let expected = connection.output.borrow().expected_bytes();
+        self.flight.note_expected(pacing.expected_bytes.replace(expected), expected);
+        if ready == 0 {
+            pacing.reading.reset();
+        }
+        let draining = if ready < SOCKET_BYTES || pacing.reading.is_slow() { 0 } else { ready };
+        let before = pacing.draining_bytes.replace(draining);
+        if before != draining {
+            self.flight.note_draining(before, draining);
+        }
+    }
+
+    pub fn all(&self) -> Vec<Rc<Connection>> {
+        self.connections.borrow().values().cloned().collect()
+    }
+
+    /// Takes no more requests, and closes the connection once it has had its replies.
+    pub fn end(&self, connection: &Rc<Connection>) {
+        connection.ending.set(true);
+        self.want_write(connection);
+    }
+
+    /// Closes at once. Returns the socket, for a caller that has another use for it.
+    pub fn close(&self, connection: &Connection) -> Option<Stream> {
+        self.connections.borrow_mut().remove(&connection.id);
+        self.anonymous.remove(connection);
+        self.buffered_bytes.update(|bytes| bytes - connection.charged.take());
+        let stream = connection.shut();
+        self.note_replies(connection);
+        stream
+    }
+
+    pub fn want_visit(&self, connection: &Rc<Connection>) {
+        if !connection.awaits_visit.replace(true) {
+            let is_new = connection.input.borrow().received_bytes() == 0 && !connection.ending.get();
+            let rotation = &self.rotations[usize::from(is_new)];
+            rotation.to_visit.borrow_mut().push_back(connection.clone());
+            rotation.visit_wanted.notify();
+        }
+    }
+
+    #[inline]
+    pub fn want_write(&self, connection: &Rc<Connection>) {
+        if !connection.awaits_write.replace(true) {
+            self.to_write.borrow_mut().push_back(connection.clone());
+            self.write_wanted.notify();
+        }
+    }
+}

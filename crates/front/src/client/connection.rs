@@ -1,0 +1,377 @@
+//! One client's connection.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use tenure_commands::Call;
+use tenure_host::{Ends, Instant, Stream, now};
+use tenure_orders::gauge::Size;
+use tenure_resp::{Limits, ParseError, Request};
+
+use super::arena::Arena;
+use super::backlog::{Backlog, READ_AHEAD_BYTES};
+use super::burst::Burst;
+use super::input::Input;
+use super::lateness::Lateness;
+use super::output::{Output, Ticket};
+use super::overtaking::Overtaking;
+use super::pacing::Pacing;
+use super::refusals::Refusals;
+use super::retirement::{Retirement, Stage};
+use super::session::{Role, Session};
+use crate::flight::Flight;
+use crate::latency::Timing;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Port {
+    Cluster,
+    AnyKey,
+}
+
+pub struct Connection {
+    /// Unique within the process.
+    pub id: u64,
+    /// Orders this connection's operations in whichever store runs them.
+    pub session_id: u64,
+    pub address: IpAddr,
+    pub ends: Ends,
+    pub port: Port,
+    pub opened: Instant,
+    /// Of the request that was taken last.
+    pub latest: Cell<Timing>,
+    pub(super) anonymous_since: Cell<Option<Instant>>,
+    pub session: RefCell<Session>,
+    /// Has sent a key to the cluster port, so its client's slot map names this node.
+    pub follows_map: Cell<bool>,
+    /// When `SCAN` last gave it keys.
+    pub listed_at: Cell<Option<Instant>>,
+    stream: RefCell<Option<Stream>>,
+    pub input: RefCell<Input>,
+    pub output: RefCell<Output>,
+    pub refusals: RefCell<Refusals>,
+    pub overtaking: RefCell<Overtaking>,
+    /// When a request was last refused for having been held too long.
+    pub timed_out_at: Cell<Option<Instant>>,
+    pub lateness: Lateness,
+    /// A write waits for a hang-up, and no request is taken.
+    pub awaits_hang_up: Cell<bool>,
+    pub burst: Burst,
+    pub retirement: Retirement,
+    pub backlog: Backlog,
+    pub pacing: Pacing,
+    /// Its front's.
+    flight: Rc<Flight>,
+    /// No request is taken until every earlier one has been answered.
+    barrier: Cell<bool>,
+    /// The request that waits at the barrier.
+    pub parked: Cell<Option<Box<Call>>>,
+    pub ending: Cell<bool>,
+    /// Wants a visit when writing has made room.
+    pub paused: Cell<bool>,
+    pub awaits_visit: Cell<bool>,
+    pub awaits_write: Cell<bool>,
+    /// When the replies that are ready stop waiting for the rest of their burst.
+    pub lingers_until: Cell<Option<Instant>>,
+    pub charged: Cell<usize>,
+    /// Of the task that passes on this socket's events.
+    pub waker: RefCell<Waker>,
+}
+
+impl Connection {
+    pub fn new(id: u64, stream: Stream, address: IpAddr, port: Port, flight: Rc<Flight>) -> Connection {
+        let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
+        Connection {
+            id,
+            session_id: tenure_host::random() as u64,
+            address,
+            ends: stream.ends().unwrap_or(unknown),
+            port,
+            opened: now(),
+            latest: Cell::default(),
+            anonymous_since: Cell::new(None),
+            session: RefCell::default(),
+            follows_map: Cell::new(false),
+            listed_at: Cell::new(None),
+            stream: RefCell::new(Some(stream)),
+            input: RefCell::default(),
+            output: RefCell::default(),
+            refusals: RefCell::default(),
+            overtaking: RefCell::default(),
+            timed_out_at: Cell::new(None),
+            lateness: Lateness::new(now()),
+            awaits_hang_up: Cell::new(false),
+            burst: Burst::default(),
+            retirement: Retirement::default(),
+            backlog: Backlog::default(),
+            pacing: Pacing::default(),
+            flight,
+            barrier: Cell::new(false),
+            parked: Cell::new(None),
+            ending: Cell::new(false),
+            paused: Cell::new(false),
+            awaits_visit: Cell::new(false),
+            awaits_write: Cell::new(false),
+            lingers_until: Cell::new(None),
+            charged: Cell::new(0),
+            waker: RefCell::new(Waker::noop().clone()),
+        }
+    }
+
+    pub fn set_role(&self, role: Role) {
+        self.session.borrow_mut().role = role;
+        let limits = if role == Role::Anonymous { Limits::UNAUTHENTICATED } else { Limits::DEFAULT };
+        self.input.borrow_mut().set_limits(limits);
+    }
+
+    #[inline]
+    pub fn prefetch_place(&self, ticket: Ticket) {
+        self.output.borrow().prefetch_place(ticket);
+    }
+
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.stream.borrow().is_none()
+    }
+
+    /// The client has given up, unless it closed only its sending half.
+    pub fn has_hung_up(&self) -> bool {
+        self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
+    }
+
+    /// If so, it may write no more.
+    #[inline]
+    pub fn has_given_up(&self) -> bool {
+        // The end of a TLS session has no time of its own.
+        let hung_up_at =
+            |stream: &Stream| stream.has_hung_up().then(|| stream.hung_up_at().unwrap_or_else(now));
+        self.stream.borrow().as_ref().is_none_or(|stream| self.lateness.has_given_up(|| hung_up_at(stream)))
+    }
+
+    pub fn acknowledge(&self) {
+        self.stream.borrow().iter().for_each(Stream::acknowledge);
+    }
+
+    /// Whether a library may have sent the latest burst in pieces, and have more to come.
+    pub fn has_long_burst(&self) -> bool {
+        self.burst.is_long(self.input.borrow().received_bytes())
+    }
+
+    /// Reserves the place of the reply to the request that has just been read. `is_unsized`: it could be large.
+    #[inline]
+    pub fn reserve(&self, request_bytes: usize, is_unsized: bool) -> Ticket {
+        self.output.borrow_mut().reserve(request_bytes, is_unsized)
+    }
+
+    pub fn owes_replies(&self) -> bool {
+        !self.output.borrow().is_empty()
+    }
+
+    /// Whether the request that has just been read is the only one here.
+    pub fn is_alone(&self) -> bool {
+        !self.owes_replies() && self.input.borrow().bytes() == 0
+    }
+
+    /// Of the latest request. A closed connection has none, and takes no answers.
+    pub fn last_ticket(&self) -> Ticket {
+        self.output.borrow().next_ticket().saturating_sub(1)
+    }
+
+    pub fn has_requests_after(&self, ticket: Ticket) -> bool {
+        self.output.borrow().next_ticket() > ticket + 1
+    }
+
+    pub fn raise_barrier(&self) {
+        self.barrier.set(true);
+    }
+
+    /// Runs `call` again when every earlier request has been answered.
+    pub fn park(&self, call: Call) {
+        self.parked.set(Some(Box::new(call)));
+        self.raise_barrier();
+    }
+
+    pub fn note_refusal(&self, slot: u16, ticket: Ticket, reply: &Bytes, is_write: bool) {
+        if self.refusals.borrow_mut().note(slot, ticket, reply, is_write) {
+            // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
+            self.output.borrow_mut().replace_after(ticket, format!("-MOVED {slot} ").as_bytes(), reply);
+        }
+        // It would lie in a pool, and refuse the slot long after the outage.
+        if reply.starts_with(b"-TRYAGAIN") && self.session.borrow().has_few_tries() {
+            self.retirement.want();
+        }
+    }
+
+    /// Takes no more requests, and is closed once its client can have read its replies.
+    pub fn cut_short(&self) {
+        self.ending.set(true);
+        self.retirement.stage.set(Stage::Lingering);
+    }
+
+    /// Whether some request has come, in whole or in part, and has not been taken.
+    pub fn has_untaken_input(&self) -> bool {
+        self.parked_bytes() > 0
+            || self.input.borrow().bytes() > 0
+            || !self.takes_requests() && self.is_readable()
+    }
+
+    /// A burst may end here.
+    pub fn is_between_requests(&self) -> bool {
+        !self.has_untaken_input() && !self.session.borrow().is_in_transaction()
+    }
+
+    /// Whether the replies that are ready must wait. See `serving::retiring`.
+    #[inline]
+    pub fn withholds_replies(&self) -> bool {
+        let may_withhold = match self.retirement.stage.get() {
+            Stage::Kept | Stage::Lingering => return false,
+            Stage::Considered(_) => !self.has_requests_after(self.output.borrow().first_ticket()),
+            Stage::Wanted(_) => true,
+        };
+        may_withhold && !self.ending.get() && self.owes_replies() && self.is_between_requests()
+    }
+
+    #[inline]
+    pub fn next_request(&self) -> Result<Option<Request>, ParseError> {
+        self.input.borrow_mut().next_request()
+    }
+
+    pub fn input_and_output_bytes(&self) -> (usize, usize) {
+        (self.input.borrow().bytes(), self.output.borrow().bytes())
+    }
+
+    pub fn bytes(&self) -> usize {
+        let buffers = self.input.borrow().bytes() + self.output.borrow().bytes();
+        buffers + self.session.borrow().bytes() + self.refusals.borrow().bytes()
+    }
+
+    /// What closing it would free. Requests that have been taken are charged to their operations.
+    pub fn buffered_bytes(&self) -> usize {
+        let output = self.output.borrow();
+        self.bytes() - output.bytes() + output.reply_bytes() + self.parked_bytes()
+    }
+
+    pub fn parked_bytes(&self) -> usize {
+        let parked = self.parked.take();
+        let bytes = parked.as_ref().map_or(0, |call| call.request().frame().len());
+        self.parked.set(parked);
+        bytes
+    }
+
+    #[inline]
+    pub fn takes_requests(&self) -> bool {
+        let output = self.output.borrow();
+        if output.is_empty() {
+            self.barrier.set(false);
+        }
+        // When the front has too many requests, or expects too much of them, each connection gets one at a time.
+        let requests = &self.flight.requests;
+        let is_crowded = || {
+            requests.is_full(Size::Tiny)
+                || requests.is_full(Size::Middling)
+                || self.flight.expects_many() && output.expected_bytes() > 0
+        };
+        let is_held = self.ending.get() || self.barrier.get() || self.awaits_hang_up.get();
+        !is_held && output.has_room() && (!is_crowded() || !output.awaits_answers())
+    }
+
+    /// `is_waking`: the client may have hung up behind what it sent.
+    pub fn should_read_ahead(&self, is_waking: impl Fn() -> bool) -> bool {
+        let input = self.input.borrow();
+        (self.output.borrow().socket_is_full() || input.is_dropping() || is_waking())
+            && !input.has_ended()
+            && input.bytes() < self.backlog.read_ahead_bytes()
+    }
+
+    /// Neither end may be able to send.
+    #[inline]
+    pub fn is_backed_up(&self) -> bool {
+        let input = self.input.borrow();
+        input.bytes() >= READ_AHEAD_BYTES && !input.has_ended() && self.output.borrow().socket_is_full()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
+        self.ending.get()
+            && self.retirement.stage.get() != Stage::Lingering
+            && !self.owes_replies()
+            && !(self.input.borrow().is_dropping() && self.is_readable())
+    }
+
+    /// If not, the connection's task is woken when it is.
+    pub fn is_readable(&self) -> bool {
+        self.poll(Stream::poll_readable)
+    }
+
+    /// If not, the connection's task is woken when it is.
+    pub fn is_writable(&self) -> bool {
+        self.poll(Stream::poll_writable)
+    }
+
+    fn poll(&self, poll: fn(&Stream, &Context<'_>) -> Poll<()>) -> bool {
+        let waker = self.waker.borrow();
+        self.stream
+            .borrow()
+            .as_ref()
+            .is_some_and(|stream| poll(stream, &Context::from_waker(&waker)).is_ready())
+    }
+
+    pub fn read(&self, arena: &mut Arena, most_bytes: Option<usize>) -> io::Result<()> {
+        let received = || self.input.borrow().received_bytes();
+        let is_whole = self.input.borrow().bytes() == 0 && !self.awaits_hang_up.get();
+        let (before, is_alone) = (received(), is_whole && !self.owes_replies());
+        if is_alone {
+            // What comes now is another pipeline.
+            self.refusals.borrow_mut().take_failed_watch();
+        }
+        self.with_stream(|stream| match (self.takes_requests(), most_bytes) {
+            (true, None) => self.input.borrow_mut().read_from(stream, arena),
+            (true, Some(most_bytes)) => self.input.borrow_mut().read_some_from(stream, most_bytes),
+            (false, _) => self.input.borrow_mut().read_ahead_from(stream),
+        })?;
+        if received() > before {
+            self.burst.note_read(before, is_alone, is_whole, !self.is_readable());
+        }
+        if self.retirement.ends_withholding() { self.write() } else { Ok(()) }
+    }
+
+    pub fn write(&self) -> io::Result<()> {
+        self.write_at_most(usize::MAX)
+    }
+
+    /// Sends the first of the replies that are withheld, unless it is the only one.
+    pub fn write_one_of_several(&self) -> io::Result<bool> {
+        let bytes = self.output.borrow().first_of_several_bytes();
+        bytes.map(|bytes| self.write_at_most(bytes)).transpose().map(|sent| sent.is_some())
+    }
+
+    fn write_at_most(&self, bytes: usize) -> io::Result<()> {
+        self.with_stream(|stream| self.output.borrow_mut().write_to(stream, bytes))?;
+        if !self.refusals.borrow().is_empty() {
+            let orders_redirects = || !self.session.borrow().scatters_redirects();
+            self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), orders_redirects);
+        }
+        Ok(())
+    }
+
+    fn with_stream(&self, action: impl FnOnce(&Stream) -> io::Result<()>) -> io::Result<()> {
+        action(self.stream.borrow().as_ref().ok_or(io::ErrorKind::NotConnected)?)
+    }
+
+    /// Frees the buffers now, because operations in flight may keep the connection itself for a while.
+    pub(super) fn shut(&self) -> Option<Stream> {
+        self.ending.set(true);
+        self.input.take();
+        self.output.take();
+        self.session.take();
+        self.parked.take();
+        self.pacing.pass.take();
+        self.refusals.take();
+        self.overtaking.take();
+        self.waker.borrow().wake_by_ref();
+        self.stream.take()
+    }
+}

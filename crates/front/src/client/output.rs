@@ -1,0 +1,377 @@
+//! A connection's replies, which finish in any order and leave in the order of their requests.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
+use tenure_host::Stream;
+use tenure_host::prefetch;
+
+use super::arena::CHUNK_BYTES;
+
+/// A connection's requests wait in its socket while this many are unanswered...
+const WINDOW_REQUESTS: usize = 1024;
+/// ...or while those and their replies are expected to take this much memory.
+const WINDOW_BYTES: usize = 4 << 20;
+/// Estimates can be wrong. This many replies of 1 MiB still fit in a front's budget.
+const WINDOW_UNSIZED_REPLIES: usize = 192;
+/// Until replies show otherwise, they are expected to be large.
+const FIRST_ESTIMATE_BYTES: usize = 128 << 10;
+const LONG_ESTIMATE_BYTES: usize = 8 << 10;
+/// A socket whose reader keeps up would take any amount, however long that held up the turn.
+const BYTES_PER_WRITE: usize = 2 << 20;
+const PIECES_PER_WRITE: usize = 256;
+const PREFETCHED_BYTES: usize = 128;
+/// A write of this much gains little from being larger.
+const AMPLE_WRITE_BYTES: usize = 64 << 10;
+/// A write copies replies out of the arena until it has copied this much, and leaves the rest to the next.
+const COPIED_BYTES_PER_WRITE: usize = 256 << 10;
+
+/// The place of one reply in its connection's order.
+pub type Ticket = u64;
+
+enum Place {
+    Waiting { request_bytes: usize, is_unsized: bool },
+    Ready(Encoded),
+}
+
+/// What is still to be sent of one reply.
+pub enum Encoded {
+    Whole(Bytes),
+    Parts(Box<[Bytes; 3]>),
+}
+
+impl Encoded {
+    #[inline]
+    pub fn len(&self) -> usize {
+        match self {
+            Encoded::Whole(reply) => reply.len(),
+            Encoded::Parts(parts) => parts.iter().map(Bytes::len).sum(),
+        }
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        match self {
+            Encoded::Whole(reply) => reply.advance(count),
+            Encoded::Parts(parts) => parts.iter_mut().for_each(|part| {
+                let sent = count.min(part.len());
+                part.advance(sent);
+                count -= sent;
+            }),
+        }
+    }
+}
+
+pub struct Output {
+    places: VecDeque<Place>,
+    /// The ticket of the first place.
+    first: Ticket,
+    /// The replies before this ticket are all ready, and have this many bytes unsent.
+    ready_until: Ticket,
+    ready_bytes: usize,
+    /// The ticket after each run of requests that were read together.
+    burst_ends: VecDeque<Ticket>,
+    /// Awaited replies that could be large.
+    unsized_replies: usize,
+    /// Unanswered requests and unsent replies.
+    bytes: usize,
+    /// The requests among those.
+    request_bytes: usize,
+    /// The largest recent reply, fading.
+    estimate_bytes: usize,
+    /// Replies before this ticket have been copied out of the arena.
+    copied_until: Ticket,
+    socket_is_full: bool,
+    sent_bytes: u64,
+}
+
+impl Default for Output {
+    fn default() -> Output {
+        Output {
+            places: VecDeque::new(),
+            first: 0,
+            ready_until: 0,
+            ready_bytes: 0,
+            burst_ends: VecDeque::new(),
+            unsized_replies: 0,
+            bytes: 0,
+            request_bytes: 0,
+            estimate_bytes: FIRST_ESTIMATE_BYTES,
+            copied_until: 0,
+            socket_is_full: false,
+            sent_bytes: 0,
+        }
+    }
+}
+
+impl Output {
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.bytes - self.request_bytes
+    }
+
+    #[inline]
+    pub fn ready_bytes(&self) -> usize {
+        self.ready_bytes
+    }
+
+    /// Of the awaited replies, if those are likely to be long.
+    #[inline]
+    pub fn expected_bytes(&self) -> usize {
+        if self.estimate_bytes < LONG_ESTIMATE_BYTES { 0 } else { self.unsized_replies * self.estimate_bytes }
+    }
+
+    #[inline]
+    pub fn awaits_answers(&self) -> bool {
+        self.ready_until < self.next_ticket()
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    pub fn has_ready_bytes(&self) -> bool {
+        self.ready_bytes > 0
+    }
+
+    pub fn socket_is_full(&self) -> bool {
+        self.socket_is_full
+    }
+
+    /// Whether another write has something to do, even though the socket is full.
+    pub fn has_more_to_copy(&self) -> bool {
+        self.socket_is_full && self.copied_until < self.ready_until
+    }
+
+    pub fn first_ticket(&self) -> Ticket {
+        self.first
+    }
+
+    #[inline]
+    pub fn first_awaited(&self) -> Ticket {
+        self.ready_until
+    }
+
+    pub fn next_ticket(&self) -> Ticket {
+        self.first + self.places.len() as u64
+    }
+
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.places.len() < WINDOW_REQUESTS
+            && self.unsized_replies < WINDOW_UNSIZED_REPLIES
+            && self.bytes + self.unsized_replies * self.estimate_bytes < WINDOW_BYTES
+    }
+
+    #[inline]
+    pub fn reserve(&mut self, request_bytes: usize, is_unsized: bool) -> Ticket {
+        self.places.push_back(Place::Waiting { request_bytes, is_unsized });
+        self.unsized_replies += usize::from(is_unsized);
+        self.bytes += request_bytes;
+        self.request_bytes += request_bytes;
+        self.next_ticket() - 1
+    }
+
+    #[inline]
+    pub fn prefetch_place(&self, ticket: Ticket) {
+        self.places.get(ticket.wrapping_sub(self.first) as usize).inspect(|&place| prefetch(place));
+    }
+
+    /// Returns whether there is now more to write.
+    #[inline]
+    pub fn fill(&mut self, ticket: Ticket, reply: Encoded) -> bool {
+        self.bytes += reply.len();
+        self.estimate_bytes = reply.len().max(self.estimate_bytes - self.estimate_bytes / 8);
+        match std::mem::replace(&mut self.places[(ticket - self.first) as usize], Place::Ready(reply)) {
+            Place::Waiting { request_bytes, is_unsized } => {
+                self.bytes -= request_bytes;
+                self.request_bytes -= request_bytes;
+                self.unsized_replies -= usize::from(is_unsized);
+            }
+            Place::Ready(_) => unreachable!("a request is answered once"),
+        }
+        let was_ready_until = self.ready_until;
+        while let Some(Place::Ready(reply)) = self.places.get((self.ready_until - self.first) as usize) {
+            self.ready_bytes += reply.len();
+            self.ready_until += 1;
+        }
+        self.ready_until > was_ready_until
+    }
+
+    /// Replaces the replies after `ticket` that begin with `start`. None of them has been sent, since that one has not.
+    pub fn replace_after(&mut self, ticket: Ticket, start: &[u8], new: &Bytes) {
+        for place in self.places.iter_mut().skip((ticket + 1).saturating_sub(self.first) as usize) {
+            if let Place::Ready(Encoded::Whole(reply)) = place
+                && reply.starts_with(start)
+            {
+                self.bytes = self.bytes + new.len() - reply.len();
+                *reply = new.clone();
+            }
+        }
+    }
+
+    pub fn end_burst(&mut self) {
+        self.burst_ends.push_back(self.next_ticket());
+    }
+
+    /// Whether some replies are ready, but only a few, and others of their burst are not.
+    pub fn has_only_part_of_a_burst(&self) -> bool {
+        (1..AMPLE_WRITE_BYTES).contains(&self.ready_bytes)
+            && self.burst_ends.front().is_some_and(|&end| end > self.ready_until)
+    }
+
+    /// What is unsent of the first reply, if that is ready and others follow it.
+    pub fn first_of_several_bytes(&self) -> Option<usize> {
+        match self.places.front() {
+            Some(Place::Ready(reply)) if self.places.len() > 1 => Some(reply.len()),
+            _ => None,
+        }
+    }
+
+    /// Writes the replies that are next in order, until they run out, the socket is full, or enough is written for now.
+    pub fn write_to(&mut self, stream: &Stream, most_bytes: usize) -> io::Result<()> {
+        self.socket_is_full = false;
+        while self.burst_ends.pop_front_if(|end| *end <= self.ready_until).is_some() {}
+        let mut room = BYTES_PER_WRITE.min(most_bytes);
+        while room > 0
+            && let Some(Place::Ready(_)) = self.places.front()
+        {
+            // Filled in place: collecting would move all its 4 KiB, even for one reply.
+            let written = {
+                let mut ready = SmallVec::<[_; PIECES_PER_WRITE]>::new();
+                let mut left = room;
+                let mut fitting = |piece| fit(piece, &mut left);
+                for place in &self.places {
+                    match place {
+                        Place::Ready(Encoded::Whole(reply)) if ready.len() < PIECES_PER_WRITE => {
+                            ready.push(fitting(reply));
+                        }
+                        Place::Ready(Encoded::Parts(parts))
+                            if ready.len() + parts.len() <= PIECES_PER_WRITE =>
+                        {
+                            ready.extend(parts.iter().map(&mut fitting));
+                        }
+                        _ => break,
+                    }
+                }
+                stream.try_write(&ready)?
+            };
+            match written {
+                Some(count) => {
+                    room -= count;
+                    self.discard(count);
+                }
+                None => {
+                    self.socket_is_full = true;
+                    self.copy_out_of_arena();
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn discard(&mut self, mut count: usize) {
+        self.sent_bytes += count as u64;
+        self.bytes -= count;
+        self.ready_bytes -= count;
+        while let Some(Place::Ready(reply)) = self.places.front_mut() {
+            if count < reply.len() {
+                return reply.advance(count);
+            }
+            count -= reply.len();
+            self.places.pop_front();
+            self.first += 1;
+        }
+    }
+
+    /// So that a slow reader pins no shared buffer. Whole replies larger than a chunk never were in one.
+    #[cold]
+    fn copy_out_of_arena(&mut self) {
+        self.copied_until = self.copied_until.max(self.first);
+        let mut copied_bytes = 0;
+        while copied_bytes < COPIED_BYTES_PER_WRITE
+            && let Some(Place::Ready(reply)) = self.places.get_mut((self.copied_until - self.first) as usize)
+        {
+            match reply {
+                Encoded::Whole(whole) if whole.len() > CHUNK_BYTES => {}
+                Encoded::Whole(whole) => *whole = Bytes::copy_from_slice(whole),
+                Encoded::Parts(parts) => *reply = Encoded::Whole(parts.concat().into()),
+            }
+            copied_bytes += reply.len();
+            self.copied_until += 1;
+        }
+    }
+}
+
+/// As much of `piece` as there is `room` left for.
+#[inline]
+fn fit<'a>(piece: &'a Bytes, room: &mut usize) -> IoSlice<'a> {
+    let length = piece.len().min(*room);
+    *room -= length;
+    // The kernel would wait for each piece in turn.
+    prefetch(&piece[..length.min(PREFETCHED_BYTES)]);
+    IoSlice::new(&piece[..length])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn burst<const REQUESTS: usize>(output: &mut Output) -> [Ticket; REQUESTS] {
+        let tickets = [(); REQUESTS].map(|()| output.reserve(20, true));
+        output.end_burst();
+        tickets
+    }
+
+    fn reply(length: usize) -> Encoded {
+        Encoded::Whole(vec![0; length].into())
+    }
+
+    #[test]
+    fn a_reply_waits_only_for_its_own_burst() {
+        let mut output = Output::default();
+        let ([first, second], [later, _]) = (burst(&mut output), burst(&mut output));
+        assert!(!output.fill(later, reply(5)));
+        assert!(output.fill(first, reply(5)) && output.has_only_part_of_a_burst());
+        assert!(output.fill(second, reply(5)) && !output.has_only_part_of_a_burst());
+    }
+
+    #[test]
+    fn a_reply_in_parts_can_be_sent_up_to_any_byte() {
+        for sent in 0..9 {
+            let mut reply = Encoded::Parts(Box::new(["$3\r\n", "abc", "\r\n"].map(Bytes::from)));
+            reply.advance(sent);
+            assert!(matches!(reply, Encoded::Parts(parts) if parts.concat() == b"$3\r\nabc\r\n"[sent..]));
+        }
+    }
+
+    #[test]
+    fn a_slow_readers_long_replies_are_copied_one_at_a_time() {
+        let (mut output, value) = (Output::default(), Bytes::from(vec![0; 1 << 20]));
+        for ticket in burst::<3>(&mut output) {
+            output.fill(ticket, Encoded::Parts(Box::new([Bytes::new(), value.clone(), Bytes::new()])));
+        }
+        output.socket_is_full = true;
+        for _ in 0..3 {
+            assert!(output.has_more_to_copy() && !value.is_unique());
+            output.copy_out_of_arena();
+        }
+        assert!(!output.has_more_to_copy() && value.is_unique());
+    }
+
+    #[test]
+    fn a_large_reply_does_not_wait() {
+        let mut output = Output::default();
+        let [first, _] = burst(&mut output);
+        assert!(output.fill(first, reply(AMPLE_WRITE_BYTES)) && !output.has_only_part_of_a_burst());
+    }
+}

@@ -1,0 +1,157 @@
+//! `CLIENT LIST` and `CLIENT KILL`.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use tenure_commands::{Call, Rejection};
+use tenure_host::{Instant, next_turn, now};
+use tenure_resp::parse_integer;
+
+use super::common::{OK, Replied, SYNTAX_ERROR, encode, protocol_number, subcommand};
+use crate::client::Connection;
+use crate::state::Front;
+
+/// Closing ten thousand sockets in one turn takes long enough for the front to lose its partitions.
+const CLOSES_PER_TURN: usize = 256;
+
+/// The connections that meet every condition given.
+#[derive(Clone, Default)]
+struct Filter {
+    ids: Option<FxHashSet<u64>>,
+    skipped_id: Option<u64>,
+    /// Every connection's type is `normal`.
+    wants_other_type: bool,
+    user: Option<String>,
+    address: Option<String>,
+    local_address: Option<String>,
+    name: Option<String>,
+    library: Option<String>,
+    library_version: Option<String>,
+    least_age: Duration,
+    least_idleness: Duration,
+}
+
+impl Filter {
+    fn parse(mut self, front: &Front, caller: &Connection, words: &[&[u8]]) -> Result<Filter, Bytes> {
+        let positive = |what: &str, word: &[u8]| {
+            let number = parse_integer(word).filter(|&number| number > 0).map(|number| number as u64);
+            number.ok_or_else(|| front.encode_error(format_args!("ERR {what} should be greater than 0")))
+        };
+        let mut words = words.iter().peekable();
+        while let Some(option) = words.next() {
+            let value = words.next().ok_or(SYNTAX_ERROR)?;
+            match (&option.to_ascii_lowercase()[..], &value.to_ascii_lowercase()[..]) {
+                (b"id", _) => {
+                    let ids = self.ids.get_or_insert_default();
+                    ids.insert(positive("client-id", value)?);
+                    while let Some(id) = words.next_if(|word| parse_integer(word).is_some()) {
+                        ids.insert(positive("client-id", id)?);
+                    }
+                }
+                (b"type", b"normal") => self.wants_other_type = false,
+                (b"type", b"master" | b"primary" | b"replica" | b"slave" | b"pubsub") => {
+                    self.wants_other_type = true;
+                }
+                (b"type", _) => return Err(front.encode_error("ERR Unknown client type")),
+                (b"user", _) if matches!(*value, b"default" | b"admin") => self.user = text(value),
+                (b"user", _) => return Err(front.encode_error("ERR No such user")),
+                (b"addr", _) => self.address = text(value),
+                (b"laddr", _) => self.local_address = text(value),
+                (b"name", _) => self.name = text(value),
+                (b"lib-name", _) => self.library = text(value),
+                (b"lib-ver", _) => self.library_version = text(value),
+                (b"maxage", _) => self.least_age = Duration::from_secs(positive("maxage", value)?),
+                (b"idle", _) => self.least_idleness = Duration::from_secs(positive("idle", value)?),
+                (b"skipme", b"yes") => self.skipped_id = Some(caller.id),
+                (b"skipme", b"no") => self.skipped_id = None,
+                _ => return Err(SYNTAX_ERROR),
+            }
+        }
+        Ok(self)
+    }
+
+    fn select(&self, front: &Front) -> Vec<Rc<Connection>> {
+        let (mut connections, now) = (front.clients.all(), now());
+        connections.retain(|connection| self.matches(connection, now));
+        connections
+    }
+
+    fn matches(&self, connection: &Connection, now: Instant) -> bool {
+        let session = connection.session.borrow();
+        let is = |wanted: &Option<String>, actual: &dyn ToString| {
+            wanted.as_ref().is_none_or(|wanted| *wanted == actual.to_string())
+        };
+        !self.wants_other_type
+            && self.ids.as_ref().is_none_or(|ids| ids.contains(&connection.id))
+            && self.skipped_id != Some(connection.id)
+            && is(&self.user, &session.user())
+            && is(&self.address, &connection.ends.remote)
+            && is(&self.local_address, &connection.ends.local)
+            && is(&self.name, &session.name)
+            && is(&self.library, &session.library)
+            && is(&self.library_version, &session.library_version)
+            && now - connection.opened >= self.least_age
+            && idleness(connection, now) >= self.least_idleness
+    }
+}
+
+/// Longer than any label, so that it matches none.
+fn text(word: &[u8]) -> Option<String> {
+    Some(String::from_utf8_lossy(&word[..word.len().min(1024)]).into_owned())
+}
+
+fn idleness(connection: &Connection, now: Instant) -> Duration {
+    now - connection.latest.get().began().max(connection.opened)
+}
+
+pub async fn list(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let filter = Filter::default().parse(front, connection, &subcommand(call.request()).1)?;
+    let now = now();
+    let text = String::from_iter(filter.select(front).iter().map(|each| describe(each, now)));
+    Ok(encode(front, connection, |reply| reply.verbatim(&text)))
+}
+
+pub async fn kill(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let (caller, words) = (connection.id, subcommand(call.request()).1);
+    let filter = match words[..] {
+        [] => return Err(front.encode_error(Rejection::WrongArity("client|kill"))),
+        [address] => Filter { address: text(address), ..Filter::default() },
+        _ => Filter { skipped_id: Some(caller), ..Filter::default() }.parse(front, connection, &words)?,
+    };
+    let chosen = filter.select(front);
+    for some in chosen.chunks(CLOSES_PER_TURN) {
+        for each in some {
+            if each.id == caller { front.clients.end(each) } else { drop(front.clients.close(each)) }
+        }
+        next_turn().await;
+    }
+    match (words.len(), chosen.len()) {
+        (1, 0) => Err(front.encode_error("ERR No such client")),
+        (1, _) => Ok(OK),
+        (_, count) => Ok(encode(front, connection, |reply| reply.integer(count as i64))),
+    }
+}
+
+pub fn describe(connection: &Connection, now: Instant) -> String {
+    let (session, latest) = (connection.session.borrow(), connection.latest.get());
+    let (input_bytes, output_bytes) = connection.input_and_output_bytes();
+    format!(
+        "id={} addr={} laddr={} name={} age={} idle={} flags={} db=0 qbuf={input_bytes} omem={output_bytes} \
+         tot-mem={} cmd={} user={} resp={} lib-name={} lib-ver={}\n",
+        connection.id,
+        connection.ends.remote,
+        connection.ends.local,
+        session.name,
+        (now - connection.opened).as_secs(),
+        idleness(connection, now).as_secs(),
+        if session.transaction.is_open() { "x" } else { "N" },
+        connection.bytes(),
+        if latest.began() == Instant::default() { "NULL" } else { latest.command().name },
+        session.user(),
+        protocol_number(session.protocol),
+        session.library,
+        session.library_version,
+    )
+}

@@ -1,0 +1,266 @@
+//! `CLUSTER`: the plan, as Redis Cluster's slot map.
+//!
+//! A map names, for each slot, the node that serves it, or for a hot slot this client's relay. It is the same
+//! from every node that has the same plan.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::net::IpAddr;
+
+use bytes::{Bytes, BytesMut};
+use tenure_host::hooks;
+use tenure_orders::{Node, NodeId, Routes};
+use tenure_resp::{Protocol, Reply, Request, key_slot};
+
+use super::common::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
+use crate::client::{Connection, Port};
+use crate::routing::relay_for;
+use crate::state::Front;
+use crate::state::maps::{Form, MapKey};
+
+pub fn answer(front: &Front, connection: &Connection, request: &Request) -> Bytes {
+    if connection.port == Port::AnyKey {
+        return front.encode_error("ERR This instance has cluster support disabled");
+    }
+    let protocol = connection.session.borrow().protocol;
+    let map = |form| {
+        if !may_be_a_local_monitor(front, connection) {
+            front.heat.has_given_a_map.set(true);
+        }
+        encoded_map(front, form, protocol, connection)
+    };
+    let (name, arguments) = subcommand(request);
+    match (&name[..], &arguments[..]) {
+        // It scans the nodes in this order, and silently skips one that has gone before its turn.
+        (b"slots", []) if connection.session.borrow().is_node_redis() => map(Form::SlotsFromLister),
+        (b"slots", []) => map(Form::Slots),
+        (b"nodes", []) => map(Form::Nodes),
+        (b"shards", []) => map(Form::Shards),
+        (b"info", []) => encode(front, connection, |reply| reply.verbatim(&info_text(front))),
+        (b"myid" | b"myshardid", []) => {
+            encode(front, connection, |reply| reply.bulk(front.config.id.to_string()))
+        }
+        (b"keyslot", [key]) => encode(front, connection, |reply| reply.integer(key_slot(key).into())),
+        (b"slots" | b"nodes" | b"shards" | b"info" | b"myid" | b"myshardid" | b"keyslot", _) => SYNTAX_ERROR,
+        _ => unknown_subcommand(front, request),
+    }
+}
+
+/// It would reach this node though no client did, unless the whole cluster is on this machine.
+fn may_be_a_local_monitor(front: &Front, connection: &Connection) -> bool {
+    let (host, _) = host_and_port(&front.config.advertise);
+    let is_all_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    !is_all_here && connection.ends.remote.ip() == connection.ends.local.ip()
+}
+
+fn encoded_map(front: &Front, form: Form, protocol: Protocol, connection: &Connection) -> Bytes {
+    let (routes, client) = (front.placement.routes(), connection.address);
+    let relay = |slot| Some((slot, routes.relays(slot)[relay_for(routes.relays(slot), slot, client)?]));
+    let mut relays = BTreeMap::from_iter(routes.hot_slots().filter_map(relay));
+    if connection.session.borrow().scans_from_first_slot() {
+        relays.extend(routes.lister.as_ref().map(|lister| (0, lister.node.id)));
+    }
+    let relays = relays.into_iter().collect();
+    let key = MapKey { form, is_resp3: protocol == Protocol::Resp3, relays };
+    front.maps.get_or_encode(key, |key| {
+        let mut ranges = ranges_with_lister(front, &routes, &key.relays);
+        if form == Form::SlotsFromLister {
+            ranges.sort_by_key(|range| !routes.listing_addresses.contains(&range.node.address));
+        }
+        let mut map = BytesMut::new();
+        let reply = &mut Reply::new(&mut map, protocol);
+        match form {
+            Form::Slots | Form::SlotsFromLister => write_slots(&ranges, reply),
+            Form::Nodes => reply.verbatim(&nodes_text(front, &routes, &ranges)),
+            Form::Shards => write_shards(&routes, &ranges, reply),
+            Form::Moves => write_moves(&front.config.advertise, &ranges, reply),
+        }
+        map.freeze()
+    })
+}
+
+/// Whether a client's map can lead it to this node's address.
+pub fn is_in_map(front: &Front) -> bool {
+    let routes = front.placement.routes();
+    let relays =
+        routes.hot_slots().flat_map(|slot| routes.relays(slot)).filter_map(|&relay| routes.node(relay));
+    let mut nodes = ranges(front, &routes, &[]).into_iter().map(|range| range.node).chain(relays);
+    nodes.any(|node| node.address == front.config.advertise)
+}
+
+/// The `SMIGRATED` push of a node that has no slots left. It gives every slot, because the client's map may be of any age.
+pub fn announcement(front: &Front, connection: &Connection) -> Bytes {
+    let moves = encoded_map(front, Form::Moves, Protocol::Resp3, connection);
+    front.encode(Protocol::Resp3, |reply| {
+        reply.raw(b">3\r\n");
+        reply.status("SMIGRATED");
+        // A client ignores a number that it has had from any node. JavaScript's integers have 53 bits.
+        reply.integer(tenure_host::random_below(1 << 53) as i64);
+        reply.raw(&moves);
+    })
+}
+
+/// Clients expect an IPv6 host without its brackets.
+pub fn host_and_port(address: &str) -> (&str, u16) {
+    tenure_host::host_and_port(address).unwrap_or((address, 0))
+}
+
+/// Both ends are included.
+struct Range<'a> {
+    first: u16,
+    last: u16,
+    node: &'a Node,
+}
+
+/// A client may scan by a map at any later time, so each must name an address that lists. Maps follow the seats, and only a
+/// plan appoints a successor. Until then a lister that has lost everything is left one slot, so that a scan fails or is complete.
+fn ranges_with_lister<'a>(front: &Front, routes: &'a Routes, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
+    let all = ranges(front, routes, relays);
+    if all.iter().any(|range| routes.listing_addresses.contains(&range.node.address)) {
+        return all;
+    }
+    let Some(lister) = routes.lister.as_ref() else { return Vec::new() };
+    hooks::probe("front: a map left a slot with a fallen lister");
+    let mut relays = BTreeMap::from_iter(relays.iter().copied());
+    relays.insert(front.layout.slots_of(lister.partition).start, lister.node.id);
+    ranges(front, routes, &Vec::from_iter(relays))
+}
+
+fn ranges<'a>(front: &Front, routes: &'a Routes, relays: &[(u16, NodeId)]) -> Vec<Range<'a>> {
+    let mut ranges: Vec<Range<'a>> = Vec::new();
+    let mut add = |slots: std::ops::Range<u16>, node: Option<&'a Node>| {
+        let Some(node) = node.filter(|_| !slots.is_empty()) else { return };
+        match ranges.last_mut() {
+            Some(range) if range.node.id == node.id && range.last + 1 == slots.start => {
+                range.last = slots.end - 1
+            }
+            _ => ranges.push(Range { first: slots.start, last: slots.end - 1, node }),
+        }
+    };
+    let mut relays = relays.iter().peekable();
+    for partition in 0..front.layout.partitions {
+        let mut slots = front.layout.slots_of(partition);
+        let owner = routes.route(partition).map(|route| route.owner);
+        while let Some(&(slot, relay)) = relays.next_if(|(slot, _)| *slot < slots.end) {
+            add(slots.start..slot, owner);
+            let lister =
+                routes.lister.as_ref().map(|lister| &lister.node).filter(|lister| lister.id == relay);
+            add(slot..slot + 1, routes.node(relay).or(lister));
+            slots.start = slot + 1;
+        }
+        add(slots, owner);
+    }
+    ranges
+}
+
+/// Every node that is alive or has slots, with its ranges.
+fn by_node<'a>(
+    routes: &'a Routes,
+    ranges: &'a [Range<'a>],
+) -> impl ExactSizeIterator<Item = (&'a Node, Vec<&'a Range<'a>>)> {
+    let alive = routes.nodes.iter().filter(|node| node.alive);
+    let mut nodes: BTreeMap<_, _> = alive.map(|node| (node.id, (node, Vec::new()))).collect();
+    for range in ranges {
+        nodes.entry(range.node.id).or_insert((range.node, Vec::new())).1.push(range);
+    }
+    nodes.into_values()
+}
+
+fn write_slots(ranges: &[Range<'_>], reply: &mut Reply<'_>) {
+    reply.array(ranges.len());
+    for range in ranges {
+        let (host, port) = host_and_port(&range.node.address);
+        reply.array(3);
+        reply.integer(range.first.into());
+        reply.integer(range.last.into());
+        reply.array(3);
+        reply.bulk(host);
+        reply.integer(port.into());
+        reply.bulk(range.node.id.to_string());
+    }
+}
+
+/// One row for each destination: this node, that one, and its slots.
+fn write_moves(source: &str, ranges: &[Range<'_>], reply: &mut Reply<'_>) {
+    let mut slots: BTreeMap<&str, Vec<String>> = BTreeMap::new();
+    for Range { first, last, node } in ranges {
+        slots.entry(&node.address).or_default().push(format!("{first}-{last}"));
+    }
+    reply.array(slots.len());
+    for (destination, slots) in slots {
+        reply.array(3);
+        for (host, port) in [source, destination].map(host_and_port) {
+            reply.bulk(format!("{host}:{port}"));
+        }
+        reply.bulk(slots.join(","));
+    }
+}
+
+fn write_shards(routes: &Routes, ranges: &[Range<'_>], reply: &mut Reply<'_>) {
+    let nodes = by_node(routes, ranges);
+    reply.array(nodes.len());
+    for (node, ranges) in nodes {
+        let (host, port) = host_and_port(&node.address);
+        reply.map(2);
+        reply.bulk("slots");
+        reply.array(ranges.len() * 2);
+        ranges.iter().flat_map(|range| [range.first, range.last]).for_each(|slot| reply.integer(slot.into()));
+        reply.bulk("nodes");
+        reply.array(1);
+        reply.map(7);
+        let health = if node.alive { "online" } else { "fail" };
+        for word in
+            ["id", &node.id.to_string(), "ip", host, "endpoint", host, "role", "master", "health", health]
+        {
+            reply.bulk(word);
+        }
+        for (name, number) in [("port", port), ("replication-offset", 0)] {
+            reply.bulk(name);
+            reply.integer(number.into());
+        }
+    }
+}
+
+fn nodes_text(front: &Front, routes: &Routes, ranges: &[Range<'_>]) -> String {
+    let line = |id: NodeId, address: &str, alive: bool| {
+        let (host, port) = host_and_port(address);
+        let myself = if id == front.config.id { "myself," } else { "" };
+        let (flags, link) = if alive { ("master", "connected") } else { ("master,fail", "disconnected") };
+        format!("{id} {host}:{port}@{port} {myself}{flags} - 0 0 0 {link}")
+    };
+    let (mut text, mut lists_myself) = (String::new(), false);
+    for (node, ranges) in by_node(routes, ranges) {
+        lists_myself |= node.id == front.config.id;
+        text += &line(node.id, &node.address, node.alive);
+        for Range { first, last, .. } in ranges {
+            if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") }
+                .expect("it grows");
+        }
+        text.push('\n');
+    }
+    // Clients need this line even from a node that is joining, or has left.
+    if !lists_myself {
+        text += &(line(front.config.id, &front.config.advertise, true) + "\n");
+    }
+    text
+}
+
+fn info_text(front: &Front) -> String {
+    let routes = front.placement.routes();
+    let ranges = ranges(front, &routes, &[]);
+    let slots = |counted: fn(&Node) -> bool| -> u16 {
+        ranges.iter().filter(|range| counted(range.node)).map(|range| range.last - range.first + 1).sum()
+    };
+    let (assigned, failed) = (slots(|_| true), slots(|node| !node.alive));
+    let nodes: Vec<usize> = by_node(&routes, &ranges).map(|(_, ranges)| ranges.len()).collect();
+    format!(
+        "cluster_state:{}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:{failed}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
+         cluster_current_epoch:{}\r\ncluster_my_epoch:0\r\n",
+        if routes.is_complete { "ok" } else { "fail" },
+        assigned - failed,
+        nodes.len(),
+        nodes.iter().filter(|&&ranges| ranges > 0).count(),
+        routes.version,
+    )
+}

@@ -1,0 +1,181 @@
+//! Which command a request is, whether it may run, and who runs it.
+
+use std::rc::Rc;
+
+use tenure_commands::{Call, Rejection, ServerCommand, describe_commands};
+use tenure_host::{now, sleep, spawn};
+use tenure_resp::{ParseError, Request};
+
+use super::common::{OK, Replied, encode, is, reject};
+use super::{
+    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, pages, pipelines, scripts, server,
+    session, transaction, watch,
+};
+use crate::client::{Connection, Role};
+use crate::latency::Timing;
+use crate::replies;
+use crate::state::Front;
+use tenure_orders::OPERATION_BYTES;
+
+/// Sees that the request gets exactly one reply.
+#[inline]
+pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Result<Request, ParseError>) {
+    let request = match request {
+        Ok(request) => request,
+        Err(error) => {
+            reject(front, connection, error);
+            if error.is_fatal() {
+                front.clients.end(connection);
+            }
+            return;
+        }
+    };
+    // A web page can make a browser post to this port, with commands in the body.
+    if request.argument(0).eq_ignore_ascii_case(b"host:") {
+        return front.clients.end(connection);
+    }
+    match Call::new(request) {
+        Ok(call) => run(front, connection, call),
+        Err(Rejection::WrongArity("exec")) => transaction::refuse_exec(front, connection),
+        Err(rejection) => reject(front, connection, rejection),
+    }
+}
+
+#[inline]
+pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+    use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Quit, Reset};
+    let (logged_in, is_queueing) = {
+        let session = connection.session.borrow();
+        (session.role != Role::Anonymous, session.transaction.is_open())
+    };
+    let command = call.server_command();
+    connection.latest.set(Timing::begin(call.command()));
+    if !logged_in && !matches!(command, Some(Auth | Hello | Peer | Quit | Reset)) {
+        return reject(front, connection, "NOAUTH Authentication required.");
+    }
+    if is_queueing && !matches!(command, Some(Discard | Exec | Quit | Reset)) {
+        return transaction::queue(front, connection, call);
+    }
+    match command {
+        None => keyed::run(front, connection, call),
+        Some(command) => run_server_command(front, connection, command, call),
+    }
+}
+
+fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: ServerCommand, call: Call) {
+    use ServerCommand::*;
+    let request = call.request();
+    if let Some(refusal) = access::refusal(front, connection, command, request) {
+        front.counters.denied_commands.add();
+        return replies::answer_now(front, connection, refusal);
+    }
+    greeting::note(connection, command, request);
+    if command == Ping {
+        pipelines::note_ping(front, connection);
+    }
+    let reply = match command {
+        Asking | Echo | Ping | ReadMode | Select => {
+            encode(front, connection, |reply| server::answer_stateless(command, request, reply))
+        }
+        Script => encode(front, connection, |reply| {
+            front.config.scripts.answer(request, &Default::default(), reply)
+        }),
+        Time => return defer(front, connection, call, server::time),
+        Auth | Hello => {
+            let greet = if command == Auth { session::auth } else { session::hello };
+            if let Some(wait) = access::wait_before(front, connection, request) {
+                return defer(front, connection, call, async move |front, connection, call| {
+                    sleep(wait).await;
+                    Ok(greet(front, connection, call.request()))
+                });
+            }
+            greet(front, connection, request)
+        }
+        Reset => session::reset(front, connection),
+        Quit => {
+            front.clients.end(connection);
+            OK
+        }
+        Client if is(request, 1, "list") => return defer(front, connection, call, clients::list),
+        Client if is(request, 1, "kill") => return defer(front, connection, call, clients::kill),
+        Client => session::client(front, connection, request),
+        Cluster => cluster::answer(front, connection, request),
+        Command => encode(front, connection, |reply| describe_commands(request, reply)),
+        Config => encode(front, connection, |reply| server::config(front, request, reply)),
+        Info => return defer(front, connection, call, server::info),
+        SlowLog => server::slow_log(front, connection, request),
+        Hot => return defer(front, connection, call, server::hot),
+        DbSize => return defer(front, connection, call, keyspace::count),
+        FlushAll => {
+            let client = connection.clone();
+            return defer(front, connection, call, async move |front, _, call| {
+                keyspace::flush(front, &client, call).await
+            });
+        }
+        Scan => return defer_listing(front, connection, call, keyspace::scan),
+        ClusterScan => return defer_listing(front, connection, call, cluster_scan::scan),
+        ScanPartition => return pages::scan_partition(front, connection, request),
+        Snapshot => return pages::snapshot(front, connection, request),
+        Multi | Discard | Unwatch => transaction::begin_or_drop(front, connection, command),
+        Watch => return defer(front, connection, call, watch::watch),
+        Eval => return scripts::eval(front, connection, call),
+        Exec => return transaction::exec(front, connection),
+        Peer => {
+            if let Some(stream) = front.clients.close(connection) {
+                let admission = front.backend.admit_peer(stream.into(), request.clone());
+                spawn(async { _ = admission.await });
+            }
+            return;
+        }
+    };
+    note_latency(front, connection, &call, &reply);
+    replies::answer_now(front, connection, reply);
+}
+
+/// For a server command, which is its connection's latest until it is answered.
+fn note_latency(front: &Front, connection: &Connection, call: &Call, reply: &[u8]) {
+    // It may have worked for long since the clock was last read.
+    now();
+    // One that failed may have been meant for another server, as `CONFIG SET requirepass` is.
+    let is_error = reply.starts_with(b"-");
+    let may_hold_password =
+        is_error || matches!(call.server_command(), Some(ServerCommand::Auth | ServerCommand::Hello));
+    let request = || (!may_hold_password).then(|| call.request());
+    replies::note_latency(front, connection, connection.latest.get(), is_error, request);
+}
+
+/// As [`defer`], for a command that lists all keys.
+fn defer_listing(
+    front: &Rc<Front>,
+    connection: &Rc<Connection>,
+    call: Call,
+    list: impl AsyncFnOnce(&Rc<Front>, &Connection, &Call) -> Replied + 'static,
+) {
+    defer(front, connection, call, async move |front, connection, call| {
+        keyed::in_order(connection, false, |_| true, list(front, connection, call)).await
+    });
+}
+
+/// Runs a command that has to wait for something. It starts when the connection's earlier requests have been
+/// answered, and later ones start when it has.
+fn defer(
+    front: &Rc<Front>,
+    connection: &Rc<Connection>,
+    call: Call,
+    command: impl AsyncFnOnce(&Rc<Front>, &Connection, &Call) -> Replied + 'static,
+) {
+    if connection.owes_replies() {
+        return connection.park(call);
+    }
+    let request_bytes = call.request().frame().len();
+    let ticket = connection.reserve(request_bytes, true);
+    let charge = front.clients.flight.requests.take(request_bytes + OPERATION_BYTES);
+    connection.raise_barrier();
+    let (front, connection) = (front.clone(), connection.clone());
+    spawn(async move {
+        let (Ok(reply) | Err(reply)) = command(&front, &connection, &call).await;
+        note_latency(&front, &connection, &call, &reply);
+        drop(charge);
+        replies::answer(&front, &connection, ticket, reply);
+    });
+}

@@ -1,0 +1,228 @@
+//! The way in for everything that belongs to a slot.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::{Access, Call};
+use tenure_host::{hooks, random_below};
+
+use super::cluster::host_and_port;
+use super::common::Replied;
+use super::pipelines;
+use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
+use crate::operation::{Operation, Origin};
+use crate::replies::refuse;
+use crate::state::Front;
+use crate::{replies, routing};
+use tenure_orders::OPERATION_BYTES;
+use tenure_orders::{Question, Work};
+
+#[inline]
+pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+    match call.slot() {
+        Ok(slot) => admit(front, connection, slot, call.request().frame().len(), Work::Call(call)),
+        Err(rejection) => replies::answer_now(front, connection, front.encode_error(rejection)),
+    }
+}
+
+/// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
+#[inline]
+pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
+    let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(front, slot, call))
+        && connection.refusals.borrow().open_writes == 0;
+    // A question orders its reads only against the session that it is asked in. So one is shared between
+    // connections only if each has nothing else under way, and starts nothing until the answer.
+    let session = if may_share && connection.is_alone() {
+        connection.raise_barrier();
+        front.channels.shared_session
+    } else {
+        connection.session_id
+    };
+    pipelines::note(connection, slot, &work);
+    let access = work.access();
+    let request_bytes = request_bytes + work.bookkeeping_bytes();
+    let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
+    if let Some(refusal) = refusal(front, connection, slot, ticket, &work) {
+        let reply = refuse(front, connection, slot, ticket, &work, refusal);
+        return replies::answer(front, connection, ticket, reply);
+    }
+    if matches!(work, Work::Call(_) | Work::Transaction(_) | Work::Eval(_)) && !work.is_keyless() {
+        let first_awaited = connection.output.borrow().first_awaited();
+        connection.overtaking.borrow_mut().note_taken(ticket, slot, access != Access::Read, first_awaited);
+        connection.burst.note_admitted(slot, access != Access::Read);
+        front.heat.count(slot, work.key(0), access == Access::Read);
+    }
+    let protocol = connection.session.borrow().protocol;
+    let (order, origin) =
+        (front.order(work, protocol, slot, session), Origin::Client(connection.clone(), ticket));
+    let mut operation = Operation::new(order, origin, front.lanes.next_serial(), connection.latest.get());
+    operation.charge = Some(front.clients.flight.requests.take(request_bytes + OPERATION_BYTES));
+    operation.may_share = may_share;
+    routing::submit(front, operation);
+}
+
+/// Why the request that has just been read cannot be taken on, if it cannot.
+#[inline]
+pub fn refusal(
+    front: &Front,
+    connection: &Connection,
+    slot: u16,
+    ticket: Ticket,
+    work: &Work,
+) -> Option<Bytes> {
+    let redirection = redirection(front, connection, slot, work);
+    let is_write = work.access() != Access::Read;
+    let is_stale = is_write && connection.has_given_up() && !hooks::sabotaged("S20");
+    if connection.refusals.borrow().is_empty() && !is_stale || work.is_keyless() {
+        return redirection;
+    }
+    let refusals = connection.refusals.borrow();
+    match refusals.inherited_by(slot, ticket) {
+        // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
+        Some(earlier) if !refusals.is_past(slot) && !earlier.starts_with(b"-MOVED") => Some(earlier),
+        _ if redirection.is_some() => redirection,
+        // After `MOVED`, redis-rs would ask for the map here, and report the close. It sends again what is unanswered.
+        Some(_)
+            if refusals.has_only_redirected(slot)
+                && connection.session.borrow().is_library(&["redis-rs"]) =>
+        {
+            connection.cut_short();
+            Some(Bytes::new())
+        }
+        Some(_) if refusals.has_only_redirected(slot) => {
+            connection.retirement.want();
+            detour(front, slot).or(Some(BEHIND_A_REFUSAL))
+        }
+        Some(earlier) => {
+            if refusals.is_past(slot) {
+                connection.retirement.consider(slot);
+            }
+            Some(earlier)
+        }
+        None if is_stale => Some(routing::STALE),
+        None => refusals.bars_every_slot(is_write).then(|| {
+            connection.retirement.want();
+            BEHIND_A_REFUSAL
+        }),
+    }
+}
+
+/// Sends a client for a slot of this node's by way of another, if there is one, which sends it back. Some cluster clients
+/// take `TRYAGAIN` for an error. But none may be redirected to this node: some would take it for a replica, and leave it
+/// out of their scans.
+#[cold]
+fn detour(front: &Front, slot: u16) -> Option<Bytes> {
+    // All of a pipeline must take the same way.
+    let (routes, own) = (front.placement.routes(), front.layout.partition_of(slot));
+    let routes = (own..front.layout.partitions).chain(0..own).filter_map(|partition| routes.route(partition));
+    let mut owners = routes.filter(|route| !route.failed).map(|route| &route.owner.address);
+    owners.find(|&address| *address != front.config.advertise).map(|other| moved(front, slot, other))
+}
+
+/// Runs a deferred command that reads or changes all the slots that it `covers`. It neither overtakes a refused
+/// request, nor is overtaken if it is refused itself. It does pass a redirected one: cluster clients send it to each node
+/// apart from what they route, so its order with a request that goes elsewhere is not in this node's hands.
+pub async fn in_order(
+    connection: &Connection,
+    is_write: bool,
+    covers: impl Fn(u16) -> bool,
+    command: impl Future<Output = Replied>,
+) -> Replied {
+    let ticket = connection.last_ticket();
+    // It drops a node whose connection has closed, and fails what is unanswered if that was its last.
+    let forgets_node = connection.port == Port::Cluster && connection.session.borrow().is_ioredis();
+    let is_barred = {
+        let refusals = connection.refusals.borrow();
+        let is_exempt = refusals.are_all_redirects() || forgets_node;
+        refusals.open_writes > 0 || !is_exempt && refusals.bars_sweep(is_write, covers)
+    };
+    let outcome = if is_write && connection.has_given_up() {
+        Err(routing::STALE)
+    } else if is_barred {
+        if !forgets_node {
+            connection.retirement.want();
+        }
+        Err(BEHIND_A_REFUSAL)
+    } else {
+        command.await
+    };
+    outcome.inspect_err(|error| {
+        if is_refusal(error) {
+            connection.note_refusal(EVERY_SLOT, ticket, error, is_write);
+        }
+    })
+}
+
+/// Whether clients answer this error by sending the request again.
+pub fn is_refusal(error: &[u8]) -> bool {
+    error.starts_with(b"-MOVED") || error.starts_with(b"-TRYAGAIN")
+}
+
+/// The refusal, usually `MOVED`, if this client should take the slot's requests elsewhere.
+#[inline]
+fn redirection(front: &Front, connection: &Connection, slot: u16, work: &Work) -> Option<Bytes> {
+    front.heat.note_visit();
+    if connection.port == Port::AnyKey {
+        return None;
+    }
+    front.counters.cluster_requests.add();
+    connection.follows_map.set(true);
+    let elsewhere = routing::redirect(front, slot, connection.address);
+    if let Some(gone) = pipelines::take_news(front, connection, slot, work) {
+        let onwards = elsewhere.map(|address| moved(front, slot, &address)).or_else(|| detour(front, slot));
+        return Some(onwards.unwrap_or_else(|| moved(front, slot, &gone)));
+    }
+    match elsewhere {
+        Some(address) => {
+            front.backend.doubt(front.layout.partition_of(slot));
+            let stays = work.is_keyless()
+                || is_watching(connection, work)
+                || front.sweepers.includes(connection)
+                || slot == 0 && connection.session.borrow().scans_from_first_slot()
+                || front.owes_announcement(connection)
+                || connection.burst.keeps(slot)
+                || pipelines::keeps(front, connection, slot, work);
+            (!stays).then(|| moved(front, slot, &address))
+        }
+        None => {
+            let beyond = front.backend.node_beyond_split(slot);
+            beyond.filter(|it| *it != front.config.advertise).map(|it| across_split(front, slot, &it))
+        }
+    }
+}
+
+fn moved(front: &Front, slot: u16, address: &str) -> Bytes {
+    debug_assert_ne!(address, front.config.advertise, "no node redirects to itself");
+    front.counters.redirects.add();
+    let (host, port) = host_and_port(address);
+    front.encode_error(format_args!("MOVED {slot} {host}:{port}"))
+}
+
+/// A dead rack looks the same as a split, so some requests are told the cause instead.
+#[cold]
+fn across_split(front: &Front, slot: u16, address: &str) -> Bytes {
+    const EXPLAINED_ONE_IN: u64 = 3;
+    let failure = front.backend.seat_failure(front.layout.partition_of(slot));
+    match failure.filter(|_| random_below(EXPLAINED_ONE_IN) == 0) {
+        Some(cause) => front.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}")),
+        None => {
+            hooks::probe("front: a client was sent across a split");
+            moved(front, slot, address)
+        }
+    }
+}
+
+#[inline]
+fn is_worth_sharing(front: &Front, slot: u16, call: &Call) -> bool {
+    !front.placement.is_served_here(front.layout.partition_of(slot))
+        && Question::can_ask(call)
+        && (front.heat.is_hot(slot)
+            || !front.placement.routes().relays(slot).is_empty()
+            || hooks::provoke("front: share a read of a cool key"))
+}
+
+/// Whether `work` is a watched transaction, or comes between a `WATCH` and its end. A redirect for any slot would
+/// make the client fetch the whole map.
+fn is_watching(connection: &Connection, work: &Work) -> bool {
+    work.is_watched_transaction() || connection.session.borrow().watched_slot().is_some()
+}

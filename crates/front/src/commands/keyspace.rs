@@ -1,0 +1,141 @@
+//! Commands over many partitions, which cluster clients send to every node in turn.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tenure_commands::Call;
+use tenure_host::now;
+use tenure_orders::PartitionId;
+use tenure_resp::Request;
+
+use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
+use super::keyed::in_order;
+use super::pages;
+use super::pages::{Position, Query, first_slot, read_page};
+use crate::client::{Connection, Port};
+use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_for};
+use crate::state::Front;
+use tenure_orders::{Listing, Work};
+
+const KEYS_PER_DELETE: u32 = 128;
+const PARTITIONS_AT_ONCE: usize = 32;
+const GIVEN_UP: Bytes = Bytes::from_static(b"-ERR its client may have given up on it\r\n");
+
+/// `partition: 14 | hash: 32`, which a JavaScript number holds.
+fn parse_cursor(text: &[u8]) -> Option<Position> {
+    let bits = str::from_utf8(text).ok()?.parse::<u64>().ok().filter(|bits| bits >> 46 == 0)?;
+    Some(Position { partition: (bits >> 32) as u16, hash: bits as u32 })
+}
+
+fn cursor_text(position: Position) -> String {
+    (u64::from(position.partition) << 32 | u64::from(position.hash)).to_string()
+}
+
+/// By the slot map, and not by what has arrived, or a new node would seem empty.
+fn is_mapped_here(front: &Front, partition: PartitionId) -> bool {
+    let routes = front.placement.routes();
+    routes.route(partition).is_some_and(|route| route.owner.address == front.config.advertise)
+}
+
+/// `DBSIZE`. While a partition moves, two nodes' counts may both include it, or neither.
+pub async fn count(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
+    let is_counted =
+        |&partition: &PartitionId| connection.port == Port::AnyKey || is_mapped_here(front, partition);
+    let counts = stream::iter(Vec::from_iter(pages::partitions_from(front, 0).filter(is_counted)))
+        .map(|partition| ask(front, first_slot(front, partition), Work::Listing(Listing::Count)))
+        .buffer_unordered(PARTITIONS_AT_ONCE);
+    let add = async |total, count: tenure_resp::Value| Ok(total + count.as_integer().ok_or(MALFORMED_REPLY)?);
+    let total = counts.try_fold(0, add);
+    let reply = total.map_ok(|total| encode(front, connection, |reply| reply.integer(total)));
+    in_order(connection, false, |slot| is_counted(&front.layout.partition_of(slot)), reply).await
+}
+
+/// `FLUSHALL`: ordinary deletes, so it is durable but not atomic. Every node deletes every key, so it does not matter
+/// which others the client knows.
+pub async fn flush(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Replied {
+    let request = call.request();
+    if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
+        return Err(SYNTAX_ERROR);
+    }
+    let flush = flush_all(front, connection).map_err(|error| front.encode_error(stopped_part_way(&error)));
+    in_order(connection, true, |_| true, flush).await
+}
+
+/// S3: it must not say, by `TRYAGAIN` or in words, that nothing was changed. That holds only for its last step.
+fn stopped_part_way(error: &[u8]) -> String {
+    let error = String::from_utf8_lossy(error);
+    let (code, cause) = error.trim_end().split_once(' ').unwrap_or_default();
+    let code = if code == "-UNKNOWN" { "UNKNOWN" } else { "ERR" };
+    let cause = cause.replace("; nothing was changed", "").replace("nothing was changed: ", "");
+    format!("{code} the flush stopped part-way; for one partition, {cause}")
+}
+
+/// Returns only when every delete that it began has its answer, or one could land after the client's next write.
+async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>) -> Replied {
+    let (failures, began) = (RefCell::new(Vec::new()), now());
+    let is_given_up =
+        || connection.has_given_up() || connection.has_hung_up() && began.elapsed() >= HALF_CLOSE;
+    let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
+    let flush_one = async |partition| {
+        let mut next_hash = Some(0);
+        while let Some(hash) = next_hash {
+            may_go_on()?;
+            let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
+            if !page.keys.is_empty() {
+                may_go_on()?;
+                page.keys.insert(0, Bytes::from_static(b"DEL"));
+                let delete = Call::new(Request::from_arguments(&page.keys)).expect("DEL takes any keys");
+                ask_for(front, connection, first_slot(front, partition), Work::Call(delete)).await?;
+            }
+            next_hash = page.next_hash;
+        }
+        Ok::<(), Bytes>(())
+    };
+    // Nodes that are asked at once begin with their own keys, and so find the others' gone.
+    let (own, others): (Vec<_>, Vec<_>) =
+        pages::partitions_from(front, 0).partition(|&partition| is_mapped_here(front, partition));
+    let attempt = async |partition| {
+        if let Err(error) = flush_one(partition).await {
+            failures.borrow_mut().push(error);
+        }
+    };
+    stream::iter(own.into_iter().chain(others)).for_each_concurrent(PARTITIONS_AT_ONCE, attempt).await;
+    failures.take().into_iter().min_by_key(|error| !error.starts_with(b"-UNKNOWN")).map_or(Ok(OK), Err)
+}
+
+/// `SCAN`. A node lists all keys or none. The cursor stays good through writes and moves, and on any node.
+pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let request = call.request();
+    let from = parse_cursor(request.argument(1)).ok_or_else(|| front.encode_error("ERR invalid cursor"))?;
+    let query = Query::parse(front, request, |_, _| Err(SYNTAX_ERROR))?;
+    let has_begun = from.partition != 0 || from.hash != 0;
+    if !has_begun && connection.port != Port::AnyKey && another_lists(front, connection).await {
+        return Ok(pages::reply(front, connection, None, &[]));
+    }
+    let (keys, next) = query.walk(front, pages::partitions_from(front, from.partition), from).await?;
+    if !keys.is_empty() {
+        front.sweepers.note_page(connection);
+    }
+    Ok(pages::reply(front, connection, next.map(cursor_text), &keys))
+}
+
+/// Every map names a lister. But ioredis drops a node when its connection ends, and fetches no map, so it may keep any one.
+async fn another_lists(front: &Front, connection: &Connection) -> bool {
+    let drops_nodes = connection.session.borrow().is_ioredis();
+    !drops_nodes && !front.backend.lists_keys().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_that_stops_never_says_that_nothing_was_changed() {
+        for refusal in [&crate::routing::STALE[..], b"-TRYAGAIN nothing was changed: it is silent\r\n"] {
+            let error = stopped_part_way(refusal);
+            assert!(error.starts_with("ERR the flush stopped") && !error.contains("nothing"), "{error}");
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Listing keys a page at a time, in the order of partition and hash, which no write or move disturbs.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::{Pattern, quote, type_named};
+use tenure_orders::PartitionId;
+use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
+
+use super::common::{NOT_AN_INTEGER, SYNTAX_ERROR, encode};
+use super::keyed;
+use crate::client::Connection;
+use crate::replies;
+use crate::routing::{MALFORMED_REPLY, ask};
+use crate::state::Front;
+use tenure_orders::{Listing, Work};
+
+const MAX_PAGE_KEYS: i64 = 10_000;
+const FULL_PAGE_BYTES: usize = 1 << 20;
+/// One call looks no further for keys, so that it is quick in a nearly empty store too.
+const MAX_PAGE_PARTITIONS: usize = 64;
+
+#[derive(Clone, Copy, Default)]
+pub struct Position {
+    pub partition: PartitionId,
+    pub hash: u32,
+}
+
+pub struct Page {
+    pub keys: Vec<Bytes>,
+    pub next_hash: Option<u32>,
+}
+
+pub fn partitions_from(front: &Front, first: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
+    first..front.layout.partitions
+}
+
+pub fn first_slot(front: &Front, partition: PartitionId) -> u16 {
+    front.layout.slots_of(partition).start
+}
+
+pub async fn read_page(
+    front: &Rc<Front>,
+    from: Position,
+    count: u32,
+    kind: Option<u8>,
+) -> Result<Page, Bytes> {
+    let scan = Listing::Scan { from_hash: from.hash, count, kind };
+    let reply = ask(front, first_slot(front, from.partition), Work::Listing(scan)).await?;
+    let Some([_, Value::Integer(next_hash), keys]) = reply.as_array() else { return Err(MALFORMED_REPLY) };
+    let keys = keys.as_array().and_then(|keys| keys.iter().map(|key| key.as_bytes().cloned()).collect());
+    Ok(Page { keys: keys.ok_or(MALFORMED_REPLY)?, next_hash: u32::try_from(*next_hash).ok() })
+}
+
+/// The options that follow a cursor.
+pub struct Query<'a> {
+    count: u32,
+    pattern: Option<(Pattern, &'a [u8])>,
+    kind: Option<u8>,
+}
+
+impl<'a> Query<'a> {
+    /// `other` is given any further option, in lower case, and its value.
+    pub fn parse(
+        front: &Front,
+        request: &'a Request,
+        mut other: impl FnMut(&[u8], &[u8]) -> Result<(), Bytes>,
+    ) -> Result<Query<'a>, Bytes> {
+        let mut query = Query { count: 10, pattern: None, kind: None };
+        let (mut words, mut last_pattern) = (request.arguments_from(2), None);
+        while let Some(option) = words.next() {
+            match (&option.to_ascii_lowercase()[..], words.next().ok_or(SYNTAX_ERROR)?) {
+                (b"match", text) => last_pattern = Some(text),
+                (b"count", text) => query.count = page_size(text)?,
+                (b"type", name) => query.kind = Some(kind_named(front, name)?),
+                (option, value) => other(option, value)?,
+            }
+        }
+        if let Some(text) = last_pattern {
+            query.pattern = Some((Pattern::new(text).map_err(|error| front.encode_error(error))?, text));
+        }
+        Ok(query)
+    }
+
+    pub fn pattern_text(&self) -> Option<&[u8]> {
+        self.pattern.as_ref().map(|(_, text)| *text)
+    }
+
+    /// Some of the matching keys of `partitions`, which begin at or after `from`, and where to go on unless that was all.
+    pub async fn walk(
+        &self,
+        front: &Rc<Front>,
+        partitions: impl Iterator<Item = PartitionId>,
+        from: Position,
+    ) -> Result<(Vec<Bytes>, Option<Position>), Bytes> {
+        let (mut keys, mut bytes, mut next) = (Vec::new(), 0, None);
+        for (visited, partition) in partitions.enumerate() {
+            let start = if partition == from.partition { from } else { Position { partition, hash: 0 } };
+            if visited == MAX_PAGE_PARTITIONS || keys.len() >= self.count as usize || bytes >= FULL_PAGE_BYTES
+            {
+                next = Some(start);
+                break;
+            }
+            let page = read_page(front, start, self.count - keys.len() as u32, self.kind).await?;
+            bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
+            keys.extend(page.keys);
+            if let Some(hash) = page.next_hash {
+                next = Some(Position { partition, hash });
+                break;
+            }
+        }
+        keys.retain(|key| self.pattern.as_ref().is_none_or(|(pattern, _)| pattern.matches(key)));
+        Ok((keys, next))
+    }
+}
+
+/// A misspelt name is an error, because an empty listing would pass for a complete one.
+fn kind_named(front: &Front, name: &[u8]) -> Result<u8, Bytes> {
+    type_named(name)
+        .ok_or_else(|| front.encode_error(format_args!("ERR unknown type name '{}'", quote(name))))
+}
+
+/// With no `cursor`, it is the last page.
+pub fn reply(front: &Front, connection: &Connection, cursor: Option<String>, keys: &[Bytes]) -> Bytes {
+    encode(front, connection, |reply| {
+        reply.array(2);
+        reply.bulk(cursor.as_deref().unwrap_or("0"));
+        reply.array(keys.len());
+        keys.iter().for_each(|key| reply.bulk(key));
+    })
+}
+
+/// `TENURE.SCAN slot from-hash count`: one page of the slot's partition. Replies with the partition's last slot, the
+/// next hash or -1, and the keys.
+pub fn scan_partition(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request) {
+    let scan = || {
+        Ok(Listing::Scan {
+            from_hash: number(request, 2)?,
+            count: page_size(request.argument(3))?,
+            kind: None,
+        })
+    };
+    admit(front, connection, request, scan());
+}
+
+/// `TENURE.SNAPSHOT slot id from-hash count`: one page of the slot's partition as it was when `from-hash` was last zero for
+/// this `id`. Replies with the next hash or -1 and `[key, kind, deadline, value]` for each key, or with null if that state
+/// is no longer kept.
+pub fn snapshot(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request) {
+    let snapshot = || {
+        let count = number::<u32>(request, 4)?.min(MAX_PAGE_KEYS as u32);
+        Ok(Listing::Snapshot { id: number(request, 2)?, from_hash: number(request, 3)?, count })
+    };
+    admit(front, connection, request, snapshot());
+}
+
+/// Routes the listing as a key of the slot in argument 1 would be.
+fn admit(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request, listing: Result<Listing, Bytes>) {
+    match parse_slot(request.argument(1)).ok_or(NOT_AN_INTEGER).and_then(|slot| Ok((slot, listing?))) {
+        Ok((slot, listing)) => {
+            keyed::admit(front, connection, slot, request.frame().len(), Work::Listing(listing))
+        }
+        Err(error) => replies::answer_now(front, connection, error),
+    }
+}
+
+pub fn parse_slot(text: &[u8]) -> Option<u16> {
+    u16::try_from(parse_integer(text)?).ok().filter(|&slot| slot < SLOT_COUNT)
+}
+
+fn number<T: TryFrom<i64>>(request: &Request, index: usize) -> Result<T, Bytes> {
+    parse_integer(request.argument(index)).and_then(|number| number.try_into().ok()).ok_or(NOT_AN_INTEGER)
+}
+
+fn page_size(text: &[u8]) -> Result<u32, Bytes> {
+    let count = parse_integer(text).ok_or(NOT_AN_INTEGER)?;
+    if count < 1 { Err(SYNTAX_ERROR) } else { Ok(count.min(MAX_PAGE_KEYS) as u32) }
+}

@@ -1,0 +1,198 @@
+//! Commands about the node.
+
+use std::fmt::Write;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
+use tenure_resp::{Limits, Reply, Request, parse_integer};
+
+use super::cluster::host_and_port;
+use super::common::{OK, Replied, encode, is, subcommand, unknown_subcommand};
+use crate::client::{Connection, Port};
+use crate::heat::Hottest;
+use crate::metrics;
+use crate::state::Front;
+use crate::state::slow_log;
+
+/// The Redis version whose protocol this is, for clients that choose features by it.
+pub const COMPATIBLE_VERSION: &str = "7.2.4";
+const HOTTEST_SHOWN: usize = 10;
+const TIME_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The commands whose replies depend on the request alone.
+pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
+    tenure_commands::answer_stateless(command, request, || unreachable!("TIME must be confirmed"), reply);
+}
+
+/// `TIME`. Clients make deadlines of it, so it counts a pause of this machine (S11).
+pub async fn time(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
+    let time = front.backend.confirmed_time_ms(TIME_PATIENCE).await;
+    let time = time.map_err(|error| front.encode_error(format_args!("TRYAGAIN {error}")))?;
+    Ok(encode(front, connection, |reply| tenure_commands::answer_time(time, reply)))
+}
+
+const MOST_PATTERNS: usize = 128;
+
+pub fn config(front: &Front, request: &Request, reply: &mut Reply<'_>) {
+    if is(request, 1, "set") {
+        return reply
+            .error("ERR settings cannot be changed while running: restart the node with other flags");
+    }
+    if !is(request, 1, "get") {
+        return reply.error(Rejection::unknown_subcommand(request));
+    }
+    let patterns = request.arguments_from(2).map(|text| Pattern::new(&text.to_ascii_lowercase()));
+    let mut settings = [
+        ("appendfsync", "always".to_owned()),
+        ("appendonly", "yes".to_owned()),
+        ("cluster-require-full-coverage", "no".to_owned()),
+        ("databases", "1".to_owned()),
+        ("maxclients", front.config.max_clients.to_string()),
+        ("maxmemory-policy", "noeviction".to_owned()),
+        ("proto-max-bulk-len", front.config.max_value_bytes.to_string()),
+        ("client-query-buffer-limit", Limits::DEFAULT.request_bytes.to_string()),
+        ("save", String::new()),
+        ("slowlog-log-slower-than", front.config.slowlog_threshold.as_micros().to_string()),
+        ("slowlog-max-len", slow_log::MOST_ENTRIES.to_string()),
+        ("timeout", "0".to_owned()),
+    ]
+    .map(|setting| (false, setting));
+    if patterns.len() == 0 {
+        return reply.error(Rejection::WrongArity("config|get"));
+    }
+    if patterns.len() > MOST_PATTERNS {
+        return reply.error(format_args!("ERR at most {MOST_PATTERNS} patterns can be given"));
+    }
+    for pattern in patterns.flatten() {
+        settings.iter_mut().for_each(|(wanted, (name, _))| *wanted |= pattern.matches(name.as_bytes()));
+    }
+    reply.map(settings.iter().filter(|(wanted, _)| *wanted).count());
+    for (_, (name, value)) in settings.iter().filter(|(wanted, _)| *wanted) {
+        reply.bulk(name);
+        reply.bulk(value);
+    }
+}
+
+pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let config = &front.config;
+    let is_cluster = connection.port == Port::Cluster;
+    let mut fields = vec![
+        ("Server", "redis_version", COMPATIBLE_VERSION.to_owned()),
+        ("Server", "server_name", "tenure".to_owned()),
+        ("Server", "tenure_version", env!("CARGO_PKG_VERSION").to_owned()),
+        ("Server", "redis_mode", if is_cluster { "cluster" } else { "standalone" }.to_owned()),
+        ("Server", "run_id", front.config.id.to_string()),
+        ("Server", "pool_id", format!("{:032x}", front.layout.pool_id)),
+        ("Server", "tcp_port", host_and_port(&config.advertise).1.to_string()),
+        ("Server", "threads", config.threads.to_string()),
+        ("Server", "uptime_in_seconds", front.started.elapsed().as_secs().to_string()),
+        ("Persistence", "loading", "0".to_owned()),
+        ("Replication", "role", "master".to_owned()),
+        ("Replication", "connected_slaves", "0".to_owned()),
+        ("Cluster", "cluster_enabled", u8::from(is_cluster).to_string()),
+    ];
+    let readings = metrics::read(front);
+    fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));
+    let hottest = front.heat.hottest(HOTTEST_SHOWN);
+    if let Some((slot, rate)) = hottest.slots.first() {
+        fields.push(("Hotkeys", "hottest_slot", format!("slot={slot},requests_per_second={rate}")));
+    }
+
+    let mut wanted = call.request().arguments_from(1).map(<[u8]>::to_ascii_lowercase).collect::<Vec<_>>();
+    let wants = |names: &[&str]| names.iter().any(|name| wanted.iter().any(|each| each == name.as_bytes()));
+    let command_stats = match wants(&["all", "everything", "commandstats"]) {
+        true => metrics::command_stats(front),
+        false => Vec::new(),
+    };
+    fields.extend(command_stats.iter().map(|(name, value)| ("Commandstats", name.as_str(), value.clone())));
+    if wants(&["all", "default", "everything"]) {
+        wanted.clear();
+    }
+    fields.retain(|(section, ..)| {
+        wanted.is_empty() || wanted.contains(&section.to_ascii_lowercase().into_bytes())
+    });
+    fields.sort_by_key(|&(section, ..)| (section != "Server", section));
+    let mut text = String::new();
+    for section in fields.chunk_by(|one, next| one.0 == next.0) {
+        write!(text, "{}# {}\r\n", if text.is_empty() { "" } else { "\r\n" }, section[0].0)
+            .expect("it grows");
+        section.iter().for_each(|(_, name, value)| write!(text, "{name}:{value}\r\n").expect("it grows"));
+    }
+    Ok(encode(front, connection, |reply| reply.verbatim(&text)))
+}
+
+pub fn slow_log(front: &Front, connection: &Connection, request: &Request) -> Bytes {
+    let (name, arguments) = subcommand(request);
+    let entries = &mut front.slow_log.newest_first.borrow_mut();
+    let count = match (&name[..], &arguments[..]) {
+        (b"len", []) => return encode(front, connection, |reply| reply.count(entries.len())),
+        (b"reset", []) => {
+            entries.clear();
+            return OK;
+        }
+        (b"get", []) => 10,
+        (b"get", [count]) => match parse_integer(count) {
+            Some(count @ -1..) => usize::try_from(count).unwrap_or(usize::MAX),
+            _ => return front.encode_error("ERR count should be greater than or equal to -1"),
+        },
+        (b"len" | b"reset" | b"get", _) => return front.encode_error(Rejection::WrongArity("slowlog")),
+        _ => return unknown_subcommand(front, request),
+    };
+    encode(front, connection, |reply| {
+        reply.array(entries.len().min(count));
+        for entry in entries.iter().take(count) {
+            reply.array(6);
+            [entry.id, entry.unix_seconds, entry.microseconds]
+                .into_iter()
+                .for_each(|number| reply.integer(number as i64));
+            reply.array(entry.arguments.len());
+            entry.arguments.iter().for_each(|argument| reply.bulk(argument));
+            reply.bulk(&entry.address);
+            reply.bulk(&entry.client_name);
+        }
+    })
+}
+
+/// `TENURE.HOT`.
+pub async fn hot(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
+    let Hottest { keys, mut slots } = front.heat.hottest(HOTTEST_SHOWN);
+    let routes = front.placement.routes();
+    for slot in routes.hot_slots() {
+        if slots.iter().all(|&(shown, _)| shown != slot) {
+            slots.push((slot, 0));
+        }
+    }
+    let number = |reply: &mut Reply<'_>, name: &str, number: u32| {
+        reply.bulk(name);
+        reply.integer(number.into());
+    };
+    Ok(encode(front, connection, |reply| {
+        reply.map(2);
+        reply.bulk("keys");
+        reply.array(keys.len());
+        for key in &keys {
+            reply.map(4);
+            reply.bulk("key");
+            reply.bulk(&key.key);
+            number(reply, "slot", key.slot.into());
+            number(reply, "reads_per_second", key.reads);
+            number(reply, "writes_per_second", key.writes);
+        }
+        reply.bulk("slots");
+        reply.array(slots.len());
+        for (slot, rate) in slots {
+            reply.map(4);
+            number(reply, "slot", slot.into());
+            number(reply, "requests_per_second", rate);
+            reply.bulk("owner");
+            let route = routes.route(front.layout.partition_of(slot));
+            reply.bulk_or_null(route.map(|route| route.owner.address.as_bytes()));
+            reply.bulk("relays");
+            let relays: Vec<_> = routes.relays(slot).iter().filter_map(|&relay| routes.node(relay)).collect();
+            reply.array(relays.len());
+            relays.iter().for_each(|relay| reply.bulk(&relay.address));
+        }
+    }))
+}

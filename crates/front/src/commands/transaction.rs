@@ -1,0 +1,168 @@
+//! `MULTI` and `EXEC`, inside one slot. A transaction becomes one operation, so it is atomic.
+//! Nothing of it runs before `EXEC`.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use tenure_commands::{Call, Rejection, ServerCommand};
+use tenure_resp::{Protocol, Reply, Request};
+use tenure_scripts::Library;
+
+use super::common::{OK, encode, reject};
+use super::{keyed, scripts, server, watch};
+use crate::client::{Connection, Pending};
+use crate::replies;
+use crate::state::Front;
+use tenure_orders::{ScriptChanges, keep_script};
+use tenure_orders::{Step, Transaction, Work};
+
+pub fn begin_or_drop(front: &Front, connection: &Connection, command: ServerCommand) -> Bytes {
+    let pending = &mut connection.session.borrow_mut().transaction;
+    match (command, pending.is_open()) {
+        (ServerCommand::Multi, _) => pending.queued = Some(Vec::new()),
+        (ServerCommand::Discard, false) => return front.encode_error("ERR DISCARD without MULTI"),
+        _ => {
+            connection.refusals.borrow_mut().take_failed_watch();
+            *pending = Pending::default();
+        }
+    }
+    OK
+}
+
+pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+    let request = call.request();
+    let slot = match call.server_command() {
+        None | Some(ServerCommand::Eval) => match scripts::slot_of(&call) {
+            Ok(slot) => slot,
+            Err(rejection) => return reject(front, connection, rejection),
+        },
+        Some(command) if command.is_stateless() || command == ServerCommand::Script => None,
+        Some(_) => {
+            let name = call.command().name;
+            return reject(
+                front,
+                connection,
+                format_args!("ERR Command '{name}' not allowed inside a transaction"),
+            );
+        }
+    };
+    let queued = {
+        let session = &mut *connection.session.borrow_mut();
+        // ioredis counts on a script that it has sent, whatever became of that transaction.
+        let keeps_script = session.is_ioredis() && call.server_command() == Some(ServerCommand::Eval);
+        let pending = &mut session.transaction;
+        pending.make_room(request.frame().len(), call.key_count()).map(|()| {
+            slot.into_iter().for_each(|slot| pending.touch(slot));
+            front.config.scripts.precompile(&call, &mut pending.precompiled);
+            if keeps_script {
+                front.config.scripts.prepare_sent_once(call.clone(), &pending.precompiled);
+            }
+            scripts::note_compiling();
+            // The copy lets go of the arena, for a client that is slow to say `EXEC`.
+            let copy = Request::from_arguments(&request.arguments_from(0).collect::<Vec<_>>());
+            pending.queued.get_or_insert_default().push(Call::new(copy).expect("it was a valid call"));
+        })
+    };
+    match queued {
+        Ok(()) => replies::answer_now(front, connection, Bytes::from_static(b"+QUEUED\r\n")),
+        Err(error) => reject(front, connection, error),
+    }
+}
+
+/// A client that is in the wrong place, and watches nothing, hears so from `EXEC`. Nothing was applied then.
+pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>) {
+    if !connection.session.borrow().transaction.is_open() {
+        return reject(front, connection, "ERR EXEC without MULTI");
+    }
+    let mut pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
+    let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;
+    if pending.is_aborted {
+        return reject(front, connection, "EXECABORT Transaction discarded because of previous errors.");
+    }
+    let breach = watch::breach(&connection.session.borrow(), &pending);
+    if let Some(error) = breach.filter(|_| !watch_has_failed) {
+        return reject(front, connection, error);
+    }
+    if pending.crosses_slots {
+        return reject(front, connection, Rejection::CrossSlot);
+    }
+    if watch_has_failed && let Some(error) = watch::prohibition(front, connection) {
+        // A null would have it try again for ever, if it overlooked the error in a pipeline.
+        return replies::answer_now(front, connection, error);
+    }
+    if watch_has_failed {
+        return replies::answer_now(front, connection, encode(front, connection, |reply| reply.null_array()));
+    }
+    let (calls, library) = (pending.queued.take().unwrap_or_default(), &*front.config.scripts);
+    let has_script_command = calls.iter().any(|call| call.server_command() == Some(ServerCommand::Script));
+    let changes_scripts = has_script_command || !library.has_all_of(&pending.precompiled);
+    let draft = changes_scripts.then(|| (library.draft(), calls.clone()));
+    let (scripts, protocol) =
+        (draft.as_ref().map_or(library, |draft| &draft.0), connection.session.borrow().protocol);
+    let steps = calls.into_iter().map(|call| step_of(call, scripts, &mut pending, protocol));
+    let steps = match steps.collect::<Result<Vec<_>, _>>() {
+        Ok(steps) => steps,
+        Err(error) => return reject(front, connection, error),
+    };
+    let script_changes = draft.map(|(_, calls)| ScriptChanges { calls, precompiled: pending.precompiled });
+    if let Some(changes) = script_changes.as_ref().filter(|_| pending.watched.is_empty()) {
+        // Only a redirect or a refusal can stop it now, and a lone `EVAL` leaves its script through those too.
+        changes.calls.iter().for_each(|call| keep_script(call, &changes.precompiled, library));
+    }
+    let needs_store = || steps.iter().any(|step| !matches!(step, Step::Answered(_)));
+    if let Some(slot) = pending.slot.or_else(|| needs_store().then(|| scripts::any_slot(front))) {
+        if script_changes.is_some() {
+            // A later request may name a script that this loads.
+            connection.raise_barrier();
+        }
+        let mut transaction = Transaction::new(pending.watched, steps);
+        transaction.script_changes = script_changes;
+        return keyed::admit(
+            front,
+            connection,
+            slot,
+            pending.bytes,
+            Work::Transaction(Arc::new(transaction)),
+        );
+    }
+    let reply = encode(front, connection, |reply| {
+        reply.array(steps.len());
+        for step in &steps {
+            if let Step::Answered(answer) = step {
+                reply.raw(answer);
+            }
+        }
+    });
+    script_changes.inspect(|changes| changes.apply_if_committed(&reply, library));
+    replies::answer_now(front, connection, reply);
+}
+
+/// An `EXEC` with arguments still ends the transaction, so that the client's later commands are not queued.
+pub fn refuse_exec(front: &Front, connection: &Rc<Connection>) {
+    begin_or_drop(front, connection, ServerCommand::Unwatch);
+    let error = "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+    reject(front, connection, error);
+}
+
+/// Charges the transaction for what the step holds beyond its request.
+fn step_of(
+    call: Call,
+    scripts: &Library,
+    pending: &mut Pending,
+    protocol: Protocol,
+) -> Result<Step, &'static str> {
+    let (request_bytes, mut answer) = (call.request().frame().len(), BytesMut::new());
+    let reply = &mut Reply::new(&mut answer, protocol);
+    match call.server_command() {
+        None => return Ok(Step::Call(call)),
+        Some(ServerCommand::Time) => return Ok(Step::Time),
+        Some(ServerCommand::Eval) => {
+            let eval = Box::new(scripts.prepare(call, &pending.precompiled));
+            return pending.grow(eval.bytes() - request_bytes).map(|()| Step::Eval(eval));
+        }
+        Some(ServerCommand::Script) => scripts.answer(call.request(), &pending.precompiled, reply),
+        Some(command) => server::answer_stateless(command, call.request(), reply),
+    }
+    pending.grow(answer.len().saturating_sub(request_bytes)).map(|()| Step::Answered(answer.freeze()))
+}

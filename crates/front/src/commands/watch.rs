@@ -1,0 +1,125 @@
+//! `WATCH`, and what a connection is told while it watches.
+//!
+//! A watch lives on one connection. A client library answers `MOVED` or `TRYAGAIN` by going to another node, and
+//! sends the transaction there without the `WATCH`. So a watching connection is never redirected: its requests
+//! are forwarded. And a watch that cannot be honoured ends in a null `EXEC`, as a conflict does.
+//!
+//! Some libraries send `EXEC` on whichever connection is the slot's by then, and say nothing. No node can tell that from
+//! a transaction that was never watched, so they may not watch, unless their name begins with `watch:`. That declares
+//! that each transaction has exactly one `WATCH`, so one that has none is known to have lost it.
+
+use std::rc::Rc;
+
+use bytes::{Buf, Bytes};
+use tenure_commands::Call;
+use tenure_resp::Protocol;
+
+use super::common::{OK, Replied};
+use super::keyed;
+use crate::client::{Connection, Habit, Pending, Port, Session};
+use crate::replies::refuse;
+use crate::routing::{MALFORMED_REPLY, ask};
+use crate::state::Front;
+use tenure_orders::{VERSION_BYTES, Work};
+
+const DANGER: &str = "drops a WATCH unnoticed when a node leaves or fails, and would lose updates";
+const REMEDY: &str = "watch with a client whose name, set in the library's options, begins with 'watch:'; \
+    or use SET with IFEQ, or a script (EVAL)";
+const NO_WATCH: &str = "EXECABORT Transaction discarded because this connection has no watch, though its name begins \
+    with 'watch:'; if the watch was lost with a connection, start again";
+const SEVERAL_WATCHES: &str = "EXECABORT Transaction discarded because it follows several WATCH commands, of which a \
+    reconnection could drop some; give all keys to one WATCH, and start again";
+
+/// Why a client that always watches may not commit this transaction, if it may not.
+pub fn breach(session: &Session, pending: &Pending) -> Option<&'static str> {
+    match pending.watches {
+        _ if !session.always_watches() => None,
+        0 => Some(NO_WATCH),
+        1 => None,
+        _ => Some(SEVERAL_WATCHES),
+    }
+}
+
+/// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
+/// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
+pub fn prohibition(front: &Front, connection: &Connection) -> Option<Bytes> {
+    let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
+    if session.always_watches() && session.is_name_repeated {
+        return None;
+    }
+    let is_glide = session.is_glide() || is_cluster && front.glide_names.has_that_of(&session);
+    let may_be_node_redis = session.library.is_empty() && session.habit == Habit::AsksForNotices;
+    let drops_watches = session.is_ioredis()
+        || is_glide
+        || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
+        || (session.is_node_redis() || may_be_node_redis) && is_cluster
+        || session.is_redis_py() && session.habit == Habit::ChecksHealth;
+    drops_watches.then(|| {
+        let (who, otherwise) = if session.always_watches() {
+            ("this client's name is no part of its greeting, so its library", "")
+        } else if may_be_node_redis {
+            (
+                "this client gives no name and greets as node-redis does, whose cluster client",
+                "; if it is not node-redis, send CLIENT SETINFO LIB-NAME with its name",
+            )
+        } else if session.library.is_empty() {
+            (
+                "this client gives no name and greets as ioredis does, which",
+                "; if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name",
+            )
+        } else if is_glide && !session.is_library(&["glide"]) {
+            (
+                "this client greets as GLIDE does, which",
+                "; if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY",
+            )
+        } else {
+            ("this client library, as it is set up,", "")
+        };
+        front.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}{otherwise}"))
+    })
+}
+
+pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let slot = call.slot().map_err(|rejection| front.encode_error(rejection))?;
+    let (ticket, work) = (connection.last_ticket(), Work::Versions(Box::new(call.clone())));
+    let outcome = match keyed::refusal(front, connection, slot, ticket, &work) {
+        Some(refusal) => Err(refusal),
+        None => add(front, connection, slot, call, work.clone()).await,
+    };
+    let Err(error) = outcome else { return Ok(OK) };
+    {
+        let is_prohibited = prohibition(front, connection).is_some();
+        let pending = &mut connection.session.borrow_mut().transaction;
+        // A client that has seen an error knows that it watches nothing. But a program that has always been allowed to
+        // watch may never look at the reply.
+        if pending.watched_slot().is_some() || is_prohibited {
+            pending.is_watch_broken = true;
+        } else {
+            connection.refusals.borrow_mut().note_failed_watch(ticket);
+        }
+    }
+    Err(if keyed::is_refusal(&error) { refuse(front, connection, slot, ticket, &work, error) } else { error })
+}
+
+async fn add(
+    front: &Rc<Front>,
+    connection: &Connection,
+    slot: u16,
+    call: &Call,
+    work: Work,
+) -> Result<(), Bytes> {
+    prohibition(front, connection).map_or(Ok(()), Err)?;
+    let versions = ask(front, slot, work).await?;
+    let versions = versions.as_bytes().filter(|versions| versions.len() == call.key_count() * VERSION_BYTES);
+    let mut versions = &versions.ok_or(MALFORMED_REPLY)?[..];
+    let pending = &mut connection.session.borrow_mut().transaction;
+    pending
+        .make_room(call.request().frame().len(), call.key_count())
+        .map_err(|error| front.encode_error(error))?;
+    pending.touch(slot);
+    pending.watches += 1;
+    for key in 0..call.key_count() {
+        pending.watched.push((Bytes::copy_from_slice(call.key(key)), versions.get_u128_le()));
+    }
+    Ok(())
+}

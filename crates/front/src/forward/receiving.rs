@@ -1,0 +1,82 @@
+//! What comes to a front on a channel. It reads answers only as its clients make room.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tenure_host::{Stream, now, timeout};
+use tenure_orders::gauge::Charge;
+use tenure_orders::link::{Reader, WINDOW_BYTES, long_bytes};
+use tenure_orders::wire::{self, Head, ToFront};
+use tenure_orders::{Answered, FREE_REPLY_BYTES, Failure};
+
+use crate::channel::Channel;
+use crate::replies::settle;
+use crate::state::Front;
+
+/// An answer waits for room for no longer, so that its owner does not give this front up.
+const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn receive(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
+    let (mut reader, time_slice) =
+        (Reader::new(stream, || channel.heard_at.set(now())), &front.channels.receiving);
+    loop {
+        let head = reader.head().await?;
+        let _room =
+            if head.reply_bytes() > FREE_REPLY_BYTES { make_room(front, channel, head).await } else { None };
+        let message = wire::decode_to_front(reader.body().await?)?;
+        if time_slice.seems_over() {
+            time_slice.next().await;
+        }
+        match message {
+            ToFront::Answer { id, answer } => {
+                channel.take_answered(id, answer, |operation, answer| {
+                    settle(front, Answered::new(operation, answer))
+                });
+                if long_bytes(head.reply_bytes()) > 0 {
+                    channel.untaken_bytes.update(|bytes| bytes + head.reply_bytes());
+                    channel.activity.notify();
+                }
+            }
+            ToFront::State { clock, arrivals } => {
+                channel.clock.set(clock);
+                if channel.arrivals.replace(arrivals) == 0 {
+                    channel.activity.notify();
+                }
+            }
+            ToFront::Doubt { id } => {
+                channel.doubted.borrow_mut().push((id, channel.with_write(id, |write| write.serial)));
+                channel.activity.notify();
+            }
+        }
+    }
+}
+
+/// Before an answer is read on.
+async fn make_room(front: &Front, channel: &Channel, head: Head) -> Option<Charge> {
+    let (flight, is_long) = (&front.clients.flight, long_bytes(head.reply_bytes()) > 0);
+    let was_asked_for = is_long && channel.untaken_bytes.get() < WINDOW_BYTES;
+    let is_welcome = || was_asked_for || flight.has_room_for_answer(is_long);
+    if is_welcome()
+        && let Some(room) = flight.answers.try_reserve(head.bytes)
+    {
+        return Some(room);
+    }
+    let wait = async {
+        flight.drained.until(is_welcome).await;
+        flight.answers.reserve(head.bytes).await
+    };
+    channel.is_held_up.set(true);
+    let room = timeout(ANSWERS_PATIENCE, wait).await;
+    channel.is_held_up.set(false);
+    room
+}
+
+/// Asks for more long answers when the clients have room.
+pub async fn take_answers(front: &Front, channel: &Channel) -> Result<Infallible, Failure> {
+    let flight = &front.clients.flight;
+    loop {
+        channel.activity.until(|| channel.untaken_bytes.get() > 0).await;
+        timeout(ANSWERS_PATIENCE, flight.drained.until(|| flight.has_room_for_answer(true))).await;
+        channel.tell_taken(channel.untaken_bytes.take());
+    }
+}

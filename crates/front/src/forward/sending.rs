@@ -1,0 +1,114 @@
+//! What a front sends on a channel: its orders, and its word for the writes that the owner doubts.
+
+use std::convert::Infallible;
+
+use tenure_host::{Instant, Stream, sleep};
+use tenure_orders::link::{PULSE, Writer};
+use tenure_orders::wire::{self, Notice, Permit};
+use tenure_orders::{Failure, Sending};
+
+use crate::channel::Channel;
+use crate::client::BEFORE_ANY_TIME_OUT;
+use crate::operation::Operation;
+use crate::routing::{HALF_CLOSE, gives_up_waiting, is_given_up};
+use crate::state::Front;
+
+pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
+    // The owner may have no room for orders. It is given up if it falls silent.
+    let (mut batch, mut writer) = (Vec::new(), Writer::new(stream, None));
+    let put_notices = |writer: &mut Writer<'_>| {
+        channel
+            .notices
+            .borrow_mut()
+            .drain(..)
+            .for_each(|notice| wire::put_notice(&mut writer.output, &notice));
+    };
+    put_notices(&mut writer);
+    writer.flush(&[]).await?;
+    // No write has a permit until the owner has told its state.
+    channel.activity.until(|| channel.arrivals.get() > 0).await;
+    loop {
+        channel.next_batch(&mut batch).await;
+        // Orders that were queued before a pause.
+        if channel.is_waiting() && front.has_unjudged_pause() && front.turns_out_replaced().await {
+            return Err(Failure::Replaced);
+        }
+        if channel.has_more_to_acknowledge() {
+            channel.tell_taken(0);
+        }
+        put_notices(&mut writer);
+        for id in batch.drain(..) {
+            channel.leave(id, |operation, question| {
+                let permit = operation.order.writes().then(|| prepare_write(front, channel, operation));
+                let order = &operation.order;
+                wire::put_order(&mut writer.output, id, order, question.unwrap_or(&order.work), permit);
+            });
+            if writer.is_full() {
+                writer.flush(&[]).await?;
+                put_notices(&mut writer);
+            }
+        }
+        writer.flush(&[]).await?;
+    }
+}
+
+/// As a write leaves, which may be seconds after it was queued. Numbers it, and says what is known of its client.
+#[inline]
+fn prepare_write(front: &Front, channel: &Channel, write: &mut Operation) -> Permit {
+    write.order.sending.get_or_insert_with(|| Sending {
+        sender: channel.numbers.sender,
+        number: write.number.insert(channel.numbers.next()).1,
+        first_sent_ms: front.backend.time_ms(),
+        is_repeat: false,
+    });
+    if is_given_up(front, write) {
+        // So it comes back, and is refused in its order.
+        return Permit::default();
+    }
+    let (age, clock) = (write.timing.began().elapsed(), channel.clock.get());
+    // One that has closed its half could have given up unseen.
+    let is_unseen = age >= HALF_CLOSE && write.client().is_some_and(|client| client.has_hung_up());
+    let seen_at = if is_unseen { Instant(clock.0.saturating_sub(age.as_nanos() as u64)) } else { clock };
+    Permit {
+        arrivals: channel.arrivals.get(),
+        seen_at,
+        young_until: seen_at + BEFORE_ANY_TIME_OUT.saturating_sub(age),
+    }
+}
+
+/// S22: says of each doubted write whether its client is still there.
+pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failure> {
+    loop {
+        channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
+        let doubted = channel.doubted.take();
+        // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
+        let is_time_known = front.backend.confirmed_time_ms(HALF_CLOSE).await.is_ok();
+        front.note_uncounted_pause();
+        // Until then it is not known which clients have given up.
+        while front.is_waking() {
+            front.waking.judged.notified().await;
+        }
+        let are_ages_known = is_time_known && !front.clients.pauses.has_just_woken();
+        let is_wanted = |write: &Operation| {
+            if let Some(client) = write.client().filter(|client| !are_ages_known && client.has_hung_up()) {
+                client.lateness.take_for_given_up();
+            }
+            !gives_up_waiting(front, write)
+        };
+        for (id, serial) in doubted {
+            let word = channel.with_write(id, |write| Some(write.serial) == serial && is_wanted(write));
+            channel.notify(Notice::Word { is_wanted: word == Some(true) });
+        }
+    }
+}
+
+/// Shows that the front runs, for as long as it awaits answers. The last pulse acknowledges the last receipts.
+pub async fn pulse(channel: &Channel) -> Result<Infallible, Failure> {
+    loop {
+        channel.activity.until(|| channel.is_waiting()).await;
+        sleep(PULSE).await;
+        if channel.is_waiting() || channel.has_more_to_acknowledge() {
+            channel.tell_taken(0);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! An order, from when it is taken on until its answer has been given.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tenure_host::{Instant, Signal, prefetch};
+use tenure_orders::gauge::Charge;
+use tenure_orders::{Answer, Order, Ordered, Work};
+
+use crate::channel::numbers::Number;
+use crate::client::{Connection, Ticket};
+use crate::latency::Timing;
+
+/// Who waits for the answer.
+pub enum Origin {
+    Client(Rc<Connection>, Ticket),
+    /// A command that is made of several operations.
+    Task(Rc<Awaited>),
+}
+
+#[derive(Default)]
+pub struct Awaited {
+    pub answer: Cell<Option<Answer>>,
+    pub answered: Signal,
+    /// Of a command that writes.
+    pub client: Option<Rc<Connection>>,
+}
+
+pub type Operations = Vec<Box<Operation>>;
+
+/// Always boxed, because it changes hands about ten times.
+pub struct Operation {
+    pub(crate) order: Order,
+    pub(crate) origin: Origin,
+    /// A `GET` of a hot key, which may share one question with others of its session.
+    pub(crate) may_share: bool,
+    /// The order in which this front took its operations on.
+    pub(crate) serial: u64,
+    pub(crate) timing: Timing,
+    pub(crate) held_since: Option<Instant>,
+    /// A read whose answer was lost, so that those behind it may have run.
+    pub(crate) is_in_doubt: bool,
+    pub(crate) was_overtaken: bool,
+    /// That of the order's sending.
+    pub(crate) number: Option<Number>,
+    /// For its request. It outlasts the connection.
+    pub(crate) charge: Option<Charge>,
+}
+
+impl Operation {
+    #[inline]
+    pub(crate) fn new(order: Order, origin: Origin, serial: u64, timing: Timing) -> Box<Operation> {
+        let (may_share, held_since, is_in_doubt, was_overtaken, number, charge) = Default::default();
+        Box::new(Operation {
+            order,
+            origin,
+            may_share,
+            serial,
+            timing,
+            held_since,
+            is_in_doubt,
+            was_overtaken,
+            number,
+            charge,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn client(&self) -> Option<&Rc<Connection>> {
+        match &self.origin {
+            Origin::Client(connection, _) => Some(connection),
+            Origin::Task(awaited) => awaited.client.as_ref(),
+        }
+    }
+}
+
+impl Ordered for Operation {
+    #[inline(always)]
+    fn order(&self) -> &Order {
+        &self.order
+    }
+
+    #[inline]
+    fn is_abandoned(&self) -> bool {
+        matches!(&self.origin, Origin::Client(connection, _) if connection.is_closed())
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        if let (Origin::Client(connection, ticket), Work::Call(call)) = (&self.origin, &self.order.work) {
+            connection.prefetch_place(*ticket);
+            prefetch(&call.request().frame()[0]);
+        }
+    }
+}

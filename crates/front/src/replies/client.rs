@@ -1,0 +1,96 @@
+//! Putting a reply in its place among a connection's, and charging the connection for it.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_host::hooks;
+use tenure_resp::Reply;
+
+use crate::client::{Connection, Encoded, Ticket};
+use crate::state::Front;
+
+/// A slow client that holds this much is closed before any that keeps up.
+const HOARD_BYTES: usize = 64 << 10;
+
+/// Gives the reply that `ticket` reserved a place for.
+#[inline]
+pub fn answer(front: &Front, connection: &Rc<Connection>, ticket: Ticket, reply: Bytes) {
+    give(front, connection, ticket, Encoded::Whole(reply));
+}
+
+/// As [`answer`], for a bulk string whose content is sent from where it is.
+pub fn answer_in_parts(
+    front: &Front,
+    connection: &Rc<Connection>,
+    ticket: Ticket,
+    header: Bytes,
+    content: Bytes,
+) {
+    give(
+        front,
+        connection,
+        ticket,
+        Encoded::Parts(Box::new([header, content, Bytes::from_static(Reply::BULK_END)])),
+    );
+}
+
+#[inline]
+fn give(front: &Front, connection: &Rc<Connection>, ticket: Ticket, reply: Encoded) {
+    if connection.is_closed() {
+        return;
+    }
+    let charged = connection.charged.get() + reply.len();
+    if connection.output.borrow_mut().fill(ticket, reply) {
+        front.clients.want_write(connection);
+    }
+    charge(front, connection, charged);
+}
+
+/// Answers the request that has just been read.
+pub fn answer_now(front: &Front, connection: &Rc<Connection>, reply: Bytes) {
+    answer(front, connection, connection.reserve(0, false), reply);
+}
+
+#[inline]
+pub fn charge(front: &Front, connection: &Connection, bytes: usize) {
+    let clients = &front.clients;
+    clients.buffered_bytes.update(|all| all + bytes - connection.charged.replace(bytes));
+    clients.note_replies(connection);
+    if clients.buffered_bytes.get() > most_buffered_bytes(front) {
+        shed(front);
+    }
+}
+
+/// Whether a reply that cannot be sent yet is better thrown away. Nothing that makes replies can wait for such a one,
+/// so they would pile up until clients were closed.
+#[inline]
+pub fn lacks_room_for_early(front: &Front, reply_bytes: usize) -> bool {
+    reply_bytes >= HOARD_BYTES && front.clients.buffered_bytes.get() > most_buffered_bytes(front) / 4
+        || hooks::provoke("front: find no room for an early reply")
+}
+
+/// Closing a connection frees only its buffers. So they always have a part of the limit.
+#[inline]
+fn most_buffered_bytes(front: &Front) -> usize {
+    let clients = &front.clients;
+    clients.most_bytes.saturating_sub(clients.flight.bytes()).max(clients.most_bytes / 2)
+}
+
+#[cold]
+fn shed(front: &Front) {
+    let clients = &front.clients;
+    let mut connections = clients.all();
+    connections.sort_by_key(|connection| {
+        let (bytes, pacing) = (connection.charged.get(), &connection.pacing);
+        (bytes >= HOARD_BYTES && (pacing.reading.is_slow() || pacing.sending.is_slow()), bytes)
+    });
+    // Going well below the limit makes the sort rare.
+    while clients.buffered_bytes.get() > most_buffered_bytes(front) / 8 * 7
+        && let Some(largest) = connections.pop()
+    {
+        let bytes = largest.charged.get();
+        tracing::warn!(client = %largest.address, bytes, "closing a connection: client buffers are full");
+        front.counters.shed_connections.add();
+        clients.close(&largest);
+    }
+}

@@ -1,0 +1,151 @@
+//! Taking an operation back from its lane, and giving its answer to whoever waits for it.
+
+use bytes::Bytes;
+use tenure_host::hooks;
+use tenure_orders::{Answer, Answered, Work};
+
+use super::client;
+use super::refusals::refuse;
+use super::timing::note_latency;
+use crate::operation::{Operation, Origin};
+use crate::state::Front;
+
+const OVERTAKEN: Bytes = Bytes::from_static(
+    b"-TRYAGAIN the key was written while this write was on a slow way to its owner; nothing was changed\r\n",
+);
+
+/// Empties a batch of the backend's answers.
+pub fn settle_batch(front: &Front, batch: &mut Vec<Answered<Operation>>) {
+    batch.drain(..).for_each(|answered| settle(front, answered));
+}
+
+/// Takes back an operation that was in flight.
+#[inline]
+pub fn settle(front: &Front, answered: Answered<Operation>) {
+    front.lanes.note_back(answered.ordered.order.partition);
+    match answered.answer {
+        Answer::Reply(_) => give(front, answered),
+        answer => settle_without_reply(front, answered.ordered, answer),
+    }
+}
+
+#[cold]
+fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: Answer) {
+    let partition = operation.order.partition;
+    front.lanes.with(partition, |lane| lane.closed |= !hooks::sabotaged("S16.order"));
+    let last_answer = match answer {
+        // `routing::stalls` decides whether it can be read again.
+        Answer::Unknown if !operation.order.writes() => {
+            operation.is_in_doubt = true;
+            None
+        }
+        Answer::Unknown if operation.order.sending.is_some() => {
+            prepare_repeat(&mut operation);
+            None
+        }
+        Answer::Overtaken if std::mem::replace(&mut operation.was_overtaken, true) => {
+            Some(not_sent(&operation, OVERTAKEN))
+        }
+        Answer::Overtaken | Answer::Returned => None,
+        answer => Some(answer),
+    };
+    if let Some(answer) = last_answer {
+        front.lanes.stall(partition, None);
+        return conclude(front, operation, answer);
+    }
+    hooks::probe("front: work came back");
+    if !operation.order.is_repeat() {
+        (operation.order.sending, operation.number) = (None, None);
+    }
+    front.lanes.stall(partition, Some(operation));
+}
+
+/// S21: the write keeps its sender and number from now on, wherever it goes.
+fn prepare_repeat(write: &mut Operation) {
+    hooks::probe("front: a write of unknown outcome was to be sent again");
+    if let Some(sending) = &mut write.order.sending {
+        sending.is_repeat = !hooks::sabotaged("S21");
+    }
+    write.held_since = Some(write.timing.began());
+    if let Origin::Client(connection, ticket) = &write.origin {
+        connection.overtaking.borrow_mut().note_run(*ticket, false);
+    }
+}
+
+/// S3: the answer to an operation that will not be sent again. Only an owner can refuse one that may have run.
+pub fn not_sent(operation: &Operation, refusal: Bytes) -> Answer {
+    if operation.order.is_repeat() && !hooks::sabotaged("S21.refused") {
+        Answer::Unknown
+    } else {
+        Answer::Refused(refusal)
+    }
+}
+
+/// Gives the final answer to whoever waits for it.
+pub fn conclude(front: &Front, operation: Box<Operation>, answer: Answer) {
+    give(front, Answered::new(operation, answer));
+}
+
+#[inline]
+fn give(front: &Front, answered: Answered<Operation>) {
+    if is_put_off(front, &answered) {
+        return put_off(front, answered.ordered);
+    }
+    let Answered { ordered: operation, answer, has_succeeded, long_value } = answered;
+    let (order, is_refused) = (&operation.order, matches!(answer, Answer::Refused(_)));
+    match (&operation.origin, answer) {
+        (_, Answer::Unknown) => front.doubts.add(operation),
+        (_, Answer::Returned | Answer::Overtaken) => unreachable!("such work is sent again, or refused"),
+        (Origin::Client(connection, ticket), Answer::Reply(mut reply) | Answer::Refused(mut reply)) => {
+            let is_error = !has_succeeded && reply.starts_with(b"-");
+            note_latency(front, connection, operation.timing, is_error, || order.work.request());
+            if let Work::Transaction(transaction) = &order.work
+                && let Some(changes) = &transaction.script_changes
+            {
+                changes.apply_if_committed(&reply, &front.config.scripts);
+            }
+            if is_refused {
+                front.counters.refusals.add();
+                reply = refuse(front, connection, order.slot, *ticket, &order.work, reply);
+            } else if is_error && reply.starts_with(b"-UNKNOWN ") {
+                front.counters.unknown_outcomes.add();
+            }
+            match long_value {
+                None => client::answer(front, connection, *ticket, reply),
+                Some(value) => client::answer_in_parts(front, connection, *ticket, reply, *value),
+            }
+        }
+        (Origin::Task(awaited), answer) => {
+            awaited.answer.set(Some(answer));
+            awaited.answered.notify();
+        }
+    }
+}
+
+/// See `client::overtaking`.
+#[inline]
+fn is_put_off(front: &Front, answered: &Answered<Operation>) -> bool {
+    let Origin::Client(connection, ticket) = &answered.ordered.origin else { return false };
+    let lacks_room = match &answered.answer {
+        Answer::Reply(reply) => {
+            let bytes = reply.len() + answered.long_value.as_ref().map_or(0, |value| value.len());
+            *ticket > connection.output.borrow().first_awaited() && client::lacks_room_for_early(front, bytes)
+        }
+        Answer::Unknown => false,
+        _ => return false,
+    };
+    !connection.overtaking.borrow_mut().note_run(*ticket, lacks_room)
+}
+
+#[cold]
+fn put_off(front: &Front, mut read: Box<Operation>) {
+    hooks::probe("front: a read was put off");
+    let Origin::Client(connection, ticket) = &read.origin else {
+        unreachable!("only clients' replies have an order")
+    };
+    let (connection, ticket) = (connection.clone(), *ticket);
+    read.held_since = None;
+    connection.raise_barrier();
+    connection.overtaking.borrow_mut().put_off(ticket, read);
+    front.clients.want_write(&connection);
+}

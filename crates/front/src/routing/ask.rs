@@ -1,0 +1,66 @@
+//! Operations that a command sends on its own behalf, and waits for.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::Call;
+use tenure_resp::{Protocol, ReplyParser, Request, Value};
+
+use super::submit::submit;
+use crate::client::Connection;
+use crate::latency::Timing;
+use crate::operation::{Awaited, Operation, Origin};
+use crate::state::Front;
+use tenure_orders::{Answer, Work};
+
+pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
+/// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.
+pub async fn ask(front: &Rc<Front>, slot: u16, work: Work) -> Result<Value, Bytes> {
+    ask_in(front, tenure_host::random() as u64, slot, work, Awaited::default()).await
+}
+
+/// As [`ask`], for a write that must not land once its `client` has gone on without it.
+pub async fn ask_for(
+    front: &Rc<Front>,
+    client: &Rc<Connection>,
+    slot: u16,
+    work: Work,
+) -> Result<Value, Bytes> {
+    ask_in(
+        front,
+        client.session_id,
+        slot,
+        work,
+        Awaited { client: Some(client.clone()), ..Awaited::default() },
+    )
+    .await
+}
+
+async fn ask_in(
+    front: &Rc<Front>,
+    session: u64,
+    slot: u16,
+    work: Work,
+    awaited: Awaited,
+) -> Result<Value, Bytes> {
+    let awaited = Rc::new(awaited);
+    let answered = awaited.answered.notified();
+    let (order, origin) = (front.order(work, Protocol::Resp2, slot, session), Origin::Task(awaited.clone()));
+    submit(front, Operation::new(order, origin, front.lanes.next_serial(), Timing::of_step()));
+    answered.await;
+    match awaited.answer.take() {
+        Some(Answer::Reply(reply)) if !reply.starts_with(b"-") => {
+            ReplyParser::default().parse(&mut reply.into()).ok().flatten().ok_or(MALFORMED_REPLY)
+        }
+        Some(Answer::Reply(error) | Answer::Refused(error)) => Err(error),
+        _ => unreachable!("returned work is sent again, and an unknown outcome is told as an error"),
+    }
+}
+
+/// Succeeds once the owner of the slot's partition has answered, after all writes of `keys` that it had executed in
+/// `session`. A read may precede those of other sessions.
+pub async fn probe(front: &Rc<Front>, session: u64, slot: u16, keys: &[&[u8]]) -> Result<(), Bytes> {
+    let exists = Call::new(Request::from_arguments(&[&[&b"EXISTS"[..]], keys].concat()));
+    let work = Work::Call(exists.expect("EXISTS takes any keys"));
+    ask_in(front, session, slot, work, Awaited::default()).await.map(drop)
+}

@@ -1,0 +1,44 @@
+//! Following changes of the routes, and of what the backend serves.
+
+use tenure_orders::{PartitionId, Routes};
+
+use crate::state::Front;
+use crate::state::placement::Presence;
+
+pub fn follow_routes(front: &Front, routes: Routes) {
+    front.placement.follow(routes.into(), front.layout);
+    front.maps.forget();
+    front.cut_off_until.take();
+    connect_to_watched_nodes(front);
+    if front.placement.has_gained.take() {
+        retire_barred_pools(front);
+    }
+    front.lanes.retry_now();
+}
+
+/// Takes all the partitions that the backend has, whenever one has changed.
+pub fn follow_presences(front: &Front, present: impl Iterator<Item = (PartitionId, Presence)>) {
+    front.placement.set_presences(present);
+    front.lanes.retry_now();
+}
+
+/// A whole pool of connections may have redirected a slot that has come back. See `client::refusals`.
+fn retire_barred_pools(front: &Front) {
+    let is_here = |slot| front.placement.is_served_here(front.layout.partition_of(slot));
+    for connection in front.clients.connections.borrow().values() {
+        if connection.session.borrow().has_few_tries()
+            && connection.refusals.borrow().past_slots().any(is_here)
+        {
+            connection.retirement.want();
+            front.clients.want_visit(connection);
+        }
+    }
+}
+
+pub fn connect_to_watched_nodes(front: &Front) {
+    if !front.leaving.get() {
+        for node in front.backend.watched() {
+            front.channels.peer(node, &front.placement);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Where work goes, and in what order.
+
+mod ask;
+mod changes;
+mod destination;
+mod doubts;
+mod given_up;
+mod stalls;
+mod submit;
+
+use std::rc::Rc;
+
+use tenure_host::spawn;
+
+use crate::state::Front;
+
+pub use ask::{MALFORMED_REPLY, ask, ask_for, probe};
+pub use changes::{connect_to_watched_nodes, follow_presences, follow_routes};
+pub use destination::{redirect, relay_for};
+pub use given_up::{HALF_CLOSE, STALE, gives_up_waiting, is_given_up};
+pub use submit::submit;
+
+pub fn start(front: &Rc<Front>) {
+    spawn(submit::run_batches(front.clone()));
+    spawn(stalls::retry_stalled_lanes(front.clone()));
+    spawn(doubts::answer_doubts(front.clone()));
+}

@@ -1,0 +1,165 @@
+//! Lanes that hold operations: when those are sent again, and when they are refused. `state::lanes` has the rules.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_host::{Instant, hooks, now, timeout};
+use tenure_orders::PartitionId;
+
+use super::destination::is_expected_soon;
+use super::given_up::{STALE, gives_up_waiting};
+use super::submit::{submit, way_for};
+use crate::operation::{Operation, Origin};
+use crate::replies::{conclude, not_sent};
+use crate::state::Front;
+use crate::state::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
+use tenure_orders::Answer;
+
+/// Long enough for a takeover, and short enough to leave a retry within the promised 5 s. Replies are in order, so a
+/// held request also holds up those pipelined behind it. But a refusal would cost its client the connection.
+const HOLD: Duration = Duration::from_secs(3);
+/// From a write's arrival. Its next attempt may take 2 s, and it must then be answered within the 5 s.
+const REPEATING: Duration = Duration::from_millis(2500);
+/// While the home is out of reach, the owner's store may hold the request again.
+const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
+/// For this long after a hold in its lane or on its connection has been in vain, a pipelined request is held only if its
+/// partition is expected soon, and no longer than this. So a long outage stops no other keys.
+const OUTAGE: Duration = Duration::from_secs(1);
+/// How long a lane that has a new destination waits for the answers that the old one owes.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(1);
+const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
+
+pub async fn retry_stalled_lanes(front: Rc<Front>) {
+    let lanes = &front.lanes;
+    loop {
+        lanes.attention_wanted.until(|| !lanes.stalls.borrow().is_empty()).await;
+        let stalled: Vec<PartitionId> = lanes.stalls.borrow().keys().copied().collect();
+        let soonest = stalled.into_iter().map(|partition| retry(&front, partition)).min();
+        timeout(soonest.unwrap_or(TICK), lanes.attention_wanted.notified()).await;
+    }
+}
+
+/// Returns how soon the lane must be looked at again, if it is still stalled.
+fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
+    let (lanes, now) = (&front.lanes, now());
+    let Some(mut stall) = lanes.stalls.borrow_mut().remove(&partition) else { return TICK };
+    stall.held.sort_by_key(|operation| operation.serial);
+    front.backend.doubt(partition);
+    let mut held = Vec::with_capacity(stall.held.len());
+    let is_drained = lanes.with(partition, |lane| lane.in_flight == 0);
+    for mut operation in stall.held {
+        let answer = match operation.is_in_doubt {
+            // Only when all is back is it known which of the writes behind it have run.
+            true if !is_drained => None,
+            true if is_overtaken(&operation) => Some(Answer::Unknown),
+            _ => {
+                operation.is_in_doubt = false;
+                reason_to_give_up(front, &operation, now).map(|refusal| not_sent(&operation, refusal))
+            }
+        };
+        match answer {
+            Some(answer) => conclude(front, operation, answer),
+            None => held.push(operation),
+        }
+    }
+
+    stop_waiting_for_a_former_owner(front, partition, stall.began);
+    let lane = lanes.with(partition, |lane| lane.clone());
+    let is_ready = now >= stall.not_before
+        && if is_drained {
+            held.is_empty() || way_for(front, partition).is_some()
+        } else {
+            // What is in flight may be long reads, which take seconds.
+            !lane.closed && way_for(front, partition).is_some_and(|way| way.is(&lane.way))
+        };
+    if !is_ready {
+        lanes.stalls.borrow_mut().insert(partition, Stall { held, ..stall });
+        return if now < stall.not_before { TICK.min(stall.not_before - now) } else { TICK };
+    }
+    lanes.with(partition, |lane| {
+        lane.stalled = false;
+        if is_drained {
+            let (generation, try_receiver) =
+                (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
+            *lane = Lane { generation, try_receiver, timed_out_at: lane.timed_out_at, ..Lane::default() };
+        }
+    });
+    for operation in held {
+        // One that is refused at once passes that on to those behind it.
+        match inherited_refusal(&operation) {
+            Some(refusal) => {
+                let answer = not_sent(&operation, refusal);
+                conclude(front, operation, answer)
+            }
+            None => submit(front, operation),
+        }
+    }
+    SHORTEST_PAUSE
+}
+
+/// One that is cut off from a memory node may take seconds to answer, and its heir's clients would wait too.
+fn stop_waiting_for_a_former_owner(front: &Rc<Front>, partition: PartitionId, stalled_at: Instant) {
+    let awaited = front.lanes.with(partition, |lane| (lane.in_flight > 0).then(|| lane.way.clone()));
+    if let Some(awaited @ Way::Through(channel)) = &awaited
+        && channel.quiet_since.get().map_or(stalled_at, |since| since.min(stalled_at)).elapsed()
+            >= DRAIN_PATIENCE
+        && way_for(front, partition).is_some_and(|way| !way.is(awaited))
+    {
+        channel.given_up.set(true);
+    }
+}
+
+/// Why a held operation should wait no longer, if it should not.
+fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant) -> Option<Bytes> {
+    if gives_up_waiting(front, operation) {
+        return Some(STALE);
+    }
+    let partition = operation.order.partition;
+    let timed_out_at = front.lanes.with(partition, |lane| lane.timed_out_at);
+    let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
+    let patience = match &operation.origin {
+        _ if operation.order.is_repeat() => REPEATING,
+        // A request for a watched slot cannot be tried again, so it gets the full wait.
+        Origin::Client(connection, ticket)
+            if timed_out_at.max(connection.timed_out_at.get()).is_some_and(|at| now < at + OUTAGE)
+                && connection.has_requests_after(*ticket)
+                && connection.session.borrow().watched_slot() != Some(operation.order.slot) =>
+        {
+            if is_expected_soon(front, partition) {
+                OUTAGE
+            } else {
+                Duration::ZERO
+            }
+        }
+        _ if front.backend.seat_failure(partition).is_some() => HOLD_WITHOUT_HOME,
+        _ => HOLD,
+    };
+    if held >= patience {
+        hooks::probe("front: a request was held for too long");
+        front.lanes.with(partition, |lane| lane.timed_out_at = Some(now));
+        if let Origin::Client(connection, _) = &operation.origin {
+            connection.timed_out_at.set(Some(now));
+        }
+        // S15: a partition that has no owner because of a memory node says so.
+        let explain = |cause| front.encode_error(format_args!("TRYAGAIN nothing was changed: {cause}"));
+        return Some(front.backend.obstacle(partition).map_or(TRY_AGAIN, explain));
+    }
+    inherited_refusal(operation)
+}
+
+/// S16: a read is neither sent again nor refused if it might then see a later write of its connection.
+fn is_overtaken(read: &Operation) -> bool {
+    let Origin::Client(connection, ticket) = &read.origin else { return false };
+    connection.overtaking.borrow_mut().is_overtaken_by_a_write(*ticket)
+}
+
+fn inherited_refusal(operation: &Operation) -> Option<Bytes> {
+    let Origin::Client(connection, ticket) = &operation.origin else { return None };
+    connection
+        .refusals
+        .borrow()
+        .inherited_by(operation.order.slot, *ticket)
+        .filter(|_| !operation.order.work.is_keyless())
+}

@@ -1,0 +1,76 @@
+//! Sending an operation down its partition's lane: to the backend, or to a channel.
+
+use std::rc::Rc;
+
+use tenure_orders::{PartitionId, Work};
+
+use super::destination::remote_server;
+use crate::operation::Operation;
+use crate::state::Front;
+use crate::state::lanes::Way;
+
+/// The backend gets a batch of this many at once, so that the time it takes counts towards the turn's slice.
+const FULL_BATCH: usize = 32;
+
+/// Sends an operation on its way, or holds it. It is concluded exactly once.
+#[inline]
+pub fn submit(front: &Front, mut operation: Box<Operation>) {
+    let partition = operation.order.partition;
+    let way = way_for(front, partition);
+    let admitted = front.lanes.with(partition, |lane| {
+        let way = way.filter(|way| !lane.stalled && (lane.in_flight == 0 || lane.way.is(way)))?;
+        assert!(!lane.closed, "S16: nothing is sent behind work that was not applied");
+        lane.way = way.clone();
+        lane.in_flight += 1;
+        operation.order.generation = lane.generation;
+        Some(way)
+    });
+    match admitted {
+        Some(Way::Here) => add_to_batch(front, operation),
+        Some(Way::Through(channel)) => {
+            front.counters.forwarded.add();
+            if channel.send(operation) {
+                front.counters.shared_reads.add();
+            }
+        }
+        None => front.lanes.stall(partition, Some(operation)),
+    }
+}
+
+#[inline]
+pub fn way_for(front: &Front, partition: PartitionId) -> Option<Way> {
+    if front.has_unjudged_loss() {
+        None
+    } else if front.placement.is_served_here(partition) {
+        Some(Way::Here)
+    } else if front.has_unjudged_pause() {
+        None
+    } else {
+        front.heat.has_passed_on.set(true);
+        let try_receiver = front.lanes.with(partition, |lane| lane.try_receiver);
+        front
+            .channels
+            .peer(remote_server(front, partition, try_receiver)?, &front.placement)
+            .map(Way::Through)
+    }
+}
+
+#[inline]
+fn add_to_batch(front: &Front, operation: Box<Operation>) {
+    let is_light = matches!(&operation.order.work, Work::Call(call) if call.key_count() == 1);
+    let batch = &mut front.batch.borrow_mut();
+    batch.push(operation);
+    if batch.len() == FULL_BATCH || !is_light {
+        front.backend.run(batch);
+    } else if batch.len() == 1 {
+        front.batch_begun.notify();
+    }
+}
+
+/// Hands over what is left of a batch when the task that began it has paused.
+pub async fn run_batches(front: Rc<Front>) {
+    loop {
+        front.batch_begun.until(|| !front.batch.borrow().is_empty()).await;
+        front.backend.run(&mut front.batch.borrow_mut());
+    }
+}

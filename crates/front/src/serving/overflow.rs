@@ -1,0 +1,78 @@
+//! Callers that come before the node serves, or when it has no room for another client. Other nodes use the clients' port, and must
+//! get in all the same, so each caller's first request is read before it is turned away.
+
+use std::io::IoSlice;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tenure_host::{Listener, PendingCallers, Room, Stream, room, spawn};
+use tenure_orders::handshake::is_hello;
+use tenure_resp::{Parser, Request};
+
+use super::accepting::next_connection;
+
+use crate::state::Front;
+
+const MOST_WAITING: usize = 1024;
+/// A client that sends nothing hears of its refusal after this long.
+const PATIENCE: Duration = Duration::from_secs(1);
+const LONGEST_HELLO: usize = 256;
+const NO_ROOM: &str = "-ERR max number of clients reached\r\n";
+
+pub fn pending_callers() -> PendingCallers {
+    PendingCallers::new(MOST_WAITING)
+}
+
+pub fn is_full(front: &Front) -> bool {
+    front.clients.count() >= front.config.max_clients || room() != Room::Ample
+}
+
+pub fn admit_if_peer(front: &Rc<Front>, pending_callers: &PendingCallers, stream: Stream) {
+    let (front, stream) = (front.clone(), Rc::new(stream));
+    let introduction = pending_callers.attend(PATIENCE, identify_peer(front.clone(), stream.clone()));
+    spawn(async move {
+        if introduction.await.flatten().is_none() {
+            front.counters.rejected_connections.add();
+            turn_away(&stream, NO_ROOM);
+        }
+    });
+}
+
+/// `None` unless the caller has proved to be a node, and is being served.
+async fn identify_peer(front: Rc<Front>, stream: Rc<Stream>) -> Option<()> {
+    let hello = first_request(&stream).await.filter(is_hello)?;
+    front.backend.admit_peer(stream, hello).await.then_some(())
+}
+
+async fn first_request(stream: &Stream) -> Option<Request> {
+    let (mut parser, mut input, mut received) = (Parser::default(), BytesMut::new(), 0);
+    while received < LONGEST_HELLO {
+        input.reserve(LONGEST_HELLO);
+        received += stream.read(&mut input).await.ok()?;
+        if let Some(request) = parser.parse(&mut input).ok()? {
+            return Some(request);
+        }
+    }
+    None
+}
+
+/// For a node that does not serve yet.
+pub async fn turn_all_away(listener: &Listener, notice: impl Fn() -> String) {
+    let pending_callers = pending_callers();
+    loop {
+        pending_callers.make_room().await;
+        let (stream, notice) = (Rc::new(next_connection(listener).await.0), notice());
+        let caller = stream.clone();
+        // TLS can carry the notice only once its handshake has been read.
+        let request = pending_callers.attend(PATIENCE, async move { first_request(&caller).await });
+        spawn(async move {
+            request.await;
+            turn_away(&stream, &notice);
+        });
+    }
+}
+
+pub(super) fn turn_away(stream: &Stream, notice: &str) {
+    drop(stream.try_write(&[IoSlice::new(notice.as_bytes())]));
+}

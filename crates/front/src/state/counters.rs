@@ -1,0 +1,35 @@
+//! One front's counts of events, which `metrics` reads.
+
+use std::cell::Cell;
+
+#[derive(Default)]
+pub struct Counter(Cell<u64>);
+
+impl Counter {
+    #[inline]
+    pub fn add(&self) {
+        self.0.set(self.0.get() + 1);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.get()
+    }
+}
+
+/// One front's. What each counts is said where it is read.
+#[derive(Default)]
+pub struct Counters {
+    pub connections: Counter,
+    pub rejected_connections: Counter,
+    pub shed_connections: Counter,
+    pub failed_logins: Counter,
+    pub login_timeouts: Counter,
+    pub denied_commands: Counter,
+    pub commands: Counter,
+    pub cluster_requests: Counter,
+    pub redirects: Counter,
+    pub refusals: Counter,
+    pub unknown_outcomes: Counter,
+    pub forwarded: Counter,
+    pub shared_reads: Counter,
+}

@@ -1,0 +1,150 @@
+//! A front's state. The layers above act on it.
+
+pub mod channels;
+pub mod counters;
+pub mod doubts;
+mod glide_names;
+pub mod lanes;
+pub mod maps;
+pub mod placement;
+pub mod slow_log;
+mod sweepers;
+pub mod waking;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_host::{Instant, Signal, now};
+use tenure_orders::{Layout, Order, Routes, Scratch, Work};
+use tenure_resp::{Protocol, Reply};
+
+use self::channels::Channels;
+use self::counters::Counters;
+use self::doubts::Doubts;
+use self::glide_names::GlideNames;
+use self::lanes::Lanes;
+use self::maps::Maps;
+use self::placement::Placement;
+use self::slow_log::SlowLog;
+use self::sweepers::Sweepers;
+use self::waking::Waking;
+use crate::backend::Backend;
+use crate::client::{Clients, Connection};
+use crate::config::Config;
+use crate::flight::Flight;
+use crate::heat::Heat;
+use crate::latency::Latencies;
+use crate::operation::Operations;
+
+pub struct Front {
+    pub(crate) config: Config,
+    pub(crate) layout: Layout,
+    pub(crate) backend: Rc<dyn Backend>,
+    /// The backend's next batch.
+    pub(crate) batch: RefCell<Operations>,
+    pub(crate) batch_begun: Signal,
+    pub(crate) started: Instant,
+    pub leaving: Cell<bool>,
+    pub(crate) cut_off_until: Cell<Instant>,
+    pub(crate) clients: Clients,
+    pub(crate) placement: Placement,
+    pub(crate) lanes: Lanes,
+    pub(crate) channels: Channels,
+    pub(crate) doubts: Doubts,
+    pub(crate) waking: Waking,
+    pub(crate) maps: Maps,
+    pub(crate) glide_names: GlideNames,
+    pub(crate) sweepers: Sweepers,
+    pub(crate) heat: Rc<Heat>,
+    pub(crate) counters: Counters,
+    pub(crate) latencies: Latencies,
+    pub(crate) slow_log: SlowLog,
+    scratch: Scratch,
+}
+
+impl Front {
+    pub(crate) fn new(config: Config, routes: Routes, heat: Rc<Heat>, backend: Rc<dyn Backend>) -> Front {
+        let partitions = config.layout.partitions.into();
+        Front {
+            layout: config.layout,
+            batch: RefCell::default(),
+            batch_begun: Signal::default(),
+            started: now(),
+            leaving: Cell::new(false),
+            cut_off_until: Cell::default(),
+            clients: Clients::new(config.client_buffer_bytes, Flight::new(backend.clone())),
+            placement: Placement::new(routes, partitions),
+            lanes: Lanes::new(partitions),
+            channels: Channels::new(),
+            doubts: Doubts::default(),
+            waking: Waking::default(),
+            maps: Maps::default(),
+            glide_names: GlideNames::default(),
+            sweepers: Sweepers::default(),
+            counters: Counters::default(),
+            latencies: Latencies::default(),
+            slow_log: SlowLog::new(config.slowlog_threshold),
+            scratch: Scratch::default(),
+            config,
+            backend,
+            heat,
+        }
+    }
+
+    /// The error says why clients should not be sent here.
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        let routes = self.placement.routes();
+        if self.leaving.get() {
+            Err("leaving")
+        } else if self.is_cut_off() {
+            Err("cut off from the pool")
+        } else if !routes.is_alive(self.config.id) {
+            Err("not yet in the plan")
+        } else {
+            routes.is_complete.then_some(()).ok_or("some slots have no owner")
+        }
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.clients.count() > 0
+    }
+
+    /// How long its clients may go on with their slot maps.
+    pub fn map_life(&self) -> Duration {
+        self.clients.longest_map_life()
+    }
+
+    /// See `forward::cut_off`.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        now() < self.cut_off_until.get() && self.backend.has_fallen_silent()
+    }
+
+    /// Whether to forward this client's requests, because a redirect would make it fetch a map.
+    pub(crate) fn owes_announcement(&self, connection: &Connection) -> bool {
+        self.leaving.get() && connection.session.borrow().awaits_announcement
+    }
+
+    #[inline]
+    pub(crate) fn order(&self, work: Work, protocol: Protocol, slot: u16, session: u64) -> Order {
+        Order {
+            work,
+            protocol,
+            slot,
+            partition: self.layout.partition_of(slot),
+            session,
+            generation: 0,
+            sending: None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn encode(&self, protocol: Protocol, write: impl FnOnce(&mut Reply<'_>)) -> Bytes {
+        self.scratch.encode(protocol, write)
+    }
+
+    pub(crate) fn encode_error(&self, message: impl std::fmt::Display) -> Bytes {
+        self.scratch.error(message)
+    }
+}

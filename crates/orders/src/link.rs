@@ -1,0 +1,119 @@
+//! Moving messages over a channel's connection, at either end, without holding up the turn.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tenure_host::{Stream, next_turn, timeout};
+
+use crate::Failure;
+use crate::wire::{self, Head};
+
+/// Either end gives the other up after waiting this long for it.
+pub const SILENCE_PATIENCE: Duration = Duration::from_secs(4);
+/// Whatever holds a write up for as long as a time-out also silences its connection for this long. It is under TCP's
+/// shortest time to retransmit, and the shortest time-out that the manual allows.
+pub const SILENCE: Duration = Duration::from_millis(150);
+/// How often a front that awaits answers shows that it runs.
+pub const PULSE: Duration = Duration::from_millis(50);
+/// An owner sends a long answer while less than this is untaken. A front that had to stop reading for them would stop
+/// everything behind them too.
+pub const WINDOW_BYTES: usize = 2 << 20;
+/// A reply beyond this is long.
+pub const SHORT_REPLY_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 64 << 10;
+const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
+
+/// What a reply takes of the window.
+#[inline]
+pub fn long_bytes(reply_bytes: usize) -> usize {
+    if reply_bytes > SHORT_REPLY_BYTES { reply_bytes } else { 0 }
+}
+
+pub struct Writer<'a> {
+    stream: &'a Stream,
+    /// For each piece.
+    patience: Option<Duration>,
+    pub output: BytesMut,
+}
+
+impl Writer<'_> {
+    pub fn new(stream: &Stream, patience: Option<Duration>) -> Writer<'_> {
+        Writer { stream, patience, output: BytesMut::new() }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= READ_BYTES
+    }
+
+    /// Writes the output, and then `rest`. A socket whose reader keeps up would take any amount at once.
+    pub async fn flush(&mut self, rest: &[u8]) -> Result<(), Failure> {
+        for bytes in [&self.output[..], rest] {
+            for (number, piece) in bytes.chunks(WRITTEN_BYTES_PER_TURN).enumerate() {
+                if number > 0 {
+                    next_turn().await;
+                }
+                match self.patience {
+                    None => self.stream.write_all(piece).await?,
+                    Some(patience) => {
+                        timeout(patience, self.stream.write_all(piece)).await.ok_or(Failure::NotReading)??
+                    }
+                }
+            }
+        }
+        self.output.clear();
+        if self.output.capacity() > 4 * READ_BYTES {
+            self.output = BytesMut::new();
+        }
+        Ok(())
+    }
+}
+
+pub struct Reader<'a, F> {
+    stream: &'a Stream,
+    /// Called whenever bytes come.
+    note_bytes: F,
+    input: BytesMut,
+    since_yield: usize,
+}
+
+impl<F: Fn()> Reader<'_, F> {
+    pub fn new(stream: &Stream, note_bytes: F) -> Reader<'_, F> {
+        Reader { stream, note_bytes, input: BytesMut::new(), since_yield: 0 }
+    }
+
+    /// Waits until the next message has begun to arrive, so that room can be made for it.
+    #[inline]
+    pub async fn head(&mut self) -> Result<Head, Failure> {
+        loop {
+            match wire::peek(&self.input) {
+                Some(head) => return Ok(head),
+                None => self.read().await?,
+            }
+        }
+    }
+
+    /// The whole of that message, after its length.
+    #[inline]
+    pub async fn body(&mut self) -> Result<BytesMut, Failure> {
+        loop {
+            match wire::take_body(&mut self.input)? {
+                Some(body) => return Ok(body),
+                None => self.read().await?,
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<(), Failure> {
+        if self.since_yield >= READ_BYTES {
+            self.since_yield = 0;
+            next_turn().await;
+        }
+        if self.input.capacity() - self.input.len() < wire::ROOM_TO_READ_BYTES {
+            self.input.reserve(READ_BYTES);
+        }
+        self.since_yield += self.stream.read(&mut self.input).await?;
+        (self.note_bytes)();
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! One order, and its answer.
+
+use bytes::Bytes;
+use tenure_commands::Access;
+use tenure_resp::Protocol;
+
+use crate::{PartitionId, Work};
+
+pub struct Order {
+    pub work: Work,
+    pub protocol: Protocol,
+    pub slot: u16,
+    pub partition: PartitionId,
+    /// A read sees the earlier writes of its session, even those that are not yet saved.
+    pub session: u64,
+    pub generation: u32,
+    /// Of a write that has been on a channel.
+    pub sending: Option<Sending>,
+}
+
+impl Order {
+    #[inline]
+    pub fn writes(&self) -> bool {
+        self.work.access() != Access::Read
+    }
+
+    /// Whether an earlier sending may have been applied.
+    pub fn is_repeat(&self) -> bool {
+        self.sending.is_some_and(|sending| sending.is_repeat)
+    }
+}
+
+/// S21: what a store knows a write by, so that it runs at most once (S18).
+#[derive(Clone, Copy)]
+pub struct Sending {
+    /// The channel that it was first sent on.
+    pub sender: u64,
+    pub number: u64,
+    pub first_sent_ms: u64,
+    pub is_repeat: bool,
+}
+
+/// How an attempt at an order ended.
+#[derive(Clone)]
+pub enum Answer {
+    /// It ran, or failed for a reason that another try would not cure.
+    Reply(Bytes),
+    /// Not applied, in any sending. The client should be told to try again with this error.
+    Refused(Bytes),
+    /// Not run, because it went to the wrong place or would have overtaken work that did.
+    Returned,
+    /// Not run, because its key was written while it was on its way, and its front did not vouch for it in time (S22).
+    Overtaken,
+    /// It may or may not have been applied.
+    Unknown,
+}
+
+/// An order of the owner's own node, which carries what its front needs to know when it is handed back.
+pub trait Ordered: 'static {
+    fn order(&self) -> &Order;
+    /// Whether its client's connection has closed.
+    fn is_abandoned(&self) -> bool;
+    /// A hint that it will soon be answered.
+    fn prefetch(&self);
+}
+
+pub struct Answered<O> {
+    pub ordered: Box<O>,
+    pub answer: Answer,
+    /// The reply is known to be no error. By now, looking would be a miss in the processor's cache.
+    pub has_succeeded: bool,
+    /// The content of the bulk string that the reply only begins.
+    pub long_value: Option<Box<Bytes>>,
+}
+
+impl<O> Answered<O> {
+    #[inline]
+    pub fn new(ordered: Box<O>, answer: Answer) -> Answered<O> {
+        Answered { ordered, answer, has_succeeded: false, long_value: None }
+    }
+}

@@ -1,0 +1,186 @@
+//! What can be done on one partition. It is plain data, so it can be sent to whichever node serves that.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tenure_commands::{Access, Call};
+use tenure_scripts::Eval;
+
+use crate::script_changes::ScriptChanges;
+
+/// A key's version, as it is put in replies between nodes.
+pub const VERSION_BYTES: usize = 16;
+const BYTES_PER_KEY: usize = 256;
+/// A store runs only what names a key, so scripts that have none name this. They cannot see it.
+const STAND_IN_KEY: &[u8] = b"";
+
+#[derive(Clone)]
+pub enum Work {
+    Call(Call),
+    /// A `GET` asked on behalf of several. The reply is the key's version, then the `GET`'s reply unless the
+    /// version is the `known` one.
+    Question(Box<Question>),
+    /// The reply is the version of each key of a `WATCH`.
+    Versions(Box<Call>),
+    Transaction(Arc<Transaction>),
+    Eval(Box<Eval>),
+    Listing(Listing),
+}
+
+const _: () = assert!(
+    size_of::<Work>() <= size_of::<Call>() + size_of::<usize>(),
+    "every request carries one, so box the rest"
+);
+
+#[derive(Clone)]
+pub struct Question {
+    pub get: Call,
+    pub known: Option<u128>,
+}
+
+impl Question {
+    /// Starts the reply, and no error does.
+    pub const VERSIONED: u8 = b'v';
+
+    /// Other reads can change with time alone, as `TTL` does.
+    #[inline]
+    pub fn can_ask(call: &Call) -> bool {
+        call.command().name == "get"
+    }
+}
+
+/// Work that names no key. Most lists or counts a partition's keys.
+#[derive(Clone, Copy)]
+pub enum Listing {
+    /// Replies as `TENURE.SCAN` does.
+    Scan { from_hash: u32, count: u32, kind: Option<u8> },
+    /// Replies as `TENURE.SNAPSHOT` does.
+    Snapshot { id: u64, from_hash: u32, count: u32 },
+    /// Replies with the number of keys in the partition.
+    Count,
+    /// Replies with the seconds for which clients of the partition's node keep a slot map.
+    MapLife,
+}
+
+pub enum Step {
+    Call(Call),
+    Eval(Box<Eval>),
+    Time,
+    /// A command that the client's own node has answered.
+    Answered(Bytes),
+}
+
+pub struct Transaction {
+    pub watched: Vec<(Bytes, u128)>,
+    pub steps: Vec<Step>,
+    /// Stays on the client's node.
+    pub script_changes: Option<ScriptChanges>,
+    /// The watched keys, then each step's. Empty if it has no step with a key.
+    keys: Vec<Bytes>,
+    needs_values: Vec<bool>,
+    access: Access,
+}
+
+impl Transaction {
+    pub fn new(watched: Vec<(Bytes, u128)>, steps: Vec<Step>) -> Transaction {
+        let mut keys: Vec<Bytes> = watched.iter().map(|(key, _)| key.clone()).collect();
+        let mut needs_values = vec![false; keys.len()];
+        let mut access = (!watched.is_empty()).then_some(Access::Read);
+        for step in &steps {
+            let (call, own) = match step {
+                Step::Call(call) => (call, call.access()),
+                Step::Eval(eval) => (&eval.call, eval.access()),
+                Step::Time | Step::Answered(_) => continue,
+            };
+            keys.extend((0..call.key_count()).map(|key| call.key_bytes(key)));
+            needs_values.extend((0..call.key_count()).map(|key| call.needs_value(key)));
+            access = Some(if access.is_none_or(|access| access == own) { own } else { Access::Update });
+        }
+        Transaction {
+            watched,
+            steps,
+            script_changes: None,
+            keys,
+            needs_values,
+            access: access.unwrap_or(Access::Read),
+        }
+    }
+}
+
+impl Work {
+    #[inline]
+    pub fn key_count(&self) -> usize {
+        match self {
+            Work::Call(call) => call.key_count(),
+            Work::Question(_) => 1,
+            Work::Versions(watch) => watch.key_count(),
+            Work::Transaction(transaction) => transaction.keys.len().max(1),
+            Work::Eval(eval) => eval.call.key_count().max(1),
+            Work::Listing(_) => 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn key(&self, key: usize) -> &[u8] {
+        let call = match self {
+            Work::Call(call) => call,
+            Work::Question(question) => &question.get,
+            Work::Versions(watch) => watch,
+            Work::Transaction(_) | Work::Eval(_) if self.is_keyless() => return STAND_IN_KEY,
+            Work::Transaction(transaction) => return &transaction.keys[key],
+            Work::Eval(eval) => &eval.call,
+            Work::Listing(_) => unreachable!("a listing has no keys"),
+        };
+        call.key(key)
+    }
+
+    /// The client's request, if the work is one.
+    pub fn request(&self) -> Option<&tenure_resp::Request> {
+        match self {
+            Work::Call(call) => Some(call.request()),
+            Work::Eval(eval) => Some(eval.call.request()),
+            _ => None,
+        }
+    }
+
+    /// Whether it names no key, and so can run in any slot.
+    #[inline]
+    pub fn is_keyless(&self) -> bool {
+        match self {
+            Work::Transaction(transaction) => transaction.keys.is_empty(),
+            Work::Eval(eval) => eval.call.key_count() == 0,
+            _ => false,
+        }
+    }
+
+    pub fn is_watched_transaction(&self) -> bool {
+        matches!(self, Work::Transaction(transaction) if !transaction.watched.is_empty())
+    }
+
+    /// What a store keeps about its keys, beyond what it keeps for any request.
+    #[inline]
+    pub fn bookkeeping_bytes(&self) -> usize {
+        self.key_count().saturating_sub(1) * BYTES_PER_KEY
+    }
+
+    pub fn needs_value(&self, key: usize) -> bool {
+        match self {
+            Work::Call(call) => call.needs_value(key),
+            Work::Question(_) => true,
+            _ if self.is_keyless() => false,
+            Work::Transaction(transaction) => transaction.needs_values[key],
+            Work::Eval(eval) => eval.source.is_ok(),
+            Work::Versions(_) | Work::Listing(_) => false,
+        }
+    }
+
+    #[inline]
+    pub fn access(&self) -> Access {
+        match self {
+            Work::Call(call) => call.access(),
+            Work::Transaction(transaction) => transaction.access,
+            Work::Eval(eval) => eval.access(),
+            Work::Question(_) | Work::Versions(_) | Work::Listing(_) => Access::Read,
+        }
+    }
+}

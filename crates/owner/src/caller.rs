@@ -1,0 +1,158 @@
+//! The owner's end of a channel.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use tenure_host::{Signal, end_of_turn, hooks};
+use tenure_orders::gauge::Charge;
+use tenure_orders::wire::{Permit, ToFront};
+use tenure_orders::{Answer, Order, PartitionId};
+
+use crate::fence::Rank;
+use crate::overtaking::Credit;
+use crate::replies::ReplyCharge;
+use crate::window::{Unsent, Window};
+
+/// S16: for each partition, the last generation of one front that had an order not answered with a reply.
+#[derive(Default)]
+pub struct ShutOut(RefCell<FxHashMap<PartitionId, u32>>);
+
+impl ShutOut {
+    #[inline]
+    pub fn includes(&self, order: &Order) -> bool {
+        self.0.borrow().get(&order.partition) == Some(&order.generation) && !hooks::sabotaged("S16.order")
+    }
+
+    pub fn add(&self, order: &Order) {
+        self.0.borrow_mut().insert(order.partition, order.generation);
+    }
+}
+
+/// A caller's order.
+pub struct Remote {
+    pub order: Order,
+    pub id: u32,
+    pub permit: Option<Permit>,
+    pub caller: Rc<Caller>,
+    pub _charge: Charge,
+}
+
+impl Remote {
+    #[inline]
+    pub fn answer(&self, answer: Answer, charge: Option<ReplyCharge>) {
+        let caller = &self.caller;
+        if !caller.is_open() {
+            return;
+        }
+        let passed = caller.window.borrow_mut().hold(Unsent {
+            id: self.id,
+            session: self.order.session,
+            answer,
+            charge,
+        });
+        match passed {
+            Some(unsent) => caller.send_answer(unsent),
+            None => {
+                caller.move_window(|_| ());
+                caller.activity.notify();
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Caller {
+    /// Known from its first message, as is the sender of its writes.
+    pub rank: OnceCell<Rank>,
+    pub sender: Cell<u64>,
+    pub shut_out: ShutOut,
+    pub credit: Credit,
+    pub window: RefCell<Window>,
+    outgoing: RefCell<Vec<ToFront>>,
+    /// A batch is to be sent even if it has nothing but the owner's state.
+    is_state_due: Cell<bool>,
+    /// Of the replies in `outgoing` that are too short to be charged.
+    pub outgoing_bytes: Cell<usize>,
+    /// For the longer replies that have not been written, each with its order's id, oldest first.
+    unwritten: RefCell<VecDeque<(u32, ReplyCharge)>>,
+    /// Notified when a batch falls due, when it is taken, and when a long answer is held.
+    pub activity: Signal,
+    is_closed: Cell<bool>,
+}
+
+impl Caller {
+    pub fn is_open(&self) -> bool {
+        !self.is_closed.get()
+    }
+
+    /// Of its front, in the table of recent writes. Zero is the neighbour's.
+    #[inline]
+    pub fn name(&self) -> u32 {
+        self.rank.get().map_or(0, |rank| rank.front as u32) | 1
+    }
+
+    #[inline]
+    pub fn tell_state(&self) {
+        if !self.is_state_due.replace(true) {
+            self.activity.notify();
+        }
+    }
+
+    #[inline]
+    pub fn push(&self, message: ToFront) {
+        self.outgoing.borrow_mut().push(message);
+        self.tell_state();
+    }
+
+    #[inline]
+    fn send_answer(&self, Unsent { id, answer, charge, .. }: Unsent) {
+        match (charge, &answer) {
+            (Some(charge), _) => self.unwritten.borrow_mut().push_back((id, charge)),
+            (None, Answer::Reply(reply)) => self.outgoing_bytes.update(|bytes| bytes + reply.len()),
+            (None, _) => {}
+        }
+        self.push(ToFront::Answer { id, answer });
+    }
+
+    /// Sends the answers that the window lets go after `change`.
+    pub fn move_window(&self, change: impl FnOnce(&mut Window)) {
+        let mut window = self.window.borrow_mut();
+        change(&mut window);
+        while let Some(unsent) = window.release() {
+            self.send_answer(unsent);
+        }
+    }
+
+    /// Whether any that are charged have not been written.
+    pub fn holds_replies(&self) -> bool {
+        !self.unwritten.borrow().is_empty() || self.window.borrow().holds_any()
+    }
+
+    /// Waits for messages, and then for the end of the turn, so that they travel together.
+    pub async fn next_batch(&self, batch: &mut Vec<ToFront>) {
+        self.activity.until(|| self.is_state_due.get()).await;
+        end_of_turn().await;
+        std::mem::swap(batch, &mut self.outgoing.borrow_mut());
+        self.is_state_due.set(false);
+        self.outgoing_bytes.set(0);
+        self.activity.notify();
+    }
+
+    /// An id is not used again before its answer has been written.
+    #[inline]
+    pub fn note_written(&self, message: &ToFront) {
+        if let ToFront::Answer { id, .. } = message {
+            self.unwritten.borrow_mut().pop_front_if(|(first, _)| first == id);
+        }
+    }
+
+    /// Frees its replies now, because its orders may keep the rest for a while.
+    pub fn close(&self) {
+        self.is_closed.set(true);
+        self.outgoing.take();
+        self.unwritten.take();
+        self.window.take();
+    }
+}

@@ -1,0 +1,193 @@
+//! Applying work to its keys, in slices if it is long.
+
+use bytes::{Bytes, BytesMut};
+use tenure_commands::{Access, Entry, Keyspace, Sequence, Stopped, answer_time};
+use tenure_orders::{Question, Step, Transaction, Work};
+use tenure_resp::Reply;
+use tenure_scripts::Run;
+use tenure_store::Keys;
+
+/// Replies of a transaction that come after this many bytes are replaced by errors.
+const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
+const REPLY_LEFT_OUT: &[u8] =
+    b"-ERR the command ran, but the transaction's reply is over the limit of 64 MiB\r\n";
+
+/// How far an execution that takes several slices has come.
+#[derive(Default)]
+pub struct Progress {
+    /// Between slices.
+    pub reply: BytesMut,
+    sequence: Sequence,
+    script: Option<Box<Run>>,
+    step: usize,
+    first_key: usize,
+    /// Where the step's own reply starts.
+    step_start: usize,
+}
+
+/// Returns how far it came, if it had to stop. To go on, call it with that and the same reply.
+#[inline]
+pub fn execute(
+    work: &Work,
+    keys: &mut Keys<'_>,
+    max_value_bytes: usize,
+    reply: &mut Reply<'_>,
+    progress: Option<Box<Progress>>,
+) -> Option<Box<Progress>> {
+    let keys = &mut StoreKeys { keys, max_value_bytes };
+    match work {
+        Work::Call(call) if call.is_light() => call.execute(keys, reply),
+        Work::Call(call) => {
+            return in_slices(keys, reply, progress, |keys, reply, progress| {
+                progress.sequence.run_alone(call, keys, reply)
+            });
+        }
+        Work::Transaction(transaction) => {
+            return in_slices(keys, reply, progress, |keys, reply, progress| {
+                run_transaction(transaction, keys, reply, progress)
+            });
+        }
+        Work::Eval(eval) => {
+            return in_slices(keys, reply, progress, |keys, reply, progress| {
+                progress.script.get_or_insert_default().run(eval, keys, 0, seed, reply)
+            });
+        }
+        Work::Question(question) => {
+            let version = keys.keys.version(0);
+            reply.raw(&[Question::VERSIONED]);
+            reply.raw(&version.to_le_bytes());
+            if question.known != Some(version) || keys.get(0).is_none() {
+                question.get.execute(keys, reply);
+            }
+        }
+        Work::Versions(watch) => {
+            reply.bulk(
+                (0..watch.key_count())
+                    .flat_map(|key| keys.keys.version(key).to_le_bytes())
+                    .collect::<Vec<_>>(),
+            );
+        }
+        Work::Listing(_) => unreachable!("a listing is not given to the store"),
+    }
+    None
+}
+
+fn run_transaction(
+    transaction: &Transaction,
+    keys: &mut StoreKeys,
+    reply: &mut Reply<'_>,
+    progress: &mut Progress,
+) -> Result<(), Stopped> {
+    let Progress { sequence, script, step: done, first_key, step_start, .. } = progress;
+    if reply.position() == 0 {
+        if transaction
+            .watched
+            .iter()
+            .enumerate()
+            .any(|(key, (_, version))| keys.keys.version(key) != *version)
+        {
+            reply.null_array();
+            return Ok(());
+        }
+        reply.array(transaction.steps.len());
+        (*first_key, *step_start) = (transaction.watched.len(), reply.position());
+    }
+    for step in &transaction.steps[*done..] {
+        let is_over_limit = *step_start > TRANSACTION_REPLY_BYTES;
+        match step {
+            Step::Answered(encoded) => reply.raw(encoded),
+            Step::Time => answer_time(keys.now_ms(), reply),
+            Step::Call(call) => {
+                if !is_over_limit || call.access() != Access::Read {
+                    sequence.run(call, keys, *first_key, reply)?;
+                }
+                *first_key += call.key_count();
+            }
+            Step::Eval(eval) => {
+                sequence.finish(keys, reply.position())?;
+                script.get_or_insert_default().run(eval, keys, *first_key, seed, reply)?;
+                *first_key += eval.call.key_count();
+            }
+        }
+        if is_over_limit {
+            reply.rewind(*step_start);
+            reply.raw(REPLY_LEFT_OUT);
+        }
+        (*done, *step_start) = (*done + 1, reply.position());
+    }
+    sequence.finish(keys, reply.position())
+}
+
+fn seed() -> u64 {
+    tenure_host::random() as u64
+}
+
+#[inline(never)]
+fn in_slices(
+    keys: &mut StoreKeys,
+    reply: &mut Reply<'_>,
+    progress: Option<Box<Progress>>,
+    slice: impl FnOnce(&mut StoreKeys, &mut Reply<'_>, &mut Progress) -> Result<(), Stopped>,
+) -> Option<Box<Progress>> {
+    let mut progress = progress.map_or_else(Progress::default, |progress| *progress);
+    let Stopped = slice(keys, reply, &mut progress).err()?;
+    if let Some(error) = progress.script.as_ref().and_then(|script| script.overrun()) {
+        keys.keys.undo();
+        reply.rewind(0);
+        reply.error(error);
+        return None;
+    }
+    Some(Box::new(progress))
+}
+
+struct StoreKeys<'a, 'b> {
+    keys: &'a mut Keys<'b>,
+    max_value_bytes: usize,
+}
+
+impl Keyspace for StoreKeys<'_, '_> {
+    fn now_ms(&self) -> u64 {
+        self.keys.now_ms()
+    }
+
+    fn has_passed(&self, deadline_ms: u64) -> bool {
+        self.keys.has_passed(deadline_ms)
+    }
+
+    fn get(&self, key: usize) -> Option<Entry<'_>> {
+        let entry = self.keys.get(key)?;
+        Some(Entry { kind: entry.kind, deadline_ms: entry.deadline_ms, value: entry.value })
+    }
+
+    fn bytes(&self, key: usize) -> Bytes {
+        self.keys.bytes(key)
+    }
+
+    fn take(&mut self, key: usize) -> Option<BytesMut> {
+        self.keys.take(key)
+    }
+
+    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+        self.keys.put(key, kind, deadline_ms, value);
+    }
+
+    fn delete(&mut self, key: usize) {
+        self.keys.delete(key);
+    }
+
+    fn version(&self, key: usize) -> u128 {
+        self.keys.load_version(key)
+    }
+
+    fn max_value_bytes(&self) -> usize {
+        self.max_value_bytes
+    }
+
+    fn random(&self) -> u64 {
+        seed()
+    }
+
+    fn must_stop(&mut self, held_bytes: usize) -> bool {
+        self.keys.must_stop(held_bytes)
+    }
+}

@@ -1,0 +1,275 @@
+//! An order in the store, which calls back to have it executed and answered.
+
+use std::borrow::Cow;
+use std::rc::{Rc, Weak};
+
+use bytes::{Bytes, BytesMut};
+use tenure_commands::{Access, STRING};
+use tenure_host::{prefetch, spawn};
+use tenure_orders::{Answer, Answered, Order, Ordered, Work};
+use tenure_resp::Reply;
+use tenure_store::{BUDGET_BYTES, Keys, Outcome, Receipt, Refusal, Sending};
+
+use crate::caller::{Remote, ShutOut};
+use crate::execution::{Progress, execute};
+use crate::owner::{Neighbour, Owner};
+use crate::replies::ReplyCharge;
+
+const LONG_REPLY_BYTES: usize = 8 << 20;
+const FORGOTTEN: Bytes =
+    Bytes::from_static(b"-UNKNOWN the write's receipt is no longer kept; it may have been applied\r\n");
+
+/// An order, and who gets its answer.
+pub enum Source<N: Neighbour> {
+    Neighbour(Box<N::Ordered>),
+    Caller(Box<Remote>),
+}
+
+impl<N: Neighbour> Source<N> {
+    #[inline(always)]
+    pub fn order(&self) -> &Order {
+        match self {
+            Source::Neighbour(ordered) => ordered.order(),
+            Source::Caller(remote) => &remote.order,
+        }
+    }
+}
+
+/// What an execution has made.
+#[derive(Default)]
+struct Made {
+    /// `None` if it was skipped.
+    reply: Option<Bytes>,
+    has_succeeded: bool,
+    long_value: Option<Box<Bytes>>,
+    charge: Option<ReplyCharge>,
+}
+
+pub struct Job<N: Neighbour> {
+    owner: Weak<Owner<N>>,
+    source: Source<N>,
+    made: Made,
+}
+
+impl<N: Neighbour> Owner<N> {
+    /// The store runs the orders of each key in the order of these calls.
+    #[inline]
+    pub(crate) fn submit(self: &Rc<Self>, source: Source<N>) {
+        if let Work::Listing(listing) = source.order().work {
+            return spawn(self.clone().list(source, listing));
+        }
+        self.store.submit(
+            source.order().partition,
+            Job { owner: Rc::downgrade(self), source, made: Made::default() },
+        );
+    }
+
+    /// S16: not if it could overtake an order that will be sent again, or its front may have given up on it.
+    #[inline]
+    pub(crate) fn may_run(&self, source: &Source<N>) -> bool {
+        let has_permit = !matches!(source, Source::Caller(remote) if !self.fences.honours(remote));
+        has_permit && !self.shut_out_of(source).includes(source.order())
+    }
+
+    #[inline]
+    fn shut_out_of<'a>(&'a self, source: &'a Source<N>) -> &'a ShutOut {
+        match source {
+            Source::Neighbour(_) => &self.shut_out,
+            Source::Caller(remote) => &remote.caller.shut_out,
+        }
+    }
+
+    pub(crate) fn answer(&self, source: Source<N>, answer: Answer) {
+        self.answer_with(source, answer, Made::default());
+    }
+
+    #[inline]
+    fn answer_with(&self, source: Source<N>, answer: Answer, made: Made) {
+        if !matches!(answer, Answer::Reply(_)) {
+            self.shut_out_of(&source).add(source.order());
+        }
+        let Made { has_succeeded, long_value, charge, .. } = made;
+        match source {
+            Source::Neighbour(ordered) => {
+                self.answer_neighbour(Answered { ordered, answer, has_succeeded, long_value }, charge)
+            }
+            Source::Caller(remote) => {
+                let charge = match &answer {
+                    Answer::Reply(reply) => charge.or_else(|| self.replies.charge(reply.len())),
+                    _ => None,
+                };
+                remote.answer(answer, charge)
+            }
+        }
+    }
+
+    pub(crate) fn answer_to(&self, refusal: &Refusal) -> Answer {
+        let reply = self.scratch.error(refusal);
+        if matches!(refusal, Refusal::Busy(_)) { Answer::Refused(reply) } else { Answer::Reply(reply) }
+    }
+
+    #[inline]
+    fn made(&self, reply: Bytes, long_value: Option<Box<Bytes>>) -> Made {
+        let charge = self.replies.charge(reply.len() + long_value.as_ref().map_or(0, |value| value.len()));
+        Made { has_succeeded: !reply.starts_with(b"-"), reply: Some(reply), long_value, charge }
+    }
+}
+
+impl<N: Neighbour> tenure_store::Operation for Job<N> {
+    #[inline]
+    fn key_count(&self) -> usize {
+        self.source.order().work.key_count()
+    }
+
+    #[inline(always)]
+    fn key(&self, key: usize) -> &[u8] {
+        self.source.order().work.key(key)
+    }
+
+    #[inline]
+    fn access(&self) -> tenure_store::Access {
+        match self.source.order().work.access() {
+            Access::Read => tenure_store::Access::Read,
+            Access::Overwrite => tenure_store::Access::Overwrite,
+            Access::Update => tenure_store::Access::Update,
+        }
+    }
+
+    fn needs_value(&self, key: usize) -> bool {
+        self.source.order().work.needs_value(key)
+    }
+
+    fn session(&self) -> u64 {
+        self.source.order().session
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        match &self.source {
+            Source::Neighbour(ordered) => prefetch(&**ordered),
+            Source::Caller(remote) => prefetch(&**remote),
+        }
+    }
+
+    #[inline]
+    fn prefetch_further(&self) {
+        if let Source::Neighbour(ordered) = &self.source {
+            ordered.prefetch();
+        }
+    }
+
+    fn execute(&mut self, keys: &mut Keys<'_>) {
+        self.forget_reply();
+        let (source, progress) = (&self.source, keys.resume());
+        let Some(owner) = self.owner.upgrade() else { return keys.undo() };
+        let (order, mut long_value) = (source.order(), None);
+        if !owner.may_run(source) {
+            owner.shut_out_of(source).add(order);
+            return keys.undo();
+        }
+        let is_abandoned = match source {
+            Source::Neighbour(ordered) => ordered.is_abandoned(),
+            Source::Caller(remote) => !remote.caller.is_open(),
+        };
+        let reply = if is_abandoned && !order.writes() {
+            Bytes::new()
+        } else if let Some((STRING, value)) = keys.share()
+            && matches!((source, &order.work), (Source::Neighbour(_), Work::Call(call)) if call.command().name == "get")
+        {
+            owner
+                .scratch
+                .encode(order.protocol, |reply| reply.bulk_header(long_value.insert(Box::new(value)).len()))
+        } else if let Some(progress) = progress {
+            resume(order, owner.max_value_bytes, keys, progress)
+        } else {
+            let mut stopped = None;
+            let reply = owner.scratch.encode(order.protocol, |reply| {
+                stopped = execute(&order.work, keys, owner.max_value_bytes, reply, None);
+            });
+            match stopped {
+                None => reply,
+                Some(progress) => suspend(keys, progress, reply.into()),
+            }
+        };
+        self.made = owner.made(reply, long_value);
+    }
+
+    fn reply_bytes(&self) -> usize {
+        self.made.charge.as_ref().map_or(0, ReplyCharge::bytes)
+    }
+
+    #[inline]
+    fn forget_reply(&mut self) {
+        self.made = Made::default();
+    }
+
+    #[inline]
+    fn sending(&self) -> Option<Sending> {
+        let order = self.source.order();
+        // A tool's own sender wins, since the tool may send the write again by another way.
+        if let Work::Call(call) = &order.work
+            && let Some([sender, number, first_sent_ms, answered_below, repeats]) = call.sending()
+        {
+            return Some(Sending {
+                sender,
+                number,
+                first_sent_ms,
+                answered_below,
+                is_repeat: repeats > 0 || order.is_repeat(),
+            });
+        }
+        let tenure_orders::Sending { sender, number, first_sent_ms, is_repeat } = order.sending?;
+        Some(Sending { sender, number, first_sent_ms, is_repeat, answered_below: 0 })
+    }
+
+    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+        self.made.reply.as_deref().map(Cow::from)
+    }
+
+    fn replay(&mut self, receipt: Receipt) {
+        let Some(owner) = self.owner.upgrade() else { return };
+        let reply = match receipt {
+            Receipt::Reply(reply) => reply,
+            Receipt::Refusal(text) => owner.scratch.error(text),
+            Receipt::Forgotten => FORGOTTEN,
+        };
+        self.made = owner.made(reply, None);
+    }
+
+    #[inline]
+    fn finish(mut self, outcome: Outcome) {
+        let Some(owner) = self.owner.upgrade() else { return };
+        let answer = match (outcome, self.made.reply.take()) {
+            (Outcome::Done, Some(reply)) => {
+                return owner.answer_with(self.source, Answer::Reply(reply), self.made);
+            }
+            (Outcome::Done | Outcome::NotOwner, _) => Answer::Returned,
+            (Outcome::Refused(refusal), _) => owner.answer_to(&refusal),
+            (Outcome::Unknown, _) => Answer::Unknown,
+        };
+        owner.answer(self.source, answer);
+    }
+}
+
+/// Runs a later slice of an execution, whose reply has left the scratch buffer.
+#[cold]
+fn resume(order: &Order, max_value_bytes: usize, keys: &mut Keys<'_>, mut progress: Box<Progress>) -> Bytes {
+    let mut output = std::mem::take(&mut progress.reply);
+    if output.len() > LONG_REPLY_BYTES && output.capacity() < BUDGET_BYTES {
+        // Growing later would copy it all in one step. Pages that stay untouched cost nothing.
+        output.reserve(BUDGET_BYTES - output.len());
+    }
+    let reply = &mut Reply::new(&mut output, order.protocol);
+    match execute(&order.work, keys, max_value_bytes, reply, Some(progress)) {
+        None => Vec::from(output).into_boxed_slice().into(),
+        Some(progress) => suspend(keys, progress, output),
+    }
+}
+
+/// Returns a stand-in for the reply, which a later execution replaces.
+#[cold]
+fn suspend(keys: &mut Keys<'_>, mut progress: Box<Progress>, reply: BytesMut) -> Bytes {
+    progress.reply = reply;
+    keys.suspend(progress);
+    Bytes::new()
+}

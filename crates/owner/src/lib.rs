@@ -1,0 +1,27 @@
+//! The owner: runs fronts' orders in a node's store, and answers them. It knows nothing of clients or of routes.
+//!
+//! The node's own front is its [`Neighbour`], and hands it batches. Any other is a **caller**, on a channel.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `serving`, `caller`, `window` | Reads a caller's orders as there is room, and writes their answers |
+//! | `overtaking`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
+//! | `job`, `listing` | Has the store run an order |
+//! | `execution` | Applies its work to its keys |
+//! | `fence` | Voids the writes that their front may have given up on |
+//! | `replies` | Stops the store from making replies while too many have not left |
+
+mod caller;
+mod execution;
+mod fence;
+mod job;
+mod listing;
+mod overtaking;
+mod owner;
+mod recent_writes;
+mod replies;
+mod serving;
+mod window;
+
+pub use job::Job;
+pub use owner::{Neighbour, Owner};

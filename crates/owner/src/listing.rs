@@ -1,0 +1,94 @@
+//! Orders that name no key.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_commands::type_of;
+use tenure_host::timeout;
+use tenure_orders::gauge::Charge;
+use tenure_orders::{Answer, Listing, PartitionId};
+use tenure_resp::Protocol;
+use tenure_store::{Length, ScanError};
+
+use crate::job::Source;
+use crate::owner::{Neighbour, Owner};
+
+const LONGEST_SCAN_BYTES: usize = 2 << 20;
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+const NO_ROOM_FOR_PAGE: Bytes =
+    Bytes::from_static(b"-TRYAGAIN the node holds too many replies; nothing was changed\r\n");
+
+impl<N: Neighbour> Owner<N> {
+    pub(crate) async fn list(self: Rc<Self>, source: Source<N>, listing: Listing) {
+        let most_bytes = match listing {
+            Listing::Count | Listing::MapLife => 0,
+            Listing::Scan { count, .. } => {
+                LONGEST_SCAN_BYTES.min(count as usize * self.store.limits().key_bytes)
+            }
+            Listing::Snapshot { .. } => self.max_value_bytes,
+        };
+        let Some(_room) = self.room_for_page(most_bytes).await else {
+            return self.answer(source, Answer::Refused(NO_ROOM_FOR_PAGE));
+        };
+        let answer = match self.run_listing(source.order().partition, listing).await {
+            Ok(reply) => Answer::Reply(reply),
+            Err(ScanError::NotOwner) => Answer::Returned,
+            Err(ScanError::Refused(refusal)) => self.answer_to(&refusal),
+        };
+        self.answer(source, answer);
+    }
+
+    /// A listing is no job of the store, so it waits here as a job would there. `None` if that took too long.
+    async fn room_for_page(&self, bytes: usize) -> Option<Charge> {
+        let wait = async {
+            let (room, outlet) = (self.pages.reserve(bytes).await, self.store.outlet());
+            if let Some(length) = Length::of(bytes).filter(|&length| outlet.is_shut(length)) {
+                outlet.opening(length).await;
+            }
+            room
+        };
+        timeout(PAGE_PATIENCE, wait).await
+    }
+
+    async fn run_listing(&self, partition: PartitionId, listing: Listing) -> Result<Bytes, ScanError> {
+        let cursor = |next_hash: Option<u32>| next_hash.map_or(-1, i64::from);
+        Ok(match listing {
+            Listing::Count => {
+                let count = self.store.key_count(partition).await?;
+                self.scratch.encode(Protocol::Resp2, |reply| reply.integer(count as i64))
+            }
+            Listing::MapLife => {
+                let life = self.neighbour.map_life();
+                self.scratch.encode(Protocol::Resp2, |reply| reply.integer(life.as_secs() as i64))
+            }
+            Listing::Scan { from_hash, count, kind } => {
+                let (mut keys, next_hash) = self.store.scan(partition, from_hash, count as usize).await?;
+                keys.retain(|(_, found)| kind.is_none_or(|kind| kind == type_of(*found)));
+                self.scratch.encode(Protocol::Resp2, |reply| {
+                    reply.array(3);
+                    reply.integer(i64::from(self.layout.slots_of(partition).end - 1));
+                    reply.integer(cursor(next_hash));
+                    reply.array(keys.len());
+                    keys.iter().for_each(|(key, _)| reply.bulk(key));
+                })
+            }
+            Listing::Snapshot { id, from_hash, count } => {
+                let page = self.store.read_pinned(partition, id, from_hash, count as usize).await?;
+                self.scratch.encode(Protocol::Resp2, |reply| {
+                    let Some((entries, next_hash)) = page else { return reply.null() };
+                    reply.array(2);
+                    reply.integer(cursor(next_hash));
+                    reply.array(entries.len());
+                    for (key, value) in entries {
+                        reply.array(4);
+                        reply.bulk(key);
+                        reply.integer(value.kind.into());
+                        reply.integer(value.deadline_ms.unwrap_or(0) as i64);
+                        reply.bulk(value.bytes);
+                    }
+                })
+            }
+        })
+    }
+}

@@ -1,0 +1,177 @@
+//! S22: a caller's write does not run behind one that its client may have made after giving up on it.
+//!
+//! Its front says when it last saw the client there, by this node's clock: the last reading that it had heard. Whatever
+//! the client wrote after hanging up came here later. So if the write's key has been written since by another way, and the
+//! write is old enough for a time-out, it is **doubted**. It keeps its place, later orders of its keys wait behind it, and its
+//! front is asked for its **word**. If the client is still there then, it has written nothing that is ahead.
+//!
+//! A front whose machine was paused may not know how old its writes are. So after a silence its times count for nothing,
+//! until it has given a word, before which it looks at other machines' clocks.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use tenure_host::{Instant, Signal, end_of_turn, hooks, now, timeout};
+use tenure_orders::link::SILENCE;
+use tenure_orders::wire::ToFront;
+use tenure_orders::{Answer, Order};
+
+use crate::caller::Remote;
+use crate::job::Source;
+use crate::owner::{Neighbour, Owner};
+use crate::recent_writes::hashes;
+
+/// For a hang-up that is on its way, or in a turn that has begun.
+const MARGIN: Duration = Duration::from_millis(50);
+/// The longest that a key waits for a word.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct Doubt {
+    asked_at: Instant,
+    is_wanted: Cell<Option<bool>>,
+}
+
+/// How far one caller is believed.
+#[derive(Default)]
+pub struct Credit {
+    heard_at: Cell<Option<Instant>>,
+    /// From the start of the first silence that no word has followed, to the end of the last.
+    silent: Cell<Option<(Instant, Instant)>>,
+    unanswered: RefCell<VecDeque<Rc<Doubt>>>,
+    /// Its latest word took too long, so no key waits for the next.
+    is_slow: Cell<bool>,
+}
+
+impl Credit {
+    pub fn note_bytes(&self) {
+        let now = now();
+        if let Some(last) = self.heard_at.replace(Some(now)).filter(|&last| now >= last + SILENCE) {
+            self.silent.update(|silent| Some((silent.map_or(last, |(began, _)| began), now)));
+        }
+    }
+
+    pub fn has_heard_since(&self, moment: Instant) -> bool {
+        self.heard_at.get().is_some_and(|at| at >= moment)
+    }
+
+    pub fn note_word(&self, is_wanted: bool) {
+        let Some(doubt) = self.unanswered.borrow_mut().pop_front() else { return };
+        doubt.is_wanted.set(Some(is_wanted));
+        self.is_slow.set(doubt.asked_at.elapsed() >= PATIENCE);
+        self.silent.update(|silent| silent.filter(|&(_, ended)| doubt.asked_at < ended));
+    }
+}
+
+type Held<N> = (Source<N>, Option<Rc<Doubt>>);
+
+/// Doubted writes, and the orders behind them.
+pub struct Waiting<N: Neighbour> {
+    orders: RefCell<Vec<Held<N>>>,
+    /// Each of their keys, by itself and with its order's session.
+    marks: RefCell<FxHashSet<(u64, Option<u64>)>>,
+    pub changed: Signal,
+}
+
+impl<N: Neighbour> Default for Waiting<N> {
+    fn default() -> Waiting<N> {
+        Waiting { orders: RefCell::default(), marks: RefCell::default(), changed: Signal::default() }
+    }
+}
+
+impl<N: Neighbour> Waiting<N> {
+    /// A read may pass the writes of other sessions.
+    #[inline]
+    fn bars(&self, order: &Order) -> bool {
+        let marks = self.marks.borrow();
+        !marks.is_empty()
+            && hashes(order).any(|hash| marks.contains(&(hash, (!order.writes()).then_some(order.session))))
+    }
+
+    #[cold]
+    fn add(&self, source: Source<N>, doubt: Option<Rc<Doubt>>) {
+        let order = source.order();
+        self.marks
+            .borrow_mut()
+            .extend(hashes(order).flat_map(|hash| [(hash, None), (hash, Some(order.session))]));
+        self.orders.borrow_mut().push((source, doubt));
+    }
+}
+
+impl<N: Neighbour> Owner<N> {
+    /// Gives an order its place among those of its keys.
+    #[inline]
+    pub(crate) fn admit(self: &Rc<Self>, source: Source<N>) {
+        let (sender, doubt) = match &source {
+            Source::Neighbour(_) => (0, None),
+            Source::Caller(remote) => {
+                (remote.caller.name(), self.is_overtaken(remote).then(|| self.doubt(remote)))
+            }
+        };
+        self.recent_writes.note(source.order(), sender);
+        self.go_on(source, doubt);
+    }
+
+    #[inline]
+    fn is_overtaken(&self, remote: &Remote) -> bool {
+        let Some(permit) = remote.permit else { return false };
+        let seen_at = match remote.caller.credit.silent.get() {
+            Some((began, _)) => began.min(permit.seen_at),
+            None if now() < permit.young_until => return false,
+            None => permit.seen_at,
+        };
+        let since = Instant(seen_at.0.saturating_sub(MARGIN.as_nanos() as u64));
+        self.recent_writes.has_other_since(&remote.order, remote.caller.name(), since)
+            && !hooks::sabotaged("S22")
+    }
+
+    #[cold]
+    fn doubt(&self, remote: &Remote) -> Rc<Doubt> {
+        hooks::probe("owner: a write found its key written meanwhile");
+        let doubt = Rc::new(Doubt { asked_at: now(), is_wanted: Cell::new(None) });
+        remote.caller.credit.unanswered.borrow_mut().push_back(doubt.clone());
+        remote.caller.push(ToFront::Doubt { id: remote.id });
+        self.waiting.changed.notify();
+        doubt
+    }
+
+    #[inline]
+    fn go_on(self: &Rc<Self>, source: Source<N>, doubt: Option<Rc<Doubt>>) {
+        if let (Some(pending), Source::Caller(remote)) = (&doubt, &source) {
+            let (caller, is_overdue) = (&remote.caller, pending.asked_at.elapsed() >= PATIENCE);
+            match pending.is_wanted.get() {
+                Some(true) => {}
+                Some(false) => return self.answer(source, Answer::Returned),
+                None if !caller.is_open() || !self.may_run(&source) => {
+                    return self.answer(source, Answer::Returned);
+                }
+                None if is_overdue || caller.credit.is_slow.get() => {
+                    hooks::probe("owner: a front's word did not come in time");
+                    caller.credit.is_slow.set(true);
+                    return self.answer(source, Answer::Overtaken);
+                }
+                None => return self.waiting.add(source, doubt),
+            }
+        }
+        if self.waiting.bars(source.order()) { self.waiting.add(source, None) } else { self.submit(source) }
+    }
+
+    pub(crate) async fn release_waiting(self: Rc<Self>) {
+        let Waiting { orders, marks, changed } = &self.waiting;
+        loop {
+            // The first one is always doubted, since it waits for no other.
+            let first = orders.borrow().first().and_then(|(_, doubt)| Some(doubt.as_ref()?.asked_at));
+            match first {
+                Some(asked_at) => {
+                    _ = timeout(PATIENCE.saturating_sub(asked_at.elapsed()), changed.notified()).await
+                }
+                None => changed.notified().await,
+            }
+            end_of_turn().await;
+            marks.take();
+            orders.take().into_iter().for_each(|(source, doubt)| self.go_on(source, doubt));
+        }
+    }
+}

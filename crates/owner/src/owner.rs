@@ -1,0 +1,125 @@
+//! An owner's state, and its dealings with the front of its own node.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Signal, TimeSlice, spawn};
+use tenure_orders::gauge::Gauge;
+use tenure_orders::{Answered, Layout, Ordered, PartitionId, Scratch};
+use tenure_store::Store;
+
+use crate::caller::ShutOut;
+use crate::fence::Fences;
+use crate::job::{Job, Source};
+use crate::overtaking::Waiting;
+use crate::recent_writes::RecentWrites;
+use crate::replies::{Replies, ReplyCharge};
+
+/// For each size of request.
+const ORDER_BYTES: [usize; 3] = [16 << 20, 8 << 20, 32 << 20];
+const PAGE_BYTES: [usize; 3] = [4 << 20, 12 << 20, 32 << 20];
+
+/// The front of an owner's own node.
+pub trait Neighbour: 'static {
+    type Ordered: Ordered;
+    /// Empties the batch.
+    fn settle(&self, batch: &mut Vec<Answered<Self::Ordered>>);
+    /// See [`tenure_orders::Listing::MapLife`].
+    fn map_life(&self) -> Duration;
+    /// A caller's routes, which are of this plan, count the node dead.
+    fn note_replaced(&self, plan_version: u64);
+}
+
+pub struct Owner<N: Neighbour> {
+    pub store: Store<Job<N>>,
+    pub neighbour: N,
+    pub(crate) layout: Layout,
+    pub(crate) max_value_bytes: usize,
+    pub(crate) scratch: Scratch,
+    pub(crate) fences: Fences,
+    pub(crate) recent_writes: RecentWrites,
+    pub(crate) waiting: Waiting<N>,
+    /// Callers' orders have their own gauge, since two nodes' clients may each wait for the other node.
+    pub(crate) orders: Rc<Gauge>,
+    /// The replies of listings, while they are being made.
+    pub(crate) pages: Rc<Gauge>,
+    pub(crate) replies: Rc<Replies>,
+    /// One for all callers, so that a turn does not grow with the fleet.
+    pub(crate) receiving: TimeSlice,
+    /// The rest is for the neighbour.
+    pub(crate) shut_out: ShutOut,
+    answers: RefCell<Vec<Answered<N::Ordered>>>,
+    charges: RefCell<Vec<ReplyCharge>>,
+    has_answers: Signal,
+    owes_answers: Cell<bool>,
+}
+
+impl<N: Neighbour> Owner<N> {
+    pub fn start(store: Store<Job<N>>, layout: Layout, neighbour: N) -> Rc<Owner<N>> {
+        let owner = Rc::new(Owner {
+            max_value_bytes: store.limits().value_bytes,
+            scratch: Scratch::default(),
+            fences: Fences::new(layout.partitions),
+            recent_writes: RecentWrites::new(layout.partitions),
+            waiting: Waiting::default(),
+            orders: Gauge::new(ORDER_BYTES),
+            pages: Gauge::new(PAGE_BYTES),
+            replies: Replies::new(store.outlet()),
+            receiving: TimeSlice::default(),
+            shut_out: ShutOut::default(),
+            answers: RefCell::default(),
+            charges: RefCell::default(),
+            has_answers: Signal::default(),
+            owes_answers: Cell::new(false),
+            store,
+            neighbour,
+            layout,
+        });
+        spawn(owner.clone().hand_back_answers());
+        spawn(owner.clone().release_waiting());
+        owner
+    }
+
+    /// Takes a batch of the neighbour's orders.
+    #[inline]
+    pub fn run(self: &Rc<Self>, batch: &mut Vec<Box<N::Ordered>>) {
+        self.store.together(|| batch.drain(..).for_each(|ordered| self.admit(Source::Neighbour(ordered))));
+    }
+
+    /// As soon as the store has begun to serve the partition.
+    pub fn note_arrival(&self, partition: PartitionId) {
+        self.fences.note_arrival(partition);
+    }
+
+    /// Of callers' orders, and of replies that have not been handed on.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.orders.taken_bytes() + self.replies.made_bytes()
+    }
+
+    /// The bytes of replies that the neighbour's clients are reading.
+    pub fn note_draining(&self, bytes: usize) {
+        self.replies.note_draining(bytes);
+    }
+
+    #[inline]
+    pub(crate) fn answer_neighbour(&self, answered: Answered<N::Ordered>, charge: Option<ReplyCharge>) {
+        self.answers.borrow_mut().push(answered);
+        self.charges.borrow_mut().extend(charge);
+        if !self.owes_answers.replace(true) {
+            self.has_answers.notify();
+        }
+    }
+
+    async fn hand_back_answers(self: Rc<Self>) {
+        let mut batch = Vec::new();
+        loop {
+            self.has_answers.until(|| self.owes_answers.take()).await;
+            std::mem::swap(&mut batch, &mut self.answers.borrow_mut());
+            // The neighbour counts them from here on.
+            self.charges.borrow_mut().clear();
+            self.neighbour.settle(&mut batch);
+        }
+    }
+}

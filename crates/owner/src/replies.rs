@@ -1,0 +1,78 @@
+//! Counts the replies that have not left the node, and shuts the store's outlet while there are too many.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tenure_store::{Length, Outlet};
+
+/// Of long replies, together with all that the neighbour's clients are reading.
+const LONG_BYTES: usize = 48 << 20;
+const SHORT_BYTES: usize = 32 << 20;
+/// Long replies alone seldom get this far.
+const SEVERE_BYTES: usize = 96 << 20;
+
+const _: () = assert!(
+    tenure_store::FREE_REPLY_BYTES <= tenure_orders::FREE_REPLY_BYTES,
+    "orders allow for free replies"
+);
+
+pub struct Replies {
+    outlet: Rc<Outlet>,
+    /// For each [`Length`]: in the store, or waiting to be written to a caller.
+    made_bytes: [Cell<usize>; 2],
+    /// Ready to be written to clients that keep reading.
+    draining_bytes: Cell<usize>,
+}
+
+impl Replies {
+    pub fn new(outlet: Rc<Outlet>) -> Rc<Replies> {
+        Rc::new(Replies { outlet, made_bytes: Default::default(), draining_bytes: Cell::new(0) })
+    }
+
+    #[inline]
+    pub fn made_bytes(&self) -> usize {
+        self.made_bytes[0].get() + self.made_bytes[1].get()
+    }
+
+    /// `None` for a reply that is too short to be counted.
+    #[inline]
+    pub fn charge(self: &Rc<Self>, bytes: usize) -> Option<ReplyCharge> {
+        self.made_bytes[Length::of(bytes)? as usize].update(|made| made + bytes);
+        self.set_gates();
+        Some(ReplyCharge { replies: self.clone(), bytes })
+    }
+
+    pub fn note_draining(&self, bytes: usize) {
+        self.draining_bytes.set(bytes);
+        self.set_gates();
+    }
+
+    fn set_gates(&self) {
+        let made = |length| self.made_bytes[length as usize].get();
+        let has_many_long = made(Length::Long) + self.draining_bytes.get() >= LONG_BYTES;
+        self.outlet.set_shut(Length::Long, has_many_long);
+        let has_many_short = made(Length::Short) >= SHORT_BYTES
+            || made(Length::Short) + self.draining_bytes.get() >= SEVERE_BYTES;
+        self.outlet.set_shut(Length::Short, has_many_short);
+    }
+}
+
+/// Counts one reply, until it is dropped.
+pub struct ReplyCharge {
+    replies: Rc<Replies>,
+    bytes: usize,
+}
+
+impl ReplyCharge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for ReplyCharge {
+    fn drop(&mut self) {
+        let length = Length::of(self.bytes).expect("a free reply has no charge");
+        self.replies.made_bytes[length as usize].update(|made| made - self.bytes);
+        self.replies.set_gates();
+    }
+}
