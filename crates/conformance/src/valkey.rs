@@ -21,6 +21,8 @@ impl Valkey {
         let address = port.address;
         let process = Command::new("valkey-server")
             .args(["--bind", "127.0.0.1", "--port", &address.port().to_string(), "--save", ""])
+            // Or a blocking command's shortest wait would be 100 ms.
+            .args(["--hz", "500"])
             .args(flags)
             .current_dir(&directory)
             .stdout(Stdio::null())
