@@ -1,0 +1,46 @@
+# Sorted sets, places, sets, lists and streams on one ordered map
+
+Each type is a way of filing members in the [collections crate's](collections.md) maps. The commands were written from Valkey's documentation and from memory of its replies, and then compared with Valkey 9.1 on seeded random sequences.
+
+## Finding the nearest drivers
+
+Valkey reads the nine geohash cells around the centre whose size fits the radius, measures every member in them, and sorts. `COUNT 20` saves nothing, and a dispatcher's radius is generous because drivers may be scarce.
+Here each of those members could also be a page from the pool.
+
+So the search takes cells from a heap, nearest first, and splits any that holds more than 24 members. It stops when the next cell is farther than the 20th driver. The same code serves boxes, polygons and searches without a count.
+Counts for five random centres among 30,000 drivers, spread evenly over 54 by 44 km, with a radius of 5 km:
+
+| | Cells read | Entries read | Distances measured | Found |
+|---|---|---|---|---|
+| Everything in the radius | 122 to 155 | 2,020 to 2,597 | 1,039 to 1,342 | 827 to 992 |
+| The nearest 20 | 11 to 19 | 207 to 393 | 57 to 93 | 20 |
+
+Half or more of the entries are read only to learn that a cell is crowded. Two ranks would tell that without reading any; which is cheaper on pages has not been measured.
+
+A longitude of exactly 180 needs a 27th bit, so the search begins one level above the world.
+
+## Lists
+
+An element is filed under a number, so that a push reads nothing. For `LINSERT`, keys of growing length would have needed no renumbering, but 10,000 insertions at one point make keys of over a kilobyte.
+Places of 64 bits with gaps would run out after some years of a busy queue that never empties. So places have 128 bits, of which a pushed element stores only the upper eight bytes, and a full gap spreads out its neighbours.
+
+## Streams
+
+`XREADGROUP` notes when its consumer was last seen. Valkey keeps that only in memory, but here every empty poll would be a durable write. It is noted at most once a second unless entries were delivered.
+
+A source does not report changes to consumer groups to a client that tracks its keys. `import --follow` would have exited 0 with acknowledged entries pending again. Adding those commands to the ones
+that make a cut-over copy all keys would have made every such cut-over long, so it copies only the streams again.
+
+## What the comparison found
+
+| Found | Outcome |
+|---|---|
+| A group's lag is unknown once an entry beyond it has been deleted, even if that was later trimmed away | Changed to match. My first fix, in the test for gaps, was only half of it: the estimate needed the same rule |
+| `XREAD … +` gives nothing if the newest entry was deleted | Changed to match |
+| `SORT` refuses an empty element, though an empty bound of scores is zero. Neither takes a leading space | Changed to match |
+| `LSET` succeeds with an index near −2^63 | Not copied |
+| In a large sorted set, a negative `LIMIT` offset can return members, and `ZSCAN` prints `1.5e-09` | Not copied: a small one does neither |
+| Valkey keeps `-0` as a score | Not copied. Keys must sort as numbers do, and `-0` equals `0` |
+| `PFCOUNT` stores its answer in the value | Not copied, since that would make it a write. The registers' bytes agree |
+
+The comparison of lists first took 38 s, and I blamed the large lists. It was `BLPOP` with a time-out of 1 ms, which Valkey serves on a timer of 100 ms. With a faster timer it takes 3 s.
