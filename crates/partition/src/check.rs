@@ -375,7 +375,7 @@ async fn verify_records(
                 return Err(Error::damaged_at(id, location, "its record"));
             };
             if is_paged && record.head.starts_value() {
-                keys.add(record.head.is_hidden);
+                keys.add(record.head.tally());
             }
         }
     }

@@ -20,6 +20,9 @@ pub(crate) struct Batch<O> {
     positions: HashTable<u32>,
     /// Of the keys and values.
     pub bytes: usize,
+    /// S10: one of its jobs stored more than it removed.
+    pub has_puts: bool,
+    pub has_pages: bool,
     /// Set if a write counts its deadline from the time.
     pub origin: Option<Origin>,
     pub jobs: Vec<Job<O>>,
@@ -35,6 +38,8 @@ impl<O> Default for Batch<O> {
             writes: Rc::default(),
             positions: HashTable::new(),
             bytes: 0,
+            has_puts: false,
+            has_pages: false,
             origin: None,
             jobs: Vec::new(),
             charges: Vec::new(),
@@ -96,7 +101,7 @@ impl<O: Operation> Batch<O> {
     pub fn forget_writes(&mut self) {
         Rc::get_mut(&mut self.writes).expect("its append has ended").clear();
         self.positions.clear();
-        self.bytes = 0;
+        (self.bytes, self.has_puts, self.has_pages) = (0, false, false);
         self.origin = None;
         self.charges.clear();
     }

@@ -39,10 +39,12 @@ impl Cache {
 
     /// Looks up a key that a client reads, and learns from that.
     #[inline]
-    pub fn read(&mut self, owner: u32, hash: KeyHash, key: &[u8]) -> Option<Entry<'_>> {
-        let entry = self.values.get(owner, hash.full, key)?;
-        self.split.record(hash.full, Some((key.len() + entry.value.len()) as u32), Served::Value);
-        Some(entry)
+    pub fn read(&mut self, owner: u32, hash: KeyHash, key: &[u8]) -> (Option<Entry<'_>>, &Values) {
+        let (entry, values) = self.values.get_and_lend(owner, hash.full, key);
+        if let Some(entry) = entry {
+            self.split.record(hash.full, Some((key.len() + entry.value.len()) as u32), Served::Value);
+        }
+        (entry, values)
     }
 
     /// How much of an arriving partition's pages to load before it serves.

@@ -7,6 +7,7 @@ use tenure_partition::{Error, Partition, Write};
 
 use crate::keys::entry_of;
 use crate::ownership::{Finished, Ownership};
+use crate::pages::is_page;
 use crate::receipts::Ledger;
 use crate::stats::count;
 use crate::{Operation, Outcome, Refusal};
@@ -62,7 +63,8 @@ impl<O: Operation> Ownership<O> {
     /// With whether any job of the batch puts a value. S10: receipts do not count, or a full pool would refuse deletes.
     fn launch(&self) -> Option<(Rc<Vec<Write>>, bool)> {
         let queues = &mut *self.queues.borrow_mut();
-        let has_puts = queues.staged.writes.iter().any(|write| write.value.is_some());
+        let has_puts =
+            queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
         self.stage_receipts(queues).then(|| {
             std::mem::swap(&mut queues.staged, &mut queues.flying);
             queues.sent_jobs = queues.flying.jobs.len();
@@ -76,6 +78,10 @@ impl<O: Operation> Ownership<O> {
         self.queues.borrow_mut().lines.note_committed(write);
         let values = &mut self.shared.cache.borrow_mut().values;
         match &write.value {
+            // The next command on its collection will most likely read it.
+            Some(value) if is_page(&write.key, write.hash) => {
+                values.expect(self.number, write.hash.full, &write.key, entry_of(value))
+            }
             Some(value) => values.update(self.number, write.hash.full, &write.key, entry_of(value)),
             None => values.remove(self.number, write.hash.full, &write.key),
         }

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use tenure_host::{hooks, now};
-use tenure_partition::Partition;
+use tenure_partition::{Key, Partition};
 
 use crate::budget::Cache;
 use crate::clock::Origin;
@@ -12,6 +12,7 @@ use crate::job::Job;
 use crate::keys::{Change, Entry, Keys, Stored};
 use crate::meter::{CHEAP_BYTES, Meter};
 use crate::ownership::{Finished, Ownership, Queues};
+use crate::pages::{PageWork, Replaced, Settlement, Shelf};
 use crate::stats::count;
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, View};
 use crate::{Access, Operation, Refusal};
@@ -20,12 +21,23 @@ use crate::{Access, Operation, Refusal};
 pub(crate) enum Delay {
     Loads(Missing),
     Costly,
+    /// S19: it is costly, and needs these hidden keys.
+    Pages(Vec<Key>),
     /// S11: it goes by the time, which has not been confirmed since it arrived.
     Time,
     /// S10: it is a put, and the staged batch takes only tombstones.
     Barred,
     /// S18: it has a sender, and the partition's receipts have not been read.
     Receipts,
+}
+
+/// What is staged with a job's changes.
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// S10: it is not just a delete.
+    pub puts: bool,
+    pub origin: Option<Origin>,
+    pub settlement: Option<Box<Settlement>>,
 }
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
@@ -49,11 +61,12 @@ impl<O: Operation> Ownership<O> {
         if std::mem::take(&mut job.is_news) {
             count(&self.shared.counters.reads, job.hashes.len());
             if let Some(hash) = job.only_hash() {
-                return Cached::Seen(cache.read(self.number, hash, job.work.key(0)));
+                let (seen, values) = cache.read(self.number, hash, job.work.key(0));
+                return Cached { values, seen: Some(seen) };
             }
             job.keys().for_each(|(hash, key)| _ = cache.read(self.number, hash, key));
         }
-        Cached::In(&cache.values)
+        Cached { values: &cache.values, seen: None }
     }
 
     /// For a job that must wait before it is executed.
@@ -70,10 +83,12 @@ impl<O: Operation> Ownership<O> {
         let cache = &mut *self.shared.cache.borrow_mut();
         let cached = self.consult(cache, job);
         // One key gets a copy of the code to itself, which has no loops.
-        match job.hashes.len() {
+        let outcome = match job.hashes.len() {
             1 => self.execute_with(queues, job, cached, 1),
             _ => self.execute_several(queues, job, cached),
-        }
+        };
+        self.note_page_hits(cache);
+        outcome.inspect_err(|_| job.work.forget_reply())
     }
 
     #[inline(never)]
@@ -123,6 +138,10 @@ impl<O: Operation> Ownership<O> {
             _ => None,
         };
         let (firsts, meter) = (&job.firsts, Meter::cheap(self.shared.wary_until.get()));
+        let precedes = stored.iter().any(|stored| stored.identity.is_none());
+        let pending =
+            (!precedes || hooks::sabotaged("S19.pending")).then_some([&queues.staged, &queues.flying]);
+        let shelf = Shelf { ownership: self, pending, pinned: None, values: cached.values };
         let mut keys = Keys {
             stored,
             changes,
@@ -134,35 +153,65 @@ impl<O: Operation> Ownership<O> {
             clock,
             time,
             origin_ms,
+            shelf: &shelf,
+            pages: PageWork::default(),
+            grows: false,
             meter,
             progress: None,
         };
         job.work.execute(&mut keys);
         keys.meter.overrun().inspect(|&until| self.shared.wary_until.set(until));
+        if keys.pages.has_missed() {
+            // The job's lines do not guard the pages of a head that is being replaced.
+            return Err(if precedes { Delay::Costly } else { Delay::Pages(keys.pages.take_missed()) });
+        }
         if keys.progress.is_some()
             || keys.meter.put_bytes > CHEAP_BYTES
             || self.shared.outlet.bars(|| job.work.reply_bytes())
         {
-            job.work.forget_reply();
             return Err(Delay::Costly);
         }
-        let has_used_time = keys.time.get().is_some();
+        let (has_used_time, grows, pages) = (keys.time.get().is_some(), keys.grows, keys.pages);
         let is_unchanged = changes.iter().all(|change| matches!(change, Change::None));
         // A batch confirms the time that its lifetimes count from.
         if has_used_time && (is_unchanged || origin_ms.get().is_none()) && !clock.is_confirmed(job.arrived) {
-            job.work.forget_reply();
             return Err(Delay::Time);
         }
         if is_unchanged {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
-        if queues.bars_puts && has_put(changes) {
+        if precedes {
+            hooks::probe("store: a read that had preceded a pending write changed a key");
+            return Err(Delay::Costly);
+        }
+        let puts = grows && has_put(changes);
+        if queues.bars_puts && puts {
             job.puts = true;
-            job.work.forget_reply();
             return Err(Delay::Barred);
         }
+        let mut replaced = Replaced::default();
+        if self.paging().may_have_pages() {
+            for number in changed(changes) {
+                let (key, hash) = (job.work.key(number), job.hashes[number]);
+                replaced.note(number, self.newest_extent(queues, (cached.values, None), key, hash));
+            }
+            if !replaced.missing_marks.is_empty() {
+                return Err(Delay::Pages(replaced.missing_marks));
+            }
+        }
+        let settlement = match Settlement::of(job, changes, &replaced, pages) {
+            Ok(Some(settlement)) if settlement.has_orphans() && !self.paging().knows_graves() => {
+                return Err(Delay::Costly);
+            }
+            Ok(settlement) => settlement,
+            Err(refusal) => {
+                job.refuse(refusal);
+                return Ok(dependency);
+            }
+        };
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
-        Ok(if self.stage(queues, job, changes, origin) { Dependency::Staged } else { dependency })
+        let is_staged = self.stage(queues, job, changes, Effects { puts, origin, settlement });
+        Ok(if is_staged { Dependency::Staged } else { dependency })
     }
 
     /// Adds all of a job's changes to the next batch, or refuses it and adds none.
@@ -171,7 +220,7 @@ impl<O: Operation> Ownership<O> {
         queues: &mut Queues<O>,
         job: &mut Job<O>,
         changes: &mut [Change],
-        origin: Option<Origin>,
+        Effects { puts, origin, settlement }: Effects,
     ) -> bool {
         if let Some(origin) = origin {
             if !self.shared.clock.is_known() {
@@ -186,8 +235,8 @@ impl<O: Operation> Ownership<O> {
         let put_bytes =
             |change: &Change| if let Change::Put(value) = change { Some(value.bytes.len()) } else { None };
         let largest_put = changes.iter().filter_map(put_bytes).max();
-        job.puts = largest_put.is_some();
-        if largest_put > Some(limit) {
+        job.puts = puts;
+        if largest_put.max(settlement.as_deref().map(Settlement::largest_value)) > Some(limit) {
             job.refuse(Refusal::TooLarge { what: "the value", limit });
             return false;
         }
@@ -202,6 +251,10 @@ impl<O: Operation> Ownership<O> {
         if job.puts && self.fenced().is_some_and(|partition| partition.has_largest_index()) {
             job.refuse(Refusal::IndexTooLarge);
             return false;
+        }
+        queues.staged.has_puts |= puts;
+        if let Some(settlement) = settlement {
+            self.stage_settlement(queues, *settlement, job.work.is_reaping());
         }
         for (number, change) in changes.iter_mut().enumerate() {
             let hash = job.hashes[number];
@@ -244,6 +297,12 @@ impl<O: Operation> Ownership<O> {
     }
 }
 
+/// The numbers of the keys that get a record.
+#[inline]
+pub(crate) fn changed(changes: &[Change]) -> impl Iterator<Item = usize> {
+    (0..changes.len()).filter(|&number| !matches!(changes[number], Change::None))
+}
+
 pub(crate) fn has_put(changes: &[Change]) -> bool {
     changes.iter().any(|change| matches!(change, Change::Put(_)))
 }
@@ -254,12 +313,14 @@ fn is_worth_sharing(value: &[u8]) -> bool {
 }
 
 impl<O: Operation> Queues<O> {
-    /// Another write of a staged key replaces the first, so it always has room unless it is barred.
+    /// Another write of a staged key replaces the first, so it has room unless it is barred, or may bring more pages.
     #[inline]
     pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
         self.bars_puts && job.puts && job.refusal.is_none()
             || self.staged.bytes >= self.batch_bytes
                 && job.access != Access::Read
-                && (job.is_wide() || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
+                && (job.is_wide()
+                    || self.staged.has_pages
+                    || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
     }
 }

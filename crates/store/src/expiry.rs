@@ -13,7 +13,7 @@ use tenure_host::sleep;
 use tenure_partition::{Overdue, Partition};
 use tenure_pool::PartitionId;
 
-use crate::job::{Touch, Work};
+use crate::job::{Chore, Touch, Work};
 use crate::ownership::Ownership;
 use crate::{Operation, Outcome, Store};
 
@@ -139,8 +139,17 @@ impl<O: Operation> Store<O> {
         id: PartitionId,
         key: Bytes,
     ) -> impl Future<Output = Result<bool, Outcome>> + use<O> {
+        self.run_chore(id, Chore::Expire, key)
+    }
+
+    pub(crate) fn run_chore(
+        &self,
+        id: PartitionId,
+        chore: Chore,
+        key: Bytes,
+    ) -> impl Future<Output = Result<bool, Outcome>> + use<O> {
         let (reply, outcome) = oneshot::channel();
-        self.submit_work(id, Work::Touch(Box::new(Touch { key, present: false, reply })));
+        self.submit_work(id, Work::Touch(Box::new(Touch { chore, key, present: false, reply })));
         async { outcome.await.unwrap_or(Err(Outcome::Unknown)) }
     }
 }

@@ -5,17 +5,21 @@
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use tenure_host::next_turn;
-use tenure_partition::{Key, Value};
+use tenure_host::{hooks, next_turn};
+use tenure_partition::{Error, Key, Value};
 
-use crate::costly::{Run, Stop};
+use crate::costly::{Held, Run, Stop};
 use crate::loads::ONE_RECORD_BYTES;
+use crate::pages::is_page;
+use crate::stats::count;
 use crate::{Access, Operation};
 
 /// Enough to keep a link busy. Its window bounds the bytes.
 const LOADS_AT_ONCE: usize = 512;
 /// Reading a record up to this long costs little more than reading its head.
 const UNNEEDED_BYTES: usize = 2 << 10;
+/// What holding a hidden key takes, besides its value.
+const PIN_BYTES: usize = 128;
 
 struct Gathered {
     /// Under the number of each key's first occurrence, as is `is_needed`. One that is not needed is empty.
@@ -84,6 +88,58 @@ impl<O: Operation> Run<O> {
         Ok(gathered.values)
     }
 
+    /// Loads pages or marks, and holds them. The job has `other_bytes` besides.
+    ///
+    /// S6: they have no pending write, or they would have been found. Nor can they get one, since the job is first in their
+    /// head's line. So what is loaded stays true for as long as the job needs it, and may be cached.
+    pub async fn pin(
+        &self,
+        mut wanted: Vec<Key>,
+        held: &mut Held<'_>,
+        other_bytes: usize,
+    ) -> Result<(), Stop> {
+        let (ownership, shared) = (&self.ownership, &self.ownership.shared);
+        wanted.sort_unstable();
+        wanted.dedup();
+        let load = async |key: Key| {
+            let hash = shared.site.hash_in(&key, true);
+            ownership.count_load();
+            let found = ownership.fetch(&self.partition, &key, hash, usize::MAX).await;
+            match found {
+                Ok(found) if is_page(&key, hash) => {
+                    count(&shared.counters.reads, 1);
+                    shared.cache.borrow_mut().read(ownership.number, hash, &key);
+                    ownership.tell_cache(&key, hash, &found, true);
+                    Ok((key, found.value))
+                }
+                // It costs the space of any pages, where a refusal would leave the key as it is for good.
+                Err(Error::Damaged { .. }) if !is_page(&key, hash) => Ok((key, None)),
+                found => {
+                    hooks::probe("store: a write loaded its key's mark");
+                    found.map(|found| (key, found.value))
+                }
+            }
+        };
+        let mut loads = stream::iter(wanted).map(load).buffer_unordered(LOADS_AT_ONCE);
+        while let Some(loaded) = loads.next().await {
+            let (key, value) = loaded.map_err(|error| Stop::Refused(error.into()))?;
+            held.bytes += PIN_BYTES + value.as_ref().map_or(0, |value| value.bytes.len());
+            held.pinned.insert(key, value.map(|value| value.bytes));
+            self.afford(held.bytes + other_bytes)?;
+            self.end_load().await;
+        }
+        Ok(())
+    }
+
+    async fn end_load(&self) {
+        self.ownership.queues.borrow_mut().obstacle = None;
+        // Not `pace`, which can take many turns: other readers may be queued behind these loads.
+        if self.ownership.shared.costly.is_over() {
+            next_turn().await;
+        }
+        self.note_progress();
+    }
+
     /// False if the key must be loaded.
     fn note_if_at_hand(&self, number: usize, gathered: &mut Gathered) -> Result<bool, Stop> {
         let (queues, cache) = (self.ownership.queues.borrow(), self.ownership.shared.cache.borrow());
@@ -136,17 +192,9 @@ impl<O: Operation> Run<O> {
         let mut loads = stream::iter(wanted).map(load).buffer_unordered(LOADS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
             let (number, found) = loaded?;
-            {
-                let queues = &mut *self.ownership.queues.borrow_mut();
-                queues.obstacle = None;
-                queues.lines.share_with_followers(self.position, &found);
-            }
+            self.ownership.queues.borrow_mut().lines.share_with_followers(self.position, &found);
             note(number, found.value, found.left_out_bytes)?;
-            // Not `pace`, which can take many turns: other readers may be queued behind these loads.
-            if self.ownership.shared.costly.is_over() {
-                next_turn().await;
-            }
-            self.note_progress();
+            self.end_load().await;
         }
         Ok(())
     }

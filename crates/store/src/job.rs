@@ -10,10 +10,20 @@ use tenure_partition::{KeyHash, Site};
 use tenure_pool::Moment;
 
 use crate::meter::CHEAP_KEYS;
+use crate::pages::reap_some;
 use crate::{Access, Keys, Operation, Outcome, Receipt, Refusal, Sending};
 
-/// The store's own read of a key, which like any other deletes the key if it has expired.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Chore {
+    /// A read, which like any other deletes the key if it has expired.
+    Expire,
+    /// The key is a grave's.
+    Reap,
+}
+
+/// The store's own operation on one key. It tells whether the key is then present.
 pub(crate) struct Touch {
+    pub chore: Chore,
     pub key: Bytes,
     pub present: bool,
     pub reply: oneshot::Sender<Result<bool, Outcome>>,
@@ -141,6 +151,11 @@ fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
 }
 
 impl<O> Work<O> {
+    #[inline]
+    pub fn is_reaping(&self) -> bool {
+        matches!(self, Work::Touch(touch) if touch.chore == Chore::Reap)
+    }
+
     /// Whether the cache should learn from it.
     pub fn is_client_read(&self, access: Access) -> bool {
         matches!(self, Work::Client(_)) && access != Access::Overwrite
@@ -165,7 +180,10 @@ impl<O: Operation> Operation for Work<O> {
 
     #[inline]
     fn is_hidden(&self, number: usize) -> bool {
-        matches!(self, Work::Client(operation) if operation.is_hidden(number))
+        match self {
+            Work::Client(operation) => operation.is_hidden(number),
+            Work::Touch(_) => self.is_reaping(),
+        }
     }
 
     fn access(&self) -> Access {
@@ -178,7 +196,7 @@ impl<O: Operation> Operation for Work<O> {
     fn needs_value(&self, number: usize) -> bool {
         match self {
             Work::Client(operation) => operation.needs_value(number),
-            Work::Touch(_) => false,
+            Work::Touch(_) => self.is_reaping(),
         }
     }
 
@@ -206,7 +224,12 @@ impl<O: Operation> Operation for Work<O> {
     fn execute(&mut self, keys: &mut Keys<'_>) {
         match self {
             Work::Client(operation) => operation.execute(keys),
-            Work::Touch(touch) => touch.present = keys.get(0).is_some(),
+            Work::Touch(touch) => {
+                if touch.chore == Chore::Reap {
+                    reap_some(keys);
+                }
+                touch.present = keys.get(0).is_some();
+            }
         }
     }
 

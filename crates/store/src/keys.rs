@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use tenure_partition::Value;
 
 use crate::meter::Meter;
+use crate::pages::{FindPage, PageWork};
 use crate::versions::{Table, Versions};
 use crate::{Clock, Time};
 
@@ -48,6 +49,10 @@ pub struct Keys<'a> {
     pub(crate) origin_ms: &'a Cell<Option<u64>>,
     /// What holds each stored value, for a costly job. Otherwise empty.
     pub(crate) gathered: &'a [Option<Value>],
+    pub(crate) shelf: &'a dyn FindPage,
+    pub(crate) pages: PageWork,
+    /// It has put a value, other than by [`Keys::shrink`].
+    pub(crate) grows: bool,
     pub(crate) meter: Meter,
     /// Present from [`Keys::suspend`] until [`Keys::resume`].
     pub(crate) progress: Option<Box<dyn Any>>,
@@ -106,6 +111,13 @@ impl Keys<'_> {
 
     #[inline]
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
+        self.grows = true;
+        self.shrink(key, kind, deadline_ms, bytes);
+    }
+
+    /// As [`Self::put`], for a value that has only lost some of its members. S10: that counts as a delete.
+    #[inline]
+    pub fn shrink(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
         self.meter.put_bytes += bytes.len();
         self.change(key, Change::Put(Value { kind, deadline_ms, bytes }));
     }
@@ -125,14 +137,15 @@ impl Keys<'_> {
     /// Forgets every change of this execution, in whichever slice it was made.
     pub fn undo(&mut self) {
         self.changes.fill(Change::None);
-        (self.meter.put_bytes, self.progress) = (0, None);
+        self.pages.undo();
+        (self.meter.put_bytes, self.grows, self.progress) = (0, false, None);
     }
 
     /// Whether to [`suspend`](Self::suspend) before the next step, which must take milliseconds at most.
     /// `own_bytes`: what the operation will hold after that step, besides its keys' values.
     pub fn must_stop(&mut self, own_bytes: usize) -> bool {
         self.meter.own_bytes = own_bytes;
-        self.meter.is_spent()
+        self.meter.is_spent() || self.pages.has_missed()
     }
 
     /// Ends a slice: the operation must return. If the budget allows, it is executed again with its changes so

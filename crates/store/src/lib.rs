@@ -17,6 +17,7 @@
 //! refused (`holding`). While puts wait for room in the pool, deletes get batches of their own (`shortage`).
 //!
 //! A write that names its sender leaves its reply in the same batch, and gets that if it is sent again (`receipts`).
+//! An operation may also use the pages of the collections under its keys (`pages`).
 
 mod batch;
 mod budget;
@@ -39,6 +40,7 @@ mod moves;
 mod operation;
 mod outlet;
 mod ownership;
+mod pages;
 mod receipts;
 mod room;
 mod shortage;

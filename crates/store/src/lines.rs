@@ -439,7 +439,13 @@ impl<O: Operation> Ownership<O> {
                 return self.read_receipts(partition, &mut queues.receipts);
             }
             Delay::Time => return self.await_time(partition, lines, joined[0], job.arrived),
-            _ => return lines.waiting[position].costly = Some(self.start_costly(partition, position)),
+            Delay::Pages(wanted) => {
+                return lines.waiting[position].costly = Some(self.start_costly(partition, position, wanted));
+            }
+            _ => {
+                return lines.waiting[position].costly =
+                    Some(self.start_costly(partition, position, Vec::new()));
+            }
         };
         for number in missing {
             let line = match joined[..] {

@@ -98,6 +98,8 @@ pub enum Refusal {
     TooCostly,
     #[error("ERR the request runs for longer than the limit of {BUDGET_TIME:?}; nothing was changed")]
     TooSlow,
+    #[error("ERR the value names pages that are not its own; nothing was changed")]
+    ForeignPages,
     #[error("TRYAGAIN {0}")]
     Busy(Error),
     /// Only an operator can help.

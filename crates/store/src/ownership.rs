@@ -13,6 +13,7 @@ use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::job::Job;
 use crate::lines::Lines;
 use crate::loads::{LOOKUPS_AT_ONCE, Loads};
+use crate::pages::Paging;
 use crate::receipts::Receipts;
 use crate::store::{Inner, Shared};
 use crate::{Operation, Outcome, Standing};
@@ -32,6 +33,7 @@ pub(crate) struct Ownership<O> {
     /// Set once the log is fenced, or has proved unreadable.
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
     pub queues: RefCell<Queues<O>>,
+    pub paging: OnceCell<Paging>,
     pub requests: Cell<u64>,
     /// How many listings of its keys have begun.
     pub listings: Cell<u64>,
@@ -144,6 +146,7 @@ impl<O: Operation> Ownership<O> {
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),
             queues: queues.into(),
+            paging: OnceCell::new(),
             requests: Cell::new(0),
             listings: Cell::new(0),
             pool_work: Cell::new(0),

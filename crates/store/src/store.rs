@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
 use tenure_host::{Instant, Signal, TimeSlice, spawn};
-use tenure_partition::{Limits, Site};
+use tenure_partition::{Key, KeyHash, Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
 use crate::budget::Cache;
@@ -50,6 +50,8 @@ pub(crate) struct Shared {
     pub cache: RefCell<Cache>,
     pub versions: RefCell<Versions>,
     pub senders: RefCell<Senders>,
+    /// Of the execution in progress.
+    pub page_hits: RefCell<Vec<(KeyHash, Key)>>,
     pub counters: Counters,
     pub changed: Signal,
     pub losses: Cell<u64>,
@@ -108,6 +110,7 @@ impl<O: Operation> Store<O> {
             cache: Cache::new(&options).into(),
             versions: Versions::new().into(),
             senders: RefCell::default(),
+            page_hits: RefCell::default(),
             counters: Counters::default(),
             changed: Signal::default(),
             losses: Cell::new(0),
@@ -139,6 +142,7 @@ impl<O: Operation> Store<O> {
         spawn(store.clone().keep_cycling());
         spawn(store.clone().keep_to_budget());
         spawn(store.clone().keep_expiring());
+        spawn(store.clone().keep_reaping());
         store
     }
 

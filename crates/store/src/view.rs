@@ -40,10 +40,10 @@ enum State<'a> {
 
 /// Where a job finds its keys' cached values.
 #[derive(Clone, Copy)]
-pub(crate) enum Cached<'a> {
-    /// Its only key has just been looked up.
-    Seen(Option<Entry<'a>>),
-    In(&'a Values),
+pub(crate) struct Cached<'a> {
+    pub values: &'a Values,
+    /// Set if its only key has just been looked up.
+    pub seen: Option<Option<Entry<'a>>>,
 }
 
 /// For one execution of one job.
@@ -137,9 +137,8 @@ impl<'a, O: Operation> View<'a, '_, O> {
     #[inline(always)]
     fn state(&self, hash: KeyHash, key: &[u8], may_precede: bool) -> State<'a> {
         let queues = self.queues;
-        let cached = || match self.cached {
-            Cached::Seen(entry) => entry,
-            Cached::In(values) => values.peek(self.ownership.number, hash.full, key),
+        let cached = || {
+            self.cached.seen.unwrap_or_else(|| self.cached.values.peek(self.ownership.number, hash.full, key))
         };
         let committed = match queues.lines.loaded(hash, key) {
             Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),

@@ -75,7 +75,13 @@ impl Values {
     }
 
     /// Looks a key up, and counts the read whether it hits or not.
+    #[inline]
     pub fn get(&mut self, owner: u32, hash: u64, key: &[u8]) -> Option<Cached<'_>> {
+        self.get_and_lend(owner, hash, key).0
+    }
+
+    /// As [`Self::get`], and lets other keys be peeked at meanwhile.
+    pub fn get_and_lend(&mut self, owner: u32, hash: u64, key: &[u8]) -> (Option<Cached<'_>>, &Values) {
         self.reads = self.reads.wrapping_add(1);
         if self.reads.is_multiple_of(READS_PER_SHRINK_STEP) {
             self.shrink_step();
@@ -83,12 +89,11 @@ impl Values {
         let name = Name::new(owner, hash);
         let Some(location) = self.find(name, key) else {
             self.ghosts.add(name, 1, self.clock.epoch);
-            return None;
+            return (None, self);
         };
         self.pass_time(1);
-        let bytes = self.arena.bytes_at(location);
-        entry::count_read(bytes, self.clock.epoch);
-        Some(entry::Entry(bytes).cached())
+        entry::count_read(self.arena.bytes_at(location), self.clock.epoch);
+        (Some(self.arena.entry(location).cached()), self)
     }
 
     #[inline]
@@ -121,6 +126,15 @@ impl Values {
     /// again. A key that was not cached is considered only if it is read often.
     pub fn update(&mut self, owner: u32, hash: u64, key: &[u8], cached: Cached<'_>) -> bool {
         self.store(Name::new(owner, hash), key, cached, REPEATED)
+    }
+
+    /// As [`Self::update`], for a value that is about to be read. It competes as if it had been already.
+    pub fn expect(&mut self, owner: u32, hash: u64, key: &[u8], cached: Cached<'_>) -> bool {
+        let name = Name::new(owner, hash);
+        if self.find(name, key).is_none() && self.ghosts.count(name, self.clock.epoch) < REPEATED {
+            self.ghosts.add(name, REPEATED, self.clock.epoch);
+        }
+        self.store(name, key, cached, 0)
     }
 
     pub fn remove(&mut self, owner: u32, hash: u64, key: &[u8]) -> bool {

@@ -21,7 +21,7 @@ pub(crate) struct Losses {
 impl Partition {
     /// Also counts the keys and live bytes afresh, since pages may have been dropped.
     pub(super) async fn drop_losses(&self, draft: &mut Draft, losses: &Losses) -> Result<(), Error> {
-        // Each readable entry, with its fragment if it is one, and whether its key is hidden.
+        // Each readable entry, with its fragment if it is one, and its key's tally.
         let mut readable: Vec<(Entry, _, _)> = Vec::new();
         let mut bytes_by_version = FxHashMap::<u64, usize>::default();
         let mut held = draft.entries.clone();
@@ -32,7 +32,7 @@ impl Partition {
             for ((&entry, location), bytes) in entries.iter().zip(locations).zip(records) {
                 let record = Record::decode(&bytes, location.place(self.id))
                     .filter(|record| record.head.kind == Kind::Value);
-                let Some((Head { fragment, is_hidden, .. }, value)) =
+                let Some((head @ Head { fragment, .. }, value)) =
                     record.and_then(|record| Some((record.head, record.value()?)))
                 else {
                     continue;
@@ -40,7 +40,7 @@ impl Partition {
                 fragment.into_iter().for_each(|fragment| {
                     *bytes_by_version.entry(fragment.version).or_default() += value.len()
                 });
-                readable.push((entry, fragment, is_hidden));
+                readable.push((entry, fragment, head.tally()));
             }
         }
         readable.retain(|(_, fragment, _)| {
@@ -59,7 +59,7 @@ impl Partition {
         readable
             .iter()
             .filter(|(_, fragment, _)| fragment.is_none_or(|fragment| fragment.offset == 0))
-            .for_each(|&(.., is_hidden)| draft.keys.add(is_hidden));
+            .for_each(|&(.., tally)| draft.keys.add(tally));
         draft.entries = readable.into_iter().map(|(entry, ..)| entry).collect();
         draft.table.iter_mut().for_each(|holding| holding.live_bytes = 0);
         for Entry { pointer, .. } in &draft.entries {

@@ -8,7 +8,7 @@ use tenure_host::{TimeSlice, hooks, next_turn};
 
 use super::Snapshot;
 use crate::format::footer::Listing;
-use crate::format::manifest::{Holding, KeyCounts};
+use crate::format::manifest::{Holding, KeyCounts, Tally};
 use crate::format::page::{Entry, PAGE_ENTRIES};
 use crate::format::place::{Location, Pointer};
 use crate::format::record::{Kind, Record};
@@ -189,7 +189,7 @@ impl<'a> Merge<'a> {
         self.copy_old_until(group.old.start);
         self.copied = group.old.end;
         for newest in group.tail.iter().filter(|newest| !newest.deleted) {
-            self.draft.keys.add(newest.is_hidden);
+            self.draft.keys.add(newest.tally());
             newest.pointers.iter().for_each(|&pointer| self.keep_logged(group.hash, pointer));
         }
         if !group.is_plain() {
@@ -201,7 +201,7 @@ impl<'a> Merge<'a> {
             self.keep_inherited(slot, listing);
         }
         for old in group.old.clone() {
-            self.draft.keys.remove(group.tail[0].is_hidden);
+            self.draft.keys.remove(group.tail[0].tally());
             self.drop_old(old, group.tail.first());
         }
     }
@@ -244,7 +244,7 @@ impl<'a> Merge<'a> {
             } else {
                 let heir = group.tail.iter().find(|newest| head.is_some_and(|head| head.key == newest.key));
                 if head.is_none_or(|head| head.starts_value()) {
-                    self.draft.keys.remove(head.is_some_and(|head| head.is_hidden));
+                    self.draft.keys.remove(head.map_or(Tally::Visible, |head| head.tally()));
                 }
                 self.drop_old(old, heir);
             }
@@ -268,7 +268,7 @@ impl<'a> Merge<'a> {
 
     fn keep_inherited(&mut self, slot: u32, listing: Listing) {
         if listing.starts_value() {
-            self.draft.keys.add(listing.is_hidden());
+            self.draft.keys.add(listing.tally());
         }
         self.keep_logged(listing.hash(), listing.pointer(slot));
     }

@@ -7,6 +7,7 @@ use bytes::BytesMut;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use super::manifest::Tally;
 use super::place::{Place, Pointer, Segment, StoredSegment, UNIT};
 use super::record::{HEADER_BYTES, Head, Kind, Record};
 
@@ -17,6 +18,7 @@ const STARTS_VALUE: u8 = 2;
 const STARTS_BATCH: u8 = 4;
 const ENDS_BATCH: u8 = 8;
 const HIDDEN: u8 = 16;
+const UNCOUNTED: u8 = 32;
 
 /// One record of a log segment.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -34,7 +36,8 @@ impl Listing {
             + u8::from(head.starts_value()) * STARTS_VALUE
             + u8::from(head.starts_batch) * STARTS_BATCH
             + u8::from(head.ends_batch) * ENDS_BATCH
-            + u8::from(head.is_hidden) * HIDDEN;
+            + u8::from(head.tally() == Tally::Hidden) * HIDDEN
+            + u8::from(head.tally() == Tally::Neither) * UNCOUNTED;
         Listing { hash: hash.into(), unit: pointer.unit.into(), class: pointer.class, flags }
     }
 
@@ -50,8 +53,12 @@ impl Listing {
         self.flags & TOMBSTONE != 0
     }
 
-    pub fn is_hidden(self) -> bool {
-        self.flags & HIDDEN != 0
+    pub fn tally(self) -> Tally {
+        match self.flags & (HIDDEN | UNCOUNTED) {
+            0 => Tally::Visible,
+            HIDDEN => Tally::Hidden,
+            _ => Tally::Neither,
+        }
     }
 
     pub fn starts_value(self) -> bool {

@@ -43,7 +43,26 @@ pub struct PageRef {
     pub length: u16,
 }
 
-/// How many keys each namespace has (S17).
+/// Which count a key belongs in (S17).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tally {
+    Visible,
+    Hidden,
+    /// The few hidden keys that any partition may have. Without them, the count shows whether it has others.
+    Neither,
+}
+
+impl Tally {
+    pub fn of(key: &[u8], is_hidden: bool) -> Tally {
+        match (is_hidden, key.len()) {
+            (false, _) => Tally::Visible,
+            (true, ..=2) => Tally::Neither,
+            (true, _) if hooks::sabotaged("S17.count") => Tally::Visible,
+            (true, _) => Tally::Hidden,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeyCounts {
     pub visible: u32,
@@ -55,18 +74,21 @@ impl KeyCounts {
         u64::from(self.visible) + u64::from(self.hidden)
     }
 
-    pub fn add(&mut self, is_hidden: bool) {
-        *self.of(is_hidden) += 1;
+    pub fn add(&mut self, tally: Tally) {
+        self.of(tally).into_iter().for_each(|count| *count += 1);
     }
 
     /// An unreadable record's namespace is a guess, so the count may be zero already.
-    pub fn remove(&mut self, is_hidden: bool) {
-        let count = self.of(is_hidden);
-        *count = count.saturating_sub(1);
+    pub fn remove(&mut self, tally: Tally) {
+        self.of(tally).into_iter().for_each(|count| *count = count.saturating_sub(1));
     }
 
-    fn of(&mut self, is_hidden: bool) -> &mut u32 {
-        if is_hidden && !hooks::sabotaged("S17.count") { &mut self.hidden } else { &mut self.visible }
+    fn of(&mut self, tally: Tally) -> Option<&mut u32> {
+        match tally {
+            Tally::Visible => Some(&mut self.visible),
+            Tally::Hidden => Some(&mut self.hidden),
+            Tally::Neither => None,
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use bytes::{BufMut, BytesMut};
 use crc_fast::CrcAlgorithm;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::manifest::Tally;
 use super::place::{Place, UNIT};
 
 pub const HEADER_BYTES: usize = 16;
@@ -92,6 +93,10 @@ impl<'a> Head<'a> {
 
     pub fn record_length(&self, value_length: usize) -> usize {
         (self.length() + value_length).next_multiple_of(UNIT)
+    }
+
+    pub fn tally(&self) -> Tally {
+        Tally::of(self.key, self.is_hidden)
     }
 
     /// Exactly one record of each stored value does.

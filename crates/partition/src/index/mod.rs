@@ -4,6 +4,7 @@
 //! 2. the [`Inherited`] records that earlier owners wrote since the checkpoint, by hash;
 //! 3. the [`Checkpoint`]'s pages, by hash, with shortcuts into those that are not in memory.
 
+mod absence;
 mod checkpoint;
 mod inherited;
 mod listing;

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use tenure_cache::{allocated, prefetch};
 
 use crate::KeyHash;
+use crate::format::manifest::Tally;
 use crate::format::place::Pointer;
 
 const DELETED: u32 = 1 << 31;
@@ -31,6 +32,12 @@ pub(crate) struct Newest<'a> {
     pub had_value: bool,
     /// Into the log's chain: one for each fragment.
     pub pointers: &'a [Pointer],
+}
+
+impl Newest<'_> {
+    pub fn tally(&self) -> Tally {
+        Tally::of(self.key, self.is_hidden)
+    }
 }
 
 #[derive(Clone, Default)]

@@ -70,7 +70,7 @@ impl Partition {
         self.append_as(has_puts, writes, room_patience, committed).await
     }
 
-    /// S10: a batch that is said to have no puts may take from the reserve. Its values must be hidden, and bounded.
+    /// S10: a batch that is said to have no puts may take from the reserve. Its values must be few, or stand for larger ones.
     pub async fn append_as(
         self: &Rc<Self>,
         has_puts: bool,
@@ -123,7 +123,9 @@ impl Partition {
             "S3: a batch that an heir may find is not reported as refused"
         );
         let (steps, encoded, _linked) = saved?;
-        self.publish(&steps, writes, encoded, committed);
+        let is_relief = purpose != Purpose::Puts
+            && (purpose == Purpose::Relief || writes.iter().all(|write| write.value.is_none()));
+        self.publish(&steps, writes, encoded, is_relief, committed);
         assert!(self.is_log_published(), "S4: what has become visible is exactly what is saved");
         self.fetch_spare_in_time();
         Ok(())
@@ -262,12 +264,10 @@ impl Partition {
         self.log.borrow().cursor.filter(|_| self.authority.has_open_run())
     }
 
-    /// The open segment, if it may have come from the reserve: it has only tombstones and hidden values, and space has run out.
+    /// The open segment, if it may have come from the reserve: it has no puts, and space has run out.
     pub(crate) fn borrowed_log_segment(&self) -> Option<Segment> {
-        let listings = &self.log.borrow().listings;
-        let has_only_deletes = !listings.is_empty()
-            && listings.iter().all(|listing| listing.is_tombstone() || listing.is_hidden());
-        let segment = has_only_deletes.then(|| self.open_cursor())??.segment;
+        let has_only_relief = self.log.borrow().has_only_relief;
+        let segment = has_only_relief.then(|| self.open_cursor())??.segment;
         segment.members().into_iter().any(|member| self.site.space.is_starved(member)).then_some(segment)
     }
 

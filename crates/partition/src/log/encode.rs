@@ -106,6 +106,7 @@ impl Partition {
         steps: &[Step<'_>],
         writes: &[Write],
         encoded: Encoded,
+        is_relief: bool,
         mut committed: impl FnMut(&Write) -> bool,
     ) {
         let (log, index) = (&mut *self.log.borrow_mut(), &mut *self.index.borrow_mut());
@@ -129,6 +130,8 @@ impl Partition {
             let pointers = pointers.split_off(..records.len()).expect("a pointer for each record");
             index.tail.insert(write.hash, &write.key, write.value.is_none(), pointers, committed(write));
         }
+        log.has_only_relief =
+            is_relief && !steps.is_empty() && (log.has_only_relief || log.listings.is_empty());
         log.listings.extend_from_slice(&encoded.listings);
         (log.cursor, log.end) = (Some(encoded.end), encoded.end_in(log.end.run));
         log.records += steps.len();

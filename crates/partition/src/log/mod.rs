@@ -20,6 +20,7 @@ pub(crate) use replay::Replay;
 pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
 
 use crate::format::footer::Listing;
+use crate::format::manifest::Tally;
 use crate::format::place::{Location, Pointer, Segment};
 use crate::format::root::LogPosition;
 use crate::segments::Cursor;
@@ -109,6 +110,8 @@ pub(crate) struct Log {
     cursor: Option<Cursor>,
     /// For the open segment's footer.
     listings: Vec<Listing>,
+    /// S10: the open segment has had batches, and none with puts.
+    has_only_relief: bool,
     /// Records since the replay point, live or not: what a successor would inherit.
     pub records: usize,
     /// Claimed, empty, and not yet named by any link. All are on one pair.
@@ -123,11 +126,14 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn new(replay: &Replay, cursor: Option<Cursor>) -> Log {
+        let listings = replay.open_listings();
+        let is_relief = |listing: &Listing| listing.is_tombstone() || listing.tally() != Tally::Visible;
         Log {
+            has_only_relief: !listings.is_empty() && listings.iter().all(is_relief),
             chain: replay.chain.clone(),
             end: replay.position,
             cursor,
-            listings: replay.open_listings(),
+            listings,
             records: replay.records(),
             spares: Vec::new(),
             is_fetching_spare: false,

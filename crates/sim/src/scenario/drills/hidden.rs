@@ -16,7 +16,7 @@ const OWNERS: usize = 5;
 const SWAPS_PER_OWNER: usize = 60;
 
 /// Its bytes, and whether it is hidden.
-type Name = ([u8; 1], bool);
+type Name = (Vec<u8>, bool);
 type Values = Vec<Option<Bytes>>;
 
 /// Replaces some values, and tells the old ones.
@@ -85,7 +85,8 @@ async fn swap_some(
     let write = |_| {
         let value =
             (!dice.one_in(4)).then(|| dice.bits().to_le_bytes().repeat(dice.pick(&[1, 1, 4, 50])).into());
-        (([dice.below(NAMES) as u8], dice.one_in(2)), value)
+        let name = dice.below(NAMES);
+        ((vec![name as u8; 1 + name % 4], dice.one_in(2)), value)
     };
     let (writes, told) = (Vec::from_iter((0..=dice.below(4)).map(write)), Rc::default());
     let swap = Swap { writes: writes.clone(), old: Vec::new(), told: Rc::clone(&told) };
@@ -115,7 +116,7 @@ async fn expect_visible(owner: &Server<Swap>, model: &BTreeMap<Name, Bytes>) -> 
         listed.sort_unstable();
         store.key_count(0).await.map(|count| (count, listed))
     });
-    let visible = Vec::from_iter(model.keys().filter(|(_, is_hidden)| !is_hidden).map(|([name], _)| *name));
+    let visible = Vec::from_iter(model.keys().filter(|(_, is_hidden)| !is_hidden).map(|(name, _)| name[0]));
     match look.await? {
         Ok((count, listed)) if count == visible.len() as u64 && listed == visible => Ok(()),
         found => Err(format!("the visible keys are {visible:?}, and the count and list were {found:?}")),
