@@ -26,3 +26,36 @@ disk until it next reads the directory, within half a second. With one copy and 
 **Cost.** Opening a pool by other addresses than the directory's makes one more connection to each, and waits up to 300 ms for those that are silent. With two copies, each worker dials such an address twice a second until it answers.
 
 **Tests.** The four in `crates/pool/tests/pool/moves.rs`. Without the fix two failed, and two had not ended after 25 s.
+
+## Two quorums at once
+
+What was left was worse than it looked. Vouching only *read* the other two seats, so nothing recorded which boot had been vouched for. Twins A and A′ were both trusted, and {A, B} and {A′, C} were disjoint quorums.
+The model, given a fourth seat that starts on a copy of the first, lost a write in 14 steps and gave a stale read in 16.
+
+**Fix (C15).** A root admits one boot of each seat, and the vouchers get that root before the seat is made trusted. Every quorum has a voucher in it, so the other twin is an old disk.
+
+**What failed.** Two versions broke in the model: the first was suspected, and the second was a surprise.
+
+- *Naming the boot, and nothing else.* An owner that goes back to A writes a root that admits it, and A, whose own boot field never changed, is trusted as soon as one seat has that root. {A′, B} still is too.
+  So a displaced seat is first marked untrusted, and is then vouched for like any other.
+- *Confirming on a suspended seat.* The model had allowed that, harmlessly. With twins an heir holds B and A′, and the owner confirms on A and the suspended C. The product never counted that seat.
+
+| Option | Why not |
+|---|---|
+| Each seat names the others' boots, outside the root | Three names and boots need 42 bytes, and a moving seat a fourth. |
+| A random ticket for each admission | It needs no marking, but a primed seat's root does not name that seat, so it would need a field of its own. |
+
+An untrusted seat now takes each new root and stays untrusted, or three that restarted together could not tell each other. A seat that is moving has no place in its own root: the move's root admits its boot,
+and its forerunner's boot is judged by the primed root. The model has no moves, so that part is argued and simulated only.
+
+In the model, C15 also makes a takeover's second look needless: the later seat names the new boot. The look stays, since the model has no moves and no losses.
+
+**Checked.** Two workers with two admissions, 0.7 million states, in every run. Once, in 269 s: three workers (15 million), a second restart, so that an heir goes by all three seats (18 million), and suspensions being
+made (20 million), lifted (5 million) and relied on.
+
+**Cost.** 24 bytes in a root. After a restart, one more synced write on two seats for each partition, before the seat is trusted.
+
+**Still left.** With one copy there is no quorum, and the 1.5 s above remain.
+
+**Tests.** The drills `disjoint-quorums` and `return-to-the-original`, which give wrong answers under the sabotages `C15` and `C15.fresh`. They replace a test, expected to fail, that asked for the disk left behind never to be linked to.
+A worker that reaches nothing else cannot know that, and now need not.

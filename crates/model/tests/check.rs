@@ -11,6 +11,8 @@ const SEATS: Seats = Seats {
     epochs: [1, 2, 3],
     writes: 1,
     restarts: 1,
+    has_twin: false,
+    admissions: 1,
     suspension_steps: 0,
     suspension: None,
     has_any_old_disk: false,
@@ -21,6 +23,8 @@ const SUSPENDING: Seats = Seats { epochs: [1, 0, 2], suspension_steps: 2, has_an
 const LIFTING: Seats = Seats { suspension: Some(Suspension { seat: 2, is_firm: true }), ..SUSPENDING };
 const SUSPENDED: Seats = Seats { epochs: SEATS.epochs, suspension_steps: 0, ..LIFTING };
 const RIVAL_BIDS: Seats = Seats { epochs: [1, 2, 2], ..SEATS };
+/// An owner may admit the twin, and then the original again.
+const TWINS: Seats = Seats { epochs: [1, 0, 2], has_twin: true, admissions: 2, ..SEATS };
 const FREEING: Freeing = Freeing { changes: 7, faults: 2, flaw: None };
 
 fn assert_holds<M>(model: M)
@@ -76,6 +80,35 @@ fn every_rule_of_suspensions_is_needed() {
             DURABLE,
         );
     }
+}
+
+#[test]
+fn seats_hold_with_twins() {
+    assert_holds(TWINS);
+    assert_holds(Seats { suspension: LIFTING.suspension, ..TWINS });
+}
+
+/// With a second restart, an heir may have no two trusted seats, and go by all three.
+#[test]
+#[ignore = "takes many minutes"]
+fn seats_hold_with_twins_at_larger_sizes() {
+    assert_holds(Seats { epochs: SEATS.epochs, admissions: 1, ..TWINS });
+    assert_holds(Seats { has_any_old_disk: true, ..TWINS });
+    assert_holds(Seats { restarts: 2, ..TWINS });
+    assert_holds(Seats { has_twin: true, ..LIFTING });
+    assert_holds(Seats { has_twin: true, ..SUSPENDING });
+    assert_holds(Seats { restarts: 2, suspension: LIFTING.suspension, ..TWINS });
+}
+
+#[test]
+fn every_rule_of_twins_is_needed() {
+    use seats::Flaw::*;
+    for property in [DURABLE, FRESH] {
+        assert_breaks(Seats { flaw: Some(NamesNoBoot), ..TWINS }, property);
+    }
+    assert_breaks(Seats { flaw: Some(SuspendedCounts), suspension: LIFTING.suspension, ..TWINS }, FRESH);
+    assert_breaks(Seats { flaw: Some(VouchesUntold), ..TWINS }, DURABLE);
+    assert_breaks(Seats { flaw: Some(AdmitsWhileFresh), ..TWINS }, DURABLE);
 }
 
 #[test]

@@ -92,6 +92,8 @@ const SABOTAGES: &[&str] = &[
     "C14.firm",
     "C14.ignored",
     "C14.lifted",
+    "C15",
+    "C15.fresh",
     "M3.unread",
     "C14.refused",
     "C18",

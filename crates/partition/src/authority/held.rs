@@ -155,6 +155,7 @@ impl Authority {
 
     /// Takes in what a seat was last seen to hold.
     pub(super) fn record(&self, name: SeatName, held: Option<Held>) {
+        let held = held.map(|held| Held { sighting: held.sighting.judged_by(&self.root()), ..held });
         let mut places = self.places.borrow_mut();
         let Some(place) = places.iter_mut().find(|place| place.name == name) else { return };
         let root =

@@ -102,14 +102,18 @@ impl SeizedSeats {
         let SeizedSeats { id, bid, held, root, .. } = self;
         let seats: SeatNames =
             pool.seats(id).into_iter().map(|member| SeatName::present(pool, member)).collect();
-        let root = Root {
+        let mut root = Root {
             // It follows all that earlier owners can have written, and comes before the command's own.
             rank: Rank { epoch: bid.epoch - 1, sequence: u32::MAX },
             seats,
             suspension: root.suspension.filter(|suspension| seats.contains(suspension.seat)),
+            admitted: [0; 3],
             check: Default::default(),
             ..root
         };
+        if pool.majority() > 1 {
+            held.iter().for_each(|held| root.admit(held.sighting.name, held.sighting.boot));
+        }
         let trust = async |Held { sighting, lease }: Held| {
             let new = Seat { root: Some(root), boot: sighting.boot, ..sighting.seat };
             let sighting = sighting.replace(pool, id, &lease.link().await?, new).await?;

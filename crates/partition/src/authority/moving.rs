@@ -32,6 +32,11 @@ impl Sighting {
         candidates.into_iter().filter(|&name| !root.seats.contains(name)).collect()
     }
 
+    /// For a forerunner, whose boot only the root on its `successor` still names (C15).
+    pub(super) fn is_fresh_before(&self, successor: &Sighting) -> bool {
+        self.is_fresh() && successor.seat.root.is_some_and(|primed| self.is_admitted_by(&primed))
+    }
+
     /// Whether its root is at most one move away from `root`.
     pub(super) fn shares_two_seats(&self, root: &Root) -> bool {
         self.seat
@@ -55,14 +60,16 @@ impl Authority {
         if self.incoming.replace(incoming) != incoming {
             self.changed.notify();
         }
-        let is_primed = |new| {
-            self.held(new).is_some_and(|held| self.is_primed(&held.sighting) && !held.lease.has_ended())
-        };
-        if let Some((old, new)) = next.filter(|&(_, new)| is_primed(new)) {
+        let primed =
+            |new| self.held(new).filter(|held| self.is_primed(&held.sighting) && !held.lease.has_ended());
+        if let Some((old, new)) = next
+            && let Some(primed) = primed(new)
+        {
             hooks::probe("repair: a seat was replaced");
             self.incoming.set(None);
             self.amend(|root| {
-                root.seats = root.seats.iter().filter(|&name| name != old).chain([new]).collect()
+                root.reseat(root.seats.iter().filter(|&name| name != old).chain([new]).collect());
+                root.admit(new, primed.sighting.boot);
             });
             self.note_places_changed();
         }
@@ -70,7 +77,9 @@ impl Authority {
     }
 
     pub(super) fn is_primed(&self, sighting: &Sighting) -> bool {
-        let is_present = |root: Root| root.rank.epoch == self.bid.epoch && root.seats == self.root().seats;
+        let Root { seats, admitted, .. } = self.root();
+        let is_present =
+            |root: Root| (root.rank.epoch, root.seats, root.admitted) == (self.bid.epoch, seats, admitted);
         sighting.is_fresh() && sighting.seat.root.is_some_and(is_present)
     }
 

@@ -27,6 +27,8 @@ pub(crate) struct Sighting {
     pub boot: u128,
     /// A damaged one has no promise and no root, like that of an empty disk.
     pub seat: Seat,
+    /// C15: a newer root has been seen to admit another boot.
+    is_displaced: bool,
     /// What a CAS expects.
     bytes: Bytes,
 }
@@ -74,16 +76,30 @@ impl Sighting {
         let bytes = bytes.map_err(|lost| pool.unreachable(member, lost))?;
         let seat = Seat::read(pool, &bytes, id).unwrap_or_default();
         pool.insist_on_not_superseded()?;
-        Ok(Sighting { name, boot: link.greeting().boot, seat, bytes: Bytes::copy_from_slice(&bytes) })
+        Ok(Sighting {
+            name,
+            boot: link.greeting().boot,
+            seat,
+            is_displaced: false,
+            bytes: Bytes::copy_from_slice(&bytes),
+        })
     }
 
     pub fn is_trusted(&self) -> bool {
         self.is_fresh() && self.is_seated()
     }
 
-    /// C2: it has forgotten nothing since its root was written.
+    /// C2: it has forgotten nothing since it was made trusted. C15: nor is a twin known to have taken its place.
     pub fn is_fresh(&self) -> bool {
-        self.seat.is_trusted_in(self.boot)
+        self.seat.is_trusted_in(self.boot) && !self.is_displaced
+    }
+
+    pub fn is_admitted_by(&self, root: &Root) -> bool {
+        root.admits(self.name, self.boot) || hooks::sabotaged("C15")
+    }
+
+    pub fn judged_by(self, root: &Root) -> Sighting {
+        Sighting { is_displaced: !self.is_admitted_by(root), ..self }
     }
 
     /// C13: its own root names it. One that is being moved to, or from, has no vote by itself.
@@ -136,9 +152,9 @@ fn can_trust(pool: &Pool, root: &Root, seats: &[impl AsRef<Sighting>]) -> bool {
     let is_trusted = |name| standing(pool, root, seats, name) == Standing::Trusted;
     let seated = |name| seats.iter().map(AsRef::as_ref).find(|seat| seat.name == name && seat.is_seated());
     let counts = |&name: &SeatName| {
-        let voucher = root.sole_voucher(pool, name).and_then(seated);
+        let voucher = root.sole_voucher(pool, name).filter(|&voucher| seated(voucher).is_some());
         let has_vote = !root.suspends(pool, name) || hooks::sabotaged("C14.ignored");
-        has_vote && is_trusted(name) || seated(name).is_some() && voucher.is_some_and(Sighting::is_trusted)
+        has_vote && is_trusted(name) || seated(name).is_some() && voucher.is_some_and(is_trusted)
     };
     root.seats.iter().filter(counts).count() >= pool.majority()
 }
@@ -161,12 +177,13 @@ fn standing(pool: &Pool, root: &Root, seats: &[impl AsRef<Sighting>], name: Seat
     let Some(seat) = find(name) else {
         return if name.is_lost(pool) { Standing::Lost } else { Standing::Unseen };
     };
+    let is_fresh = seat.is_fresh() && seat.is_admitted_by(root);
     if seat.is_seated() || hooks::sabotaged("C13.primed") {
-        return seen(seat.is_fresh());
+        return seen(is_fresh);
     }
     let forerunners = seat.forerunners(pool, root);
     match forerunners.iter().copied().filter_map(find).find(|forerunner| forerunner.shares_two_seats(root)) {
-        Some(forerunner) => seen(forerunner.is_fresh() && seat.is_fresh() && seat.shares_two_seats(root)),
+        Some(forerunner) => seen(forerunner.is_fresh_before(seat) && is_fresh && seat.shares_two_seats(root)),
         None if forerunners.iter().all(|&name| name.is_lost(pool) || find(name).is_some()) => Standing::Lost,
         None => Standing::Unseen,
     }

@@ -1,7 +1,7 @@
 //! Keeping each seat up to date with its owner, whatever happens to the seat's memory node.
 //!
 //! One task a seat does it all. It renames a lease that was revoked (C5), promises again after a restart (C2), writes
-//! the newest root (C1), and makes the seat trusted when that is safe (C4). The owner is deposed when any of them
+//! the newest root (C1), and makes the seat trusted when that is safe (C4, C15). The owner is deposed when any of them
 //! meets a higher epoch.
 
 use std::future::pending;
@@ -63,10 +63,12 @@ impl Authority {
         let (pool, promise) = (self.pool(), Promise { bid: self.bid, lease: Some(lease.id()) });
         let mut known = self.held(name).map(|held| held.sighting).filter(|known| known.boot == lease.boot());
         loop {
+            // C15: nothing is awaited between the choice of a root and its CAS, so any later read shows it.
+            let link = lease.link().await?;
             let old = match known.take() {
                 Some(known) => known,
                 None => {
-                    let read = Sighting::read(pool, self.id, name.member, &lease.link().await?).await?;
+                    let read = Sighting::read(pool, self.id, name.member, &link).await?;
                     if self.is_overtaken(&read) {
                         return Ok(());
                     }
@@ -77,33 +79,50 @@ impl Authority {
                     read
                 }
             };
-            let (is_named, is_incoming) =
-                (self.root().seats.contains(name), self.incoming.get() == Some(name));
-            let follows = match is_named {
-                true => old.is_trusted(),
-                false => !is_incoming && old.shares_two_seats(&self.root()) && !self.awaits_its_turn(name),
-            };
-            let new = if follows {
-                Seat { promise, root: self.own_root().or(old.seat.root), ..old.seat }
-            } else if old.seat.promise != promise || !is_named && (!is_incoming || self.is_primed(&old)) {
-                Seat { promise, ..old.seat }
-            } else if let Some(root) = self.root_to_trust(&old).await? {
+            let old = old.judged_by(&self.root());
+            // C15: one that a twin has displaced is marked so, or a root that admitted it again would be enough.
+            let is_stale = old.seat.boot == old.boot && !old.is_fresh() && !hooks::sabotaged("C15.fresh");
+            let kept = Seat { promise, boot: if is_stale { 0 } else { old.seat.boot }, ..old.seat };
+            let new = if kept == old.seat
+                && self.awaits_trust(&old)
+                && let Some(root) = self.root_to_trust(&old).await?
+            {
                 hooks::probe("authority: a seat was made trusted");
-                Seat { root: Some(root), boot: old.boot, ..old.seat }
+                Seat { root: Some(root), boot: old.boot, ..kept }
             } else {
-                old.seat
+                Seat { root: self.own_root().filter(|_| self.follows(&old)).or(kept.root), ..kept }
             };
             if new == old.seat {
                 return Ok(());
             }
             assert!(
-                new.boot == old.seat.boot || old.seat.promise == promise,
+                new.boot == kept.boot || old.seat.promise == promise,
                 "C4: a seat is made trusted only after this worker's promise there was answered"
             );
-            let replaced = old.replace(pool, self.id, &lease.link().await?, new).await;
+            let replaced = old.replace(pool, self.id, &link, new).await;
             known = replaced.clone().ok().flatten();
             self.record(name, known.clone().map(|sighting| Held { sighting, lease: lease.clone() }));
             replaced?;
+        }
+    }
+
+    /// Whether the seat is given each new root. That makes none trusted, and gives none a vote that it lacked (C13).
+    fn follows(&self, seat: &Sighting) -> bool {
+        let (root, name) = (self.root(), seat.name);
+        match root.seats.contains(name) {
+            true => seat.is_seated(),
+            false => {
+                self.incoming.get() != Some(name)
+                    && seat.shares_two_seats(&root)
+                    && !self.awaits_its_turn(name)
+            }
+        }
+    }
+
+    fn awaits_trust(&self, seat: &Sighting) -> bool {
+        match self.root().seats.contains(seat.name) {
+            true => !seat.is_trusted(),
+            false => self.incoming.get() == Some(seat.name) && !self.is_primed(seat),
         }
     }
 
@@ -119,29 +138,50 @@ impl Authority {
 
     /// C4: the root for an untrusted seat that has this worker's promise, if reads sent now show that the worker
     /// still holds the others. The seat's disk may be old, and may have forgotten an heir.
+    ///
+    /// C15: its earlier boot may still be running, so the others must first have a root that names this one.
     async fn root_to_trust(&self, untrusted: &Sighting) -> Result<Option<Root>, PoolError> {
         let (pool, name) = (self.pool(), untrusted.name);
         let Some(root) = self.own_root() else { return Ok(None) };
         let Some(mut others) = self.vouchers(untrusted, &root) else { return Ok(None) };
+        let needs_naming = root.seats.contains(name) && pool.majority() > 1 && !untrusted.is_fresh();
+        if needs_naming && !root.names_boot(name, untrusted.boot) {
+            hooks::probe("authority: a root admitted a boot");
+            self.amend(|root| root.admit(name, untrusted.boot));
+            // Now, so that one write to each seat does for both.
+            self.leave_other_boots(untrusted);
+        }
+        let names_it =
+            |root: Root| root.rank.epoch == self.bid.epoch && root.names_boot(name, untrusted.boot);
+        let is_told = |voucher: &Sighting| {
+            !needs_naming || voucher.seat.root.is_some_and(names_it) || !self.follows(voucher)
+        };
         others.retain(|_| !hooks::sabotaged("C4.unasked"));
+        if !others.iter().all(|held| is_told(&held.sighting)) {
+            return Ok(None);
+        }
         let is_still_held = async |held: &Held| {
             let read =
                 Sighting::read(pool, self.id, held.sighting.name.member, &held.lease.link().await?).await?;
-            Ok(!self.is_overtaken(&read) && read.seat.promise.bid == self.bid)
+            Ok(!self.is_overtaken(&read) && read.seat.promise.bid == self.bid && is_told(&read))
         };
         if try_join_all(others.iter().map(is_still_held)).await?.contains(&false) {
             return Err(pool.unreachable(name.member, "its seat cannot be trusted yet"));
         }
-        // An heir that finds this seat trusted may not reach the other copy, so it must have no run to settle here.
+        self.leave_other_boots(untrusted);
+        // The others have vouched for these seats only.
+        Ok(self.own_root().filter(|latest| latest.seats == root.seats))
+    }
+
+    /// C4: an heir that finds this seat trusted may not reach the other copy, so it must have no run to settle here.
+    fn leave_other_boots(&self, untrusted: &Sighting) {
         let run = self.root().run;
         let mut copies = run.start.copies().iter().zip(run.boots);
-        if copies.any(|(copy, boot)| copy.member == name.member && boot != untrusted.boot)
+        if copies.any(|(copy, boot)| copy.member == untrusted.name.member && boot != untrusted.boot)
             && !hooks::sabotaged("C4.run")
         {
             self.close_run();
         }
-        // The others have vouched for these seats only.
-        Ok(self.own_root().filter(|latest| latest.seats == root.seats))
     }
 
     /// The seats that must still be held for `untrusted` to be given `root`, if they are ready.
@@ -185,7 +225,9 @@ impl Authority {
         let mut told: Vec<_> = held.filter(|held| is_told(held) && held.sighting.is_trusted()).collect();
         if told.len() == 1 {
             // With one disk lost, no other is old.
-            let is_sound = |held: &Held| lost.is_some() || held.sighting.is_fresh() && untrusted.is_fresh();
+            let is_sound = |held: &Held| {
+                lost.is_some() || held.sighting.is_fresh_before(untrusted) && untrusted.is_fresh()
+            };
             let mut earlier = forerunners(untrusted).filter_map(|name| self.held(name));
             told.extend(earlier.find(|held| is_told(held) && is_sound(held)));
         }

@@ -66,7 +66,9 @@ impl Wholeness {
             self.other_losses.extend(pool.seats(id).into_iter().map(|member| (member, id)));
             return;
         };
-        let is_trusted = |name| seats.iter().any(|seat| seat.name == name && seat.is_trusted());
+        let is_trusted = |name| {
+            seats.iter().any(|seat| seat.name == name && seat.is_trusted() && seat.is_admitted_by(&root))
+        };
         let is_placed =
             |&member: &MemberId| pool.is_lost(member) || root.seats.contains(SeatName::present(pool, member));
         self.short_of_seats += u32::from(!root.seats.iter().all(is_trusted) || root.suspension.is_some());

@@ -180,12 +180,19 @@ pub struct Root {
     pub level: Level,
     pub seats: SeatNames,
     pub suspension: Option<Suspension>,
+    /// C15: the boot that is admitted for each seat, in their order. Zero until a seat's first restart.
+    pub admitted: [u64; 3],
     /// `None` until the first checkpoint.
     pub manifest: Option<Location>,
     pub replay: LogPosition,
     /// The last. Its first record leads to the one before.
     pub run: Run,
     pub check: CopyCheck,
+}
+
+/// Boot ids are random.
+fn shortened(boot: u128) -> u64 {
+    boot as u64 | 1
 }
 
 impl Root {
@@ -196,11 +203,35 @@ impl Root {
             level: OLDEST_LEVEL,
             seats,
             suspension: None,
+            admitted: [0; 3],
             manifest: None,
             replay: LogPosition::NOWHERE,
             run: Run { start: Segment::NONE, boots: [0; 2], end: Some(LogPosition::NOWHERE) },
             check: CopyCheck::default(),
         }
+    }
+
+    /// C15: false only if it names another boot for that seat.
+    pub fn admits(&self, name: SeatName, boot: u128) -> bool {
+        self.admitted_for(name) == 0 || self.names_boot(name, boot)
+    }
+
+    pub fn names_boot(&self, name: SeatName, boot: u128) -> bool {
+        self.admitted_for(name) == shortened(boot)
+    }
+
+    fn admitted_for(&self, name: SeatName) -> u64 {
+        self.seats.0.iter().position(|&own| own == name).map_or(0, |at| self.admitted[at])
+    }
+
+    pub fn admit(&mut self, name: SeatName, boot: u128) {
+        let position = self.seats.0.iter().position(|&own| own == name);
+        position.into_iter().for_each(|at| self.admitted[at] = shortened(boot));
+    }
+
+    /// The seats that stay keep their boots.
+    pub fn reseat(&mut self, seats: SeatNames) {
+        (self.admitted, self.seats) = (seats.0.map(|name| self.admitted_for(name)), seats);
     }
 
     pub fn has_checkpoint_of(&self, other: &Root) -> bool {
@@ -237,10 +268,13 @@ pub(super) struct StoredRoot {
     lack: U16,
     /// Zero in a root of format 3, as is all that follows.
     departures: U16,
+    admitted: [U64; 3],
 }
 
 impl From<Root> for StoredRoot {
-    fn from(Root { rank, seats, suspension, manifest, replay, run, check, .. }: Root) -> StoredRoot {
+    fn from(
+        Root { rank, seats, suspension, admitted, manifest, replay, run, check, .. }: Root,
+    ) -> StoredRoot {
         let suspension = suspension.map_or(0, |Suspension { seat, is_firm }| {
             let position =
                 seats.0.iter().position(|&name| name == seat).expect("C14: it is one of the seats");
@@ -266,6 +300,7 @@ impl From<Root> for StoredRoot {
             checked_boots: check.boots.into(),
             counts: check.counts().into(),
             departures: check.departures.into(),
+            admitted: admitted.map(Into::into),
             lack: U16::new(
                 if check.has_lone_batch { LONE_BATCH } else { 0 }
                     | suspension
@@ -298,6 +333,7 @@ impl Root {
             level,
             seats: SeatNames(seats),
             suspension: suspended.map(|at| Suspension { seat: seats[at], is_firm: lack & FIRM != 0 }),
+            admitted: stored.admitted.map(U64::get),
             manifest: stored.manifest.get(),
             replay: LogPosition {
                 run: stored.replay_run.get(),

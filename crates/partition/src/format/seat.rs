@@ -46,7 +46,7 @@ pub struct Seat {
     pub stamp: u128,
     pub promise: Promise,
     pub root: Option<Root>,
-    /// The boot in which the root was written.
+    /// The boot in which it was made trusted. Zero once an owner has found that it no longer is.
     pub boot: u128,
 }
 
@@ -83,7 +83,7 @@ struct StoredSeat {
     promise: StoredPromise,
     boot: U128,
     root: StoredRoot,
-    unused: [u8; 32],
+    unused: [u8; 8],
     check: U64,
 }
 

@@ -112,16 +112,3 @@ fn a_moved_member_that_starts_late_is_used_though_the_others_in_reach_missed_its
         assert_eq!(eventually(async || word(&worker, MOVED).await.ok()).await, written);
     });
 }
-
-/// Nothing that it reaches knows of the move: see `journal/bugs/B103-moved-node-returns.md`.
-#[test]
-#[should_panic(expected = "the disk left behind was used")]
-fn the_disk_that_a_move_left_behind_is_not_used_by_a_worker_that_reaches_no_other() {
-    run(async {
-        let mut twins = Twins::start(2).await;
-        twins.move_to_copy().await.unwrap();
-        twins.nodes[1].restart();
-        [0, 2].into_iter().for_each(|other| twins.nodes[other].stop());
-        assert!(word(&open(&twins.nodes).await, MOVED).await.is_err(), "the disk left behind was used");
-    });
-}

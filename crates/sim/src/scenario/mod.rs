@@ -142,6 +142,7 @@ fn cover_of(rule: &str) -> Option<&'static str> {
     match rule {
         "S7.victim" => Some("S8.replay"),
         "C14.ignored" => Some("C14.counts"),
+        "C3.look" => Some("C15"),
         _ => None,
     }
 }

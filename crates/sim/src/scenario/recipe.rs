@@ -330,6 +330,8 @@ impl Recipe {
             "C13.unpublished" => Recipe::Drill(Drill::UnpublishedDeclaration),
             "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
+            "C15" => Recipe::Drill(Drill::DisjointQuorums),
+            "C15.fresh" => Recipe::Drill(Drill::ReturnToTheOriginal),
             "C14" => Recipe::Drill(Drill::RestartBesideTheDead),
             "C14.refused" => Recipe::Drill(Drill::RestartBesideTheEmpty),
             "C18" => Recipe::Drill(Drill::DeafHeir),

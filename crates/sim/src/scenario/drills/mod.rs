@@ -19,6 +19,7 @@ mod seats;
 mod server;
 mod stranding;
 mod suspensions;
+mod twins;
 mod witnesses;
 
 use std::rc::Rc;
@@ -54,6 +55,10 @@ pub enum Drill {
     ForgottenRoot,
     /// A drill: an old disk forgets an heir's first promise before its second is answered
     ForgottenPromise,
+    /// A drill: a memory node runs twice, and an owner and an heir each have one of the two and another seat
+    DisjointQuorums,
+    /// A drill: an owner goes back from a memory node's twin to the original, and only one seat hears of it
+    ReturnToTheOriginal,
     /// A drill: one memory node stays down, while the others restart in turn
     RestartBesideTheDead,
     /// A drill: one owner of two misses a memory node, and fails with another
@@ -161,6 +166,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
+            DisjointQuorums | ReturnToTheOriginal => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
             LargeIndex | SharedNames | Repeats => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
@@ -220,6 +226,8 @@ impl Drill {
             Drill::ForgottenRoot => told(seats::forgotten_root(cluster).await),
             Drill::ForgottenPromise => told(seats::forgotten_promise(cluster).await),
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
+            Drill::DisjointQuorums => told(twins::disjoint_quorums(cluster).await),
+            Drill::ReturnToTheOriginal => told(twins::return_to_the_original(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
             Drill::MissedByOne => told(suspensions::missed_by_one(cluster).await),
             Drill::StoppedInADrain => told(suspensions::stopped_in_a_drain(cluster).await),

@@ -14,7 +14,7 @@ use tenure_pool::MemberId;
 use super::LATE;
 use super::actor::{Actor, Cues};
 use crate::scenario::cluster::Cluster;
-use crate::world::{Death, Effect, Process, Step, Trap};
+use crate::world::{Death, Effect, MachineId, Process, Step, Trap};
 
 const POLL: Duration = Duration::from_micros(200);
 const FOR_EVER: Duration = Duration::from_secs(1000);
@@ -46,7 +46,11 @@ pub struct Puppet {
 
 impl Puppet {
     pub async fn start(cluster: &Rc<Cluster>) -> Result<Puppet, Error> {
-        let process = cluster.new_process("actor", cluster.new_machine());
+        Puppet::start_on(cluster, cluster.new_machine()).await
+    }
+
+    pub async fn start_on(cluster: &Rc<Cluster>, machine: MachineId) -> Result<Puppet, Error> {
+        let process = cluster.new_process("actor", machine);
         let puppet = Puppet { cluster: cluster.clone(), process: process.clone(), orders: Rc::default() };
         let (actor, orders) =
             (cluster.clone().actor(Cues::default(), process.clone()), puppet.orders.clone());

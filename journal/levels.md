@@ -1,0 +1,42 @@
+# Levels, and the last upgrade that stops the fleet
+
+## The problem
+
+Every change of format stopped all compute nodes, and one that did not bump a version crashed the old ones (B154). Worse, a seat of an unknown version read as a damaged one. By the code, an owner
+that wakes to three such seats replaces each with its promise and no root. A worker of two copies read a superblock only once for each boot, so no number there could stop it.
+
+## Shutting out the releases before
+
+| Option | Why not, or why |
+|---|---|
+| Wrap each new seat in a valid old one with no root and a higher epoch | It protects the data, and fits the 34 spare bytes exactly. But the sleeper would still beat, stand for planner and write old plans, and the wrapper would stay in the format for good. |
+| Also give it a false address in the directory, so that it drops its links | It acts only once the sleeper has read a notice, and is a second trick for old programs. |
+| Have the memory node look at the superblock | It would no longer offer only three verbs. |
+| Version 2 of the memory-node protocol, with the same frames | **Chosen.** `migrate` reaches only memory nodes that no old worker can. One that goes back to the old program has a new boot, so its superblock is read and refused. It needs no code. |
+
+The price is that memory nodes restart while the compute nodes are stopped, and not in turn afterwards. In return, B128 and B154 cannot arise.
+
+## From format 3
+
+With no old worker left, the seats need not be rewritten: the new release reads them, and each owner writes them anew. So the migration is a **lift** of each disk by itself, and takes a few round trips
+for each member. It needs no order among the disks and no record of progress.
+
+It goes on without a minority of members. Otherwise a pool with a dead machine would be stuck: this release's `repair --lost` needs level 4, and the old one's cannot reach the memory nodes.
+
+**Wrong guess.** The first test expected such a pool to serve at once. Both other memory nodes have just restarted, so its keys wait for the third or for `repair --lost`, as after any double restart.
+
+## Raising the level
+
+| Option | Why not, or why |
+|---|---|
+| Decide it by the members' ballot | A level only rises, and rivals want the same. A maximum needs no agreement. |
+| Trust the check that every node reads it | A node may be asleep, or start just afterwards. |
+| Check the running nodes, and let every word defend itself | **Chosen.** The check only spares clients an error. Safety comes from the root, which any later owner must read, and from C17. |
+
+Workers read the superblock along with the directory, whenever the notice changes, so an idle fleet sends nothing more.
+
+A process that meets a newer word closes its links before the call returns. Callers may go on to treat the word as damaged, but can no longer act on that. The alternative was a new error through every caller.
+
+## Fixtures
+
+`0.3.0-9493c1a.tar.gz` has a stopped member whose seats are suspended. A pool with a packed reserve list needs a node of 190 MiB, and came to 5.9 MB, beside a repository of 10 MB. So only its list is kept.
