@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all, select};
-use tenure_control::{AddressTooLong, Control, Identity};
+use tenure_control::{AddressTooLong, Control, Identity, ProcessId};
 use tenure_front::metrics::Reading;
 use tenure_front::{Backend, Front, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
@@ -41,7 +41,8 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
     let owner = Owner::start(Store::new(pool.clone(), leases.clone(), options), layout, OwnFront::default());
     let heat = Rc::new(Heat::default());
     let holder = StoreHolder { owner: owner.clone(), heat: heat.clone(), setup: setup.clone() };
-    let identity = Identity { node: setup.id, address: config.advertise.clone(), thread: 0, threads: 1 };
+    let (node, address) = (setup.id, config.advertise.clone());
+    let identity = Identity { node, process: ProcessId::new(process.id() as u32), address };
     let control = Control::start(pool.clone(), leases, holder, identity, process.planner.clone())?;
     let front_config = tenure_front::Config {
         id: NodeId(setup.id.0),

@@ -90,7 +90,7 @@ impl Control {
         let view = self.view();
         let cells = self.shared.with_watch(|watch| Vec::from_iter(watch.nearest_owners()));
         let owners = cells.into_iter().filter_map(|cell| view.worker(cell)).filter(|owner| owner.is_alive());
-        owners.map(|owner| owner.identity.node).filter(|&node| node != self.shared.node).collect()
+        owners.map(|owner| owner.identity.node).filter(|&node| node != self.shared.identity.node).collect()
     }
 
     /// A connection to the node broke, and should be made again at once.

@@ -159,13 +159,17 @@ impl<H: Holder> ControlLoop<H> {
     fn review(&mut self) {
         let (shared, plan) = (self.shared.clone(), self.shared.log.view());
         let is_leaving = shared.heartbeat.state() == State::Leaving;
-        let me = shared.heartbeat.occupant().map(|it| Heir { cell: it.cell, node: shared.node, is_leaving });
+        let me = shared.heartbeat.occupant().map(|it| Heir {
+            cell: it.cell,
+            identity: shared.identity.clone(),
+            is_leaving,
+        });
         let Some(me) = me else {
             (*shared.watch.borrow_mut(), self.followed) = (None, None);
             return self.corrections.apply(plan, None);
         };
         if !self.followed.as_ref().is_some_and(|(heir, view)| *heir == me && Rc::ptr_eq(view, &plan)) {
-            (self.followed, self.planned_at) = (Some((me, plan.clone())), now());
+            (self.followed, self.planned_at) = (Some((me.clone(), plan.clone())), now());
             match &mut *shared.watch.borrow_mut() {
                 Some(watch) => watch.handle_plan(me, plan.clone(), self.seating.clone(), now()),
                 none => *none = Some(Watch::new(me, plan.clone(), self.seating.clone(), now())),
@@ -184,9 +188,8 @@ impl<H: Holder> ControlLoop<H> {
     /// A node that had bound the address that this one has now bound has ended, though connections succeed again.
     fn note_predecessors(&mut self, plan: &View) {
         if plan.version() > 0 && std::mem::take(&mut self.is_new) && self.holder.has_bound_its_address() {
-            let address = self.shared.heartbeat.report.borrow().identity.address.clone();
-            let earlier =
-                plan.nodes().iter().filter(|node| node.address == address && node.id != self.shared.node);
+            let me = &self.shared.identity;
+            let earlier = plan.nodes().iter().filter(|node| node.address == me.address && node.id != me.node);
             for worker in earlier.flat_map(|node| &node.workers) {
                 self.shared.with_watch(|watch| watch.handle_gone(worker.occupant.cell, now()));
             }
@@ -217,7 +220,7 @@ impl<H: Holder> ControlLoop<H> {
             let plan = shared.log.view();
             let hears_nobody = shared.heartbeat.has_no_keeper() && !shared.heartbeat.has_stopped_landing();
             let is_heard = |address: &String| match hears_nobody {
-                true => *address == shared.heartbeat.report.borrow().identity.address,
+                true => *address == shared.identity.address,
                 false => plan.nodes().iter().any(|node| node.alive && node.address == *address),
             };
             let nodes = plan.nodes().iter().filter(|node| hears_nobody || !node.alive);

@@ -46,4 +46,4 @@ pub use planner::{PlannerHandle, PlannerThread};
 pub use reach::Reach;
 pub use shared::Stats;
 pub use view::{Lister, Node, Route, View};
-pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, State, Worker};
+pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, ProcessId, State, Worker};

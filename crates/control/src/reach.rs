@@ -1,10 +1,11 @@
 //! Whether nodes can be reached at the addresses that clients are given. Beats say nothing of that.
 //!
-//! The nodes stand in a ring by id. Each is a witness of the next few: it keeps opening connections to them, and reports
-//! how that goes. A relay does the same for the owners of its slots. The planner [judges](crate::planner).
+//! The processes stand in a ring, in which neighbours are on different hosts where possible. The first node of each is a
+//! witness of the next few: it keeps opening connections to their nodes in turn, and reports how that goes. It does the same
+//! for the owners of the slots that its process relays. The planner [judges](crate::planner).
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
@@ -16,58 +17,52 @@ use tenure_host::{hooks, sleep, spawn};
 
 use crate::holder::Holder;
 use crate::shared::Shared;
-use crate::view::{Node, View};
-use crate::worker::{NodeId, State};
+use crate::view::View;
+use crate::worker::{Identity, ProcessId, State, Worker};
 
 pub const WITNESSES: usize = 3;
-/// The most nodes that a report names as missed.
+/// The most processes that a report names as missed.
 const MOST_MISSED: usize = 6;
 /// Between connections. Each is a new one, because an address that takes no more may still carry its old ones.
 /// Keys must have moved within 2 s, when a client may have spent two time-outs of the five that it has.
 pub(crate) const PERIOD: Duration = Duration::from_millis(250);
-/// A node is missed after [`TRIES`] of these without a connection, which covers one lost packet. They are counted
+/// A process is missed after [`TRIES`] of these without a connection to any one of its nodes, which covers one lost packet. They are counted
 /// singly, so that a pause of the witness is held against nobody.
 const STEP: Duration = Duration::from_millis(110);
 const TRIES: u32 = 10;
 
-/// Enough of a node's id to tell it from the others of its fleet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tag([u8; 3]);
-
-impl From<NodeId> for Tag {
-    fn from(node: NodeId) -> Tag {
-        let [first, second, third, ..] = node.0.to_le_bytes();
-        Tag([first, second, third])
-    }
-}
-
-/// What a node has found. Only its first worker reports any.
+/// What a process has found. Only its first node reports any.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     /// Of those whose witness it is.
-    pub(crate) reached: Vec<Tag>,
-    pub(crate) missed: Vec<Tag>,
+    pub(crate) reached: Vec<ProcessId>,
+    pub(crate) missed: Vec<ProcessId>,
 }
 
 impl Reach {
-    pub fn misses(&self, node: NodeId) -> bool {
-        self.missed.contains(&node.into())
+    pub fn misses(&self, process: ProcessId) -> bool {
+        self.missed.contains(&process)
     }
 
     /// Also true if it misses more than it can name.
-    pub(crate) fn may_miss(&self, node: NodeId) -> bool {
-        self.misses(node) || self.missed.len() >= MOST_MISSED
+    pub(crate) fn may_miss(&self, process: ProcessId) -> bool {
+        self.misses(process) || self.missed.len() >= MOST_MISSED
     }
 
     #[cfg(test)]
     pub(crate) fn largest() -> Reach {
-        Reach { reached: vec![NodeId(1).into(); WITNESSES], missed: vec![NodeId(2).into(); MOST_MISSED] }
+        Reach { reached: vec![ProcessId::new(1); WITNESSES], missed: vec![ProcessId::new(2); MOST_MISSED] }
     }
 }
+
+/// The nodes of each process.
+type Processes<'a> = BTreeMap<ProcessId, Vec<&'a Identity>>;
 
 struct Check {
     /// `None` until the first outcome.
     is_reached: Rc<Cell<Option<bool>>>,
+    /// The one that is being dialled comes first.
+    nodes: Rc<RefCell<VecDeque<Identity>>>,
     task: AbortHandle,
 }
 
@@ -80,7 +75,7 @@ impl Drop for Check {
 pub struct Witness<H> {
     shared: Rc<Shared>,
     holder: Rc<H>,
-    checks: BTreeMap<NodeId, Check>,
+    checks: BTreeMap<ProcessId, Check>,
 }
 
 impl<H: Holder> Witness<H> {
@@ -91,19 +86,25 @@ impl<H: Holder> Witness<H> {
     /// At each tick: starts and ends checks as the plan requires, and reports them.
     pub fn attend(&mut self) {
         let view = self.shared.log.view();
-        let (wards, mut wanted) = match self.is_on_duty(&view) {
-            true => (wards(&view, self.shared.node), self.owners_and_missed(&view)),
-            false => Default::default(),
+        let (staying, wards, mut wanted) = match self.on_duty(&view) {
+            Some(me) => {
+                let staying = processes(view.workers().filter(|worker| stays(worker)));
+                let wards = wards(&staying, me);
+                (staying, wards, self.owners_and_missed(&view, me.process))
+            }
+            None => Default::default(),
         };
         wanted.splice(..0, wards.iter().copied());
-        self.checks.retain(|id, _| wanted.iter().any(|node| node.id == *id));
+        wanted.retain(|process| staying.contains_key(process));
+        self.checks.retain(|process, _| wanted.contains(process));
         let mut reach = Reach::default();
-        for (index, node) in wanted.into_iter().enumerate() {
-            let start =
-                || Check::start(self.shared.clone(), self.holder.clone(), node.id, node.address.clone());
-            match self.checks.entry(node.id).or_insert_with(start).is_reached.get() {
-                Some(true) if index < wards.len() => reach.reached.push(node.id.into()),
-                Some(false) if !reach.may_miss(node.id) => reach.missed.push(node.id.into()),
+        for (index, process) in wanted.into_iter().enumerate() {
+            let check =
+                self.checks.entry(process).or_insert_with(|| Check::start(&self.shared, &self.holder));
+            check.follow(&staying[&process]);
+            match check.is_reached.get() {
+                Some(true) if index < wards.len() => reach.reached.push(process),
+                Some(false) if !reach.may_miss(process) => reach.missed.push(process),
                 _ => {}
             }
         }
@@ -114,42 +115,69 @@ impl<H: Holder> Witness<H> {
         }
     }
 
-    fn is_on_duty(&self, view: &View) -> bool {
-        let first = view.node(self.shared.node).and_then(|node| node.workers.iter().find(|it| it.is_alive()));
-        first.is_some_and(|first| Some(first.occupant) == self.shared.heartbeat.occupant())
+    /// This worker, if it is its process's witness.
+    fn on_duty<'a>(&self, view: &'a View) -> Option<&'a Identity> {
+        let me = self.shared.me_in(view)?;
+        let first = view.workers().find(|it| it.identity.process == me.identity.process && stays(it))?;
+        (first.occupant == me.occupant).then_some(&me.identity)
     }
 
-    /// A node that was missed is checked until it is reached. Else a relay that is dropped would be named again.
-    fn owners_and_missed<'a>(&self, view: &'a View) -> Vec<&'a Node> {
-        let relayed = view.hot_slots().filter(|&slot| view.relays(slot).contains(&self.shared.node));
+    /// A process that was missed is checked until it is reached. Else a relay that is dropped would be named again.
+    fn owners_and_missed(&self, view: &View, me: ProcessId) -> Vec<ProcessId> {
+        let is_mine = |&relay: &_| view.node(relay).is_some_and(|node| node.process == me);
+        let relayed = view.hot_slots().filter(|&slot| view.relays(slot).iter().any(is_mine));
         let owners = relayed.filter_map(|slot| view.route(self.shared.pool.partition_of(slot)));
         let missed = self.checks.iter().filter(|(_, check)| check.is_reached.get() == Some(false));
-        let ids = owners.map(|route| route.owner.identity.node).chain(missed.map(|(&id, _)| id));
-        ids.filter_map(|id| view.node(id)).filter(|node| node.alive && node.id != self.shared.node).collect()
+        let processes = owners.map(|route| route.owner.identity.process).chain(missed.map(|(&id, _)| id));
+        processes.filter(|&process| process != me).collect()
     }
 }
 
-/// Whether the node is in the ring.
-pub fn stays(node: &Node) -> bool {
-    node.workers.iter().any(|worker| worker.is_alive() && worker.state != State::Leaving)
+/// Whether the worker puts its process in the ring.
+pub fn stays(worker: &Worker) -> bool {
+    worker.is_alive() && worker.state != State::Leaving
 }
 
-/// The nodes whose witness `me` is. It cannot judge one that has its own address.
-fn wards(view: &View, me: NodeId) -> Vec<&Node> {
-    let (before, from_me) = view.nodes().split_at(view.nodes().partition_point(|node| node.id < me));
-    let Some((me, after)) = from_me.split_first().filter(|(me, _)| stays(me)) else { return Vec::new() };
-    after
-        .iter()
-        .chain(before)
-        .filter(|node| stays(node) && node.address != me.address)
-        .take(WITNESSES)
-        .collect()
+pub fn processes<'a>(workers: impl Iterator<Item = &'a Worker>) -> Processes<'a> {
+    let mut processes = Processes::new();
+    workers.for_each(|worker| processes.entry(worker.identity.process).or_default().push(&worker.identity));
+    processes
+}
+
+/// A process cannot judge itself, nor one that has any of its addresses.
+pub fn can_judge(one: &[&Identity], other: &[&Identity]) -> bool {
+    one.iter().all(|one| other.iter().all(|other| one.address != other.address))
+}
+
+/// The processes whose witness `me` is.
+fn wards(staying: &Processes, me: &Identity) -> Vec<ProcessId> {
+    let (mut ring, mut counts) = (Vec::new(), BTreeMap::<_, usize>::new());
+    for (&process, nodes) in staying {
+        let count = counts.entry(nodes[0].host()).or_default();
+        *count += 1;
+        ring.push((*count, nodes[0].host(), process));
+    }
+    ring.sort_unstable();
+    let mine = ring.iter().position(|it| it.2 == me.process).expect("one that is on duty stays");
+    ring.rotate_left(mine);
+    let processes = ring.into_iter().map(|(.., process)| process);
+    processes.filter(|other| can_judge(&staying[&me.process], &staying[other])).take(WITNESSES).collect()
 }
 
 impl Check {
-    fn start(shared: Rc<Shared>, holder: Rc<impl Holder>, node: NodeId, address: String) -> Check {
-        let is_reached = Rc::new(Cell::new(None));
-        let found = is_reached.clone();
+    fn follow(&self, nodes: &[&Identity]) {
+        let mut known = self.nodes.borrow_mut();
+        known.retain(|node| nodes.contains(&node));
+        let new =
+            Vec::from_iter(nodes.iter().filter(|&&node| !known.contains(node)).map(|&node| node.clone()));
+        known.extend(new);
+    }
+
+    /// It begins once it has been told whom to [follow](Check::follow).
+    fn start(shared: &Rc<Shared>, holder: &Rc<impl Holder>) -> Check {
+        let (is_reached, nodes) = (Rc::new(Cell::new(None)), Rc::<RefCell<VecDeque<Identity>>>::default());
+        let (shared, holder, found, turns) =
+            (shared.clone(), holder.clone(), is_reached.clone(), nodes.clone());
         let (checking, task) = abortable(async move {
             let note = |is_reached| {
                 let before = found.replace(Some(is_reached));
@@ -158,36 +186,67 @@ impl Check {
                 }
                 before
             };
+            let next = || turns.borrow()[0].clone();
             loop {
                 let failure = Cell::new(None);
-                let connect = async {
-                    while let Err(error) = holder.greet(&shared.pool, node, &address).await {
+                let connect_to_next = async || {
+                    while let node = next()
+                        && let Err(error) = holder.greet(&shared.pool, node.node, &node.address).await
+                    {
                         failure.set(Some(error));
                         sleep(if found.get() == Some(false) { PERIOD } else { STEP }).await;
                     }
+                    turns.borrow_mut().rotate_left(1);
                 };
-                let give_word = async {
+                let give_word = async || {
                     for _ in 0..TRIES {
                         sleep(STEP).await;
                     }
                     if note(false) != Some(false) {
                         hooks::probe("control: a witness missed a node");
                         let cause = failure.take().unwrap_or_else(|| "it does not answer".into());
-                        tracing::warn!(
-                            peer = address,
-                            "cannot reach a node at its advertised address: {cause}"
-                        );
+                        let peer = next().address;
+                        tracing::warn!(peer, "cannot reach a node at its advertised address: {cause}");
                     }
                     pending::<()>().await
                 };
-                select(pin!(connect), pin!(give_word)).await;
+                // A process counts as reached only once all its nodes have been.
+                let dials = if found.get() == Some(true) { 1 } else { turns.borrow().len() };
+                for _ in 0..dials {
+                    select(pin!(connect_to_next()), pin!(give_word())).await;
+                }
                 if note(true) == Some(false) {
-                    tracing::info!(peer = address, "a node can be reached again");
+                    tracing::info!(peer = next().address, "a node can be reached again");
                 }
                 sleep(PERIOD).await;
             }
         });
         spawn(async { _ = checking.await });
-        Check { is_reached, task }
+        Check { is_reached, nodes, task }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::worker::tests::worker;
+
+    #[test]
+    fn each_process_has_three_witnesses_on_other_hosts() {
+        let node = |cell: u32| {
+            let (mut worker, process) = (worker(cell, State::Active), cell / 2);
+            worker.identity.process = ProcessId::new(process);
+            worker.identity.address = format!("host{}:{}", process / 3, 7000 + cell);
+            worker
+        };
+        let workers = Vec::from_iter((0..24).map(node));
+        let (staying, mut witnesses) = (processes(workers.iter()), BTreeMap::<_, usize>::new());
+        for nodes in staying.values() {
+            for ward in wards(&staying, nodes[0]) {
+                assert_ne!(staying[&ward][0].host(), nodes[0].host());
+                *witnesses.entry(ward).or_default() += 1;
+            }
+        }
+        assert_eq!(Vec::from_iter(witnesses.into_values()), [WITNESSES; 12]);
     }
 }

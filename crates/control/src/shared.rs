@@ -12,7 +12,7 @@ use crate::plan::log::PlanLog;
 use crate::succession::Watch;
 use crate::succession::timing::LONGEST;
 use crate::view::View;
-use crate::worker::{NodeId, State, Worker};
+use crate::worker::{Identity, NodeId, State, Worker};
 
 /// The counts are of partitions, since the worker started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub struct Stats {
 
 pub struct Shared {
     pub pool: Pool,
-    pub node: NodeId,
+    pub identity: Rc<Identity>,
     pub heartbeat: Heartbeat,
     pub log: PlanLog,
     /// `None` until the worker has a cell.
@@ -57,11 +57,12 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(pool: Pool, heartbeat: Heartbeat) -> Shared {
-        let (log, node) = (PlanLog::new(pool.clone()), heartbeat.report.borrow().identity.node);
+        let (log, identity) =
+            (PlanLog::new(pool.clone()), Rc::new(heartbeat.report.borrow().identity.clone()));
         Shared {
             view: RefCell::new(log.view()),
             pool,
-            node,
+            identity,
             heartbeat,
             log,
             watch: RefCell::default(),

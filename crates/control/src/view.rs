@@ -6,16 +6,18 @@ use std::rc::Rc;
 use tenure_pool::PartitionId;
 
 use crate::plan::{Plan, Workers};
-use crate::worker::{CellId, NodeId, Worker};
+use crate::worker::{CellId, NodeId, ProcessId, Worker};
 
-/// A compute process, as clients see it.
+/// A compute node, as clients see it.
 #[derive(Clone, Debug)]
 pub struct Node {
     pub id: NodeId,
+    pub process: ProcessId,
     /// A dead node and its restarted successor can have the same address.
     pub address: String,
     /// Whether any of its workers is.
     pub alive: bool,
+    /// There are several only while seats still name a cell that it has lost.
     pub workers: Vec<Rc<Worker>>,
 }
 
@@ -51,6 +53,7 @@ impl Roster {
             by_cell[cell as usize] = Some(worker.clone());
             let node = nodes.entry(worker.identity.node).or_insert_with(|| Node {
                 id: worker.identity.node,
+                process: worker.identity.process,
                 address: worker.identity.address.clone(),
                 alive: false,
                 workers: Vec::new(),

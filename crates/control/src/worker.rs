@@ -4,6 +4,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use tenure_host::host_and_port;
 
 /// The longest advertised address, so that a board cell keeps room for loads.
 pub const MAX_ADDRESS_BYTES: usize = 100;
@@ -11,7 +12,7 @@ pub const MAX_ADDRESS_BYTES: usize = 100;
 /// The number of a worker's board cell, which is also the number of its lease word on every memory node.
 pub type CellId = u32;
 
-/// Names one run of one compute process. Displays as the 40 hexadecimal digits that clients expect.
+/// Names one run of one compute node, which is one thread. Displays as the 40 hexadecimal digits that clients expect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u128);
 
@@ -22,14 +23,28 @@ impl fmt::Display for NodeId {
     }
 }
 
+/// Enough to tell one run of a compute process from the others of its fleet. Its nodes are killed, frozen and cut off together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessId([u8; 4]);
+
+impl ProcessId {
+    pub fn new(random: u32) -> ProcessId {
+        ProcessId(random.to_be_bytes())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
-    /// Random, and the same for all threads of a process.
     pub node: NodeId,
+    pub process: ProcessId,
     /// `host:port`, at most [`MAX_ADDRESS_BYTES`] long.
     pub address: String,
-    pub thread: u16,
-    pub threads: u16,
+}
+
+impl Identity {
+    pub(crate) fn host(&self) -> &str {
+        host_and_port(&self.address).map_or(&self.address, |(host, _)| host)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +74,7 @@ pub struct Occupant {
     pub generation: u64,
 }
 
-/// One thread of a compute node.
+/// A compute node, in one cell. One that is evicted and joins again is another worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Worker {
     pub occupant: Occupant,
@@ -77,10 +92,13 @@ impl Worker {
 pub(crate) mod tests {
     use super::*;
 
-    /// The only thread of node `cell`.
+    /// Node `cell`, which has a process and a host to itself.
     pub fn worker(cell: CellId, state: State) -> Worker {
-        let identity =
-            Identity { node: NodeId(cell.into()), address: format!("n{cell}:7000"), thread: 0, threads: 1 };
+        let identity = Identity {
+            node: NodeId(cell.into()),
+            process: ProcessId::new(cell),
+            address: format!("n{cell}:7000"),
+        };
         Worker { occupant: Occupant { cell, generation: 1 << 32 }, identity, state }
     }
 

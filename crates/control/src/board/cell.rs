@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_pool::{CELL_BYTES, PartitionId, checksum, fresh_stamp};
+use tenure_pool::{CELL_BYTES, Level, PartitionId, checksum, fresh_stamp};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -166,9 +166,17 @@ impl BoardCell {
 
     /// `None` if the cell is free, or the report damaged.
     pub fn report(&self) -> Option<Report> {
+        Report::decode(self.report_bytes()?)
+    }
+
+    /// That of its report, which may be too new to decode.
+    pub fn level(&self) -> Option<Level> {
+        self.report_bytes()?.first().copied()
+    }
+
+    fn report_bytes(&self) -> Option<&[u8]> {
         let (head, rest) = Head::ref_from_prefix(&self.bytes).ok().filter(|_| self.is_occupied)?;
-        let report = rest.get(..head.report_length.into())?;
-        Report::decode(report).filter(|_| head.report_checksum == checksum(report) as u32)
+        rest.get(..head.report_length.into()).filter(|report| head.report_checksum == checksum(report) as u32)
     }
 }
 

@@ -101,7 +101,7 @@ impl Heartbeat {
 
     /// Tries once to get a cell.
     pub async fn join(&self) {
-        let report = self.report.borrow().clone();
+        let report = Report { level: self.pool.level(), ..self.report.borrow().clone() };
         match board::claim(&self.pool, &report).await {
             Ok(Some(_)) if self.retired.get() => {}
             Ok(Some(occupant)) => {
@@ -139,11 +139,12 @@ impl Heartbeat {
         }
         let mut beat = self.beat.get();
         beat.serial.generation = occupant.generation;
+        self.report.borrow_mut().level = self.pool.level();
         let new = match &*self.report.borrow() {
             report if is_keeper => BoardCell::occupied(beat, report),
             report => BoardCell::occupied(
                 beat,
-                &Report { state: report.state, ..Report::new(report.identity.clone()) },
+                &Report { level: report.level, state: report.state, ..Report::new(report.identity.clone()) },
             ),
         };
         if !board::replace(&self.pool, member, occupant.cell, &old, &new).await? {

@@ -35,11 +35,20 @@ pub async fn read(pool: &Pool, member: MemberId, cells: Range<CellId>) -> Result
     let length = cells.len() as u32 * CELL_BYTES;
     let bytes = pool.read(member, Lane::Control, pool.board_address(cells.start), length).await?;
     let starts = (0..bytes.len()).step_by(CELL_BYTES as usize);
-    Ok(starts.map(|start| BoardCell::new(bytes.slice(start..start + CELL_BYTES as usize))).collect())
+    Ok(starts.map(|start| decode(pool, bytes.slice(start..start + CELL_BYTES as usize))).collect())
 }
 
 pub async fn read_one(pool: &Pool, member: MemberId, cell: CellId) -> Result<BoardCell, PoolError> {
-    pool.read(member, Lane::Control, pool.board_address(cell), CELL_BYTES).await.map(BoardCell::new)
+    pool.read(member, Lane::Control, pool.board_address(cell), CELL_BYTES)
+        .await
+        .map(|bytes| decode(pool, bytes))
+}
+
+/// C17: a report that is too new is not taken for damage.
+fn decode(pool: &Pool, bytes: Bytes) -> BoardCell {
+    let cell = BoardCell::new(bytes);
+    cell.level().inspect(|&level| pool.meet_level(level));
+    cell
 }
 
 /// A cell that the board lacks never beats.

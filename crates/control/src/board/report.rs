@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tenure_pool::PartitionId;
+use tenure_pool::{Level, PartitionId, newest_level};
 
 use crate::intake::FIRST_ROOM;
 use crate::reach::Reach;
@@ -89,6 +89,10 @@ pub enum Visits {
 /// The order of the fields is the stored format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// C17: that in which the rest is written.
+    pub level: Level,
+    /// The highest that its program knows.
+    pub newest_level: Level,
     pub identity: Identity,
     pub state: State,
     pub partitions: u32,
@@ -119,6 +123,8 @@ pub struct Report {
 impl Report {
     pub(crate) fn new(identity: Identity) -> Report {
         Report {
+            level: 0,
+            newest_level: newest_level(),
             identity,
             state: State::Joining,
             partitions: 0,
@@ -151,7 +157,7 @@ impl Report {
 
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
-        const OTHER_FIELDS_BYTES: usize = 77;
+        const OTHER_FIELDS_BYTES: usize = 84;
         (most_bytes - OTHER_FIELDS_BYTES - self.identity.address.len()) / 3
     }
 
@@ -173,7 +179,7 @@ impl Report {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::worker::{MAX_ADDRESS_BYTES, NodeId};
+    use crate::worker::{MAX_ADDRESS_BYTES, NodeId, ProcessId};
 
     pub fn largest_report() -> Report {
         let address = "a".repeat(MAX_ADDRESS_BYTES);
@@ -187,7 +193,7 @@ pub(crate) mod tests {
             disputes: vec![Dispute { partitions: 16383..16384, is_here: true }; LIST_LIMIT],
             busiest: vec![(16383, Rate(200)); 100],
             reach: Reach::largest(),
-            ..Report::new(Identity { node: NodeId(u128::MAX), address, thread: u16::MAX, threads: u16::MAX })
+            ..Report::new(Identity { node: NodeId(u128::MAX), process: ProcessId::new(0), address })
         }
     }
 

@@ -5,7 +5,7 @@
 //! ```
 
 use bytes::Bytes;
-use tenure_pool::{checksum, checksum_of, fresh_stamp};
+use tenure_pool::{Level, checksum, checksum_of, fresh_stamp};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -14,7 +14,6 @@ use super::delta::Delta;
 
 pub type Stamp = [u8; 16];
 
-const FORMAT: u32 = 1;
 /// A stamp and a header.
 pub const HEAD_BYTES: usize = size_of::<Head>();
 
@@ -37,7 +36,8 @@ impl From<StoredVersion> for Version {
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Header {
-    format: U32,
+    /// C17: that in which the changes are written.
+    level: Level,
     changes_length: U32,
     base: StoredVersion,
     version: StoredVersion,
@@ -66,7 +66,11 @@ impl Head {
     }
 
     pub fn is_valid(&self) -> bool {
-        self.header.format == FORMAT && self.checksum == checksum_of(&[&self.stamp, self.header.as_bytes()])
+        self.checksum == checksum_of(&[&self.stamp, self.header.as_bytes()])
+    }
+
+    pub fn level(&self) -> Level {
+        self.header.level
     }
 
     /// From this stamp to the next.
@@ -94,11 +98,11 @@ impl Head {
 }
 
 /// The bytes from `stamp` to a fresh tail stamp, inclusive.
-pub fn encode(mut stamp: Stamp, deltas: &[Delta]) -> Bytes {
+pub fn encode(level: Level, mut stamp: Stamp, deltas: &[Delta]) -> Bytes {
     let mut bytes = Vec::new();
     for delta in deltas {
         let header = Header {
-            format: FORMAT.into(),
+            level,
             changes_length: (delta.changes.len() as u32).into(),
             base: delta.base.into(),
             version: delta.version.into(),

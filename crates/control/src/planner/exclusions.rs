@@ -14,7 +14,6 @@ const REST: Duration = Duration::from_secs(3);
 /// Or while its beats are this much later than those of the fleet's best quarter. What delays all is held against none.
 const LATER_MS: u16 = 300;
 
-/// By node, because its workers share a network.
 #[derive(Default)]
 pub struct Exclusions {
     failed_at: BTreeMap<NodeId, Instant>,

@@ -1,4 +1,5 @@
-//! Judges which nodes can be reached, by what their [witnesses](crate::reach) report. Pure.
+//! Judges which nodes can be reached, by what their [witnesses](crate::reach) report. Pure. The nodes of one process
+//! count as one here.
 //!
 //! **A node is given partitions once a trusted witness has reached it. It loses them when half of its witnesses miss it,
 //! and neither the others nor its clients speak for it.** While half miss it, it can win them back only once. So no cut
@@ -13,8 +14,8 @@ use tenure_host::{Instant, hooks};
 use super::testimony::{Evidence, Testimony};
 use crate::board::report::{Report, Visits};
 use crate::plan::Workers;
-use crate::reach::{PERIOD, WITNESSES};
-use crate::worker::{CellId, NodeId, State, Worker};
+use crate::reach::{PERIOD, WITNESSES, can_judge, processes, stays};
+use crate::worker::{CellId, ProcessId, State, Worker};
 
 /// The evidence must last until every witness has had its say: this long, and [`TURNS`] times the node's lateness.
 const CONFIRMED: Duration = Duration::from_millis(300);
@@ -44,7 +45,7 @@ struct Record {
 }
 
 pub struct Reachability {
-    records: BTreeMap<NodeId, Record>,
+    records: BTreeMap<ProcessId, Record>,
 }
 
 impl Reachability {
@@ -55,7 +56,7 @@ impl Reachability {
                 State::Unreachable => Standing::Unreachable,
                 _ => return None,
             };
-            Some((worker.identity.node, Record { standing, ..Record::default() }))
+            Some((worker.identity.process, Record { standing, ..Record::default() }))
         };
         Reachability { records: workers.values().filter_map(record).collect() }
     }
@@ -68,11 +69,9 @@ impl Reachability {
         owns: impl Fn(CellId) -> bool,
         now: Instant,
     ) {
-        let listed = BTreeSet::from_iter(workers.values().map(|worker| worker.identity.node));
+        let listed = BTreeSet::from_iter(workers.values().map(|worker| worker.identity.process));
         self.records.retain(|node, _| listed.contains(node));
-        let stays = |worker: &Worker| worker.is_alive() && worker.state != State::Leaving;
-        let ring = workers.values().filter(|worker| stays(worker)).map(|worker| &worker.identity);
-        let ring = BTreeMap::from_iter(ring.map(|identity| (identity.node, identity.address.as_str())));
+        let ring = processes(workers.values().map(|worker| &**worker).filter(|worker| stays(worker)));
         self.records
             .iter_mut()
             .filter(|it| !ring.contains_key(it.0))
@@ -82,8 +81,8 @@ impl Reachability {
         let (is_any_trusted, evidence) = (!trusted.is_empty(), Testimony::new(reports, trusted, appellants));
         // In a fleet that owns nothing, no node accepts connections yet.
         let is_founding = !workers.iter().any(|(&cell, worker)| worker.is_alive() && owns(cell));
-        for (&node, &address) in &ring {
-            let witnesses = ring.values().filter(|&&other| other != address).take(WITNESSES).count();
+        for (&node, threads) in &ring {
+            let witnesses = ring.values().filter(|other| can_judge(threads, other)).take(WITNESSES).count();
             let (standing, patience) = self.verdict(node, &evidence, witnesses, is_founding, is_any_trusted);
             let own = evidence.of(node);
             let is_final = !own.is_reached() && self.has_accuser_with_clients(own, &evidence);
@@ -92,7 +91,7 @@ impl Reachability {
             if standing == record.standing {
                 record.doubted_since = None;
             } else if now - *record.doubted_since.get_or_insert(now) >= patience {
-                announce(record.standing, standing, address);
+                announce(record.standing, standing, &threads[0].address);
                 *record = Record {
                     standing,
                     doubted_since: None,
@@ -107,9 +106,10 @@ impl Reachability {
 
         // If none is trusted, the untried are. The unreachable stay so in the plan even while they must own the keys.
         let may_own = |worker: &Worker| matches!(worker.state, State::Active | State::Unreachable);
-        let best = workers.values().filter(|it| may_own(it)).map(|it| self.standing(it.identity.node)).max();
+        let best =
+            workers.values().filter(|it| may_own(it)).map(|it| self.standing(it.identity.process)).max();
         for worker in workers.values_mut().filter(|worker| may_own(worker)) {
-            let state = match self.standing(worker.identity.node) {
+            let state = match self.standing(worker.identity.process) {
                 Standing::Unreachable => State::Unreachable,
                 standing if Some(standing) == best => State::Active,
                 _ => State::Joining,
@@ -119,7 +119,7 @@ impl Reachability {
             }
         }
         for worker in workers.values().filter(|worker| worker.state == State::Active) {
-            let record = self.records.entry(worker.identity.node).or_default();
+            let record = self.records.entry(worker.identity.process).or_default();
             if record.standing == Standing::Untried {
                 record.standing = Standing::Trusted;
             }
@@ -131,11 +131,11 @@ impl Reachability {
         self.records.values().any(|record| record.doubted_since.is_some())
     }
 
-    fn standing(&self, node: NodeId) -> Standing {
+    fn standing(&self, node: ProcessId) -> Standing {
         self.records.get(&node).map_or(Standing::Untried, |record| record.standing)
     }
 
-    fn is_trusted(&self, node: NodeId) -> bool {
+    fn is_trusted(&self, node: ProcessId) -> bool {
         self.standing(node) == Standing::Trusted
     }
 
@@ -155,7 +155,7 @@ impl Reachability {
     /// The standing that the evidence supports, and for how long it must do so.
     fn verdict(
         &self,
-        node: NodeId,
+        node: ProcessId,
         evidence: &Testimony,
         witnesses: usize,
         is_founding: bool,
@@ -194,10 +194,10 @@ impl Reachability {
 
     /// Whether the evidence is against the node, and if so for how much longer than usual it must last. Its witnesses
     /// may be the ones that are cut off, so clients decide if they can.
-    fn conviction(&self, node: NodeId, evidence: &Testimony, witnesses: usize) -> Option<Duration> {
+    fn conviction(&self, node: ProcessId, evidence: &Testimony, witnesses: usize) -> Option<Duration> {
         let own = evidence.of(node);
         let accusers = own.missed_by.iter().filter(|&&witness| self.is_trusted(witness));
-        let accusers = accusers.map(|&witness| (evidence.of(witness), own.reaches.contains(&witness.into())));
+        let accusers = accusers.map(|&witness| (evidence.of(witness), own.reaches.contains(&witness)));
         if own.is_reached() {
             // It may be on an island with those that reach it. But a witness that is only short of CPU misses it too.
             let across =
@@ -230,7 +230,10 @@ fn announce(before: Standing, after: Standing, address: &str) {
         }
         (Standing::Untried | Standing::Trusted, Standing::Unreachable) => {
             hooks::probe("control: a node was found unreachable");
-            tracing::warn!(address, "no node reaches this address, so its node is to have no partitions");
+            tracing::warn!(
+                address,
+                "no node reaches this address, or another of its process, so they are to have no partitions"
+            );
         }
         _ => {}
     }
@@ -283,7 +286,7 @@ mod tests {
             let report = |&from: &CellId| {
                 let found = |outcome| {
                     let others = nodes.iter().filter(|&&to| to != from && finds(from, to) == Some(outcome));
-                    others.map(|&to| NodeId(to.into()).into()).collect()
+                    others.map(|&to| ProcessId::new(to)).collect()
                 };
                 let reach = Reach { reached: found(true), missed: found(false) };
                 let visits = if busy.contains(&from) { self.visits } else { Visits::None };

@@ -10,7 +10,7 @@ use tenure_host::{Instant, hooks};
 
 use crate::board::report::{LEAST_HOT_RATE, Report};
 use crate::plan::{Relays, Workers};
-use crate::worker::{CellId, NodeId, State};
+use crate::worker::{CellId, Identity, NodeId, ProcessId, State};
 
 /// A slot is hot when it alone would unbalance the fleet: this many times a node's mean load.
 const HOT: f64 = 1.25;
@@ -33,6 +33,9 @@ const SMOOTHING: f64 = 0.3;
 const SMALL_FLEET: usize = 3;
 const MOST_RELAYS: usize = 16;
 const MOST_HOT_SLOTS: usize = 16;
+
+/// The nodes that could relay, with their loads.
+type Candidates<'a> = BTreeMap<NodeId, (&'a Identity, f64)>;
 
 struct HotSlot {
     /// In order of addition.
@@ -117,24 +120,23 @@ impl HotSlots {
         }
         let mut loads = possible_relays(reports.clone(), workers);
         // Owners do not count the reads that relays answer.
-        let mean = (loads.values().sum::<f64>() + relayed) / loads.len().max(1) as f64;
+        let mean = (loads.values().map(|(_, load)| load).sum::<f64>() + relayed) / loads.len().max(1) as f64;
 
         for (slot, rate) in rates {
             if rate >= hot_rate(mean) && self.slots.len() < MOST_HOT_SLOTS && loads.len() > 1 {
                 self.slots.entry(slot).or_insert(HotSlot::new(Vec::new(), now));
             }
             let Some(hot) = self.slots.get_mut(&slot) else { continue };
-            let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| worker.identity.node);
-            // Any of its threads may have the slot's clients.
+            let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| &worker.identity);
             let is_strained = provoked == Some(slot)
-                || reports.clone().any(|(_, it)| Some(it.identity.node) == owner && it.effort.is_strained());
+                || reports.clone().any(|(_, it)| Some(&it.identity) == owner && it.effort.is_strained());
             hot.rate = rate;
             hot.note_strain(is_strained, now);
             let Some(wanted) = hot.relays_wanted(mean, now) else { continue };
             let before = hot.relays.clone();
             let cut_off =
-                reports.clone().filter(|(_, it)| owner.is_some_and(|owner| it.reach.may_miss(owner)));
-            hot.resize(wanted, owner, &cut_off.map(|(_, it)| it.identity.node).collect(), &mut loads, now);
+                reports.clone().filter(|(_, it)| owner.is_some_and(|owner| it.reach.may_miss(owner.process)));
+            hot.resize(wanted, owner, &cut_off.map(|(_, it)| it.identity.process).collect(), &mut loads, now);
             if hot.relays != before {
                 let (rate, relays) = (rate as u64, hot.relays.len());
                 tracing::info!(slot, rate, relays, "a hot slot's relays changed");
@@ -165,17 +167,14 @@ fn provoke_busiest(rates: &mut BTreeMap<u16, f64>) -> Option<u16> {
     })
 }
 
-/// With their loads. A node can relay if clients can find it, which they do by a slot of its own.
+/// A node can relay if clients can find it, which they do by a slot of its own.
 fn possible_relays<'a>(
     reports: impl Iterator<Item = (CellId, &'a Report)>,
     workers: &Workers,
-) -> BTreeMap<NodeId, f64> {
-    let mut loads = BTreeMap::new();
+) -> Candidates<'a> {
     let active = |cell: &CellId| workers.get(cell).is_some_and(|worker| worker.state == State::Active);
-    for (_, report) in reports.filter(|(cell, report)| active(cell) && report.partitions > 0) {
-        *loads.entry(report.identity.node).or_default() += f64::from(report.requests_per_second);
-    }
-    loads
+    let reports = reports.filter(|(cell, report)| active(cell) && report.partitions > 0);
+    reports.map(|(_, it)| (it.identity.node, (&it.identity, it.requests_per_second.into()))).collect()
 }
 
 /// The rate at which a slot is hot, when nodes have this mean load.
@@ -221,31 +220,37 @@ impl HotSlot {
     }
 
     /// Grows at once and shrinks late, because each change sends some clients elsewhere. The owner has the
-    /// writes to do, so it is the last choice, and only in a small fleet.
+    /// writes to do, so it is the last choice, and only in a small fleet. Before it come the nodes that would
+    /// fail with it, and share its network.
     fn resize(
         &mut self,
         wanted: usize,
-        owner: Option<NodeId>,
-        cut_from_owner: &BTreeSet<NodeId>,
-        loads: &mut BTreeMap<NodeId, f64>,
+        owner: Option<&Identity>,
+        cut_from_owner: &BTreeSet<ProcessId>,
+        loads: &mut Candidates,
         now: Instant,
     ) {
         let small = loads.len() <= SMALL_FLEET;
-        let may_relay =
-            |node: &NodeId| if Some(*node) == owner { small } else { !cut_from_owner.contains(node) };
-        self.relays.retain(|node| loads.contains_key(node) && may_relay(node));
+        let may_relay = |node: &Identity| {
+            if Some(node) == owner { small } else { !cut_from_owner.contains(&node.process) }
+        };
+        self.relays.retain(|node| loads.get(node).is_some_and(|(node, _)| may_relay(node)));
         if 2 * wanted > self.relays.len() {
             self.hot_at = now;
         } else if now - self.hot_at >= COOLING {
             self.relays.truncate(wanted);
         }
         while self.relays.len() < wanted {
-            let rank = |(node, load): &(&NodeId, &mut f64)| (Some(**node) == owner, **load as u64);
-            let eligible = |node: &NodeId| !self.relays.contains(node) && may_relay(node);
-            let others = loads.iter_mut().filter(|(node, _)| eligible(node));
-            let Some((&node, load)) = others.min_by_key(rank) else { break };
+            let nearness = |node: &Identity| {
+                owner.map(|it| (node == it, node.process == it.process, node.host() == it.host()))
+            };
+            let others =
+                loads.values_mut().filter(|(it, _)| !self.relays.contains(&it.node) && may_relay(it));
+            let Some((node, load)) = others.min_by_key(|(node, load)| (nearness(node), *load as u64)) else {
+                break;
+            };
             *load += self.rate / wanted as f64;
-            self.relays.push(node);
+            self.relays.push(node.node);
         }
     }
 }
@@ -258,6 +263,19 @@ mod tests {
     use crate::worker::tests::worker;
 
     const SLOT: u16 = 77;
+
+    #[test]
+    fn relays_are_on_other_hosts_than_the_owner_or_else_in_other_processes() {
+        let node = |(cell, (host, process))| {
+            let (address, process) = (format!("host{host}:{}", 7000 + cell), ProcessId::new(process));
+            Identity { address, process, ..worker(cell, State::Active).identity }
+        };
+        let nodes = Vec::from_iter((0..).zip([(0, 0), (0, 0), (0, 1), (1, 2)]).map(node));
+        let mut loads = nodes.iter().map(|it| (it.node, (it, it.node.0 as f64))).collect();
+        let mut hot = HotSlot::new(Vec::new(), Instant(0));
+        hot.resize(4, Some(&nodes[0]), &BTreeSet::new(), &mut loads, Instant(0));
+        assert_eq!(hot.relays, [3, 2, 1].map(NodeId));
+    }
 
     fn relays_after(hot: &mut HotSlots, nodes: &[CellId], rate: u32, ms: u64) -> Vec<u128> {
         relays_if(true, hot, nodes, rate, ms)

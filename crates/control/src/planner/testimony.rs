@@ -1,17 +1,16 @@
-//! What the [witnesses](crate::reach) and their clients show of each node, in one reading of the board. Pure.
+//! What the [witnesses](crate::reach) and their clients show of each process, in one reading of the board. Pure.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::board::report::{Report, Visits};
-use crate::reach::Tag;
-use crate::worker::NodeId;
+use crate::worker::ProcessId;
 
 #[derive(Default)]
 pub struct Evidence {
-    pub reaches: Vec<Tag>,
-    pub reached_by: Vec<NodeId>,
-    pub missed_by: Vec<NodeId>,
+    pub reaches: Vec<ProcessId>,
+    pub reached_by: Vec<ProcessId>,
+    pub missed_by: Vec<ProcessId>,
     /// A chain of connections leads to it from a trusted node.
     pub is_vouched_for: bool,
     pub has_clients: bool,
@@ -33,21 +32,21 @@ impl Evidence {
 
 #[derive(Default)]
 pub struct Testimony {
-    nodes: BTreeMap<Tag, Evidence>,
+    nodes: BTreeMap<ProcessId, Evidence>,
     nothing: Evidence,
 }
 
 impl Testimony {
     pub fn new<'a>(
         reports: impl Iterator<Item = &'a Report>,
-        trusted: Vec<NodeId>,
-        appellants: impl Fn(NodeId) -> Option<Visits>,
+        trusted: Vec<ProcessId>,
+        appellants: impl Fn(ProcessId) -> Option<Visits>,
     ) -> Testimony {
         let mut testimony = Testimony::default();
         let nodes = &mut testimony.nodes;
         for report in reports {
-            let witness = report.identity.node;
-            let own = nodes.entry(witness.into()).or_default();
+            let witness = report.identity.process;
+            let own = nodes.entry(witness).or_default();
             own.reaches.extend(&report.reach.reached);
             let has = |visits| report.visits == visits || appellants(witness) == Some(visits);
             own.is_near_seekers |= has(Visits::Maps);
@@ -56,31 +55,33 @@ impl Testimony {
             own.is_near_clients = own.has_clients;
             own.is_strained |= report.effort.is_strained() && report.requests_per_second > 0;
             own.lateness = own.lateness.max(Duration::from_millis(report.lateness_ms.into()));
-            for &tag in &report.reach.reached {
-                nodes.entry(tag).or_default().reached_by.push(witness);
+            for &process in &report.reach.reached {
+                nodes.entry(process).or_default().reached_by.push(witness);
             }
-            for &tag in &report.reach.missed {
-                nodes.entry(tag).or_default().missed_by.push(witness);
+            for &process in &report.reach.missed {
+                nodes.entry(process).or_default().missed_by.push(witness);
             }
         }
-        let with_clients = nodes.iter().filter(|(_, it)| it.has_clients).map(|(&tag, _)| tag).collect();
-        let with_seekers = nodes.iter().filter(|(_, it)| it.is_near_seekers).map(|(&tag, _)| tag).collect();
+        let with_clients =
+            nodes.iter().filter(|(_, it)| it.has_clients).map(|(&process, _)| process).collect();
+        let with_seekers =
+            nodes.iter().filter(|(_, it)| it.is_near_seekers).map(|(&process, _)| process).collect();
         testimony.spread(with_seekers, |it| &mut it.is_near_seekers);
         testimony.spread(with_clients, |it| &mut it.is_near_clients);
-        testimony.spread(trusted.into_iter().map(Tag::from).collect(), |it| &mut it.is_vouched_for);
+        testimony.spread(trusted, |it| &mut it.is_vouched_for);
         testimony
     }
 
-    pub fn of(&self, node: NodeId) -> &Evidence {
-        self.nodes.get(&node.into()).unwrap_or(&self.nothing)
+    pub fn of(&self, node: ProcessId) -> &Evidence {
+        self.nodes.get(&node).unwrap_or(&self.nothing)
     }
 
     /// Sets a flag on every node that a chain of connections leads to from one of `sources`.
-    fn spread(&mut self, mut sources: Vec<Tag>, flag: impl Fn(&mut Evidence) -> &mut bool) {
+    fn spread(&mut self, mut sources: Vec<ProcessId>, flag: impl Fn(&mut Evidence) -> &mut bool) {
         while let Some(source) = sources.pop() {
-            for tag in self.nodes.get(&source).map(|it| it.reaches.clone()).unwrap_or_default() {
-                if !std::mem::replace(flag(self.nodes.entry(tag).or_default()), true) {
-                    sources.push(tag);
+            for process in self.nodes.get(&source).map(|it| it.reaches.clone()).unwrap_or_default() {
+                if !std::mem::replace(flag(self.nodes.entry(process).or_default()), true) {
+                    sources.push(process);
                 }
             }
         }

@@ -29,7 +29,7 @@ use tenure_pool::{MemberId, Members, PartitionId};
 use crate::board::cell::Beat;
 use crate::seating::Seating;
 use crate::view::View;
-use crate::worker::{CellId, NodeId};
+use crate::worker::{CellId, Identity};
 pub use case::Finding;
 use case::{Case, Reading, Seat};
 use order::{HEIRS, WatchedRange};
@@ -71,10 +71,10 @@ pub enum Local {
     Held,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Heir {
     pub cell: CellId,
-    pub node: NodeId,
+    pub identity: Rc<Identity>,
     pub is_leaving: bool,
 }
 
@@ -138,7 +138,7 @@ impl Watch {
             cases,
             unsettled,
         };
-        watch.handle_plan(me, watch.plan.clone(), watch.seating.clone(), now);
+        watch.handle_plan(watch.me.clone(), watch.plan.clone(), watch.seating.clone(), now);
         watch
     }
 
@@ -146,7 +146,7 @@ impl Watch {
         let plan = &view.plan;
         self.watched_ranges = match view.version() {
             0 => Vec::new(),
-            _ => order::watched_ranges(plan, &seating, me.cell, me.node),
+            _ => order::watched_ranges(plan, &seating, me.cell, &me.identity),
         };
         let has_unowned = self.watched_ranges.iter().any(|watched_range| watched_range.owner.is_none());
         self.unowned_since = has_unowned.then(|| self.unowned_since.unwrap_or(now));
@@ -154,8 +154,16 @@ impl Watch {
         let own = plan.placements().filter(|(_, it)| [it.owner, it.target].contains(&Some(me.cell)));
         self.own_seats = seating.members_of(own.map(|(partition, _)| partition));
         let is_reseated = !Rc::ptr_eq(&seating, &self.seating);
-        self.cases.retain(|&at, case| !is_reseated && case.planned == plan.placement(at).owner);
-        self.cases.iter_mut().for_each(|(&at, case)| case.appointee = plan.placement(at).appointee());
+        self.cases.retain(|&at, case| {
+            if !is_reseated && case.planned == plan.placement(at).owner {
+                case.appointee = plan.placement(at).appointee();
+                return true;
+            }
+            // Rivals may have split the seats among them. Nobody can mend that unless each goes on marking its own.
+            let Case { is_marked, failures, .. } = *case;
+            *case = Case { is_marked, failures, ..Case::new(seating.around(at).1, plan.placement(at), now) };
+            is_marked || failures > 0
+        });
         (self.me, self.plan, self.seating) = (me, view, seating);
     }
 

@@ -1,7 +1,8 @@
 //! The order of heirs, which every worker computes from the plan.
 //!
 //! The workers stand in a ring, each at the start of its longest run of partitions. A partition's heirs are those
-//! that follow it there, except on its owner's own node, which come last. So they mostly share its seats.
+//! that follow it there, so they mostly share its seats. But those that would fail with its owner come last: the
+//! nodes of its host, or only those of its process if the other hosts have too few to bear the load.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use tenure_pool::{Members, PartitionId};
 
 use crate::plan::Plan;
 use crate::seating::Seating;
-use crate::worker::{CellId, NodeId, State};
+use crate::worker::{CellId, Identity, State};
 
 /// This many heirs take turns at being first, so that they share a dead owner's load and recover it in parallel.
 pub const HEIRS: usize = 8;
@@ -40,12 +41,19 @@ impl WatchedRange {
 }
 
 /// Nearest first. The worker `me` counts itself in, whatever the plan says of it.
-pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeId) -> Vec<WatchedRange> {
+pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, identity: &Identity) -> Vec<WatchedRange> {
     let ring = ring(plan, me);
-    let node_of =
-        |cell| if cell == me { Some(my_node) } else { Some(plan.workers.get(&cell)?.identity.node) };
-    let mut places = BTreeMap::<_, Vec<usize>>::new();
-    ring.iter().enumerate().for_each(|(place, it)| places.entry(node_of(it.1)).or_default().push(place));
+    let identity_of =
+        |cell| if cell == me { Some(identity) } else { Some(&plan.workers.get(&cell)?.identity) };
+    let (mut by_host, mut by_process) = (BTreeMap::<_, Vec<usize>>::new(), BTreeMap::<_, Vec<usize>>::new());
+    for (place, node) in ring.iter().enumerate().filter_map(|(place, it)| Some((place, identity_of(it.1)?))) {
+        by_host.entry(node.host()).or_default().push(place);
+        by_process.entry(node.process).or_default().push(place);
+    }
+    let siblings_of = |owner: &Identity| {
+        let neighbours = by_host.get(owner.host()).filter(|places| 3 * places.len() <= 2 * ring.len());
+        neighbours.or(by_process.get(&owner.process))
+    };
     let mine = ring.iter().position(|&(_, cell)| cell == me).expect("it was added");
     // What it took would have to be handed on again, so it lets every other heir go first.
     let is_unreachable = plan.workers.get(&me).is_some_and(|worker| worker.state == State::Unreachable);
@@ -55,7 +63,7 @@ pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, my_node: NodeI
 
     let mut watched_ranges = Vec::new();
     for (partitions, owner) in plan.owners().filter(|&(_, owner)| owner != Some(me)) {
-        let siblings = places.get(&owner.and_then(node_of)).map_or(&[][..], Vec::as_slice);
+        let siblings = owner.and_then(identity_of).and_then(siblings_of).map_or(&[][..], Vec::as_slice);
         let mut start = partitions.start;
         while start < partitions.end {
             let first = ring.partition_point(|&(position, _)| position <= start);

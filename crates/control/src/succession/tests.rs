@@ -29,7 +29,7 @@ fn fleet(workers: u32, partitions: PartitionId) -> Plan {
 }
 
 fn heir(cell: CellId) -> Heir {
-    Heir { cell, node: NodeId(cell.into()), is_leaving: false }
+    Heir { cell, identity: Rc::new(worker(cell, State::Active).identity), is_leaving: false }
 }
 
 struct Rig {
@@ -220,6 +220,19 @@ fn seats_that_a_giver_left_in_disagreement_are_taken_or_marked() {
 }
 
 #[test]
+fn a_worker_that_one_seat_names_goes_on_marking_when_the_plan_names_a_fourth() {
+    let mut rig = Rig::new(&ALL, 5);
+    rig.silence(0, &ALL);
+    rig.named.extend(ALL.into_iter().zip([1, 2, 3].map(Some)));
+    rig.run(LONGEST);
+    let mut plan = fleet(5, PARTITIONS);
+    plan.placements[0].owner = Some(4);
+    rig.watch.handle_plan(heir(1), Rc::new(View::new(plan)), rig.watch.seating.clone(), rig.now);
+    rig.run(2 * LONGEST);
+    assert!(rig.watch.marks().any(|at| at == 0));
+}
+
+#[test]
 fn a_marked_seat_and_a_silent_predecessors_suffice_while_the_third_is_slow() {
     let mut rig = Rig::new(&ALL, 4);
     rig.named.insert(1, Some(9));
@@ -248,17 +261,22 @@ fn a_worker_watches_as_many_in_any_fleet() {
 }
 
 #[test]
-fn the_first_heirs_have_a_turn_each_share_the_watched_range_and_are_on_other_nodes() {
-    for (workers, threads) in [(2, 1), (5, 1), (24, 1), (24, 12), (32, 4)] {
+fn the_first_heirs_have_a_turn_each_share_the_watched_range_and_are_in_other_processes_or_on_other_hosts() {
+    // The last is how many nodes fail together.
+    for (workers, to_a_process, to_a_host, threads) in
+        [(2, 1, 1, 1), (5, 1, 5, 1), (24, 1, 1, 1), (24, 12, 24, 12), (32, 4, 4, 4), (32, 2, 16, 16)]
+    {
         let mut plan = fleet(workers, PARTITIONS);
         for worker in Rc::make_mut(&mut plan.workers).values_mut().map(Rc::make_mut) {
-            worker.identity.node = NodeId((worker.occupant.cell / threads).into());
+            let cell = worker.occupant.cell;
+            worker.identity.process = crate::ProcessId::new(cell / to_a_process);
+            worker.identity.address = format!("host{}:{}", cell / to_a_host, 7000 + cell);
         }
         let (mut heirs, sharers) =
             (BTreeMap::<_, BTreeMap<_, _>>::new(), HEIRS.min((workers - threads) as usize));
         for (&cell, worker) in plan.workers.iter() {
             for watched_range in
-                order::watched_ranges(&plan, &seating(&ALL, PARTITIONS), cell, worker.identity.node)
+                order::watched_ranges(&plan, &seating(&ALL, PARTITIONS), cell, &worker.identity)
             {
                 for at in watched_range.partitions.clone().filter(|_| watched_range.distance < sharers) {
                     assert_ne!(watched_range.owner.unwrap() / threads, cell / threads);

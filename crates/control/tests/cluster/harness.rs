@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use tenure_control::{Control, Holder, Identity, NodeId, PlannerThread, Stats, inspect};
+use tenure_control::{Control, Holder, Identity, NodeId, PlannerThread, ProcessId, Stats, inspect};
 use tenure_host::{Mailbox, Postbox, os, spawn, timeout};
 use tenure_memory::testing::TestNode;
 use tenure_partition::{Site, found_member, read_seats};
@@ -197,7 +197,8 @@ async fn run(
     let leases = Leases::new(pool.clone());
     let shelf = Shelf::new(Site::new(pool.clone(), leases.clone()), loads);
     let node = NodeId(number as u128);
-    let identity = Identity { node, address: format!("worker-{number}:7000"), thread: 0, threads: 1 };
+    let identity =
+        Identity { node, process: ProcessId::new(number as u32), address: format!("worker-{number}:7000") };
     let planner = PlannerThread::default();
     let control = Control::start(pool, leases, shelf.clone(), identity, planner.handle()).unwrap();
     spawn(async { planner.run(&Secrets::none(), drop).await });

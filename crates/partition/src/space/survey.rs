@@ -262,11 +262,13 @@ pub(super) async fn patrol(space: Weak<Space>) {
             pool.members().into_iter().for_each(|member| space.knowledge(member).owe(HEADERS_PER_TICK));
         } else if tick % IDLE_TICKS == 0 {
             space.fenced.borrow_mut().retain(|_, partition| partition.strong_count() > 0);
-            let mut due: BTreeSet<_> =
+            let due: BTreeSet<_> =
                 space.fenced.borrow().keys().flat_map(|&partition| space.usual_members(partition)).collect();
-            let members = pool.members();
-            due.insert(members[(tick / IDLE_TICKS) as usize % members.len()]);
             due.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));
+            // Orphans may lie on any member. One is visited at a time, for what it would have had meanwhile.
+            let members = pool.members();
+            let share = HEADERS_PER_TICK.min(IDLE_HEADERS * members.len() as u32);
+            space.knowledge(members[(tick / IDLE_TICKS) as usize % members.len()]).owe(share);
         }
         let (mut leisurely, known) = (IDLE_HEADERS, space.members.borrow().clone());
         for (member, knowledge) in known {

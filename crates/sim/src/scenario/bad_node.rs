@@ -117,10 +117,7 @@ impl Cluster {
         sleep(RESPITE).await;
         let (dice, is_over) = (&self.world.dice, std::cell::Cell::new(false));
         let fail_in_turn = async {
-            let mut nodes = self.memory_nodes();
-            // Its old disk is a fault until it is repaired, so no other may fail after it.
-            nodes.sort_by_key(|node| node.machine == self.bad_node().machine);
-            for node in nodes {
+            for node in self.memory_nodes() {
                 let old_copy = node.drive.platters.borrow().clone();
                 sleep(dice.millis(1..=300)).await;
                 let ailment = self.draw_ailment();

@@ -19,8 +19,6 @@ pub const SERVICE_DEADLINE: Duration = Duration::from_secs(5);
 const GENEROUS_DEADLINE: Duration = Duration::from_secs(20);
 /// An idle worker reads few segment headers a second.
 const SWEEP_DEADLINE: Duration = Duration::from_secs(60);
-/// Away from its partitions' usual members it reads only this many, of each member in turn.
-const HEADERS_A_SECOND: u32 = 32;
 /// Segments that an owner may hold ready for its log.
 const SPARES_PER_PARTITION: u32 = 2;
 const ERRAND_CLIENTS: usize = 8;
@@ -141,10 +139,7 @@ impl Cluster {
     /// Waits until the pool is sound and `leaked` counts no segments.
     pub async fn accounts_for_its_space(&self, leaked: impl Fn(&SpaceReport) -> u32) -> Result<(), String> {
         let pool = self.open_pool().await?;
-        let segments = pool.members().into_iter().map(|member| pool.segment_count(member)).max().unwrap_or(0);
-        // One lap, which may begin a turn late.
-        let turns = (segments.div_ceil(HEADERS_A_SECOND) + 1) * pool.members().len() as u32;
-        let deadline = self.world.now() + SWEEP_DEADLINE.max(Duration::from_secs(turns.into()));
+        let deadline = self.world.now() + SWEEP_DEADLINE;
         loop {
             let complaint = match tenure_partition::check(&pool).await {
                 Ok(report) if !report.problems.is_empty() => {

@@ -121,6 +121,10 @@ impl Client {
 
     /// One attempt. True if it took effect.
     pub async fn attempt(&mut self, action: Action) -> bool {
+        // A guess could take turns with the fetches so that every fetch went to the one node that is out of reach.
+        if self.habits.trusts_only_maps && self.map.is_empty() {
+            self.fetch_map().await;
+        }
         let address = self.route(action.group);
         self.perform(&address, &[action]).await.iter().any(|reply| !matches!(reply, Value::Error(_)))
     }

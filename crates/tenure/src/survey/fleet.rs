@@ -21,7 +21,7 @@ pub(super) fn warnings(board: &Board) -> Vec<String> {
         warnings.push("no compute node is planning, so none can join or leave; their logs say why".into());
     }
     for (node, own) in &beating {
-        let misses = |reports: &[&Report]| reports.iter().any(|report| report.reach.misses(node.id));
+        let misses = |reports: &[&Report]| reports.iter().any(|report| report.reach.misses(node.process));
         let missed_by =
             Vec::from_iter(beating.iter().filter(|it| misses(&it.1)).map(|it| it.0.address.as_str()));
         let is_idle = own.iter().all(|report| report.requests_per_second == 0);

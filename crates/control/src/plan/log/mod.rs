@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use tenure_host::{Signal, hooks};
-use tenure_pool::{Lane, MemberId, Pool, PoolError, fresh_stamp};
+use tenure_pool::{Lane, MemberId, Pool, PoolError, fresh_stamp, newest_level};
 
 use super::delta::Delta;
 use super::entry::{self, HEAD_BYTES, Head, Stamp};
@@ -163,6 +163,10 @@ impl PlanLog {
                 draft.into_iter().for_each(|plan| self.adopt(plan));
                 return Ok(true);
             }
+            self.pool.meet_level(head.level());
+            if head.level() > newest_level() {
+                return Err(self.pool.unreachable(member, "its plan is of a newer level"));
+            }
             let view = self.view();
             let (known, length) = (draft.as_ref().unwrap_or(&view.plan).version, head.entry_length());
             if head.version() > known {
@@ -192,7 +196,9 @@ impl PlanLog {
         let deltas = self.deltas_up_to(plan, cursor.version).filter(|_| !cursor.damaged);
         let fits =
             |bytes: &Bytes| cursor.offset + bytes.len() + HEAD_BYTES <= self.pool.plan_area().1 as usize;
-        let appendix = deltas.zip(cursor.stamp).map(|(deltas, stamp)| (stamp, entry::encode(stamp, &deltas)));
+        let appendix = deltas
+            .zip(cursor.stamp)
+            .map(|(deltas, stamp)| (stamp, entry::encode(self.pool.level(), stamp, &deltas)));
         let written = match appendix.filter(|(_, bytes)| fits(bytes)) {
             Some((stamp, bytes)) => self.swap(member, cursor.offset, bytes.len(), &stamp, bytes).await?,
             None => self.rewrite(member, cursor, plan).await?,
@@ -223,7 +229,7 @@ impl PlanLog {
     /// Replaces one member's copy by a snapshot. Readers that are up to date pass over it by its header.
     pub async fn rewrite(&self, member: MemberId, cursor: Cursor, plan: &Plan) -> Result<bool, PoolError> {
         hooks::probe("control: a plan log was rewritten");
-        let bytes = entry::encode(fresh_stamp(), &[Delta::snapshot(plan)]);
+        let bytes = entry::encode(self.pool.level(), fresh_stamp(), &[Delta::snapshot(plan)]);
         let (address, area) = self.pool.plan_area();
         let used = if cursor.damaged { area as usize } else { cursor.offset + HEAD_BYTES };
         let old = self.pool.read(member, Lane::Bulk, address, used as u32).await?;
