@@ -7,6 +7,7 @@ mod damage;
 mod fairness;
 mod floods;
 mod losses;
+mod pages;
 mod patience;
 mod pins;
 mod receipts;

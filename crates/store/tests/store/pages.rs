@@ -1,0 +1,130 @@
+//! Values that have pages. The simulator's drill has races and crashes; these have the sizes and the costs.
+
+use bytes::{BufMut, Bytes};
+use futures_util::future::join_all;
+use tenure_collections::{Extent, PageId, extent_of};
+use tenure_store::{Access, Keys, Outcome, Refusal};
+
+use crate::rig::{Values, Worker, eventually, with_hash_bits, with_pool};
+
+const KIND: u8 = 2;
+const PAGE_BYTES: usize = 1000;
+
+fn extent(keys: &Keys<'_>) -> Option<Extent> {
+    extent_of(keys.get(0)?.value)
+}
+
+fn head(Extent { collection, bound }: Extent) -> Bytes {
+    let mut head = vec![3];
+    head.put_u64_le(collection);
+    head.put_u32_le(bound);
+    head.into()
+}
+
+async fn grow(worker: &Worker, key: u32, pages: u32) -> Result<Values, Outcome> {
+    let grow = move |keys: &mut Keys<'_>| {
+        let Extent { collection, bound } =
+            extent(keys).unwrap_or_else(|| Extent { collection: keys.new_collection(), bound: 0 });
+        for number in bound..bound + pages {
+            keys.put_page(PageId { collection, number }, Some(vec![number as u8; PAGE_BYTES].into()));
+        }
+        keys.put(0, KIND, None, head(Extent { collection, bound: bound + pages }));
+        Vec::new()
+    };
+    worker.run(&[key], Access::Update, grow).await
+}
+
+async fn count_right_pages(worker: &Worker, key: u32) -> usize {
+    let read = |keys: &mut Keys<'_>| {
+        let Extent { collection, bound } = extent(keys).unwrap();
+        let is_right =
+            |&number: &u32| keys.page(PageId { collection, number }) == Ok(&[number as u8; PAGE_BYTES][..]);
+        vec![None; (0..bound).filter(is_right).count()]
+    };
+    worker.run(&[key], Access::Read, read).await.unwrap().len()
+}
+
+#[test]
+fn an_operation_reads_more_pages_than_the_cache_holds_and_a_blind_write_frees_them_all() {
+    with_pool(1000, 1, async |rig| {
+        let owner = rig.owner(0, 1 << 20).await;
+        for _ in 0..50 {
+            grow(&owner, 0, 100).await.unwrap();
+        }
+        for (cell, cache_bytes) in [(1, 200_000), (2, 0)] {
+            let heir = rig.owner(cell, cache_bytes).await;
+            assert_eq!(count_right_pages(&heir, 0).await, 5000);
+            assert!(heir.store.stats().cache_value_bytes <= cache_bytes as u64);
+        }
+        let heir = rig.owner(3, 0).await;
+        heir.set(0, Some(vec![1])).await.unwrap();
+        let is_reaped = async || {
+            heir.set(0, Some(vec![1; 30_000])).await.unwrap();
+            heir.store.stats().fullest_partition_keys == 1
+        };
+        eventually("reaping", is_reaped).await;
+        rig.check().await;
+    });
+}
+
+#[test]
+fn a_full_pool_lets_a_value_shrink_and_takes_puts_again_once_it_has() {
+    with_pool(60, 1, async |rig| {
+        let (owner, mut pages) = (rig.owner(0, 1 << 20).await, 0);
+        loop {
+            match grow(&owner, 0, 4).await {
+                Ok(_) => pages += 4,
+                Err(Outcome::Refused(Refusal::Full)) => break,
+                Err(outcome) => assert!(matches!(outcome, Outcome::Refused(Refusal::Busy(_))), "{outcome:?}"),
+            }
+        }
+        for number in 0..pages / 2 {
+            let shrink = owner.run(&[0], Access::Update, move |keys| {
+                let extent = extent(keys).unwrap();
+                keys.put_page(PageId { collection: extent.collection, number }, None);
+                keys.shrink(0, KIND, None, head(extent));
+                Vec::new()
+            });
+            shrink.await.unwrap();
+        }
+        eventually("room", async || grow(&owner, 0, 4).await.is_ok()).await;
+        assert_eq!(count_right_pages(&owner, 0).await as u32, pages / 2 + 4);
+    });
+}
+
+/// For each of many blind writes of new keys, by a new owner.
+async fn loads_per_write(worker: &Worker) -> f64 {
+    const WRITES: u32 = 200;
+    let before = worker.store.pool_work(0);
+    assert!(
+        join_all((0..WRITES).map(|key| worker.set(5000 + key, Some(vec![1]))))
+            .await
+            .iter()
+            .all(Result::is_ok)
+    );
+    // A write counts for three, and a load for two.
+    ((worker.store.pool_work(0) - before) as f64 / f64::from(WRITES) - 3.0) / 2.0
+}
+
+#[test]
+fn a_blind_write_loads_nothing_unless_its_partition_has_pages_and_its_index_is_not_in_memory() {
+    with_hash_bits(20, &[400, 400], 1, async |rig| {
+        let (mut cells, mut loads) = (0.., Vec::new());
+        for has_pages in [false, true] {
+            for cache_bytes in [0, 1 << 20] {
+                let owner = rig.owner(cells.next().unwrap(), 1 << 20).await;
+                if has_pages {
+                    grow(&owner, 9000, 1).await.unwrap();
+                }
+                while owner.store.stats().checkpoints < 2 {
+                    join_all((0..1000).map(|key| owner.set(key, Some(vec![0; 100])))).await;
+                }
+                let heir = rig.owner(cells.next().unwrap(), cache_bytes).await;
+                let has_index = async || cache_bytes == 0 || heir.store.stats().cache_page_bytes > 0;
+                eventually("loading the index", has_index).await;
+                loads.push(loads_per_write(&heir).await.round());
+            }
+        }
+        assert_eq!(loads, [0.0, 0.0, 1.0, 0.0]);
+    });
+}
