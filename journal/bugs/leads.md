@@ -110,7 +110,6 @@ With `import` and `restore`:
 
 Seen, and not traced:
 
-- With syncs of 150 ms and one memory node paused, hundreds of `SET`s got `TRYAGAIN` in a nearly empty pool (2 runs of 2).
 - Two runs of `storm` on full pools had waits of 5.4 to 8.9 s, under overlapping faults on a busy machine.
 - In a full pool with a node down, `FLUSHALL` needed three tries, and blamed the node rather than space.
 - After a freeze of 2 s, default redis-py's transactions raise `TryAgainError` (3 runs of 3).

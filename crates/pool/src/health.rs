@@ -1,7 +1,7 @@
 //! Which memory nodes this worker should do without for now.
 //!
-//! A member **lags** if it takes far longer to sync a mutation than a partner has lately. Nothing lags because all
-//! are slow or uneven (C7). This only chooses among copies and seats, so a wrong verdict costs only time.
+//! A member **lags** if it takes far longer to sync a mutation than a partner has lately, or is silent while the
+//! partner syncs one. Nothing lags because all are slow or uneven (C7). This only chooses among copies and seats, so a wrong verdict costs only time.
 
 use std::future::pending;
 use std::pin::pin;
@@ -204,7 +204,11 @@ impl Pool {
             }
             note(partner);
             let usual = began.elapsed().max(partner.slowest_sync.get().at(now()));
-            sleep_until(began + LEAST_LAG.max(usual * LAG_FACTOR)).await;
+            // A slow disk holds up no heartbeat, so it cannot excuse silence.
+            let excused_until = began + LEAST_LAG.max(usual * LAG_FACTOR);
+            while now() < excused_until && !member.is_silent() {
+                sleep_until(excused_until.min(now() + SECOND_CHOICE_AFTER)).await;
+            }
         };
         let is_prompt =
             matches!(select(pin!(self.sync(member)), pin!(overtaken)).await, Either::Left((true, _)));
