@@ -8,3 +8,5 @@ Status: open. No fix was built.
   records and its footers depend on what is in the open segment, and any cut meanwhile moves the log to another pair. So it needs a second kind of append, with its own rules for cuts (C7),
   for freeing (C11) and for space (S10). Cutting the batch into pieces does not help, since other batches cannot lie between them.
 - **Test.** `tests/known-bugs/run BINARY K23` (`large_write_holds_partition`).
+- **With hidden keys,** the values could be written ahead as pages, in ordinary small batches, and only their heads committed together. That needs no new append. But every reader of a string would have to know of heads,
+  a crash would leave pages that no mark names, and requests of many small keys would gain nothing. It was not built.

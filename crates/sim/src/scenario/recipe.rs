@@ -306,6 +306,7 @@ impl Recipe {
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
+            _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,

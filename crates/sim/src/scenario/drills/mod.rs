@@ -9,6 +9,7 @@ mod losses;
 mod members;
 mod news;
 mod owners;
+mod pages;
 mod puppet;
 mod repeats;
 mod reserves;
@@ -143,6 +144,8 @@ pub enum Drill {
     GivenUpWrites,
     /// A drill: the answers to forwarded writes are lost
     LostAnswers,
+    /// A drill: values with pages are changed, read, moved and replaced, while owners change
+    Pages,
     /// A drill: frees are cut short a thousand times
     CutFrees,
     /// A drill: one machine's wall clock after another is hours wrong
@@ -168,7 +171,7 @@ impl Drill {
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             DisjointQuorums | ReturnToTheOriginal => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
-            LargeIndex | SharedNames | Repeats => None,
+            LargeIndex | SharedNames | Repeats | Pages => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
@@ -279,6 +282,7 @@ impl Drill {
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
+            Drill::Pages => pages::keep_pages_with_their_heads(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
         }
     }
