@@ -32,7 +32,10 @@ spec:
           image: tenure
           envFrom: [{configMapRef: {name: tenure}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
-          env: [{name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}]
+          env:
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            # Pools in other namespaces have the same host names, and their pods reuse this one's addresses.
+            - {name: TENURE_POOL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
           args:
             - compute
             - --listen=[$(POD_IP)]:7000

@@ -16,5 +16,6 @@ spec:
           image: tenure
           envFrom: [{configMapRef: {name: tenure}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          env: [{name: TENURE_POOL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}]
           args: [init, --wait=10m]
           volumeMounts: [{name: secrets, mountPath: /etc/tenure, readOnly: true}]

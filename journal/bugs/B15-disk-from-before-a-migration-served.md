@@ -28,3 +28,8 @@ whenever a disk that has it answers.
 
 **Tests**, both seen to fail before, in `cli/migration_faults.rs`: `a_disk_from_before_a_migration_is_not_served_though_it_is_the_first_up_and_the_only_one_named` and
 `a_compute_node_that_slept_through_a_migration_does_not_serve_a_disk_from_before_it`.
+
+## The snapshot of a pool of one member
+
+It is now refused beyond loopback: see [Naming a pool](../naming-a-pool.md). The test that was expected to fail started a node on loopback with one address and no name, which is exactly how a sound pool of one member is served.
+Two tests in `cli/names.rs` replace it. They show that no setting which serves the migrated pool serves the snapshot.

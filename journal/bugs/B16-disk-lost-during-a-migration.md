@@ -40,3 +40,6 @@ no two disks take the same keys, but for values that are split between them. The
 
 **Still open:** a disk that is lost before then takes the indices that it held, as it would have before the migration began. Rebuilding an index from the surviving segments was not built: only the lost manifest says which
 records are live and in what order, and cleaning drops tombstones, so it would bring back deleted keys and old values. `tests/known-bugs/run BINARY B16` shows it.
+
+**Why it cannot be closed.** Take a key whose value lies on a disk that survives. In one history nothing more happens to it. In another it is overwritten or deleted, and that record and the index both lie on the disk that is lost.
+The surviving disks are the same in both, so whoever serves the value gives a wrong answer in the second. Until `migrate` ends the pool has one copy, and this is the loss that one copy allows at any time. The lift from format 3 has no such window.

@@ -25,3 +25,7 @@ sees, and that one must join. Comparing the addresses with the pool's directory 
 
 Only a setting that differs between the pools can tell them apart, and the secret is that setting. The node then is a sound member of the pool that it joined: it loses no write and mixes no data. Its clients are
 the ones misled, and a password for each cluster stops them. A running node, and one whose addresses lead to two pools, already refuse.
+
+## Another pool: fixed after all
+
+That argument assumed no new setting, and overlooked that `--pool` is a setting too. [Naming a pool](../naming-a-pool.md) has the fix.

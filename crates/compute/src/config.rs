@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use tenure_host::host_and_port;
+use tenure_pool::Wanted;
 use tenure_verbs::Secrets;
 
 /// The settings of a compute process, or of one of its nodes.
@@ -14,6 +15,8 @@ pub struct Config {
     pub advertise_is_indirect: bool,
     /// Addresses of memory nodes.
     pub pool: Vec<String>,
+    /// The pool that they must lead to.
+    pub wanted_pool: Wanted,
     pub secrets: Secrets,
     /// The passwords that clients may give. With none, they need not log in.
     pub passwords: Secrets,
@@ -46,6 +49,7 @@ impl Config {
             advertise_is_indirect: false,
             listen,
             pool,
+            wanted_pool: Wanted::Any,
             secrets: Secrets::none(),
             passwords: Secrets::none(),
             admin_passwords: Secrets::none(),

@@ -146,6 +146,7 @@ async fn open_pool(
     let (turn_clients_away, asked_to_leave) = (pin!(turn_clients_away), pin!(asked_to_leave));
     let opening = pin!(async {
         let pool = Pool::open_telling(&setup.config.pool, &setup.config.secrets, &wait_for).await?;
+        pool.insist_on(setup.config.wanted_pool, &setup.config.pool)?;
         if *setup.process.pool_id.get_or_init(|| pool.layout().pool_id) != pool.layout().pool_id {
             return Err(PoolError::Misconfigured("the nodes at --pool belong to different pools".into()));
         }

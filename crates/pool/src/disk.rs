@@ -14,7 +14,7 @@ use crate::records::{
     ADDRESS_LIMIT, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of,
 };
 use crate::seat_table::encode_index;
-use crate::{AdminError, Layout, Level, MemberId, Pool, Refusal, STAMP_BYTES, fresh_stamp};
+use crate::{AdminError, Layout, MemberId, Pool, Refusal, STAMP_BYTES, fresh_stamp};
 
 const WORDS_PER_VERB: u32 = 256;
 
@@ -122,11 +122,11 @@ impl Disk {
     /// superblock that it has afterwards, which is another's if it was not blank.
     pub async fn claim(
         &mut self,
-        (layout, level): (Layout, Level),
+        pool: &Pool,
         member: MemberId,
         entries: &[Entry],
     ) -> Result<Superblock, AdminError> {
-        let superblock = Superblock { layout, member, disk: self.identity(), ready: false, level };
+        let superblock = self.first_superblock(pool, member);
         let records: Vec<Bytes> =
             [superblock.encode()].into_iter().chain(entries.iter().map(Entry::encode)).collect();
         self.cas(0, &[], records.concat().into()).await?;
@@ -141,9 +141,8 @@ impl Disk {
         member: MemberId,
         entries: &[Entry],
     ) -> Result<(), AdminError> {
-        let layout = *pool.layout();
-        let superblock = self.claim((layout, pool.level()), member, entries).await?;
-        if (superblock.layout, superblock.member) == (layout, member) {
+        let superblock = self.claim(pool, member, entries).await?;
+        if (superblock.layout, superblock.member) == (*pool.layout(), member) {
             Ok(())
         } else {
             Err(self.holds_data())
@@ -160,9 +159,12 @@ impl Disk {
     }
 
     pub async fn replace_superblock(&self, pool: &Pool, member: MemberId) -> Result<(), AdminError> {
-        let (layout, level) = (*pool.layout(), pool.level());
-        let superblock = Superblock { layout, member, disk: self.identity(), ready: false, level };
-        self.cas(0, &self.record, superblock.encode()).await.map(drop)
+        self.cas(0, &self.record, self.first_superblock(pool, member).encode()).await.map(drop)
+    }
+
+    fn first_superblock(&self, pool: &Pool, member: MemberId) -> Superblock {
+        let (layout, level, naming) = (*pool.layout(), pool.level(), pool.0.naming.get());
+        Superblock { layout, member, disk: self.identity(), ready: false, level, naming }
     }
 
     /// S2: stamps every word of the pool's own that is still zero.

@@ -12,6 +12,7 @@ use futures_util::future::{join_all, try_join_all};
 use tenure_verbs::Secrets;
 
 use crate::disk::Disk;
+use crate::name::Naming;
 use crate::records::{Entry, Stage};
 use crate::{AdminError, Layout, MemberId, Options, Pool, newest_level};
 
@@ -36,17 +37,21 @@ pub async fn init<Failure: Display>(
     let anchor = &mut disks[0];
     let position = proposed_entries.iter().position(|entry| entry.disk == anchor.identity());
     let anchor_id = MemberId(position.expect("every disk has an entry") as u16);
-    let layout = anchor.claim((proposed, newest_level()), anchor_id, &proposed_entries).await?.layout;
+    let proposal = Pool::new(proposed, secrets);
+    proposal.meet_level(newest_level());
+    proposal.0.naming.set(Naming { renamings: 0, name: options.name });
+    let layout = anchor.claim(&proposal, anchor_id, &proposed_entries).await?.layout;
     let pool = Pool::new(layout, secrets);
     pool.read_directory(&anchor.link).await.map_err(|lost| anchor.unreachable(lost))?;
     let members: Vec<_> = pool.0.members.borrow().values().take(layout.founders as usize).cloned().collect();
     let entries: Vec<Entry> = members.iter().map(|member| member.entry.borrow().clone()).collect();
     let member_on = |disk: &Disk| members.iter().find(|member| member.entry.borrow().disk == disk.identity());
     let Layout { pool_id, hash_key, .. } = layout;
-    let same_settings = Layout { pool_id, hash_key, ..proposed } == layout;
+    let same_settings = Layout { pool_id, hash_key, ..proposed } == layout && pool.name() == options.name;
     if !same_settings || disks.iter().any(|disk| member_on(disk).is_none()) {
         let addresses: Vec<&str> = entries.iter().map(|entry| entry.address.as_str()).collect();
-        return Err(AdminError::OtherSettings(format!("{layout:?}, on {}", addresses.join(","))));
+        let name = pool.name().map_or("no name".into(), |name| format!("the name {name}"));
+        return Err(AdminError::OtherSettings(format!("{layout:?}, {name}, on {}", addresses.join(","))));
     }
 
     for position in 0..disks.len() {

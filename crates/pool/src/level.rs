@@ -45,33 +45,52 @@ impl Pool {
         }
     }
 
-    /// Takes in the level of a superblock, if it is this pool's.
+    /// Takes in the level and the name on a superblock, if it is this pool's.
     pub(crate) fn meet_superblock(&self, record: &[u8]) {
         let own = Superblock::pool_and_level(record).filter(|&(pool_id, _)| pool_id == self.layout().pool_id);
-        own.into_iter().for_each(|(_, level)| self.meet_level(level));
+        let Some((_, level)) = own else { return };
+        self.meet_level(level);
+        if let Ok((Superblock { naming, .. }, _)) = Superblock::decode_any_format(record) {
+            self.0.naming.update(|known| known.max(naming));
+        }
     }
 
-    /// To the newest that this release reads, on every member. True if that changed any.
+    /// To the newest that this release reads. True if any member lacked it.
     pub async fn raise_level(&self) -> Result<bool, PoolError> {
-        let members = self.members();
-        try_join_all(members.iter().map(|&member| self.link(member, Lane::Request))).await?;
-        let changes = try_join_all(members.iter().map(|&member| self.raise_superblock(member))).await?;
-        self.meet_level(newest_level());
+        self.revise_superblocks(|| self.meet_level(newest_level())).await
+    }
+
+    /// Writes on every member the level and name that this worker has after `change`. True if that changed any.
+    pub(crate) async fn revise_superblocks(&self, change: impl FnOnce()) -> Result<bool, PoolError> {
+        // A disk that is refused gets both when it is mended.
+        let reach = async |member| match self.link(member, Lane::Request).await {
+            Err(PoolError::Refused { .. }) => Ok(None),
+            link => link.map(|_| Some(member)),
+        };
+        let members =
+            Vec::from_iter(try_join_all(self.members().into_iter().map(reach)).await?.into_iter().flatten());
+        change();
+        let changes = try_join_all(members.iter().map(|&member| self.revise_superblock(member))).await?;
         self.post_directory_change().await;
         Ok(changes.contains(&true))
     }
 
-    async fn raise_superblock(&self, member: MemberId) -> Result<bool, PoolError> {
+    async fn revise_superblock(&self, member: MemberId) -> Result<bool, PoolError> {
         let mut has_changed = false;
         loop {
-            let old = self.read(member, Lane::Request, 0, SUPERBLOCK_BYTES).await?;
-            let superblock = match Superblock::decode(&old) {
-                Ok(superblock) if superblock.level == newest_level() => return Ok(has_changed),
-                Ok(superblock) => Superblock { level: newest_level(), ..superblock },
-                Err(refusal) => return Err(self.member(member)?.refused(refusal)),
-            };
-            self.swap(member, Lane::Request, 0, SUPERBLOCK_BYTES, &old, superblock.encode()).await?;
+            let record = self.read(member, Lane::Request, 0, SUPERBLOCK_BYTES).await?;
+            self.meet_superblock(&record);
+            let old = Superblock::decode(&record).map_err(|refusal| self.refused(member, refusal))?;
+            let new = Superblock { level: self.level(), naming: self.0.naming.get(), ..old };
+            if new == old {
+                return Ok(has_changed);
+            }
+            self.swap(member, Lane::Request, 0, SUPERBLOCK_BYTES, &record, new.encode()).await?;
             has_changed = true;
         }
+    }
+
+    fn refused(&self, member: MemberId, refusal: Refusal) -> PoolError {
+        self.member(member).map_or_else(|unknown| unknown, |member| member.refused(refusal))
     }
 }

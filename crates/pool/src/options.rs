@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use tenure_verbs::MAX_VERB_BYTES;
 
-use crate::{AdminError, Layout, SLOTS};
+use crate::{AdminError, Layout, PoolName, SLOTS};
 
 /// Room for a member's reserve and some data beside it.
 const MIN_SEGMENTS_PER_MEMBER: u32 = 32;
@@ -21,6 +21,8 @@ const BYTES_PER_CELL: u64 = 4 << 20;
 /// The settings that are fixed for the life of a pool. `None` is chosen from the pool's size.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
+    /// This alone can be changed later.
+    pub name: Option<PoolName>,
     pub partitions: Option<u32>,
     pub segment_bytes: Option<u32>,
     /// The most workers (threads of compute nodes) that can be in the cluster at once.
@@ -39,6 +41,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Options {
         Options {
+            name: None,
             partitions: None,
             segment_bytes: None,
             cells: None,

@@ -12,6 +12,7 @@ use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
 use crate::member::Member;
+use crate::name::Naming;
 use crate::placement::Placement;
 use crate::records::{Entry, Stage};
 use crate::witness::Belief;
@@ -39,6 +40,7 @@ pub struct Pool(pub(crate) Rc<Shared>);
 pub(crate) struct Shared {
     layout: Layout,
     pub level: Cell<Level>,
+    pub naming: Cell<Naming>,
     /// Whether those are still the pool's.
     pub belief: Belief,
     /// Computed when first needed after a change of the directory.
@@ -71,6 +73,7 @@ impl Pool {
         Pool(Rc::new(Shared {
             layout,
             level: OLDEST_LEVEL.into(),
+            naming: Cell::default(),
             belief: Belief::default(),
             placement: RefCell::default(),
             members: RefCell::default(),

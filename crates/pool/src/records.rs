@@ -9,6 +9,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
+use crate::name::{NAME_BYTES, Naming, PoolName};
 use crate::{Layout, Level, MemberId, OLDEST_LEVEL, Refusal, STAMP_BYTES, newest_level};
 
 /// The first with seats.
@@ -64,6 +65,7 @@ pub(crate) struct Superblock {
     /// Set only once every founder is formatted.
     pub ready: bool,
     pub level: Level,
+    pub naming: Naming,
 }
 
 /// C17: every level keeps its length, and its fields up to the pool id.
@@ -90,6 +92,8 @@ struct StoredSuperblock {
     ring: U32,
     /// Zero unless a migration is under way.
     migrating_from: U32,
+    renamings: U32,
+    name: [u8; NAME_BYTES],
 }
 
 impl StoredSuperblock {
@@ -144,6 +148,8 @@ impl Superblock {
             copies: layout.copies.into(),
             ring: layout.ring.into(),
             migrating_from: if origin.is_raised { origin.version } else { 0 }.into(),
+            renamings: self.naming.renamings.into(),
+            name: PoolName::encode(self.naming.name),
         };
         seal(&stored, SUPERBLOCK_BYTES)
     }
@@ -198,6 +204,7 @@ impl Superblock {
             disk: stored.disk.get(),
             ready: stored.ready != 0,
             level,
+            naming: Naming { renamings: stored.renamings.get(), name: PoolName::decode(stored.name) },
         };
         Ok((superblock, Origin { version, lease: Duration::from_nanos(stored.lease_ns.get()), is_raised }))
     }

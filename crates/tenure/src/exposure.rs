@@ -3,6 +3,7 @@
 use std::net::ToSocketAddrs;
 
 use anyhow::{Context, Result, ensure};
+use tenure_pool::Wanted;
 use tenure_tls::{Identity, IdentityArgs};
 use tenure_verbs::Secrets;
 
@@ -43,6 +44,16 @@ pub fn require_secret(listen: &str, secrets: &Secrets) -> Result<()> {
          (`openssl rand -hex 32`) and give every node --secret-file"
     );
     Ok(())
+}
+
+/// Beyond loopback a node takes no pool on trust: one that is told no name goes by its addresses.
+pub fn wanted_pool<'a>(listens: impl IntoIterator<Item = &'a String>, told: Wanted) -> Result<Wanted> {
+    for listen in listens {
+        if told == Wanted::Any && !is_loopback(listen)? {
+            return Ok(Wanted::Listed);
+        }
+    }
+    Ok(told)
 }
 
 pub fn require_password(listen: &str, passwords: &Secrets) -> Result<()> {

@@ -7,7 +7,7 @@ use std::pin::pin;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use futures_util::future::select;
-use tenure_pool::Pool;
+use tenure_pool::{Pool, PoolName, Wanted};
 use tenure_tls::{Tls, TrustArgs};
 use tenure_verbs::Secrets;
 
@@ -33,6 +33,9 @@ pub struct PoolArgs {
     /// The memory nodes' addresses, in any order
     #[arg(long, value_name = "ADDR,...", required = true, value_delimiter = ',', value_parser = address)]
     pub pool: Vec<String>,
+    /// The pool's name, which `init` gives it. Any other pool is refused
+    #[arg(long, value_name = "NAME")]
+    pub pool_name: Option<PoolName>,
     #[command(flatten)]
     pub secret: SecretArgs,
     #[command(flatten)]
@@ -41,7 +44,11 @@ pub struct PoolArgs {
 
 impl PoolArgs {
     pub fn with_pool<T: 'static>(self, work: impl AsyncFnOnce(Pool) -> Result<T> + 'static) -> Result<T> {
-        with_pool(self.tls()?, self.pool, self.secret.load()?, work)
+        with_pool(self.tls()?, self.wanted(), self.pool, self.secret.load()?, work)
+    }
+
+    pub fn wanted(&self) -> Wanted {
+        self.pool_name.map_or(Wanted::Any, Wanted::Named)
     }
 
     pub fn tls(&self) -> Result<Tls> {
@@ -52,6 +59,7 @@ impl PoolArgs {
 /// Runs `work` on the pool, which must be ready now.
 pub fn with_pool<T: 'static>(
     tls: Tls,
+    wanted: Wanted,
     addresses: Vec<String>,
     secrets: Secrets,
     work: impl AsyncFnOnce(Pool) -> Result<T> + 'static,
@@ -60,6 +68,7 @@ pub fn with_pool<T: 'static>(
     addresses.iter().for_each(|address| _ = tenure_host::look_up(address));
     tls.block_on(async move {
         let pool = Pool::open_now(&addresses, &secrets).await?;
+        pool.insist_on(wanted, &addresses)?;
         let superseded = async { Err(pool.superseded().await.into()) };
         let outcome = select(pin!(superseded), pin!(work(pool.clone()))).await.factor_first().0;
         // C17: what it could not read was not damaged.

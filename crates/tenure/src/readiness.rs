@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use tenure_control::inspect;
 use tenure_host::{now, sleep};
 use tenure_memory::Config;
-use tenure_pool::{Lane, Pool, PoolError};
+use tenure_pool::{Lane, Pool, PoolError, Wanted};
 use tenure_tls::{Tls, Trust};
 
 use crate::flags::with_pool;
@@ -27,7 +27,9 @@ pub fn hold_back(config: &Config, trust: Option<Trust>) -> Result<()> {
     thread::Builder::new().name("readiness".into()).spawn(move || {
         standing.recovered.wait();
         let tls = Tls { trust, ..Tls::default() };
-        while let Err(error) = with_pool(tls.clone(), vec![listen.clone()], secrets.clone(), await_service) {
+        while let Err(error) =
+            with_pool(tls.clone(), Wanted::Any, vec![listen.clone()], secrets.clone(), await_service)
+        {
             // An empty disk cannot tell whether a pool misses it, so it waits until it has been given a place in one.
             if !matches!(error.downcast_ref(), Some(PoolError::NotReady(_))) {
                 tracing::info!("/ready does not wait for the pool, which cannot be opened here: {error:#}");

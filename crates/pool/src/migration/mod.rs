@@ -31,9 +31,10 @@ use tenure_verbs::Secrets;
 pub use self::lift::lift;
 use crate::disk::Disk;
 use crate::domains::Domains;
+use crate::name::Naming;
 use crate::records::{ADDRESS_LIMIT, ENTRY_BYTES, Entry, Origin, Stage, Superblock};
 use crate::records::{domain_of, is_sealed};
-use crate::{AdminError, Lane, Layout, MemberId, PartitionId, Pool, Refusal};
+use crate::{AdminError, Lane, Layout, MemberId, PartitionId, Pool, PoolName, Refusal};
 
 #[derive(Clone, Debug)]
 pub struct MigrationOptions {
@@ -41,6 +42,8 @@ pub struct MigrationOptions {
     pub copies: Option<u32>,
     /// The zone of each address, or none.
     pub zones: Vec<String>,
+    /// A pool that has a name needs a new one with its second copy, since its disks from before will still have the old.
+    pub rename: Option<PoolName>,
     /// How long the board must stand still to show that no compute node runs.
     pub quiet: Duration,
     /// A member whose loss is being accepted, and where its empty disk is if not where the member was.
@@ -49,7 +52,13 @@ pub struct MigrationOptions {
 
 impl Default for MigrationOptions {
     fn default() -> MigrationOptions {
-        MigrationOptions { copies: None, zones: Vec::new(), quiet: Duration::from_millis(600), lost: None }
+        MigrationOptions {
+            copies: None,
+            zones: Vec::new(),
+            rename: None,
+            quiet: Duration::from_millis(600),
+            lost: None,
+        }
     }
 }
 
@@ -124,6 +133,7 @@ impl Migration {
                 insist_on_latest_disks(&old, &members, origin).await?;
             }
             let pool = new_pool(&old, layout, phase, &zones_of(addresses, &members, options)?, options)?;
+            pool.0.naming.set(naming_after(&members, phase, options)?);
             if phase == Phase::Finishing {
                 // Such a disk may be a snapshot. It is judged like any other once it is finished, and can be mended only then.
                 let mut raised = members.iter().filter(|(_, found)| found.origin.is_raised);
@@ -275,6 +285,23 @@ fn insist_on_consent(old: &Pool, phase: Phase, options: &MigrationOptions) -> Re
             "the pool has yet to be migrated; stop the compute nodes and run `tenure migrate`. To do without the \
              disk of memory node {id}, start that with an empty directory, and run this again"
         ))),
+    }
+}
+
+fn naming_after(
+    members: &BTreeMap<MemberId, Found>,
+    phase: Phase,
+    options: &MigrationOptions,
+) -> Result<Naming, AdminError> {
+    let naming = members.values().map(|found| found.superblock.naming).max().unwrap_or_default();
+    let renamed =
+        options.rename.filter(|_| phase == Phase::Proposed).map_or(naming, |name| naming.renamed(name));
+    match naming.name {
+        Some(name) if phase == Phase::Proposed && renamed == naming => Err(AdminError::Invalid(format!(
+            "the pool {name} needs a new name with its second copy, so that no compute node takes a disk from before \
+             for the pool; nothing was changed. Add --rename NAME, and then give every node that --pool-name"
+        ))),
+        _ => Ok(renamed),
     }
 }
 

@@ -77,8 +77,8 @@ impl Migration {
             directory[usize::from(member.id.0) * ENTRY_BYTES as usize..][..ENTRY_BYTES as usize]
                 .copy_from_slice(&member.entry.borrow().encode());
         }
-        let raised =
-            Superblock { layout, ..*superblock }.encode_from(Origin { is_raised: true, ..self.origin });
+        let raised = Superblock { layout, naming: self.pool.0.naming.get(), ..*superblock }
+            .encode_from(Origin { is_raised: true, ..self.origin });
         disk.cas(0, &expected, [&raised[..], &directory].concat().into()).await.map(drop)
     }
 

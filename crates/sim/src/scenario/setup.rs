@@ -134,6 +134,7 @@ impl Setup {
                 split_odds: dice.pick(&[3, 20, 1000]),
             },
             pool: tenure_pool::Options {
+                name: None,
                 partitions: Some(partitions),
                 segment_bytes: Some(segment_bytes),
                 cells: Some(64),

@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
     for done in 0..losses.len() {
         let (losses, listed) = (losses[done..].to_vec(), listed.clone());
         let (tls, secrets) = (args.pool.tls()?, args.pool.secret.load()?);
-        flags::with_pool(tls, args.pool.pool.clone(), secrets, async move |pool| {
+        flags::with_pool(tls, args.pool.wanted(), args.pool.pool.clone(), secrets, async move |pool| {
             accept_first(&pool, &losses, &listed).await
         })?;
     }

@@ -135,6 +135,7 @@ fn configure(args: &Args) -> Result<Config> {
     Ok(Config {
         advertise,
         advertise_is_indirect,
+        wanted_pool: exposure::wanted_pool(args.client_ports(), args.pool.wanted())?,
         secrets,
         passwords,
         admin_passwords: flags::load_secrets(args.admin_password_file.as_deref())?,

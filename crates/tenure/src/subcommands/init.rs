@@ -36,6 +36,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let options = Options {
+        name: args.pool.pool_name,
         partitions: args.partitions,
         segment_bytes: args
             .segment_size

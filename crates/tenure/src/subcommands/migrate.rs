@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use tenure_partition::{Migrated, copy_indices, migrate};
-use tenure_pool::{MigrationOptions, Pool};
+use tenure_pool::{MigrationOptions, Pool, PoolError, PoolName, Wanted};
 
 use super::patience::Patience;
 use crate::flags::PoolArgs;
@@ -19,26 +19,56 @@ pub struct Args {
     /// The zone of each memory node, in the order of --pool. Copies share one only if no other is up with room [default: each host is a zone]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     zones: Vec<String>,
+    /// Give the pool this name, which compute nodes then need as --pool-name. Those that are running go on
+    #[arg(long, value_name = "NAME")]
+    rename: Option<PoolName>,
     #[command(flatten)]
     patience: Patience,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let options = MigrationOptions { copies: args.copies, zones: args.zones, ..MigrationOptions::default() };
-    let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
-    let Migrated { layout, has_changed, is_reseated } = tls.block_on(async move {
-        let migrated = args.patience.retry(async || migrate(&addresses, &secrets, &options).await).await?;
-        if let failures @ [first, ..] = &copy_indices(&Pool::open_now(&addresses, &secrets).await?).await[..]
-        {
+    let Args { copies, rename, .. } = args;
+    let options = MigrationOptions { copies, zones: args.zones, rename, ..MigrationOptions::default() };
+    let (tls, wanted, secrets) = (args.pool.tls()?, args.pool.wanted(), args.pool.secret.load()?);
+    let addresses = args.pool.pool;
+    let (migrated, is_revised, level) = tls.block_on(async move {
+        let attempt = async || {
+            // One that cannot be opened has no name yet, or is in a migration that was checked when it began.
+            if let Ok(pool) = Pool::open_now(&addresses, &secrets).await {
+                insist_on(&pool, wanted, rename)?;
+            }
+            migrate(&addresses, &secrets, &options).await
+        };
+        let migrated = args.patience.retry(attempt).await?;
+        let pool = Pool::open_now(&addresses, &secrets).await?;
+        insist_on(&pool, wanted, rename)?;
+        let is_renamed = match rename {
+            Some(name) => pool.rename(name).await?,
+            None => false,
+        };
+        if let failures @ [first, ..] = &copy_indices(&pool).await[..] {
             tracing::warn!("{} indices are left for the compute nodes to copy: {first}", failures.len());
         }
-        anyhow::Ok(migrated)
+        let is_raised = pool.raise_level().await?;
+        anyhow::Ok((migrated, is_renamed || is_raised, pool.level()))
     })??;
-    let outcome = if has_changed { "Migrated the pool" } else { "The pool needs no migration" };
+    let Migrated { layout, has_changed, is_reseated } = migrated;
+    let outcome = if has_changed || is_revised { "Migrated the pool" } else { "The pool needs no migration" };
     let advice = match (layout.copies, is_reseated) {
         (1, _) => " It keeps one copy; with three memory nodes or more, --copies 2 gives it a second.",
         (_, true) => " Start the compute nodes, and run `tenure repair` to make the second copies.",
         (_, false) => "",
     };
-    Ok(writeln!(io::stdout(), "{outcome}: {layout:?}.{advice}")?)
+    let naming =
+        rename.map(|name| format!(" Give every node and command --pool-name {name}.")).unwrap_or_default();
+    Ok(writeln!(io::stdout(), "{outcome}: level {level}, {layout:?}.{naming}{advice}")?)
+}
+
+/// A pool that is being renamed may have no name yet, or its new one already.
+fn insist_on(pool: &Pool, wanted: Wanted, rename: Option<PoolName>) -> Result<(), PoolError> {
+    if rename.is_some() && [None, rename].contains(&pool.name()) {
+        Ok(())
+    } else {
+        pool.insist_on(wanted, &[])
+    }
 }

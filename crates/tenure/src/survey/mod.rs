@@ -60,6 +60,7 @@ pub struct Survey {
     /// The pairs of memory nodes that some partition uses both of. Any other two can be lost together.
     memory_pairs_in_use: usize,
     format_version: u32,
+    pool_name: Option<String>,
     partitions: Partitions,
     memory_nodes: Vec<MemoryNode>,
     compute_nodes: Vec<ComputeNode>,
@@ -165,6 +166,7 @@ impl Surveyor {
             member_warning: pool.shortage_of_numbers(),
             memory_pairs_in_use: wholeness.pairs_in_use.len(),
             format_version: pool.level().into(),
+            pool_name: pool.name().map(|name| name.to_string()),
             partitions: Partitions {
                 total: pool.layout().partitions,
                 served: 0,

@@ -12,6 +12,7 @@ mod lifts;
 mod load;
 mod migration_faults;
 mod migrations;
+mod names;
 mod operations;
 mod output;
 mod readiness;

@@ -199,19 +199,6 @@ fn a_rollback_that_outlives_every_witness_is_not_served() {
     assert!(!read_keys(node).contains(&Reply::Bulk("old".into())), "an old disk was served");
 }
 
-/// It looks like a sound pool of one member: see `journal/bugs/B15-disk-from-before-a-migration-served.md`.
-#[test]
-#[should_panic(expected = "an old disk was served")]
-fn a_disk_from_when_the_pool_had_one_member_is_not_served() {
-    let (mut site, port) = (Site::migrated(1), port());
-    [Compute(0), Memory(1), Memory(2)].into_iter().for_each(|node| site.fleet.kill(node).unwrap());
-    site.restore_snapshot(Memory(0));
-    let old = site.fleet.address(Memory(0)).unwrap();
-    let early = Tenure::start(&format!("compute --listen {} --pool {old}", port.address));
-    early.expect("serving");
-    assert!(!read_keys(port.address).contains(&Reply::Bulk("old".into())), "an old disk was served");
-}
-
 /// Format 1 dealt the roots round the members, so a partition's seat need not be where its root and data are.
 #[test]
 fn a_root_of_format_1_survives_the_loss_of_the_disk_that_was_to_have_its_seat() {

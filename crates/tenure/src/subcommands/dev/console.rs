@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use tenure_fleet::{Fleet, NodeId, State};
+use tenure_pool::Wanted;
 use tenure_tls::Tls;
 use tenure_verbs::Secrets;
 
@@ -120,7 +121,7 @@ impl Console {
         self.fleet.wait_until_ready()?;
         let address = self.fleet.address(id)?.to_string();
         self.save_pool_addresses()?;
-        with_pool(Tls::default(), members, Secrets::none(), async move |pool| {
+        with_pool(Tls::default(), Wanted::Any, members, Secrets::none(), async move |pool| {
             tenure_pool::add_member(&pool, &address, None, tenure_partition::format_member).await?;
             Ok(format!("{id} added on {address}"))
         })
