@@ -78,10 +78,13 @@ pub fn run(args: Args) -> Result<()> {
             insist_on_answers(&pool, pool.members().into_iter().filter(|&member| Some(member) != lost))
                 .await?;
         }
+        let mut leaving = pool.leaving();
         if let Some(name) = &args.drain {
-            start_draining(&pool, find_member(&pool, name)?).await?;
+            leaving.push(start_draining(&pool, find_member(&pool, name)?).await?);
         } else if let Some(name) = &args.lost {
-            give_up(&pool, find_member(&pool, name)?, args.address.as_deref(), args.patience).await?;
+            leaving.extend(
+                give_up(&pool, find_member(&pool, name)?, args.address.as_deref(), args.patience).await?,
+            );
         } else if !args.watch {
             join_all(pool.members().into_iter().map(|member| args.patience.finds_in_service(&pool, member)))
                 .await;
@@ -99,17 +102,28 @@ pub fn run(args: Args) -> Result<()> {
         if args.watch {
             return watch(&pool).await;
         }
-        repair_once(&pool).await.map(drop)
+        repair_once(&pool).await?;
+        // Success must mean that those can be stopped.
+        match leaving.into_iter().find(|&member| !pool.is_lost(member)) {
+            Some(member) => bail!("the drain was cancelled, so memory node {member} is still in the pool"),
+            None => Ok(()),
+        }
     })
 }
 
-async fn start_draining(pool: &Pool, member: MemberId) -> Result<()> {
+async fn start_draining(pool: &Pool, member: MemberId) -> Result<MemberId> {
     drain(pool, member).await?;
-    say(format_args!("Memory node {member} is being drained."))
+    say(format_args!("Memory node {member} is being drained.")).map(|()| member)
 }
 
 /// A declaration is final, so a node that is only starting gets time to show its disk, unless it has a replacement.
-async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience: Patience) -> Result<()> {
+/// Returns the member if it is drained instead.
+async fn give_up(
+    pool: &Pool,
+    member: MemberId,
+    address: Option<&str>,
+    patience: Patience,
+) -> Result<Option<MemberId>> {
     let is_in_service = match address {
         _ if !pool.members().contains(&member) => false,
         Some(_) => pool.link(member, Lane::Request).await.is_ok(),
@@ -118,10 +132,11 @@ async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience:
     if is_in_service {
         let was_replaced = pool.incarnation(member) > 0 && pool.is_active(member);
         match address {
-            None if !was_replaced => return start_draining(pool, member).await,
+            None if !was_replaced => return start_draining(pool, member).await.map(Some),
             // An earlier run admitted this disk, and was interrupted.
             None if survey(pool).await.being_refilled.contains(&member) => {
-                return say(format_args!("Memory node {member} already has a new disk, and stays."));
+                return say(format_args!("Memory node {member} already has a new disk, and stays."))
+                    .map(|()| None);
             }
             None => bail!(
                 "memory node {member} is in service, on the disk that replaced a lost one; nothing was changed. To \
@@ -141,6 +156,7 @@ async fn give_up(pool: &Pool, member: MemberId, address: Option<&str>, patience:
         true => say(format_args!("Memory node {member} has a new disk.")),
         false => say(format_args!("Memory node {member} is lost. Its share goes to the others.")),
     }
+    .map(|()| None)
 }
 
 async fn watch(pool: &Pool) -> Result<()> {

@@ -18,10 +18,11 @@ impl Site {
     }
 
     /// With no compute node to do the work, so that all of it is left.
-    fn abandon(&mut self, command: &str) {
+    fn begin(&mut self, command: &str) -> Tenure {
         self.compute = None;
-        let _tool = Tenure::start(&self.line(command));
+        let tool = Tenure::start(&self.line(command));
         self.await_status("repairing");
+        tool
     }
 }
 
@@ -58,14 +59,15 @@ fn a_drain_goes_on_without_its_command_unless_it_is_cancelled() {
     let mut site = Site::new(&[1; 4], 32, "");
     site.write(KEYS);
     site.await_status(SAFE);
-    site.abandon("repair --drain 1");
+    let mut drain = site.begin("repair --drain 1");
     assert!(succeeds(&site.line("repair --cancel")).contains("Memory node 1 stays"));
     site.restart_compute();
+    assert!(!drain.wait().success() && drain.output().contains("memory node 1 is still in the pool"));
     site.read_without(&[0], KEYS);
     assert_eq!(site.await_status(SAFE)["repairing"], false);
     assert_eq!(site.states(), "up up up up");
 
-    site.abandon("repair --drain 1");
+    drop(site.begin("repair --drain 1"));
     site.restart_compute();
     eventually("the drain's end", || (site.status()["repairing"] == false).then_some(()));
     assert_eq!(site.states(), "up up up");
