@@ -116,7 +116,6 @@ Seen, and not traced:
 - On a healthy, loaded cluster, `status` was twice not ok because of `partitions.unchecked`.
 - With one memory node 500 ms away, a second compute node got slots only after 40 to 50 s.
 - Two or three writes got `UNKNOWN` around drains, in one run of two.
-- With one copy, `check` named the same member again after `accept-loss` had exited 0, beside a paused rival (6 rounds of 7).
 - After a stall of 2 s under heavy writes, a `SET` of 300 KB waited 5.5 s.
 - A memory node whose pool has a `host_warning` passes `/ready`.
 - `SCRIPT` with a wrong subcommand is queued in `MULTI`, where Valkey refuses it. `EVAL_RO` runs a `#!lua` script without `no-writes` until its first write.

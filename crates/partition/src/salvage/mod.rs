@@ -19,6 +19,9 @@ use crate::{Error, Site, check};
 const AT_ONCE: usize = 8;
 /// A compute node may change a root just before it is seized.
 const ATTEMPTS: usize = 20;
+/// Each loss makes epochs leap, and a later loss may leave no trace of that but the member's incarnation. An owner from
+/// between the two would then outrank this command. There is room for over a hundred leaps, by attempts and reruns.
+const EPOCHS_PER_LOSS: u32 = 1 << 23;
 
 /// Whether the member has damage, or lacks something that a partition points at and that has no other copy.
 pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
@@ -57,11 +60,11 @@ pub async fn accept_loss(pool: &Pool, lost: MemberId) -> Result<(), Error> {
 
 async fn persist(site: &Rc<Site>, id: PartitionId, lost: MemberId, claims: &Claims) -> Result<(), Error> {
     let mut failure = Error::TimedOut("compute nodes to leave a partition alone");
+    let earlier_losses = site.segments.pool.incarnation(lost).min(u32::MAX / EPOCHS_PER_LOSS - 1);
+    let least_epoch = claims.highest_epoch.max(earlier_losses * EPOCHS_PER_LOSS);
     for _ in 0..ATTEMPTS {
         match site
-            .mend(id, (lost, claims.highest_epoch), async |held| {
-                site.keep_what_is_left(id, held, lost, claims).await
-            })
+            .mend(id, (lost, least_epoch), async |held| site.keep_what_is_left(id, held, lost, claims).await)
             .await
         {
             Err(Error::Deposed | Error::InDoubt) => {}

@@ -1,4 +1,4 @@
-//! `accept_loss` in a pool of two copies.
+//! `accept_loss`, mostly in a pool of two copies.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -12,6 +12,7 @@ use tenure_host::sleep;
 use tenure_memory::testing::TestNode;
 use tenure_partition::{accept_loss, format_member, lacks_data, survey};
 use tenure_pool::{AdminError, MemberId};
+use tenure_store::Standing;
 
 use crate::rig::{Rig, Worker, eventually, with_members};
 
@@ -169,4 +170,26 @@ fn after_a_cut_two_lost_disks_cost_only_partitions_that_lay_on_both() {
             expect(&rig, may_have).await;
         });
     }
+}
+
+/// The first loss raised its epoch, and the second leaves no trace of that.
+#[test]
+fn an_owner_does_not_outlast_a_second_loss_of_its_only_seat() {
+    with_members(2, 256, PARTITIONS, async move |mut rig| {
+        let mut owners = Vec::new();
+        for round in 0..3 {
+            owners.push(rig.owner(round, 1 << 20).await);
+            write(owners.last().unwrap(), 1).await;
+            replace_disk(&mut rig.nodes[1], TempDir::new().unwrap());
+            accept(&rig, 1).await.unwrap();
+            // An owner that is idle finds out by a read.
+            let has_left = async || {
+                let owner = owners.last().unwrap();
+                futures_util::future::join_all((0..PARTITIONS.into()).map(|key| owner.get(key))).await;
+                (0..PARTITIONS).all(|partition| owner.store.standing(partition) == Standing::Absent)
+            };
+            eventually("the owner's departure", has_left).await;
+            rig.check().await;
+        }
+    });
 }

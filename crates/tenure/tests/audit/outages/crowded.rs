@@ -99,12 +99,14 @@ fn idle_owners_move_values_rather_than_let_puts_be_refused() {
         put(&mut trial, (first..first + 250).flat_map(keys).map(spread));
     }
     trial.fleet.kill(Memory(1)).unwrap();
+    let mut idle = trial.compute_nodes();
     for first in (0..MOST_KEYS / 2).step_by(200) {
         let refusals = put(&mut trial, (first..first + 200).map(|number| ("one".into(), number)));
         assert_eq!(refusals.iter().find(|refusal| refusal.contains("OOM")), None);
+        let written_to = trial.map().node_for("one");
+        idle.retain(|&node| Some(trial.address(node)) != written_to);
     }
-    let moved = |&node: &_| trial.reading(node, "relocated_bytes") > 0;
-    assert!(trial.compute_nodes().into_iter().filter(moved).count() > 1);
+    assert!(idle.into_iter().any(|node| trial.reading(node, "relocated_bytes") > 0));
 }
 
 #[test]
