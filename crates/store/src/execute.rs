@@ -1,4 +1,4 @@
-//! Running one job against its `view` of its keys, and staging what it writes.
+//! Running one job against its `view` of its keys.
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
@@ -12,10 +12,11 @@ use crate::job::Job;
 use crate::keys::{Change, Entry, Keys, Stored};
 use crate::meter::{CHEAP_BYTES, Meter};
 use crate::ownership::{Finished, Ownership, Queues};
-use crate::pages::{PageWork, Replaced, Settlement, Shelf};
+use crate::pages::{PageWork, Shelf};
+use crate::staging::{Effects, has_put};
 use crate::stats::count;
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, View};
-use crate::{Access, Operation, Refusal};
+use crate::{Access, Operation};
 
 /// Why a job was not executed on the spot.
 pub(crate) enum Delay {
@@ -29,15 +30,6 @@ pub(crate) enum Delay {
     Barred,
     /// S18: it has a sender, and the partition's receipts have not been read.
     Receipts,
-}
-
-/// What is staged with a job's changes.
-#[derive(Default)]
-pub(crate) struct Effects {
-    /// S10: it is not just a delete.
-    pub puts: bool,
-    pub origin: Option<Origin>,
-    pub settlement: Option<Box<Settlement>>,
 }
 
 /// Makes a slice of `count` items, which is on the stack if there is one.
@@ -184,90 +176,10 @@ impl<O: Operation> Ownership<O> {
             hooks::probe("store: a read that had preceded a pending write changed a key");
             return Err(Delay::Costly);
         }
-        let puts = grows && has_put(changes);
-        if queues.bars_puts && puts {
-            job.puts = true;
-            return Err(Delay::Barred);
-        }
-        let mut replaced = Replaced::default();
-        if self.paging().may_have_pages() {
-            for number in changed(changes) {
-                let (key, hash) = (job.work.key(number), job.hashes[number]);
-                replaced.note(number, self.newest_extent(queues, (cached.values, None), key, hash));
-            }
-            if !replaced.missing_marks.is_empty() {
-                return Err(Delay::Pages(replaced.missing_marks));
-            }
-        }
-        let settlement = match Settlement::of(job, changes, &replaced, pages) {
-            Ok(Some(settlement)) if settlement.has_orphans() && !self.paging().knows_graves() => {
-                return Err(Delay::Costly);
-            }
-            Ok(settlement) => settlement,
-            Err(refusal) => {
-                job.refuse(refusal);
-                return Ok(dependency);
-            }
-        };
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
-        let is_staged = self.stage(queues, job, changes, Effects { puts, origin, settlement });
+        let effects = Effects { puts: grows && has_put(changes), origin, settlement: None };
+        let is_staged = self.try_stage(queues, cached.values, job, (changes, pages), effects)?;
         Ok(if is_staged { Dependency::Staged } else { dependency })
-    }
-
-    /// Adds all of a job's changes to the next batch, or refuses it and adds none.
-    pub fn stage(
-        &self,
-        queues: &mut Queues<O>,
-        job: &mut Job<O>,
-        changes: &mut [Change],
-        Effects { puts, origin, settlement }: Effects,
-    ) -> bool {
-        if let Some(origin) = origin {
-            if !self.shared.clock.is_known() {
-                job.refuse(Refusal::NoTime);
-                return false;
-            }
-            // A costly job's may be older than the batch.
-            queues.staged.origin =
-                queues.staged.origin.filter(|first| first.at <= origin.at).or(Some(origin));
-        }
-        let (site, limit) = (&self.shared.site, self.shared.site.limits().value_bytes);
-        let put_bytes =
-            |change: &Change| if let Change::Put(value) = change { Some(value.bytes.len()) } else { None };
-        let largest_put = changes.iter().filter_map(put_bytes).max();
-        job.puts = puts;
-        if largest_put.max(settlement.as_deref().map(Settlement::largest_value)) > Some(limit) {
-            job.refuse(Refusal::TooLarge { what: "the value", limit });
-            return false;
-        }
-        if job.puts && site.is_full() {
-            job.refuse(Refusal::Full);
-            return false;
-        }
-        if job.puts && self.fenced().is_some_and(|partition| partition.has_most_keys()) {
-            job.refuse(Refusal::TooManyKeys);
-            return false;
-        }
-        if job.puts && self.fenced().is_some_and(|partition| partition.has_largest_index()) {
-            job.refuse(Refusal::IndexTooLarge);
-            return false;
-        }
-        queues.staged.has_puts |= puts;
-        if let Some(settlement) = settlement {
-            self.stage_settlement(queues, *settlement, job.work.is_reaping());
-        }
-        for (number, change) in changes.iter_mut().enumerate() {
-            let hash = job.hashes[number];
-            if matches!(change, Change::Deleted | Change::Put(_)) {
-                self.shared.versions.borrow_mut().forget(self.identity(hash));
-            }
-            match std::mem::replace(change, Change::None) {
-                Change::None => {}
-                Change::Expired | Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
-                Change::Put(value) => queues.staged.write(hash, job.work.key(number), Some(value)),
-            }
-        }
-        true
     }
 
     /// Sends an executed job on its way.
@@ -297,30 +209,7 @@ impl<O: Operation> Ownership<O> {
     }
 }
 
-/// The numbers of the keys that get a record.
-#[inline]
-pub(crate) fn changed(changes: &[Change]) -> impl Iterator<Item = usize> {
-    (0..changes.len()).filter(|&number| !matches!(changes[number], Change::None))
-}
-
-pub(crate) fn has_put(changes: &[Change]) -> bool {
-    changes.iter().any(|change| matches!(change, Change::Put(_)))
-}
-
 #[inline]
 fn is_worth_sharing(value: &[u8]) -> bool {
     value.len() >= LONG_VALUE_BYTES || hooks::provoke("store: share a short value")
-}
-
-impl<O: Operation> Queues<O> {
-    /// Another write of a staged key replaces the first, so it has room unless it is barred, or may bring more pages.
-    #[inline]
-    pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
-        self.bars_puts && job.puts && job.refusal.is_none()
-            || self.staged.bytes >= self.batch_bytes
-                && job.access != Access::Read
-                && (job.is_wide()
-                    || self.staged.has_pages
-                    || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
-    }
 }

@@ -8,7 +8,8 @@ use futures_util::{StreamExt, stream};
 use tenure_host::{hooks, next_turn};
 use tenure_partition::{Error, Key, Value};
 
-use crate::costly::{Held, Run, Stop};
+use crate::attempt::Held;
+use crate::costly::{Run, Stop};
 use crate::loads::ONE_RECORD_BYTES;
 use crate::pages::is_page;
 use crate::stats::count;

@@ -53,6 +53,7 @@ pub(crate) struct Job<O> {
     pub puts: bool,
     /// It is a client's read, and the cache has not yet been told of it.
     pub is_news: bool,
+    pub has_sender: bool,
     /// S18: it is a repeat that has yet to look for its receipt, or it has found one.
     pub may_have_run: bool,
 }
@@ -78,7 +79,7 @@ impl<O: Operation> Job<O> {
         let refusal = (longest > limit).then(|| Box::new(Refusal::TooLarge { what: "the key", limit }));
         let (access, session) = (work.access(), work.session());
         let is_news = work.is_client_read(access);
-        let may_have_run = work.sending().is_some_and(|sending| sending.is_repeat);
+        let sending = work.sending();
         Job {
             work,
             access,
@@ -92,8 +93,15 @@ impl<O: Operation> Job<O> {
             refusal,
             puts: false,
             is_news,
-            may_have_run,
+            has_sender: sending.is_some(),
+            may_have_run: sending.is_some_and(|sending| sending.is_repeat),
         }
+    }
+
+    /// Most jobs have none, and need not look at their operation to know.
+    #[inline]
+    pub fn sending(&self) -> Option<Sending> {
+        if self.has_sender { self.work.sending() } else { None }
     }
 
     #[inline]

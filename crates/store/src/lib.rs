@@ -6,11 +6,11 @@
 //! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`, `loads`).
 //! 2. It is executed against the newest state of those keys, pending writes included (`view`, `execute`).
 //! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
-//!    the log (`commit`). One batch is in flight at a time; writes to one key within a batch become one.
+//!    the log (`staging`, `commit`). One batch is in flight at a time; writes to one key within a batch become one.
 //!    Otherwise it finishes when the partition's seats have confirmed its owner (`confirmation`).
 //!
 //! Every operation has one budget of bytes and time (`meter`). One that uses more than a little of it takes the first two
-//! steps in slices, between other work (`costly`, `gather`, `room`). So does one that must wait for earlier replies to leave
+//! steps in slices, between other work (`costly`, `attempt`, `gather`, `room`). So does one that must wait for earlier replies to leave
 //! (`outlet`).
 //!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
@@ -19,6 +19,7 @@
 //! A write that names its sender leaves its reply in the same batch, and gets that if it is sent again (`receipts`).
 //! An operation may also use the pages of the collections under its keys (`pages`).
 
+mod attempt;
 mod batch;
 mod budget;
 mod clock;
@@ -44,6 +45,7 @@ mod pages;
 mod receipts;
 mod room;
 mod shortage;
+mod staging;
 mod stats;
 mod store;
 mod upkeep;

@@ -378,7 +378,7 @@ impl<O: Operation> Ownership<O> {
             let Waiting { job, costly, .. } = &queues.lines.waiting[position];
             let executed = costly.as_ref().and_then(|costly| costly.executed.as_ref());
             // One that has a sender looks for its receipt first.
-            if executed.is_none() && job.is_wide() && job.work.sending().is_none() {
+            if executed.is_none() && job.is_wide() && !job.has_sender {
                 self.delay(partition, queues, position, Delay::Costly);
                 continue;
             }

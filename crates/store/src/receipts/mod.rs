@@ -111,7 +111,7 @@ impl<O: Operation> Ownership<O> {
     /// For a job that is first in its lines. If it must not run, gives it its receipt and returns what that depends on.
     #[inline]
     pub fn recall(&self, queues: &mut Queues<O>, job: &mut Job<O>) -> Result<Option<Dependency>, Delay> {
-        match job.work.sending() {
+        match job.sending() {
             None => Ok(None),
             Some(sending) => self.recall_sending(queues, job, sending),
         }
@@ -141,7 +141,7 @@ impl<O: Operation> Ownership<O> {
     /// For a job that has been executed or refused. Returns the batch that it must now wait for.
     #[inline]
     pub fn issue_receipt(&self, queues: &mut Queues<O>, job: &Job<O>, dependency: Dependency) -> Dependency {
-        match job.work.sending().filter(|_| !job.may_have_run) {
+        match job.sending().filter(|_| !job.may_have_run) {
             None => dependency,
             Some(sending) => self.issue_for(queues, job, sending, dependency),
         }

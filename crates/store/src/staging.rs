@@ -1,0 +1,137 @@
+//! Adding what a job has changed to its partition's next batch.
+
+use tenure_cache::Values;
+
+use crate::clock::Origin;
+use crate::execute::Delay;
+use crate::job::Job;
+use crate::keys::Change;
+use crate::ownership::{Ownership, Queues};
+use crate::pages::{PageWork, Replaced, Settlement};
+use crate::{Access, Operation, Refusal};
+
+/// What is staged with a job's changes.
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// S10: it is not just a delete.
+    pub puts: bool,
+    pub origin: Option<Origin>,
+    pub settlement: Option<Box<Settlement>>,
+}
+
+/// The numbers of the keys that get a record.
+#[inline]
+pub(crate) fn changed(changes: &[Change]) -> impl Iterator<Item = usize> {
+    (0..changes.len()).filter(|&number| !matches!(changes[number], Change::None))
+}
+
+pub(crate) fn has_put(changes: &[Change]) -> bool {
+    changes.iter().any(|change| matches!(change, Change::Put(_)))
+}
+
+impl<O: Operation> Ownership<O> {
+    /// As [`Self::stage`], for a job that was executed on the spot. It has yet to settle its pages, and may have to wait.
+    #[inline]
+    pub fn try_stage(
+        &self,
+        queues: &mut Queues<O>,
+        values: &Values,
+        job: &mut Job<O>,
+        (changes, pages): (&mut [Change], PageWork),
+        effects: Effects,
+    ) -> Result<bool, Delay> {
+        if queues.bars_puts && effects.puts {
+            job.puts = true;
+            return Err(Delay::Barred);
+        }
+        let mut replaced = Replaced::default();
+        if self.paging().may_have_pages() {
+            for number in changed(changes) {
+                let (key, hash) = (job.work.key(number), job.hashes[number]);
+                replaced.note(number, self.newest_extent(queues, (values, None), key, hash));
+            }
+            if !replaced.missing_marks.is_empty() {
+                return Err(Delay::Pages(replaced.missing_marks));
+            }
+        }
+        match Settlement::of(job, changes, &replaced, pages) {
+            Ok(Some(settlement)) if settlement.has_orphans() && !self.paging().knows_graves() => {
+                Err(Delay::Costly)
+            }
+            Ok(settlement) => Ok(self.stage(queues, job, changes, Effects { settlement, ..effects })),
+            Err(refusal) => {
+                job.refuse(refusal);
+                Ok(false)
+            }
+        }
+    }
+
+    /// Adds all of a job's changes to the next batch, or refuses it and adds none.
+    pub fn stage(
+        &self,
+        queues: &mut Queues<O>,
+        job: &mut Job<O>,
+        changes: &mut [Change],
+        Effects { puts, origin, settlement }: Effects,
+    ) -> bool {
+        if let Some(origin) = origin {
+            if !self.shared.clock.is_known() {
+                job.refuse(Refusal::NoTime);
+                return false;
+            }
+            // A costly job's may be older than the batch.
+            queues.staged.origin =
+                queues.staged.origin.filter(|first| first.at <= origin.at).or(Some(origin));
+        }
+        let (site, limit) = (&self.shared.site, self.shared.site.limits().value_bytes);
+        let put_bytes =
+            |change: &Change| if let Change::Put(value) = change { Some(value.bytes.len()) } else { None };
+        let largest_put = changes.iter().filter_map(put_bytes).max();
+        job.puts = puts;
+        if largest_put.max(settlement.as_deref().map(Settlement::largest_value)) > Some(limit) {
+            job.refuse(Refusal::TooLarge { what: "the value", limit });
+            return false;
+        }
+        if job.puts && site.is_full() {
+            job.refuse(Refusal::Full);
+            return false;
+        }
+        if job.puts && self.fenced().is_some_and(|partition| partition.has_most_keys()) {
+            job.refuse(Refusal::TooManyKeys);
+            return false;
+        }
+        if job.puts && self.fenced().is_some_and(|partition| partition.has_largest_index()) {
+            job.refuse(Refusal::IndexTooLarge);
+            return false;
+        }
+        queues.staged.has_puts |= puts;
+        if let Some(settlement) = settlement {
+            self.stage_settlement(queues, *settlement, job.work.is_reaping());
+        }
+        for (number, change) in changes.iter_mut().enumerate() {
+            let hash = job.hashes[number];
+            if matches!(change, Change::Deleted | Change::Put(_)) {
+                self.shared.versions.borrow_mut().forget(self.identity(hash));
+            }
+            match std::mem::replace(change, Change::None) {
+                Change::None => {}
+                Change::Expired | Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
+                Change::Put(value) => queues.staged.write(hash, job.work.key(number), Some(value)),
+            }
+        }
+        true
+    }
+}
+
+impl<O: Operation> Queues<O> {
+    /// Another write of a staged key replaces the first, so it has room unless it is barred, or may bring more pages.
+    #[inline]
+    pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
+        self.bars_puts && job.puts && job.refusal.is_none()
+            || self.staged.bytes >= self.batch_bytes
+                && job.access != Access::Read
+                && (job.is_wide()
+                    || self.staged.has_pages
+                    || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
+    }
+}
