@@ -10,7 +10,10 @@ pub const STUCK_READ_AHEAD_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
 pub struct Backlog {
-    pub is_checked_for_deadlock: Cell<bool>,
+    /// The bytes that it had been sent at the last look.
+    pub sent: Cell<u64>,
+    /// Looks in a row at which it had taken no reply, and no more could be read.
+    pub full_looks: Cell<u32>,
     pub is_stuck: Cell<bool>,
 }
 

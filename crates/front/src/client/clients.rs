@@ -9,6 +9,7 @@ use tenure_host::{Signal, Stream};
 use super::anonymous::AnonymousClients;
 use super::arena::Arena;
 use super::connection::Connection;
+use super::life::Life;
 use super::pauses::Pauses;
 use crate::flight::Flight;
 
@@ -86,7 +87,9 @@ impl Clients {
 
     /// Takes no more requests, and closes the connection once it has had its replies.
     pub fn end(&self, connection: &Rc<Connection>) {
-        connection.ending.set(true);
+        if !connection.is_ending() {
+            connection.go_to(Life::Ending);
+        }
         self.want_write(connection);
     }
 
@@ -102,7 +105,7 @@ impl Clients {
 
     pub fn want_visit(&self, connection: &Rc<Connection>) {
         if !connection.awaits_visit.replace(true) {
-            let is_new = connection.input.borrow().received_bytes() == 0 && !connection.ending.get();
+            let is_new = connection.input.borrow().received_bytes() == 0 && !connection.is_ending();
             let rotation = &self.rotations[usize::from(is_new)];
             rotation.to_visit.borrow_mut().push_back(connection.clone());
             rotation.visit_wanted.notify();

@@ -17,11 +17,11 @@ use super::backlog::{Backlog, READ_AHEAD_BYTES};
 use super::burst::Burst;
 use super::input::Input;
 use super::lateness::Lateness;
+use super::life::{Intake, Life, Timers};
 use super::output::{Output, Ticket};
 use super::overtaking::Overtaking;
 use super::pacing::Pacing;
 use super::refusals::Refusals;
-use super::retirement::{Retirement, Stage};
 use super::session::{Role, Session};
 use crate::flight::Flight;
 use crate::latency::Timing;
@@ -41,6 +41,9 @@ pub struct Connection {
     pub ends: Ends,
     pub port: Port,
     pub opened: Instant,
+    pub(super) life: Cell<Life>,
+    pub intake: Cell<Intake>,
+    pub timers: Timers,
     /// Of the request that was taken last.
     pub latest: Cell<Timing>,
     pub(super) anonymous_since: Cell<Option<Instant>>,
@@ -57,19 +60,13 @@ pub struct Connection {
     /// When a request was last refused for having been held too long.
     pub timed_out_at: Cell<Option<Instant>>,
     pub lateness: Lateness,
-    /// A write waits for a hang-up, and no request is taken.
-    pub awaits_hang_up: Cell<bool>,
     pub burst: Burst,
-    pub retirement: Retirement,
     pub backlog: Backlog,
     pub pacing: Pacing,
     /// Its front's.
     flight: Rc<Flight>,
-    /// No request is taken until every earlier one has been answered.
-    barrier: Cell<bool>,
-    /// The request that waits at the barrier.
+    /// The request that waits for the intake to open.
     pub parked: Cell<Option<Box<Call>>>,
-    pub ending: Cell<bool>,
     /// Wants a visit when writing has made room.
     pub paused: Cell<bool>,
     pub awaits_visit: Cell<bool>,
@@ -77,7 +74,7 @@ pub struct Connection {
     /// When the replies that are ready stop waiting for the rest of their burst.
     pub lingers_until: Cell<Option<Instant>>,
     pub charged: Cell<usize>,
-    /// Of the task that passes on this socket's events.
+    /// Of the task that passes on this socket's events, and runs its timers.
     pub waker: RefCell<Waker>,
 }
 
@@ -91,6 +88,9 @@ impl Connection {
             ends: stream.ends().unwrap_or(unknown),
             port,
             opened: now(),
+            life: Cell::new(Life::Serving),
+            intake: Cell::new(Intake::Open),
+            timers: Timers::default(),
             latest: Cell::default(),
             anonymous_since: Cell::new(None),
             session: RefCell::default(),
@@ -103,15 +103,11 @@ impl Connection {
             overtaking: RefCell::default(),
             timed_out_at: Cell::new(None),
             lateness: Lateness::new(now()),
-            awaits_hang_up: Cell::new(false),
             burst: Burst::default(),
-            retirement: Retirement::default(),
             backlog: Backlog::default(),
             pacing: Pacing::default(),
             flight,
-            barrier: Cell::new(false),
             parked: Cell::new(None),
-            ending: Cell::new(false),
             paused: Cell::new(false),
             awaits_visit: Cell::new(false),
             awaits_write: Cell::new(false),
@@ -130,11 +126,6 @@ impl Connection {
     #[inline]
     pub fn prefetch_place(&self, ticket: Ticket) {
         self.output.borrow().prefetch_place(ticket);
-    }
-
-    #[inline]
-    pub fn is_closed(&self) -> bool {
-        self.stream.borrow().is_none()
     }
 
     /// The client has given up, unless it closed only its sending half.
@@ -184,10 +175,6 @@ impl Connection {
         self.output.borrow().next_ticket() > ticket + 1
     }
 
-    pub fn raise_barrier(&self) {
-        self.barrier.set(true);
-    }
-
     /// Runs `call` again when every earlier request has been answered.
     pub fn park(&self, call: Call) {
         self.parked.set(Some(Box::new(call)));
@@ -201,14 +188,8 @@ impl Connection {
         }
         // It would lie in a pool, and refuse the slot long after the outage.
         if reply.starts_with(b"-TRYAGAIN") && self.session.borrow().has_few_tries() {
-            self.retirement.want();
+            self.retire();
         }
-    }
-
-    /// Takes no more requests, and is closed once its client can have read its replies.
-    pub fn cut_short(&self) {
-        self.ending.set(true);
-        self.retirement.stage.set(Stage::Lingering);
     }
 
     /// Whether some request has come, in whole or in part, and has not been taken.
@@ -221,17 +202,6 @@ impl Connection {
     /// A burst may end here.
     pub fn is_between_requests(&self) -> bool {
         !self.has_untaken_input() && !self.session.borrow().is_in_transaction()
-    }
-
-    /// Whether the replies that are ready must wait. See `serving::retiring`.
-    #[inline]
-    pub fn withholds_replies(&self) -> bool {
-        let may_withhold = match self.retirement.stage.get() {
-            Stage::Kept | Stage::Lingering => return false,
-            Stage::Considered(_) => !self.has_requests_after(self.output.borrow().first_ticket()),
-            Stage::Wanted(_) => true,
-        };
-        may_withhold && !self.ending.get() && self.owes_replies() && self.is_between_requests()
     }
 
     #[inline]
@@ -264,8 +234,8 @@ impl Connection {
     #[inline]
     pub fn takes_requests(&self) -> bool {
         let output = self.output.borrow();
-        if output.is_empty() {
-            self.barrier.set(false);
+        if output.is_empty() && matches!(self.intake.get(), Intake::Barrier) {
+            self.intake.set(Intake::Open);
         }
         // When the front has too many requests, or expects too much of them, each connection gets one at a time.
         let requests = &self.flight.requests;
@@ -274,7 +244,7 @@ impl Connection {
                 || requests.is_full(Size::Middling)
                 || self.flight.expects_many() && output.expected_bytes() > 0
         };
-        let is_held = self.ending.get() || self.barrier.get() || self.awaits_hang_up.get();
+        let is_held = self.is_ending() || !matches!(self.intake.get(), Intake::Open);
         !is_held && output.has_room() && (!is_crowded() || !output.awaits_answers())
     }
 
@@ -295,8 +265,7 @@ impl Connection {
 
     pub fn is_finished(&self) -> bool {
         // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
-        self.ending.get()
-            && self.retirement.stage.get() != Stage::Lingering
+        matches!(self.life(), Life::Ending | Life::Closed)
             && !self.owes_replies()
             && !(self.input.borrow().is_dropping() && self.is_readable())
     }
@@ -321,7 +290,7 @@ impl Connection {
 
     pub fn read(&self, arena: &mut Arena, most_bytes: Option<usize>) -> io::Result<()> {
         let received = || self.input.borrow().received_bytes();
-        let is_whole = self.input.borrow().bytes() == 0 && !self.awaits_hang_up.get();
+        let is_whole = self.input.borrow().bytes() == 0 && !self.awaits_hang_up();
         let (before, is_alone) = (received(), is_whole && !self.owes_replies());
         if is_alone {
             // What comes now is another pipeline.
@@ -335,7 +304,7 @@ impl Connection {
         if received() > before {
             self.burst.note_read(before, is_alone, is_whole, !self.is_readable());
         }
-        if self.retirement.ends_withholding() { self.write() } else { Ok(()) }
+        if self.ends_withholding() { self.write() } else { Ok(()) }
     }
 
     pub fn write(&self) -> io::Result<()> {
@@ -363,7 +332,7 @@ impl Connection {
 
     /// Frees the buffers now, because operations in flight may keep the connection itself for a while.
     pub(super) fn shut(&self) -> Option<Stream> {
-        self.ending.set(true);
+        self.go_to(Life::Closed);
         self.input.take();
         self.output.take();
         self.session.take();

@@ -8,21 +8,23 @@ mod clients;
 mod connection;
 mod input;
 mod lateness;
+mod life;
 mod map_life;
 mod output;
 mod overtaking;
 mod pacing;
 mod pauses;
 mod refusals;
-mod retirement;
+
 mod session;
 
 pub use clients::Clients;
 pub use connection::{Connection, Port};
 pub use lateness::BEFORE_ANY_TIME_OUT;
+pub use life::{Intake, LOOK, Life, Retirement, Timer};
 pub use map_life::LONGEST_MAP_LIFE;
 pub use output::{Encoded, Ticket};
 pub use pacing::Pace;
 pub use refusals::{BEHIND_A_REFUSAL, EVERY_SLOT};
-pub use retirement::Stage;
+
 pub use session::{Habit, Pending, Role, Session};

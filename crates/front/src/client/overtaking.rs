@@ -69,6 +69,10 @@ impl Overtaking {
         self.put_off.insert(ticket, read);
     }
 
+    pub fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
     #[inline]
     pub fn take_due(&mut self, first_awaited: Ticket) -> Option<Box<Operation>> {
         let read = self.put_off.remove(&first_awaited)?;

@@ -90,18 +90,18 @@ pub fn refusal(
             Some(Bytes::new())
         }
         Some(_) if refusals.has_only_redirected(slot) => {
-            connection.retirement.want();
+            connection.retire();
             detour(front, slot).or(Some(BEHIND_A_REFUSAL))
         }
         Some(earlier) => {
             if refusals.is_past(slot) {
-                connection.retirement.consider(slot);
+                connection.consider_retiring(slot);
             }
             Some(earlier)
         }
         None if is_stale => Some(routing::STALE),
         None => refusals.bars_every_slot(is_write).then(|| {
-            connection.retirement.want();
+            connection.retire();
             BEHIND_A_REFUSAL
         }),
     }
@@ -140,7 +140,7 @@ pub async fn in_order(
         Err(routing::STALE)
     } else if is_barred {
         if !forgets_node {
-            connection.retirement.want();
+            connection.retire();
         }
         Err(BEHIND_A_REFUSAL)
     } else {

@@ -29,8 +29,7 @@ fn retire_barred_pools(front: &Front) {
         if connection.session.borrow().has_few_tries()
             && connection.refusals.borrow().past_slots().any(is_here)
         {
-            connection.retirement.want();
-            front.clients.want_visit(connection);
+            connection.retire();
         }
     }
 }

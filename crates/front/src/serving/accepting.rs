@@ -6,11 +6,12 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tenure_host::{Listener, Stream, next_turn, sleep, spawn};
+use futures_util::FutureExt;
+use tenure_host::{Listener, Stream, next_turn, sleep, sleep_until, spawn};
 
 use super::overflow::turn_away;
-use super::{anonymous, overflow};
-use crate::client::{Connection, Port};
+use super::{anonymous, backlog, late, overflow, retiring};
+use crate::client::{Connection, Life, Port, Timer};
 use crate::commands;
 use crate::state::Front;
 
@@ -53,15 +54,25 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
     }
 }
 
+/// And runs the connection's timers.
 async fn pass_on_events(front: Rc<Front>, connection: Rc<Connection>) {
     commands::log_out(&front, &connection);
     // By then it is known whether the client has already hung up.
     next_turn().await;
+    let mut alarm = None;
     poll_fn(|context| {
+        connection.waker.borrow_mut().clone_from(context.waker());
+        while let Some(due) = connection.timers.soonest().filter(|_| !connection.is_closed()) {
+            alarm.take_if(|(at, _)| *at != due);
+            if alarm.get_or_insert_with(|| (due, sleep_until(due))).1.poll_unpin(context).is_pending() {
+                break;
+            }
+            alarm = None;
+            connection.timers.take_due(due).inspect(|&timer| expire(&front, &connection, timer));
+        }
         if connection.is_closed() {
             return Poll::Ready(());
         }
-        connection.waker.borrow_mut().clone_from(context.waker());
         if connection.output.borrow().socket_is_full() {
             front.clients.want_write(&connection);
         }
@@ -69,4 +80,16 @@ async fn pass_on_events(front: Rc<Front>, connection: Rc<Connection>) {
         Poll::Pending
     })
     .await;
+}
+
+fn expire(front: &Rc<Front>, connection: &Rc<Connection>, timer: Timer) {
+    match timer {
+        Timer::HangUp => late::go_on(connection),
+        Timer::Backlog => backlog::prevent_deadlock(front, connection),
+        Timer::Retirement => retiring::go_on(front, connection),
+        Timer::Linger => {
+            connection.go_to(Life::Ending);
+            front.clients.want_write(connection);
+        }
+    }
 }

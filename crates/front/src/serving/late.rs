@@ -4,15 +4,13 @@
 //! its kernel, a proxy, or this node's socket. Whatever held it up also silenced its connection, and the hang-up is
 //! right behind it.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_commands::{Access, Call, ServerCommand};
-use tenure_host::{latest_reading, now, sleep, spawn};
+use tenure_host::{Instant, latest_reading, now};
 use tenure_resp::Request;
 
-use crate::client::Connection;
-use crate::state::Front;
+use crate::client::{Connection, Intake, Timer};
 
 /// TCP sends a hang-up in the segment of the last bytes if they leave room, and a proxy passes it on at once...
 const AFTER_FEW_BYTES: Duration = Duration::from_micros(500);
@@ -24,7 +22,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// Whether the request that has just been read, or unparked, must wait. If so, it is parked.
 #[inline]
-pub(super) fn holds(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request) -> bool {
+pub(super) fn holds(connection: &Connection, request: &Request) -> bool {
     let unread_bytes = connection.input.borrow().bytes();
     let has_followers = unread_bytes > 0 || connection.is_readable();
     if !connection.lateness.note_request(latest_reading(), !connection.owes_replies(), has_followers)
@@ -35,10 +33,15 @@ pub(super) fn holds(front: &Rc<Front>, connection: &Rc<Connection>, request: &Re
     let Some(call) = Call::new(request.clone()).ok().filter(|call| may_write(connection, call)) else {
         return false;
     };
-    connection.awaits_hang_up.set(true);
     connection.parked.set(Some(Box::new(call)));
     let bytes = request.frame().len() + unread_bytes + connection.session.borrow().bytes();
-    spawn(wait_for_hang_up(front.clone(), connection.clone(), bytes as u64));
+    // Meanwhile what follows is read ahead.
+    if (bytes as u64) < SEGMENT_BYTES {
+        connection.intake.set(Intake::AwaitingHangUp { since: now(), received: None });
+        connection.set_timer(Timer::HangUp, AFTER_FEW_BYTES);
+    } else {
+        await_a_segment(connection, now());
+    }
     true
 }
 
@@ -51,19 +54,28 @@ fn may_write(connection: &Connection, call: &Call) -> bool {
     }
 }
 
-/// Meanwhile what follows is read ahead.
-async fn wait_for_hang_up(front: Rc<Front>, connection: Rc<Connection>, mut new_bytes: u64) {
-    let (began, received) = (now(), || connection.input.borrow().received_bytes());
-    if new_bytes < SEGMENT_BYTES {
-        sleep(AFTER_FEW_BYTES).await;
-    }
-    while new_bytes >= SEGMENT_BYTES && !connection.has_hung_up() && began.elapsed() < LONGEST_WAIT {
-        let before = received();
-        connection.acknowledge();
-        sleep(AFTER_A_SEGMENT).await;
-        new_bytes = received().saturating_sub(before);
+fn await_a_segment(connection: &Connection, since: Instant) {
+    connection
+        .intake
+        .set(Intake::AwaitingHangUp { since, received: Some(connection.input.borrow().received_bytes()) });
+    connection.acknowledge();
+    connection.set_timer(Timer::HangUp, AFTER_A_SEGMENT);
+}
+
+pub(super) fn go_on(connection: &Connection) {
+    let Intake::AwaitingHangUp { since, received } = connection.intake.get() else {
+        unreachable!("only this ends the wait")
+    };
+    let has_grown =
+        received.is_some_and(|before| connection.input.borrow().received_bytes() >= before + SEGMENT_BYTES);
+    if has_grown && !connection.has_hung_up() && since.elapsed() < LONGEST_WAIT {
+        return await_a_segment(connection, since);
     }
     connection.lateness.note_wait();
-    connection.awaits_hang_up.set(false);
-    front.clients.want_visit(&connection);
+    // A read may have been put off meanwhile, which needs a barrier.
+    connection.intake.set(if connection.overtaking.borrow().has_put_off() {
+        Intake::Barrier
+    } else {
+        Intake::Open
+    });
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_host::{TimeSlice, hooks, next_turn};
 
 use super::pacing::{self, Reading};
-use super::{backlog, late, retiring};
+use super::{backlog, late};
 use crate::client::Connection;
 use crate::commands;
 use crate::replies::charge;
@@ -37,7 +37,6 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
             connection.output.borrow_mut().end_burst();
         }
         backlog::check(&front, &connection);
-        retiring::attend(&front, &connection);
         charge(&front, &connection, connection.buffered_bytes());
         effort += requests.max(1)
             + clients.bytes().saturating_sub(before + requests * OPERATION_BYTES) / BYTES_PER_REQUEST;
@@ -62,7 +61,7 @@ fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice)
         let mut most_bytes = None;
         if connection.takes_requests() {
             if let Some(call) = connection.parked.take() {
-                if !late::holds(front, connection, call.request()) {
+                if !late::holds(connection, call.request()) {
                     commands::run(front, connection, *call);
                 }
                 pacing::end_request(connection);
@@ -70,7 +69,7 @@ fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice)
             }
             if let Some(request) = connection.next_request().transpose() {
                 front.counters.commands.add();
-                if !request.as_ref().is_ok_and(|request| late::holds(front, connection, request)) {
+                if !request.as_ref().is_ok_and(|request| late::holds(connection, request)) {
                     commands::dispatch(front, connection, request);
                 }
                 pacing::end_request(connection);
@@ -96,8 +95,7 @@ fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice)
             }
         } else {
             connection.paused.set(true);
-            let seeks_hang_up =
-                || connection.awaits_hang_up.get() && clients.bytes() < clients.most_bytes / 4;
+            let seeks_hang_up = || connection.awaits_hang_up() && clients.bytes() < clients.most_bytes / 4;
             if !connection.should_read_ahead(|| front.is_waking() || seeks_hang_up()) {
                 return taken;
             }

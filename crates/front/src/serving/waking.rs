@@ -14,7 +14,6 @@ use std::time::Duration;
 use futures_util::future::select;
 use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn};
 
-use super::retiring;
 use crate::client::Connection;
 use crate::client::backlog::READ_AHEAD_BYTES;
 use crate::state::Front;
@@ -97,7 +96,7 @@ async fn look_for_hang_ups(front: &Rc<Front>) {
         blocked = blocked_connections(front);
     }
     for connection in blocked.iter().filter(|it| it.input.borrow().bytes() >= READ_AHEAD_BYTES) {
-        disown(front, connection);
+        disown(connection);
     }
 }
 
@@ -107,15 +106,14 @@ fn blocked_connections(front: &Front) -> Vec<Rc<Connection>> {
     let mut held =
         Vec::from_iter(stalls.values().flat_map(|stall| &stall.held).filter_map(|it| it.client().cloned()));
     held.extend(front.channels.peers().iter().flat_map(|channel| channel.writers()));
-    let late = front.clients.all().into_iter().filter(|connection| connection.awaits_hang_up.get());
+    let late = front.clients.all().into_iter().filter(|connection| connection.awaits_hang_up());
     let blocked = held.into_iter().chain(late).filter(|connection| connection.bytes() >= BACKLOG_BYTES);
     BTreeMap::from_iter(blocked.map(|connection| (connection.id, connection))).into_values().collect()
 }
 
-fn disown(front: &Rc<Front>, connection: &Rc<Connection>) {
+fn disown(connection: &Connection) {
     connection.lateness.take_for_given_up();
-    connection.retirement.want();
-    retiring::attend(front, connection);
+    connection.retire();
 }
 
 fn disown_what_waits(front: &Rc<Front>, since: Instant) {
@@ -128,7 +126,7 @@ fn disown_what_waits(front: &Rc<Front>, since: Instant) {
             || connection.has_untaken_input()
             || connection.is_readable()
         {
-            disown(front, &connection);
+            disown(&connection);
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use tenure_host::{Instant, TimeSlice, end_of_turn, now, sleep_until};
 
-use super::{backlog, retiring};
+use super::backlog;
 use crate::client::Connection;
 use crate::replies::charge;
 use crate::routing;
@@ -69,9 +69,8 @@ fn write(front: &Rc<Front>, connection: &Rc<Connection>) {
     if let Some(read) = due {
         routing::submit(front, read);
     }
-    retiring::attend(front, connection);
     if connection.withholds_replies() {
-        return connection.retirement.note_withheld();
+        return;
     }
     if connection.write().is_err() || connection.is_finished() {
         clients.close(connection);
