@@ -83,6 +83,11 @@ impl<'a> Collection<'a> {
         self.has_written || self.meta() != self.head.meta
     }
 
+    /// Whether its changes, if it has any, all remove keys.
+    pub fn only_removes(&self) -> bool {
+        self.changes.values().all(|change| change.value.is_none())
+    }
+
     #[inline]
     fn find(&self, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
         self.pages.work(key.len())?;

@@ -19,6 +19,7 @@ mod link;
 mod merge;
 mod numbers;
 mod pages;
+mod parts;
 mod ranks;
 mod scan;
 mod shape;

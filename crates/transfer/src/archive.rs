@@ -1,10 +1,12 @@
 //! The backup file. Integers are little-endian.
 //!
 //! ```text
-//! file:    "TENUREBK" | version: u32 = 1 | block... | an empty block
+//! file:    "TENUREBK" | version: u32 = 2 | block... | an empty block
 //! block:   length: u32 | record... | checksum: u64
 //! record:  kind: u8 | deadline in Unix ms, or 0: u64 | key length: u32 | value length: u32 | key | value
 //! ```
+//!
+//! A long value takes several records in a row, of which all but the last have [`CONTINUES`] in their kind.
 //!
 //! A checksum is the CRC-64/NVME of everything before it in the file but the other checksums, so a block that
 //! is changed, lost, repeated or moved is noticed, and the empty block shows that the file is whole.
@@ -18,7 +20,9 @@ use crc_fast::{CrcAlgorithm, Digest};
 use crate::record::Record;
 
 const MAGIC: &[u8; 8] = b"TENUREBK";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+const CONTINUES: u8 = 0x80;
+const PIECE_BYTES: usize = 4 << 20;
 /// A block is closed once it reaches this size, and is restored as one batch.
 const FULL_BLOCK_BYTES: usize = 256 * 1024;
 /// Above a full block plus the largest request. A damaged length can make the reader allocate no more.
@@ -42,17 +46,26 @@ impl<W: Write> Writer<W> {
     /// A batch shares no block with another, so that it is restored to one partition in one round trip.
     pub fn write(&mut self, records: &[Record]) -> io::Result<()> {
         for (index, record) in records.iter().enumerate() {
-            self.block.put_u8(record.kind);
-            self.block.put_u64_le(record.deadline_ms);
-            self.block.put_u32_le(record.key.len() as u32);
-            self.block.put_u32_le(record.value.len() as u32);
-            self.block.put_slice(&record.key);
-            self.block.put_slice(&record.value);
+            let mut value = &record.value[..];
+            while value.len() > PIECE_BYTES {
+                self.put(record, CONTINUES, value.split_off(..PIECE_BYTES).expect("it is longer"));
+                self.close_block()?;
+            }
+            self.put(record, 0, value);
             if self.block.len() >= FULL_BLOCK_BYTES || index + 1 == records.len() {
                 self.close_block()?;
             }
         }
         Ok(())
+    }
+
+    fn put(&mut self, record: &Record, flags: u8, piece: &[u8]) {
+        self.block.put_u8(record.kind | flags);
+        self.block.put_u64_le(record.deadline_ms);
+        self.block.put_u32_le(record.key.len() as u32);
+        self.block.put_u32_le(piece.len() as u32);
+        self.block.put_slice(&record.key);
+        self.block.put_slice(piece);
     }
 
     pub fn finish(mut self) -> io::Result<W> {
@@ -85,8 +98,29 @@ impl<R: Read> Reader<R> {
         reader.digest.update(&header);
         ensure!(header.split_to(8) == MAGIC[..], "it is not a Tenure backup");
         let version = header.get_u32_le();
-        ensure!(version == VERSION, "it has format {version}, and this release reads format {VERSION}");
+        ensure!(
+            (1..=VERSION).contains(&version),
+            "it has format {version}, and this release reads up to format {VERSION}"
+        );
         Ok(reader)
+    }
+
+    /// The next block's records, and those of the blocks that its last value goes on in.
+    fn batch(&mut self) -> Result<Option<Vec<Record>>> {
+        let Some(mut records) = self.block()? else { return Ok(None) };
+        let mut begun = Vec::new();
+        while let Some(piece) = records.pop_if(|last| last.kind & CONTINUES != 0) {
+            begun.extend_from_slice(&piece.value);
+            let mut more = self.block()?.unwrap_or_default();
+            let next = more.first_mut().filter(|next| next.key == piece.key);
+            let next = next.with_context(|| format!("a value breaks off before byte {}", self.offset))?;
+            if next.kind & CONTINUES == 0 {
+                begun.extend_from_slice(&next.value);
+                next.value = std::mem::take(&mut begun).into();
+            }
+            records.append(&mut more);
+        }
+        Ok(Some(records))
     }
 
     fn block(&mut self) -> Result<Option<Vec<Record>>> {
@@ -125,7 +159,7 @@ impl<R: Read> Iterator for Reader<R> {
     type Item = Result<Vec<Record>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.block().transpose()
+        self.batch().transpose()
     }
 }
 
@@ -163,6 +197,18 @@ mod tests {
         let records = [record("", ""), record("large", vec![1; 3 * FULL_BLOCK_BYTES]), record("last", "x")];
         assert_eq!(read(&write(&[&records[..1], &[], &records[1..]])).unwrap(), records);
         assert_eq!(read(&write(&[])).unwrap(), []);
+    }
+
+    #[test]
+    fn values_longer_than_a_block_come_back() {
+        let long = |length: usize| Vec::from_iter((0..length).map(|at| (at / 1000) as u8));
+        let records = [
+            record("a", "x"),
+            record("b", long(MAX_BLOCK_BYTES + 1)),
+            record("b", long(PIECE_BYTES + 9)),
+            record("c", long(2 * PIECE_BYTES)),
+        ];
+        assert!(read(&write(&[&records])).unwrap() == records);
     }
 
     #[test]

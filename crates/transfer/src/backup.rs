@@ -13,14 +13,15 @@ use anyhow::{Context, Result, bail, ensure};
 use tempfile::{SpooledTempFile, spooled_tempfile_in};
 
 use crate::archive::{Reader, Writer};
+use crate::assembly::Assembly;
 use crate::cluster::Cluster;
 use crate::options::Options;
 use crate::pace::{Pace, Tally};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Portion, Snapshot};
 use crate::unnamed_file;
 use crate::workers::run_jobs;
 
-const PAGE_KEYS: usize = 128;
+const PORTION_KEYS: usize = 128;
 const ATTEMPTS: usize = 20;
 /// An owner keeps no snapshot for a second after it has run out of room, so the attempts must last longer.
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
@@ -73,15 +74,19 @@ fn save_partition(
     for _ in 0..ATTEMPTS {
         let mut spool = Writer::new(spooled_tempfile_in(SPOOL_MEMORY_BYTES, directory))?;
         let (mut snapshot, mut tally) = (Snapshot::new(slot), Tally::default());
-        while let Some(records) = snapshot.next_page(cluster, PAGE_KEYS)? {
-            spool.write(&records).with_context(unwritable)?;
+        let mut large = Assembly::new(spooled_tempfile_in(SPOOL_MEMORY_BYTES, directory));
+        while let Some(Portion { mut records, pages }) = snapshot.next_portion(cluster, PORTION_KEYS)? {
+            pace.charge_pieces(pages.iter().map(|(_, page)| page.len()).sum(), &mut tally);
             let due = pace.charge(&records, &mut tally);
+            large.take(&mut records, &pages).with_context(unwritable)?;
+            spool.write(&records).with_context(unwritable)?;
             while !snapshot.is_finished() && due > Instant::now() + KEEP_ALIVE {
                 sleep(KEEP_ALIVE);
-                snapshot.next_page(cluster, 0)?;
+                snapshot.next_portion(cluster, 0)?;
             }
             sleep(due.saturating_duration_since(Instant::now()));
             if snapshot.is_finished() {
+                large.finish().try_for_each(|record| spool.write(&[record?]).with_context(unwritable))?;
                 return spool.finish().with_context(unwritable);
             }
         }

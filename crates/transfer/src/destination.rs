@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 use crate::connection::printable;
 use crate::options::Options;
 use crate::pace::Pace;
+use crate::parts;
 use crate::record::{Omission, Record};
 use crate::writing::{Runs, write};
 
@@ -60,6 +61,13 @@ pub(crate) enum Existing {
     Followed,
 }
 
+impl Existing {
+    /// `is_repeat`: the key's version has changed since the load was first sent.
+    pub fn is_kept(self, is_repeat: bool) -> bool {
+        self == Existing::Kept || (self == Existing::Unexpected && is_repeat)
+    }
+}
+
 pub(crate) struct Loader {
     pace: Pace,
     omitted: AtomicU64,
@@ -75,17 +83,21 @@ impl Loader {
 
     /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
     pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
+        let (large, mut records): (Vec<_>, Vec<_>) = records.into_iter().partition(parts::is_large);
         let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
         let (keys, numbers): (Vec<_>, Vec<_>) =
             records.iter().map(|record| (&record.key, numbers(record))).unzip();
         let runs = if self.existing == Existing::Followed { Runs::AtLeastOnce } else { Runs::Once };
-        let replies = write(cluster, &keys, runs, |index, is_repeat| {
-            let keeps =
-                self.existing == Existing::Kept || (self.existing == Existing::Unexpected && is_repeat);
-            let command = if keeps { "TENURE.LOADNX" } else { "TENURE.LOAD" };
+        let mut replies = write(cluster, &keys, runs, |index, is_repeat| {
+            let command = if self.existing.is_kept(is_repeat) { "TENURE.LOADNX" } else { "TENURE.LOAD" };
             let [kind, deadline_ms] = numbers[index].each_ref().map(String::as_bytes);
             vec![command.as_bytes(), keys[index], kind, deadline_ms, &records[index].value]
         })?;
+        for record in large {
+            replies.push(parts::load(cluster, &record, self.existing, &self.pace)?);
+            // Its parts have been paid for.
+            records.push(Record { value: Bytes::new(), ..record });
+        }
         let (mut loaded, mut omissions) = (Vec::with_capacity(records.len()), Vec::new());
         for (record, reply) in records.into_iter().zip(replies) {
             let refusal = match reply {

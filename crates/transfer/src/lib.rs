@@ -4,6 +4,7 @@
 //! break none of its rules. Several threads each pipeline one small batch at a time, under one shared rate.
 
 mod archive;
+mod assembly;
 pub mod backup;
 mod changes;
 mod cluster;
@@ -17,6 +18,7 @@ mod listing;
 mod node;
 mod options;
 mod pace;
+mod parts;
 mod record;
 pub mod restore;
 mod slot_map;

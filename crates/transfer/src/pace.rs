@@ -73,10 +73,19 @@ impl Pace {
     /// Counts a batch, here and in `tally`, and returns when the rate will have paid for it.
     pub fn charge(&self, records: &[Record], tally: &mut Tally) -> Instant {
         let (keys, bytes) = (records.len() as u64, records.iter().map(Record::size).sum::<usize>() as u64);
+        self.pay(keys, bytes, cost(records), tally)
+    }
+
+    /// The same for pieces of large collections, whose keys are counted apart.
+    pub fn charge_pieces(&self, bytes: usize, tally: &mut Tally) -> Instant {
+        self.pay(0, bytes as u64, bytes, tally)
+    }
+
+    fn pay(&self, keys: u64, bytes: u64, cost: usize, tally: &mut Tally) -> Instant {
         *tally = Tally { keys: tally.keys + keys, bytes: tally.bytes + bytes };
         self.bar.inc(keys);
         self.bytes.fetch_add(bytes, Relaxed);
-        let price = Duration::from_secs_f64(cost(records) as f64 / self.bytes_per_second as f64);
+        let price = Duration::from_secs_f64(cost as f64 / self.bytes_per_second as f64);
         let mut next_batch_at = self.next_batch_at.lock().expect("no worker panics");
         *next_batch_at = (*next_batch_at).max(Instant::now() - MOST_CATCH_UP) + price;
         *next_batch_at

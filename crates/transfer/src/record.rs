@@ -7,7 +7,7 @@ pub(crate) struct Record {
     pub kind: u8,
     /// Unix time; 0 for none.
     pub deadline_ms: u64,
-    /// In Tenure's stored form.
+    /// In Tenure's stored form, except that a collection has no pages, and may be a [bundle](crate::parts).
     pub value: Bytes,
 }
 

@@ -4,21 +4,31 @@ use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use tenure_collections::PageId;
 use tenure_resp::Value;
 
 use crate::cluster::Cluster;
 use crate::connection::printable;
 use crate::record::Record;
 
+/// Some of the partition, in no useful order.
+#[derive(Default)]
+pub(crate) struct Portion {
+    pub records: Vec<Record>,
+    /// Of collections, whose heads are among the records of any portion, or have been deleted.
+    pub pages: Vec<(PageId, Bytes)>,
+}
+
 pub(crate) struct Snapshot {
     slot: u16,
     id: Cell<u64>,
-    /// `None` after the last page.
+    /// `None` after the last portion.
     cursor: Option<u32>,
 }
 
 impl Snapshot {
-    /// Its instant comes with the first page.
+    /// Its instant comes with the first portion.
     pub fn new(slot: u16) -> Snapshot {
         Snapshot { slot, id: Cell::new(0), cursor: Some(0) }
     }
@@ -28,7 +38,7 @@ impl Snapshot {
     }
 
     /// About `count` keys, or `None` from when the owner has lost the snapshot.
-    pub fn next_page(&mut self, cluster: &mut Cluster, count: usize) -> Result<Option<Vec<Record>>> {
+    pub fn next_portion(&mut self, cluster: &mut Cluster, count: usize) -> Result<Option<Portion>> {
         let (slot, cursor) = (self.slot, self.cursor.expect("it is not finished"));
         let mut replies = cluster.pipeline(&[slot], |_, connection| {
             // A first request that was given up on may still run, and must not replace the snapshot of its retry.
@@ -43,26 +53,31 @@ impl Snapshot {
             Value::Null => Ok(None),
             Value::Error(text) => bail!("cannot read the partition of slot {slot}: {}", printable(&text)),
             reply => {
-                let (next, records) =
-                    parse_page(&reply).context("the reply to TENURE.SNAPSHOT is malformed")?;
+                let (next, portion) = parse(&reply).context("the reply to TENURE.SNAPSHOT is malformed")?;
                 self.cursor = next;
-                Ok(Some(records))
+                Ok(Some(portion))
             }
         }
     }
 }
 
-fn parse_page(reply: &Value) -> Option<(Option<u32>, Vec<Record>)> {
+fn parse(reply: &Value) -> Option<(Option<u32>, Portion)> {
     let [Value::Integer(next), Value::Array(entries)] = reply.as_array()? else { return None };
-    let record = |entry: &Value| {
-        let [Value::Bulk(key), Value::Integer(kind), Value::Integer(deadline), Value::Bulk(value)] =
-            entry.as_array()?
-        else {
-            return None;
-        };
-        let (kind, deadline_ms) = ((*kind).try_into().ok()?, (*deadline).try_into().ok()?);
-        Some(Record { key: key.clone(), kind, deadline_ms, value: value.clone() })
-    };
+    let mut portion = Portion::default();
+    for entry in entries {
+        match entry.as_array()? {
+            [Value::Bulk(key), Value::Integer(kind), Value::Integer(deadline), Value::Bulk(value)] => {
+                let (kind, deadline_ms) = ((*kind).try_into().ok()?, (*deadline).try_into().ok()?);
+                portion.records.push(Record { key: key.clone(), kind, deadline_ms, value: value.clone() });
+            }
+            [Value::Integer(collection), Value::Integer(number), Value::Bulk(page)] => {
+                let id =
+                    PageId { collection: collection.cast_unsigned(), number: (*number).try_into().ok()? };
+                portion.pages.push((id, page.clone()));
+            }
+            _ => return None,
+        }
+    }
     let next = if *next == -1 { None } else { Some((*next).try_into().ok()?) };
-    Some((next, entries.iter().map(record).collect::<Option<_>>()?))
+    Some((next, portion))
 }

@@ -35,7 +35,7 @@ impl Default for Sender {
     }
 }
 
-fn cluster_time(cluster: &mut Cluster) -> Result<u64> {
+pub(crate) fn cluster_time(cluster: &mut Cluster) -> Result<u64> {
     let (unix_ms, at) = match cluster.sender.clock {
         Some(clock) => clock,
         None => (time_of(cluster)? as u64, Instant::now()),

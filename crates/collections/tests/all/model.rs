@@ -131,3 +131,24 @@ fn the_longest_keys_and_values_fit_and_longer_ones_change_nothing() {
     }
     assert!(stored.verify().pages.is_empty());
 }
+
+#[test]
+fn parts_rebuild_a_collection_and_are_taken_only_in_order() {
+    let (mut source, mut copy) = (Stored::new(Shape::TINY), Stored::new(Shape::STANDARD));
+    source.run(|collection| {
+        collection.set_meta(b"meta");
+        (0..=255).try_for_each(|byte| collection.put_new(byte % 3, &[byte], &vec![byte; byte.into()]))
+    });
+    source.pages.evict(|_| true);
+    let parts = source.run(|collection| collection.parts(1000).collect::<Result<Vec<_>, _>>());
+    assert!(parts.len() > 20 && parts.iter().all(|part| Collection::validate(part).is_ok()));
+    parts.iter().for_each(|part| copy.run(|collection| collection.absorb(part)));
+    for part in [&parts[0][..], &parts[parts.len() - 1], &source.head] {
+        assert_eq!(copy.try_run(|collection| collection.absorb(part)), Err(Error::Damaged));
+    }
+    assert_eq!(copy.run(|collection| collection.flat()), source.run(|collection| collection.flat()));
+    assert_eq!(
+        copy.run(|collection| Ok((collection.entries(), collection.meta().to_vec()))),
+        (256, b"meta".to_vec())
+    );
+}

@@ -1,0 +1,111 @@
+//! Collections that are too large for one request.
+//!
+//! Such a one is sent in parts to a *staging key* of the same slot, and then takes its real key's place in one step.
+//! So nobody sees half of it. The staging key expires, so a tool that is stopped leaves nothing for long.
+//!
+//! A record holds it as one head of any length, or as a *bundle*: the byte 4, and each part after its length (u32).
+
+use std::hash::{BuildHasher, RandomState};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::{Buf, BufMut, Bytes};
+use tenure_collections::{Collection, Error, Inline, VERSION};
+use tenure_commands::STRING;
+use tenure_resp::{Value, key_slot};
+
+use crate::cluster::Cluster;
+use crate::destination::Existing;
+use crate::pace::{Pace, Tally};
+use crate::record::Record;
+use crate::writing::{Runs, cluster_time, write};
+
+const BUNDLE: u8 = 4;
+/// Storing one takes a node a few milliseconds.
+const PART_BYTES: usize = 128 << 10;
+/// After the latest part. It outlasts the tool's patience with a request.
+const STAGING_LIFE: Duration = Duration::from_secs(300);
+const NO_PAGES: Inline = Inline { max_record_bytes: usize::MAX };
+
+/// The value for a record of this collection.
+pub(crate) fn bundle(collection: &Collection<'_>) -> Result<Bytes, Error> {
+    let (mut parts, mut bundle) = (collection.parts(PART_BYTES).peekable(), vec![BUNDLE]);
+    while let Some(part) = parts.next().transpose()? {
+        if bundle.len() == 1 && parts.peek().is_none() {
+            return Ok(part.into());
+        }
+        bundle.put_u32_le(part.len() as u32);
+        bundle.put_slice(&part);
+    }
+    Ok(bundle.into())
+}
+
+pub(crate) fn is_large(record: &Record) -> bool {
+    record.kind != STRING
+        && matches!(
+            (record.value.first(), record.value.len()),
+            (Some(&BUNDLE), _) | (Some(&VERSION), PART_BYTES..)
+        )
+}
+
+fn parts_of(value: &Bytes) -> Option<Vec<Bytes>> {
+    if value[0] != BUNDLE {
+        return Collection::open(value, &NO_PAGES)
+            .ok()?
+            .parts(PART_BYTES)
+            .map(|part| part.ok().map(Bytes::from))
+            .collect();
+    }
+    let (mut rest, mut parts) = (value.slice(1..), Vec::new());
+    while !rest.is_empty() {
+        let length = rest.try_get_u32_le().ok().filter(|&length| length as usize <= rest.len())?;
+        parts.push(rest.split_to(length as usize));
+    }
+    Some(parts)
+}
+
+fn staging_key(slot: u16) -> Bytes {
+    let tag =
+        (0_u32..).find(|tag| key_slot(tag.to_string().as_bytes()) == slot).expect("every slot has a number");
+    format!("tenure:loading:{{{tag}}}:{:x}", RandomState::new().hash_one(())).into()
+}
+
+/// Returns what `TENURE.LOAD` would have answered.
+pub(crate) fn load(cluster: &mut Cluster, record: &Record, existing: Existing, pace: &Pace) -> Result<Value> {
+    let malformed = || format!("the value of \"{}\" is malformed", record.key.escape_ascii());
+    let slot = key_slot(&record.key);
+    if existing == Existing::Kept {
+        let found =
+            cluster.pipeline(&[slot], |_, connection| connection.queue(&[b"EXISTS", &record.key[..]]))?;
+        if found == [Value::Integer(1)] {
+            return Ok(Value::Null);
+        }
+    }
+    let (staging, kind, mut entries) = (staging_key(slot), record.kind.to_string(), 0);
+    for part in parts_of(&record.value).with_context(malformed)? {
+        entries += Collection::open(&part, &NO_PAGES).with_context(malformed)?.entries();
+        let deadline_ms = (cluster_time(cluster)? + STAGING_LIFE.as_millis() as u64).to_string();
+        let command = [b"TENURE.LOADPART", &staging[..], kind.as_bytes(), deadline_ms.as_bytes(), &part];
+        let reply = write(cluster, &[&staging], Runs::Once, |_, _| command.to_vec())?.remove(0);
+        if !matches!(reply, Value::Status(_)) {
+            return abandon(cluster, &staging, reply);
+        }
+        sleep(
+            pace.charge_pieces(part.len(), &mut Tally::default()).saturating_duration_since(Instant::now()),
+        );
+    }
+    let (entries, deadline_ms) = (entries.to_string(), record.deadline_ms.to_string());
+    let adopt = |_, is_repeat| {
+        let command = if existing.is_kept(is_repeat) { "TENURE.ADOPTNX" } else { "TENURE.ADOPT" };
+        vec![command.as_bytes(), &record.key, entries.as_bytes(), deadline_ms.as_bytes(), &staging]
+    };
+    match write(cluster, &[&record.key], Runs::Once, adopt)?.remove(0) {
+        reply @ Value::Status(_) => Ok(reply),
+        refusal => abandon(cluster, &staging, refusal),
+    }
+}
+
+fn abandon(cluster: &mut Cluster, staging: &Bytes, refusal: Value) -> Result<Value> {
+    crate::destination::delete(cluster, std::slice::from_ref(staging)).map(|()| refusal)
+}
