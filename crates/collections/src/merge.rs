@@ -202,7 +202,7 @@ impl<'a> Merger<'a, '_> {
 
     /// Cuts the node into as many as its size calls for, which may be none.
     fn write(&mut self, start: Key<'a>, node: Node<'a>, out: &mut Vec<Child<'a>>) -> Result<()> {
-        let shape = self.shape;
+        let (shape, half_record) = (self.shape, self.writer.tree.pages.max_record_bytes() / 2);
         let mut add = |start, page, count: u32, bytes: u64, capacity: usize| {
             let (page, capacity_bytes) = (self.writer.add(page)?, capacity as u32);
             let (entry_bytes, runs) = ((bytes / u64::from(count.max(1))) as u32, Default::default());
@@ -221,7 +221,7 @@ impl<'a> Merger<'a, '_> {
         match node {
             Node::Leaf(entries) => {
                 let sizes: Vec<_> = entries.iter().map(Entry::bytes).collect();
-                cut(&sizes, shape.leaf_bytes, 1).into_iter().try_for_each(|piece| {
+                cut(&sizes, shape.leaf_bytes.min(half_record), 1).into_iter().try_for_each(|piece| {
                     let before = piece.start.checked_sub(1).map(|before| entries[before].key);
                     let piece = &entries[piece];
                     let start = before.map_or(start, |before| separator(before, piece[0].key));
@@ -236,7 +236,7 @@ impl<'a> Merger<'a, '_> {
             }
             Node::Branch { children, reached } => {
                 // A child takes one of the places, or more if its start is very long.
-                let place = (2 * shape.leaf_bytes / shape.fanout).max(LINK_BYTES);
+                let place = ((2 * shape.leaf_bytes).min(half_record) / shape.fanout).max(LINK_BYTES);
                 let sizes: Vec<_> = children.iter().map(|child| place.max(child.start.bytes.len())).collect();
                 cut(&sizes, shape.fanout * place, 2).into_iter().try_for_each(|piece| {
                     let start = if piece.start == 0 { start } else { children[piece.start].start };

@@ -8,6 +8,26 @@ pub struct PageId {
     pub number: u32,
 }
 
+impl PageId {
+    /// The hidden key under which it is stored.
+    #[inline]
+    pub fn key(&self) -> [u8; 13] {
+        let mut key = [b'p'; 13];
+        key[1..9].copy_from_slice(&self.collection.to_le_bytes());
+        key[9..].copy_from_slice(&self.number.to_le_bytes());
+        key
+    }
+
+    /// `None` for a hidden key that is no page's.
+    pub fn of_key(key: &[u8]) -> Option<PageId> {
+        let (collection, number) = key.strip_prefix(b"p")?.split_first_chunk()?;
+        Some(PageId {
+            collection: u64::from_le_bytes(*collection),
+            number: u32::from_le_bytes(number.try_into().ok()?),
+        })
+    }
+}
+
 pub trait Pages {
     /// [`Error::Missing`] if it must be loaded first, and [`Error::Damaged`] if there is no such page. Several may
     /// be asked for before the command gives up, and should then be loaded together.

@@ -37,6 +37,13 @@ impl Collection<'_> {
         let collection = Collection::open(head, pages)?;
         let (head, tree) = (collection.head, collection.tree());
         let mut walk = Walk { tree, census: Census::default(), counts: [0; MAPS] };
+        // First, since each of its pages is missed in a round of its own.
+        let mut list = head.paging.map_or(Ok(FreeList::default()), |paging| FreeList::decode(paging.free))?;
+        let mut free = Vec::new();
+        while let Some(next) = list.next {
+            free.append(&mut list.numbers);
+            list = FreeList::decode(walk.claim(next)?)?;
+        }
         let changes = sorted(head.block, Span::default())?;
         match tree.root()? {
             None => walk.count(&changes)?,
@@ -47,11 +54,6 @@ impl Collection<'_> {
         }
         require(walk.counts == head.counts.map(u64::from) && total(&head.counts) <= u32::MAX.into())?;
         let Some(paging) = head.paging else { return Ok(walk.census) };
-        let (mut list, mut free) = (FreeList::decode(paging.free)?, Vec::new());
-        while let Some(next) = list.next {
-            free.append(&mut list.numbers);
-            list = FreeList::decode(walk.claim(next)?)?;
-        }
         let mut numbers = [free, list.numbers, walk.census.pages.iter().copied().collect()].concat();
         numbers.sort_unstable();
         require(numbers.into_iter().eq(0..paging.extent.bound))?;

@@ -1,5 +1,7 @@
 //! Verifying a pool's structures and accounting for its space. It only reads.
 
+mod collections;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use serde::Serialize;
 use tenure_host::now;
 use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool, Sharing};
 
+use self::collections::{Contents, Heads};
 use crate::Error;
 use crate::authority::{Recovery, read_root, read_seats};
 use crate::format::header::{HEADER_BYTES, Header, State};
@@ -163,7 +166,7 @@ impl Report {
     }
 }
 
-/// Reads and validates every root, manifest, page, log, live record and segment header, in each copy.
+/// Reads and validates every root, manifest, page, log, live record and segment header, in each copy, and every large collection.
 pub async fn check(pool: &Pool) -> Result<Report, Error> {
     let segments = Segments::new(pool.clone());
     let links = join_all(pool.members().into_iter().map(|member| pool.link(member, Lane::Bulk))).await;
@@ -282,7 +285,13 @@ async fn verify_once(
     verify_headers(segments, &recovery, &replay).await?;
     let entries = verify_pages(segments, &recovery).await?;
     let logged = Inherited::new(replay.committed());
-    verify_records(segments, &recovery, &entries, (&replay, &logged), depth, invalid).await?;
+    let heads = verify_records(segments, &recovery, &entries, (&replay, &logged), depth, invalid).await?;
+    if depth == Depth::Whole && (segments.prefers_second_copies.get() || segments.pool.layout().copies == 1) {
+        let segments = Segments::new(segments.pool.clone());
+        let contents =
+            Contents { segments, recovery: &recovery, entries: &entries, replay: &replay, logged: &logged };
+        contents.verify(&heads).await?;
+    }
     // A copy of the open run ends in a marker, however far behind it is.
     let broken = recovery.walks.iter().filter(|walk| walk.marker().is_none());
     let broken = broken.map(|walk| (walk.replay.position.segment, walk.member));
@@ -342,7 +351,7 @@ async fn verify_records(
     (replay, logged): (&Replay, &Inherited),
     depth: Depth,
     invalid: &mut Option<Location>,
-) -> Result<(), Error> {
+) -> Result<Heads, Error> {
     let &Recovery { id, ref checkpoint, .. } = recovery;
     let paged = entries.iter().map(|entry| (checkpoint.locate(entry.pointer), entry.hash, true));
     let logged = logged
@@ -351,7 +360,7 @@ async fn verify_records(
         .map(|&(slot, listing)| (replay.chain.locate(listing.pointer(slot)), listing.hash(), false));
     let mut records: Vec<_> = paged.chain(logged).collect();
     records.sort_unstable();
-    let mut keys = KeyCounts::default();
+    let (mut keys, mut heads) = (KeyCounts::default(), Heads::default());
     // A copy may yet be sent a batch that is in flight, so what its reads find is kept apart.
     let unsaved = BTreeSet::from_iter(recovery.walks.iter().flat_map(Walk::unsaved));
     let in_flight = Vec::from_iter(records.extract_if(.., |(location, ..)| unsaved.contains(location)));
@@ -374,13 +383,14 @@ async fn verify_records(
                 *invalid = Some(location);
                 return Err(Error::damaged_at(id, location, "its record"));
             };
+            heads.note(&record);
             if is_paged && record.head.starts_value() {
                 keys.add(record.head.tally());
             }
         }
     }
     match checkpoint.manifest.keys {
-        counted if counted == keys || depth == Depth::Ends => Ok(()),
+        counted if counted == keys || depth == Depth::Ends => Ok(heads),
         counted => Err(Error::damaged(id, format_args!("it counts {counted} but has {keys}"))),
     }
 }

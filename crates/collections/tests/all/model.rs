@@ -13,9 +13,11 @@ use crate::stored::Stored;
 fn compare(shape: Shape, seed: u64, keys: u32, commands: usize) -> (u8, usize) {
     let (mut dice, mut stored, mut model) =
         (ChaCha8Rng::seed_from_u64(seed), Stored::new(shape), Model::default());
+    // The least that a pool can have.
+    stored.pages.max_record_bytes = 16 << 10;
     let (mut levels, mut returns) = (0, 0);
     for put_share in [0.9, 0.5, 0.3, 0.05, 0.8, 0.0] {
-        let prefix_bytes = if seed % 5 == 4 { 150 } else { 0 };
+        let prefix_bytes = if seed % 5 == 4 { 600 } else { 0 };
         let traffic = Traffic { keys, put_share, is_queue: dice.random_bool(0.3), prefix_bytes };
         for number in 0..commands {
             let count =

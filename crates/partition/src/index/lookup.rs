@@ -8,7 +8,7 @@ use tenure_cache::Served;
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::Lane;
 
-use super::verdict::{Order, Verdict};
+use super::verdict::{Order, Verdict, judge};
 use super::{Checkpoint, Nomination};
 use crate::format::place::{Location, Pointer};
 use crate::format::record::{Kind, Record};
@@ -209,13 +209,13 @@ impl Lookup<'_> {
             &[location] => {
                 self.verbs += 1;
                 let record = segments.read_in_turn(id, location, self.began).await?;
-                Ok(self.partition.judge(self.key, locations, &[record], order))
+                Ok(judge(self.partition.id, self.key, locations, &[record], order))
             }
             _ => {
                 Box::pin(segments.turn_to_read(id, first.segment, self.began)).await?;
                 let (records, verbs) = Box::pin(segments.read_many(id, locations, Lane::Request)).await?;
                 self.verbs += verbs;
-                Ok(self.partition.judge(self.key, locations, &records, order))
+                Ok(judge(self.partition.id, self.key, locations, &records, order))
             }
         }
     }

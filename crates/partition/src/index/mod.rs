@@ -28,6 +28,7 @@ pub use quick_lookup::{Clue, Nominee, QuickLookup};
 pub(crate) use tail::{Newest, Tail};
 use tenure_cache::Shortcuts;
 use tenure_host::{hooks, timeout};
+pub(crate) use verdict::{Order, Verdict, judge};
 
 use crate::format::footer::Listing;
 use crate::format::place::Pointer;

@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
+use tenure_collections::PageId;
 use tenure_host::{Instant, next_turn, now, sleep, spawn};
 use tenure_pool::Lane;
 
 use super::listing::{Window, within};
-use super::verdict::{Order, Verdict};
+use super::verdict::{Order, Verdict, judge};
 use super::{Checkpoint, Inherited};
 use crate::format::place::{Pointer, Segment};
 use crate::log::Chain;
@@ -61,8 +62,14 @@ impl Pins {
     }
 }
 
-/// Some keys with their values, whose deadlines may have passed, and the hash to go on from.
-pub type PinnedPage = (Vec<(Bytes, Value)>, Option<u32>);
+#[derive(Default)]
+pub struct PinnedPage {
+    /// Their deadlines may have passed.
+    pub keys: Vec<(Bytes, Value)>,
+    /// Of collections, whose heads may come earlier or later, or be gone.
+    pub pages: Vec<(PageId, Bytes)>,
+    pub next_hash: Option<u32>,
+}
 
 impl Partition {
     /// A page of the partition as it was when pin `id` was last read from hash zero, or `None` if that pin is lost. The last
@@ -78,7 +85,7 @@ impl Partition {
         }
         let Some(pin) = self.use_pin(id) else { return Ok(None) };
         if count == 0 {
-            return Ok(Some((Vec::new(), Some(from_hash))));
+            return Ok(Some(PinnedPage { next_hash: Some(from_hash), ..PinnedPage::default() }));
         }
         let page = self.despite_cleaning(async || self.read_page(&pin, from_hash, count).await).await;
         // Its segments may have been freed during the read, which is no damage.
@@ -87,7 +94,7 @@ impl Partition {
         }
         // Drains and repairs keep only what the present checkpoint needs. Real damage shows under the next pin.
         let is_lost = page.is_err() && !Rc::ptr_eq(&pin.checkpoint, &self.index.borrow().checkpoint);
-        if is_lost || matches!(page, Ok((_, None))) {
+        if is_lost || matches!(page, Ok(PinnedPage { next_hash: None, .. })) {
             self.cleaner.borrow_mut().pins.holders.remove(&id);
         }
         if is_lost { Ok(None) } else { page.map(Some) }
@@ -145,17 +152,22 @@ impl Partition {
         let fits = within(PAGE_BYTES, |location| location.length as usize);
         let candidates = self.candidates(&pin.checkpoint, window, logged, fits).await?;
         let (records, _) = self.segments().read_many(self.id, &candidates.locations, Lane::Bulk).await?;
-        let mut entries = Vec::new();
-        for (head, span) in
-            self.live_records(&candidates, &records)?.into_iter().filter(|(head, _)| !head.is_hidden)
-        {
+        let mut page = PinnedPage { next_hash: candidates.next_hash, ..PinnedPage::default() };
+        for (head, span) in self.live_records(&candidates, &records)? {
+            let id = PageId::of_key(head.key).filter(|_| head.is_hidden);
+            if head.is_hidden && id.is_none() {
+                continue;
+            }
             let locations = &candidates.locations[span.clone()];
-            match self.judge(head.key, locations, &records[span.clone()], Order::NewestFirst) {
-                Verdict::Present(value) => entries.push((records[span.start].slice_ref(head.key), value)),
+            match (judge(self.id, head.key, locations, &records[span.clone()], Order::NewestFirst), id) {
+                (Verdict::Present(value), None) => {
+                    page.keys.push((records[span.start].slice_ref(head.key), value))
+                }
+                (Verdict::Present(value), Some(id)) => page.pages.push((id, value.bytes)),
                 _ => return Err(self.invalid_record(locations[0])),
             }
         }
-        Ok((entries, candidates.next_hash))
+        Ok(page)
     }
 
     /// Frees what a committed checkpoint has made dead (S8): at once, or when no pin reads it.

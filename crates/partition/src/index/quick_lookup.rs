@@ -7,7 +7,7 @@ use tenure_cache::{Served, prefetch};
 use tenure_pool::{Lane, MemberId, Members};
 use tenure_verbs::{Link, Read};
 
-use super::verdict::{Order, Verdict};
+use super::verdict::{Order, Verdict, judge};
 use super::{Found, Nomination};
 use crate::format::page::Page;
 use crate::format::place::{Location, Pointer};
@@ -142,7 +142,7 @@ impl Partition {
                 .follow_page(key, hash.filed, nominee.location, &record)
                 .unwrap_or(QuickLookup::Unsure);
         }
-        let value = match self.judge(key, &[nominee.location], &[record], Order::NewestFirst) {
+        let value = match judge(self.id, key, &[nominee.location], &[record], Order::NewestFirst) {
             Verdict::Present(value) => Some(value),
             Verdict::Deleted => None,
             Verdict::Silent | Verdict::Unreadable(_) => return QuickLookup::Unsure,

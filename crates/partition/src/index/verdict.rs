@@ -2,13 +2,14 @@
 
 use bytes::{Bytes, BytesMut};
 use tenure_host::hooks;
+use tenure_pool::PartitionId;
 
+use crate::Value;
 use crate::format::place::Location;
 use crate::format::record::{Fragment, Kind, Record};
-use crate::{Partition, Value};
 
 /// What some candidate records say about a key.
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Present(Value),
     Deleted,
     /// They belong to other keys.
@@ -19,49 +20,47 @@ pub(super) enum Verdict {
 
 /// Whether the candidates may hold several versions of a key.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Order {
+pub(crate) enum Order {
     NewestFirst,
     OneVersionEach,
 }
 
-impl Partition {
-    #[inline]
-    pub(super) fn judge(
-        &self,
-        key: &[u8],
-        locations: &[Location],
-        records: &[Bytes],
-        order: Order,
-    ) -> Verdict {
-        let decode = |which: usize| Record::decode_indexed(&records[which], locations[which].place(self.id));
-        let mut verdict = Verdict::Silent;
-        for (which, &location) in locations.iter().enumerate() {
-            let Some(record) = decode(which) else {
-                verdict = Verdict::Unreadable(location);
-                // It may have been this key's newest version, so no older one can stand in.
-                if order == Order::NewestFirst {
-                    break;
-                }
-                continue;
-            };
-            if record.head.key != key && !hooks::sabotaged("S5.key") {
-                hooks::probe("index: a candidate had another key");
-                continue;
+#[inline]
+pub(crate) fn judge(
+    id: PartitionId,
+    key: &[u8],
+    locations: &[Location],
+    records: &[Bytes],
+    order: Order,
+) -> Verdict {
+    let decode = |which: usize| Record::decode_indexed(&records[which], locations[which].place(id));
+    let mut verdict = Verdict::Silent;
+    for (which, &location) in locations.iter().enumerate() {
+        let Some(record) = decode(which) else {
+            verdict = Verdict::Unreadable(location);
+            // It may have been this key's newest version, so no older one can stand in.
+            if order == Order::NewestFirst {
+                break;
             }
-            if record.head.kind == Kind::Tombstone {
-                return Verdict::Deleted;
-            }
-            let bytes = match record.head.fragment {
-                None => record.value().map(|value| records[which].slice_ref(value)),
-                Some(fragment) => assemble(fragment, (which..records.len()).filter_map(decode)),
-            };
-            let (kind, deadline_ms) = (record.head.value_kind, record.head.deadline_ms);
-            return bytes.map_or(Verdict::Unreadable(location), |bytes| {
-                Verdict::Present(Value { kind, deadline_ms, bytes })
-            });
+            continue;
+        };
+        if record.head.key != key && !hooks::sabotaged("S5.key") {
+            hooks::probe("index: a candidate had another key");
+            continue;
         }
-        verdict
+        if record.head.kind == Kind::Tombstone {
+            return Verdict::Deleted;
+        }
+        let bytes = match record.head.fragment {
+            None => record.value().map(|value| records[which].slice_ref(value)),
+            Some(fragment) => assemble(fragment, (which..records.len()).filter_map(decode)),
+        };
+        let (kind, deadline_ms) = (record.head.value_kind, record.head.deadline_ms);
+        return bytes.map_or(Verdict::Unreadable(location), |bytes| {
+            Verdict::Present(Value { kind, deadline_ms, bytes })
+        });
     }
+    verdict
 }
 
 /// Joins the value that `one` is a fragment of. `None` if a part is missing or damaged.

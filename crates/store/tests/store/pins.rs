@@ -9,12 +9,12 @@ use crate::{Model, assert_holds, churn};
 
 /// Adds a page to `seen`. `None` if the pin is lost, and else the next hash.
 async fn read(worker: &Worker, pin: u64, from_hash: u32, seen: &mut Model) -> Option<Option<u32>> {
-    let (entries, next_hash) = worker.store.read_pinned(0, pin, from_hash, 20).await.unwrap()?;
-    for (key, value) in entries {
+    let page = worker.store.read_pinned(0, pin, from_hash, 20).await.unwrap()?;
+    for (key, value) in page.keys {
         let key = str::from_utf8(&key[4..]).unwrap().parse().unwrap();
         assert!(seen.insert(key, value.bytes.to_vec()).is_none(), "key {key} came twice");
     }
-    Some(next_hash)
+    Some(page.next_hash)
 }
 
 #[test]
