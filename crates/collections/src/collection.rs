@@ -6,7 +6,7 @@ use std::ops::Range;
 use crate::block::{Entry, Key};
 use crate::changes::{Change, Changes, OwnedKey, borrowed, entry_of, owned};
 use crate::head::{Counts, Head};
-use crate::pages::Misses;
+use crate::pages::gather;
 use crate::tree::Tree;
 use crate::{Cursor, Direction, Error, KeyBuffer, MAPS, Map, Pages, Result};
 
@@ -62,7 +62,7 @@ impl<'a> Collection<'a> {
     pub(crate) fn tree(&self) -> Tree<'a> {
         let (collection, root) =
             self.head.paging.map_or((0, &[][..]), |paging| (paging.extent.collection, paging.root));
-        Tree { pages: self.pages, collection, root }
+        Tree { pages: self.pages, collection, root, is_patient: true }
     }
 
     /// The type's own bytes, at first none. They are written with every change, so they should be few.
@@ -83,13 +83,13 @@ impl<'a> Collection<'a> {
         self.has_written || self.meta() != self.head.meta
     }
 
-    /// Whether its changes, if it has any, all remove keys.
-    pub fn only_removes(&self) -> bool {
-        self.changes.values().all(|change| change.value.is_none())
+    #[inline]
+    fn find(&self, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
+        self.find_in(self.tree(), map, key)
     }
 
     #[inline]
-    fn find(&self, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
+    fn find_in(&self, tree: Tree<'a>, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
         self.pages.work(key.len())?;
         let key = Key { map, bytes: key };
         let changed = (!self.changes.is_empty()).then(|| self.changes.get_key_value(&owned(key)));
@@ -98,7 +98,7 @@ impl<'a> Collection<'a> {
             newest = self.head.block.find(key)?.1;
         }
         if newest.is_none() && self.head.paging.is_some() {
-            newest = self.tree().find(key)?;
+            newest = tree.find(key)?;
         }
         Ok(newest.filter(|entry| entry.effect.is_present()))
     }
@@ -119,11 +119,16 @@ impl<'a> Collection<'a> {
         if self.head.paging.is_none() || keys.size_hint().1 == Some(1) {
             return Ok(());
         }
-        let mut misses = Misses::default();
-        for key in keys {
-            misses.note(self.get(map, key.as_ref()))?;
-        }
-        misses.end()
+        let (tree, mut keys) = (self.tree().impatient(), Vec::from_iter(keys));
+        let get = |key: &[u8]| self.find_in(tree, map, key)?.map(|entry| tree.value_of(entry)).transpose();
+        gather(self.pages, |misses| {
+            let mut lacking = Vec::new();
+            for key in keys.drain(..) {
+                lacking.extend(misses.note(get(key.as_ref()))?.is_none().then_some(key));
+            }
+            keys = lacking;
+            Ok(())
+        })
     }
 
     /// The keys from `start`, up to but without `end`. Going down, it begins with the last of them.
@@ -215,13 +220,15 @@ impl<'a> Collection<'a> {
         Ok(())
     }
 
-    /// A new collection with the same contents, which shares no page with this one.
-    pub fn duplicate<'b>(&self, pages: &'b dyn Pages) -> Result<Collection<'b>> {
-        let mut copy = Collection::new(pages);
-        copy.set_meta(self.meta());
-        for map in 0..MAPS as Map {
-            self.iter(map)?.try_for_each(|pair| copy.put_new(map, pair?.0, pair?.1))?;
-        }
-        Ok(copy)
+    /// About how many bytes its keys and values take, going by the first few of each map.
+    pub fn estimate_bytes(&self) -> Result<u64> {
+        const SAMPLES: u64 = 8;
+        let estimate = |map| {
+            let lengths =
+                self.iter(map)?.limit(SAMPLES).map(|pair| pair.map(|(key, value)| key.len() + value.len()));
+            let mean = lengths.sum::<Result<usize>>()? as u64 / self.len(map).clamp(1, SAMPLES);
+            Ok(mean * self.len(map))
+        };
+        (0..MAPS as Map).map(estimate).sum()
     }
 }

@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use crate::block::{Block, Entry, Key};
 use crate::changes::{Change, OwnedKey, borrowed, entry_of, owned};
-use crate::pages::Misses;
 use crate::tree::{Span, Tree};
 use crate::{Collection, Error, Result};
 
@@ -46,6 +45,7 @@ impl Direction {
 }
 
 /// A block that has entries left for the present leaf.
+#[derive(Clone)]
 struct Source<'a> {
     next: Entry<'a>,
     block: Block<'a>,
@@ -55,6 +55,7 @@ struct Source<'a> {
 }
 
 /// It borrows the collection. To go on after a change, start another from the last key.
+#[derive(Clone)]
 pub struct Cursor<'a> {
     head: Block<'a>,
     tree: Tree<'a>,
@@ -84,7 +85,7 @@ impl<'a> Cursor<'a> {
         let mut changes = of.changes.range::<OwnedKey, _>(&start..&end);
         Cursor {
             head: of.head.block,
-            tree: of.tree(),
+            tree: of.tree().impatient(),
             direction,
             has_more_leaves: start != end,
             start,
@@ -125,26 +126,47 @@ impl<'a> Cursor<'a> {
         convert: impl Fn(&Tree<'a>, Entry<'a>) -> Result<T>,
     ) -> Option<Result<T>> {
         self.left = self.left.checked_sub(1)?;
+        let outcome = self.try_to_give(with_values, convert);
         self.given += 1;
-        let outcome = self.step().transpose()?.and_then(|entry| {
-            self.tree.pages.work(entry.bytes())?;
-            convert(&self.tree, entry)
-        });
-        if let Err(error) = outcome {
-            let ahead = if error == Error::Missing { self.read_ahead(with_values) } else { Ok(()) };
-            self.left = 0;
-            return Some(ahead.and(Err(error)));
+        outcome.inspect_err(|_| self.left = 0).transpose()
+    }
+
+    #[inline]
+    fn try_to_give<T>(
+        &mut self,
+        with_values: bool,
+        convert: impl Fn(&Tree<'a>, Entry<'a>) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let entry = loop {
+            match self.step() {
+                Err(Error::Missing) => self.wait(with_values)?,
+                entry => break entry?,
+            }
+        };
+        let Some(entry) = entry else { return Ok(None) };
+        self.tree.pages.work(entry.bytes())?;
+        loop {
+            match convert(&self.tree, entry) {
+                Err(Error::Missing) => self.wait(with_values)?,
+                given => return given.map(Some),
+            }
         }
-        Some(outcome)
     }
 
     #[cold]
-    fn read_ahead(&mut self, with_values: bool) -> Result<()> {
-        let mut count = self.left.min(self.expected.max(READ_AHEAD_FACTOR * (self.given - 1)));
+    fn wait(&self, with_values: bool) -> Result<()> {
+        self.clone().read_ahead(with_values)?;
+        self.tree.pages.wait()
+    }
+
+    fn read_ahead(mut self, with_values: bool) -> Result<()> {
+        let mut count = self.left.min(self.expected.max(READ_AHEAD_FACTOR * self.given));
         while count > 0 {
             match self.step() {
                 Ok(None) => break,
-                Ok(Some(entry)) if with_values => drop(Misses::default().note(self.tree.value_of(entry))?),
+                Ok(Some(entry)) if with_values => {
+                    entry.page()?.into_iter().for_each(|page| _ = self.tree.page(page))
+                }
                 Ok(Some(_)) => {}
                 Err(_) => {
                     return self.tree.read_ahead(

@@ -4,15 +4,17 @@ use bytes::Bytes;
 
 use crate::block::{Block, Builder, Entry, bytes_of};
 use crate::changes::entry_of;
-use crate::head::{self, Paging, total};
+use crate::head::{self, Extent, Head, Paging, total};
 use crate::link::Root;
 use crate::merge::{Merged, Merger};
 use crate::numbers::Writer;
+use crate::pages::gather;
 use crate::tree::Tree;
-use crate::{Collection, Error, PageId, Result, Shape, varint};
+use crate::{Collection, Error, PageId, Pages, Result, Shape, varint};
 
 /// A branch must have room for two keys besides its links.
 const KEYS_IN_RECORD: usize = 4;
+const COPIED_AT_ONCE: usize = 256;
 
 /// What to store, all at once or not at all (T4).
 pub struct Update {
@@ -20,6 +22,14 @@ pub struct Update {
     /// `None` deletes the page. A collection that the new head no longer names has none here: its pages are
     /// left to be reaped (T7).
     pub pages: Vec<(PageId, Option<Bytes>)>,
+    /// It adds and replaces no entry, so a full pool should take it.
+    pub only_removes: bool,
+}
+
+impl Update {
+    fn of(head: Vec<u8>, pages: Vec<(PageId, Option<Bytes>)>) -> Update {
+        Update { head: head.into(), pages, only_removes: false }
+    }
 }
 
 impl Collection<'_> {
@@ -56,10 +66,38 @@ impl Collection<'_> {
             }
         };
         if update.head.len() > limit {
-            Err(Error::TooLarge { what: "the collection", limit })
-        } else {
-            Ok(update)
+            return Err(Error::TooLarge { what: "the collection", limit });
         }
+        let only_removes =
+            !self.changes.is_empty() && self.changes.values().all(|change| change.value.is_none());
+        Ok(Update { only_removes, ..update })
+    }
+
+    /// A copy of the collection with this head, which shares no page with it.
+    pub fn copy(head: &[u8], pages: &dyn Pages) -> Result<Update> {
+        let Head { paging, counts, meta, block } = Head::decode(head)?;
+        let Some(paging) = paging else { return Ok(Update::of(head.to_vec(), Vec::new())) };
+        let Extent { collection: original, bound } = paging.extent;
+        let (collection, mut copies) = (pages.new_collection().ok_or(Error::Damaged)?, Vec::new());
+        for first in (0..bound).step_by(COPIED_AT_ONCE) {
+            let ids =
+                (first..bound).take(COPIED_AT_ONCE).map(|number| PageId { collection: original, number });
+            // A free number has no page.
+            let share = |id| match pages.share(id) {
+                Err(Error::Damaged) => Ok(None),
+                page => page.map(Some),
+            };
+            gather(pages, |misses| ids.clone().try_for_each(|id| misses.note(share(id)).map(drop)))?;
+            for id in ids {
+                let page = share(id)?;
+                pages.work(page.as_ref().map_or(0, Bytes::len))?;
+                copies.extend(page.map(|page| (PageId { collection, ..id }, Some(page))));
+            }
+        }
+        let paging = Paging { extent: Extent { collection, bound }, ..paging };
+        let mut builder = Builder::after(head::begin(Some(paging), &counts, meta, block.bytes()));
+        builder.copy(&block, 0..block.len())?;
+        Ok(Update::of(builder.finish(), copies))
     }
 
     fn shape(&self) -> Shape {
@@ -80,7 +118,7 @@ impl Collection<'_> {
             self.over(older, change)?.inspect(|&entry| builder.push(entry));
         }
         builder.copy(&old, copied..old.len())?;
-        Ok(Update { head: builder.finish().into(), pages: Vec::new() })
+        Ok(Update::of(builder.finish(), Vec::new()))
     }
 
     /// What takes the place of the head's entry for a key that has changed.
@@ -107,7 +145,7 @@ impl Collection<'_> {
         let start = head::begin(paging, &self.counts, self.meta(), bytes_of(entries));
         let mut builder = Builder::after(start);
         entries.iter().for_each(|&entry| builder.push(entry));
-        Update { head: builder.finish().into(), pages }
+        Update::of(builder.finish(), pages)
     }
 
     fn with_pages(&self, tree: Tree<'_>) -> Result<Update> {

@@ -5,7 +5,8 @@
 //!
 //! Everything here is pure. A command opens the head, reads and changes the collection, and sees its own
 //! changes. Nothing takes effect until it stores what [`Collection::finish`] returns. Any call may find a page
-//! [missing](Error::Missing); the command then gives up, and is run again once the page is loaded.
+//! [missing](Error::Missing); the command then gives up, and is run again once the page is loaded. One that can [wait](Pages::wait)
+//! never sees that.
 //!
 //! `docs/collections.md` has the formats, and the rules that comments here cite (T1 and up).
 

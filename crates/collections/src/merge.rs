@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::block::{self, Block, Builder, Effect, Entry, Key, bytes_of};
 use crate::link::{Link, Root};
 use crate::numbers::Writer;
-use crate::pages::Misses;
+use crate::pages::gather;
 use crate::{Error, Result, Shape};
 
 /// Of a link, as a guess for cutting a branch.
@@ -118,22 +118,22 @@ impl<'a> Merger<'a, '_> {
         })
     }
 
+    /// The run to write again with these changes. Runs are kept few by keeping them long, since a lookup reads all.
+    fn short_run(&self, link: &Link, changes: &[Entry<'_>]) -> Option<u32> {
+        let bytes = link.buffered_bytes as usize + bytes_of(changes) / 2;
+        let is_short = !changes.is_empty() && bytes < link.runs.len().saturating_mul(self.shape.run_bytes);
+        link.runs.first().copied().filter(|_| is_short)
+    }
+
     fn buffer(&mut self, link: &mut Link, changes: &[Entry<'a>]) -> Result<()> {
-        if changes.is_empty() {
-            return Ok(());
+        if let Some(newest) = self.short_run(link, changes) {
+            let run = Block::open(self.writer.tree.page(newest)?)?;
+            self.writer.replace(newest, block::encode(&combine([run], changes)?))?;
+        } else if !changes.is_empty() {
+            link.runs.insert(0, self.writer.add(block::encode(changes))?);
         }
         link.count = count_after(link, changes)?;
-        let (buffered, added) = (link.buffered_bytes as usize, bytes_of(changes));
-        // Runs are kept few by keeping them long, since every lookup reads them all.
-        let is_short = buffered + added / 2 < link.runs.len().saturating_mul(self.shape.run_bytes);
-        match link.runs.first() {
-            Some(&newest) if is_short => {
-                let run = Block::open(self.writer.tree.page(newest)?)?;
-                self.writer.replace(newest, block::encode(&combine([run], changes)?))?;
-            }
-            _ => link.runs.insert(0, self.writer.add(block::encode(changes))?),
-        }
-        link.buffered_bytes = (buffered + added) as u32;
+        link.buffered_bytes = link.buffered_bytes.saturating_add(bytes_of(changes) as u32);
         Ok(())
     }
 
@@ -169,19 +169,30 @@ impl<'a> Merger<'a, '_> {
         // T5: branches fill together, so merging all that are due would go through the whole tree at once.
         let most_urgent = (0..shares.len()).max_by_key(|&index| shares[index].0);
 
-        let (mut children, mut misses) = (Vec::with_capacity(shares.len() + 1), Misses::default());
+        let is_merged = |index, urge| {
+            urge == Urge::Now || urge != Urge::None && (height == 0 || most_urgent == Some(index))
+        };
+        let tree = self.writer.tree.impatient();
+        gather(tree.pages, |misses| {
+            shares.iter().enumerate().try_for_each(|(index, (urge, Child { link, .. }, share))| {
+                if is_merged(index, *urge) {
+                    misses.note(tree.open(link, |_| Ok(()))).map(drop)
+                } else {
+                    self.short_run(link, share).map_or(Ok(()), |run| misses.note(tree.page(run)).map(drop))
+                }
+            })
+        })?;
+
+        let (mut children, count) = (Vec::with_capacity(shares.len() + 1), shares.len());
         let mut thin: Option<(Key<'a>, Node<'a>)> = None;
-        let count = shares.len();
         for (index, (urge, mut child, share)) in shares.into_iter().enumerate() {
-            let has_turn = height == 0 || most_urgent == Some(index) || urge == Urge::Now;
-            if thin.is_none() && (urge == Urge::None || !has_turn) {
-                misses.note(self.buffer(&mut child.link, share))?;
+            if thin.is_none() && !is_merged(index, urge) {
+                self.buffer(&mut child.link, share)?;
                 children.push(child);
                 continue;
             }
-            let earlier = thin.take();
-            let Some(merged) = misses.note(self.merge(&child.link, height, share))? else { continue };
-            let (start, node) = match earlier {
+            let merged = self.merge(&child.link, height, share)?;
+            let (start, node) = match thin.take() {
                 None => (child.start, merged),
                 Some((start, mut node)) => {
                     node.append(child.start, merged);
@@ -193,10 +204,9 @@ impl<'a> Merger<'a, '_> {
             if node.is_thin(self.shape) && !is_at_end {
                 thin = Some((start, node));
             } else {
-                misses.note(self.write(start, node, &mut children))?;
+                self.write(start, node, &mut children)?;
             }
         }
-        misses.end()?;
         Ok(Node::Branch { children, reached })
     }
 

@@ -1,5 +1,7 @@
 //! What a collection asks of whoever stores it.
 
+use bytes::Bytes;
+
 use crate::{Error, Result, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,6 +34,14 @@ pub trait Pages {
     /// [`Error::Missing`] if it must be loaded first, and [`Error::Damaged`] if there is no such page. Several may
     /// be asked for before the command gives up, and should then be loaded together.
     fn page(&self, id: PageId) -> Result<&[u8]>;
+    /// As [`Self::page`], to keep.
+    fn share(&self, id: PageId) -> Result<Bytes> {
+        self.page(id).map(Bytes::copy_from_slice)
+    }
+    /// Returns once the pages that were missing are loaded, if the command can pause. If not, it must give up.
+    fn wait(&self) -> Result<()> {
+        Err(Error::Missing)
+    }
     /// Of a head or a page.
     fn max_record_bytes(&self) -> usize;
     /// A number that no other collection has had, for one that outgrows its head. `None` keeps it there.
@@ -85,5 +95,17 @@ impl Misses {
     #[inline]
     pub fn end(self) -> Result<()> {
         if self.any { Err(Error::Missing) } else { Ok(()) }
+    }
+}
+
+/// Asks for many pages at a time, until all that `ask` needs are loaded.
+pub(crate) fn gather(pages: &dyn Pages, mut ask: impl FnMut(&mut Misses) -> Result<()>) -> Result<()> {
+    loop {
+        let mut misses = Misses::default();
+        ask(&mut misses)?;
+        if misses.end().is_ok() {
+            return Ok(());
+        }
+        pages.wait()?;
     }
 }

@@ -12,10 +12,15 @@ pub struct MemoryPages {
     pub shape: Shape,
     pub max_record_bytes: usize,
     /// With whether each is loaded.
-    pub stored: FxHashMap<PageId, (Bytes, bool)>,
+    pub stored: FxHashMap<PageId, (Bytes, Cell<bool>)>,
+    /// Whether a command may wait for its pages, and need not be run again.
+    pub can_wait: bool,
+    /// How often one has.
+    pub waits: Cell<usize>,
     /// How many times a page has been asked for.
     pub asked: Cell<u64>,
     missed: RefCell<BTreeSet<PageId>>,
+    recent: RefCell<Option<Vec<PageId>>>,
     collections: Cell<u64>,
 }
 
@@ -25,8 +30,11 @@ impl MemoryPages {
             shape,
             max_record_bytes: 4 << 20,
             stored: FxHashMap::default(),
+            can_wait: false,
+            waits: Cell::new(0),
             asked: Cell::new(0),
             missed: RefCell::default(),
+            recent: RefCell::default(),
             collections: Cell::new(0),
         }
     }
@@ -34,34 +42,57 @@ impl MemoryPages {
     pub fn store(&mut self, pages: impl IntoIterator<Item = (PageId, Option<Bytes>)>) {
         for (id, page) in pages {
             match page {
-                Some(page) => self.stored.insert(id, (page, true)),
+                Some(page) => self.stored.insert(id, (page, true.into())),
                 None => self.stored.remove(&id),
             };
         }
     }
 
-    pub fn evict(&mut self, mut is_chosen: impl FnMut(PageId) -> bool) {
-        self.stored.iter_mut().for_each(|(&id, (_, is_loaded))| *is_loaded &= !is_chosen(id));
+    pub fn evict(&self, mut is_chosen: impl FnMut(PageId) -> bool) {
+        self.stored
+            .iter()
+            .filter(|&(&id, _)| is_chosen(id))
+            .for_each(|(_, (_, is_loaded))| is_loaded.set(false));
     }
 
-    /// One round trip. Returns what it loaded.
-    pub fn load_missed(&mut self) -> BTreeSet<PageId> {
+    /// Chooses only among those that have been read since the last call, so it takes no longer than reading them did.
+    pub fn evict_recent(&self, mut is_chosen: impl FnMut() -> bool) {
+        let recent = self.recent.replace(Some(Vec::new())).into_iter().flatten().filter(|_| is_chosen());
+        recent.filter_map(|id| self.stored.get(&id)).for_each(|(_, is_loaded)| is_loaded.set(false));
+    }
+
+    pub fn has_missed(&self) -> bool {
+        !self.missed.borrow().is_empty()
+    }
+
+    /// One round trip. Returns how many it loaded.
+    pub fn load_missed(&self) -> usize {
         let missed = self.missed.take();
-        missed.iter().for_each(|id| self.stored.get_mut(id).expect("only stored pages are missed").1 = true);
-        missed
+        missed.iter().for_each(|id| self.stored[id].1.set(true));
+        missed.len()
     }
 }
 
 impl Pages for MemoryPages {
     fn page(&self, id: PageId) -> Result<&[u8]> {
         self.asked.set(self.asked.get() + 1);
+        self.recent.borrow_mut().iter_mut().for_each(|recent| recent.push(id));
         match self.stored.get(&id).ok_or(Error::Damaged)? {
-            (page, true) => Ok(page),
+            (page, is_loaded) if is_loaded.get() => Ok(page),
             _ => {
                 self.missed.borrow_mut().insert(id);
                 Err(Error::Missing)
             }
         }
+    }
+
+    fn wait(&self) -> Result<()> {
+        if !self.can_wait {
+            return Err(Error::Missing);
+        }
+        assert!(self.load_missed() > 0, "it waits for nothing");
+        self.waits.update(|waits| waits + 1);
+        Ok(())
     }
 
     fn max_record_bytes(&self) -> usize {

@@ -10,6 +10,8 @@ pub struct Tree<'a> {
     pub pages: &'a dyn Pages,
     pub collection: u64,
     pub root: &'a [u8],
+    /// Whether it waits for a missing page, where that is possible. If not, its user asks for more first.
+    pub is_patient: bool,
 }
 
 /// The keys of a node: from `start`, up to but without `end`. `None` is no bound.
@@ -53,9 +55,26 @@ impl<'a> Tree<'a> {
         Root::decode(self.root)
     }
 
+    pub fn impatient(self) -> Tree<'a> {
+        Tree { is_patient: false, ..self }
+    }
+
     #[inline]
     pub fn page(&self, number: u32) -> Result<&'a [u8]> {
-        self.pages.page(PageId { collection: self.collection, number })
+        self.page_among(number, &[], number)
+    }
+
+    /// If it is missing, the others are asked for too.
+    #[inline]
+    fn page_among(&self, number: u32, others: &[u32], last: u32) -> Result<&'a [u8]> {
+        let ask = |number| self.pages.page(PageId { collection: self.collection, number });
+        loop {
+            match ask(number) {
+                Err(Error::Missing) => others.iter().chain([&last]).for_each(|&other| _ = ask(other)),
+                page => return page,
+            }
+            if self.is_patient { self.pages.wait()? } else { return Err(Error::Missing) }
+        }
     }
 
     #[inline]
@@ -67,14 +86,10 @@ impl<'a> Tree<'a> {
     /// Shows the node's runs, newest first, and returns the node, which is not empty. All are asked for at once.
     #[inline]
     pub fn open(&self, link: &Link, mut show: impl FnMut(Block<'a>) -> Result<()>) -> Result<Block<'a>> {
-        let mut misses = Misses::default();
         for &run in &link.runs {
-            if let Some(bytes) = misses.note(self.page(run))? {
-                show(Block::open(bytes)?)?;
-            }
+            show(Block::open(self.page_among(run, &link.runs, link.page)?)?)?;
         }
         let node = Block::open(self.page(link.page)?)?;
-        misses.end()?;
         if node.len() == 0 { Err(Error::Damaged) } else { Ok(node) }
     }
 

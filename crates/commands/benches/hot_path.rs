@@ -4,6 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use tenure_collections::{Inline, Pages, Update};
 use tenure_commands::{Call, Entry, Keyspace, STRING};
 use tenure_resp::{Parser, Protocol, Reply, write_request};
 
@@ -24,6 +25,14 @@ impl Keyspace for Constant<'_> {
 
     fn put(&mut self, _: usize, _: u8, _: Option<u64>, value: Bytes) {
         black_box(value);
+    }
+
+    fn pages(&self) -> &dyn Pages {
+        &Inline { max_record_bytes: 1 << 20 }
+    }
+
+    fn put_collection(&mut self, _: usize, _: u8, _: Option<u64>, update: Update) {
+        black_box(update);
     }
 
     fn delete(&mut self, _: usize) {}

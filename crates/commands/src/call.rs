@@ -154,7 +154,7 @@ impl Call {
     #[inline]
     pub fn is_light(&self) -> bool {
         self.request.argument_count() <= LIGHT_ARGUMENTS
-            && !matches!(self.command.uses, Uses::ValueAmplified | Uses::Counted)
+            && !matches!(self.command.uses, Uses::ValueAmplified | Uses::Source | Uses::Counted)
     }
 
     /// Roughly what it is about to allocate, as far as the request tells.

@@ -4,27 +4,17 @@
 
 use std::ops::{Deref, DerefMut};
 
-use tenure_collections::{Collection, Error, Map, PageId, Pages, Update};
+use tenure_collections::{Collection, Error, Extent, Map, Update, extent_of};
 
 use crate::failure::{Failure, Outcome};
-use crate::{STREAM, Scope};
+use crate::{Entry, STREAM, Scope, is_collection};
 
 /// Every type keeps one entry for each of its members in this map.
 pub(crate) const MEMBERS: Map = 0;
 
-impl Pages for Scope<'_> {
-    fn page(&self, _: PageId) -> Result<&[u8], Error> {
-        Err(Error::Damaged)
-    }
-
-    fn max_record_bytes(&self) -> usize {
-        self.max_value_bytes()
-    }
-
-    #[inline]
-    fn work(&self, bytes: usize) -> Result<(), Error> {
-        self.hold(bytes)
-    }
+/// `None` unless it is a collection with pages.
+pub(crate) fn extent(entry: Entry<'_>) -> Option<Extent> {
+    extent_of(entry.value).filter(|_| is_collection(entry.kind))
 }
 
 pub(crate) struct Open<'a> {
@@ -113,8 +103,7 @@ impl Finished {
             Change::None => {}
             Change::Delete => keys.delete(self.key),
             Change::Put { kind, deadline_ms, update } => {
-                assert!(update.pages.is_empty(), "a scope has no pages");
-                keys.put(self.key, kind, deadline_ms, update.head);
+                keys.put_collection(self.key, kind, deadline_ms, update)
             }
         }
         Ok(())

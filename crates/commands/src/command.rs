@@ -80,7 +80,7 @@ pub(crate) enum Uses {
     Value,
     /// As `Value`, and it may make far more bytes than it reads.
     ValueAmplified,
-    /// Only the first key's value.
+    /// Only the first key's value, which it may have to count.
     Source,
     /// Only whether they exist, their kinds and their deadlines.
     Presence,

@@ -13,6 +13,7 @@ pub(crate) enum Keys {
     None,
     First,
     FirstTwo,
+    FirstAndFourth,
     All,
     AfterFirst,
     AllButLast,
@@ -46,7 +47,7 @@ impl Keys {
         match self {
             Keys::None => 0,
             Keys::First | Keys::AfterSubcommand => 1,
-            Keys::FirstTwo => 2,
+            Keys::FirstTwo | Keys::FirstAndFourth => 2,
             Keys::All => operands,
             Keys::AfterFirst | Keys::AllButLast => operands - 1,
             Keys::Pairs => operands / 2,
@@ -68,6 +69,7 @@ impl Keys {
     fn position_among_several(self, request: &Request, name: usize, key: usize) -> usize {
         match self {
             Keys::Pairs => 1 + key * 2,
+            Keys::FirstAndFourth => 1 + key * 3,
             Keys::CountedPairs => 2 + key * 2,
             Keys::AfterFirst | Keys::AfterSubcommand => 2 + key,
             Keys::Counted(at) => usize::from(at) + 1 + key,
@@ -87,6 +89,7 @@ impl Keys {
             Keys::None => ([0, 0, 0], false),
             Keys::First => ([1, 1, 1], false),
             Keys::FirstTwo => ([1, 2, 1], false),
+            Keys::FirstAndFourth => ([1, 4, 3], false),
             Keys::All => ([1, -1, 1], false),
             Keys::AfterFirst => ([2, -1, 1], false),
             Keys::AllButLast => ([1, -2, 1], false),

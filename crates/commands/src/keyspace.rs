@@ -1,4 +1,5 @@
 use bytes::{Bytes, BytesMut};
+use tenure_collections::{Pages, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
@@ -32,6 +33,11 @@ pub trait Keyspace {
     /// The deadline is in the future, and the value within `max_value_bytes`. The value may be a slice of the
     /// request's buffer.
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes);
+    /// Those of the keys' collections, as this execution has left them. Once one is missing, [`Self::must_stop`] is
+    /// true until it is loaded. An execution that ends without stopping then counts for nothing.
+    fn pages(&self) -> &dyn Pages;
+    /// As [`Self::put`], for a head and its pages.
+    fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update);
     /// Under `Access::Overwrite`, the key may be absent: a write with a past deadline is a blind delete.
     fn delete(&mut self, key: usize);
     /// Two executions get the same one only if the key was not written between them.

@@ -9,6 +9,11 @@ pub const STREAM: u8 = 5;
 
 const NAMES: [&str; 6] = ["string", "hash", "zset", "set", "list", "stream"];
 
+/// Whether a value of this kind is a collection's head.
+pub fn is_collection(kind: u8) -> bool {
+    kind > HASH && usize::from(type_of(kind)) < NAMES.len()
+}
+
 /// The type that clients see, as the first of the kinds in which it is stored.
 pub fn type_of(kind: u8) -> u8 {
     kind

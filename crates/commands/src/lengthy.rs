@@ -2,7 +2,7 @@
 //!
 //! Handlers are plain functions that [count their work](Scope::work). One that counts too much is cut short, and
 //! begins again here, on a machine stack of its own, from which it can pause. It borrows nothing meanwhile: it has
-//! its own handles on its keys' values, and its own reply. Its changes are made when it has ended, so it may be
+//! its own handles on its keys' values and pages, and its own reply. Its changes are made when it has ended, so it may be
 //! dropped at any pause. A handler that counts its work must therefore not read a key after it has changed one.
 
 use std::collections::BTreeMap;
@@ -11,6 +11,8 @@ use std::io;
 use bytes::{Buf, Bytes, BytesMut};
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
+use elsa::FrozenMap;
+use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::{Protocol, Reply};
 
 use crate::{Call, Entry, Keyspace, Scope};
@@ -21,19 +23,38 @@ const COPIED_AT_ONCE: usize = 1 << 20;
 
 /// A kind, a deadline and a value, or `None` for an absent key.
 type State = Option<(u8, Option<u64>, Bytes)>;
-/// `None` ends the call.
-type Answer = Option<u64>;
+
+enum Answer {
+    /// Ends the call.
+    Stop,
+    Number(u64),
+    Page(Result<Bytes, Error>),
+}
+
+impl Answer {
+    fn number(self) -> Option<u64> {
+        if let Answer::Number(number) = self { Some(number) } else { None }
+    }
+}
+
+enum Change {
+    Put(u8, Option<u64>, Bytes),
+    PutCollection(u8, Option<u64>, Update),
+    Delete,
+}
 
 enum Question {
     /// May it go on, holding this many bytes?
     Pause(usize),
     Now,
     HasPassed(u64),
+    Page(PageId),
+    NewCollection,
 }
 
 struct Ended {
     reply: BytesMut,
-    changes: Vec<(usize, State)>,
+    changes: Vec<(usize, Change)>,
 }
 
 pub(crate) struct Lengthy {
@@ -49,6 +70,7 @@ impl Lengthy {
         first: usize,
         protocol: Protocol,
         is_alone: bool,
+        random: u64,
     ) -> io::Result<Lengthy> {
         // A value that is named many times is copied once at most.
         let mut by_name = BTreeMap::new();
@@ -56,11 +78,12 @@ impl Lengthy {
         let states = (0..call.key_count())
             .map(|key| by_name.entry(call.key(key)).or_insert_with(|| state(first + key)).clone())
             .collect();
-        let (call, max_value_bytes, random) = (call.clone(), keys.max_value_bytes(), keys.random());
+        let (call, max_value_bytes, shape) = (call.clone(), keys.max_value_bytes(), *keys.pages().shape());
         let handler = Coroutine::with_stack(DefaultStack::new(STACK_BYTES)?, move |yielder, _| {
-            let mut keys = Detached { yielder, states, changes: Vec::new(), max_value_bytes, random };
+            let (pages, changes) = Default::default();
+            let mut keys = Detached { yielder, states, pages, changes, max_value_bytes, shape, random };
             let (mut reply, pause) =
-                (BytesMut::new(), |bytes| yielder.suspend(Question::Pause(bytes)).is_some());
+                (BytesMut::new(), |bytes| yielder.suspend(Question::Pause(bytes)).number().is_some());
             let mut scope = Scope::new(&mut keys, 0, None);
             scope.pause = Some(&pause);
             scope.is_alone = is_alone;
@@ -72,22 +95,30 @@ impl Lengthy {
 
     /// Returns the bytes that it holds, or `None` once its changes are made and its reply is written.
     pub fn step(&mut self, keys: &mut impl Keyspace, first: usize, reply: &mut Reply<'_>) -> Option<usize> {
-        let mut answer = 0;
+        let mut answer = Answer::Number(0);
         while !self.handler.done() {
-            match self.handler.resume(Some(answer)) {
+            answer = match self.handler.resume(answer) {
                 CoroutineResult::Yield(Question::Pause(held_bytes)) => return Some(held_bytes),
-                CoroutineResult::Yield(Question::Now) => answer = keys.now_ms(),
-                CoroutineResult::Yield(Question::HasPassed(ms)) => answer = keys.has_passed(ms).into(),
+                CoroutineResult::Yield(Question::Now) => Answer::Number(keys.now_ms()),
+                CoroutineResult::Yield(Question::HasPassed(ms)) => Answer::Number(keys.has_passed(ms).into()),
+                CoroutineResult::Yield(Question::Page(id)) => Answer::Page(keys.pages().share(id)),
+                CoroutineResult::Yield(Question::NewCollection) => {
+                    keys.pages().new_collection().map_or(Answer::Stop, Answer::Number)
+                }
                 CoroutineResult::Return(ended) => {
                     self.unwritten = ended.reply;
-                    for (key, state) in ended.changes {
-                        match state {
-                            Some((kind, deadline_ms, value)) => {
+                    for (key, change) in ended.changes {
+                        match change {
+                            Change::Put(kind, deadline_ms, value) => {
                                 keys.put(first + key, kind, deadline_ms, value)
                             }
-                            None => keys.delete(first + key),
+                            Change::PutCollection(kind, deadline_ms, update) => {
+                                keys.put_collection(first + key, kind, deadline_ms, update)
+                            }
+                            Change::Delete => keys.delete(first + key),
                         }
                     }
+                    break;
                 }
             }
         }
@@ -102,7 +133,7 @@ impl Lengthy {
 impl Drop for Lengthy {
     fn drop(&mut self) {
         while !self.handler.done() {
-            self.handler.resume(None);
+            self.handler.resume(Answer::Stop);
         }
     }
 }
@@ -110,8 +141,11 @@ impl Drop for Lengthy {
 struct Detached<'a> {
     yielder: &'a Yielder<Answer, Question>,
     states: Vec<State>,
-    changes: Vec<(usize, State)>,
+    /// Those that it has read, which it may still borrow.
+    pages: FrozenMap<PageId, Box<Bytes>>,
+    changes: Vec<(usize, Change)>,
     max_value_bytes: usize,
+    shape: Shape,
     random: u64,
 }
 
@@ -120,15 +154,45 @@ impl Detached<'_> {
         assert!(self.changes.is_empty(), "a handler read a key after it had changed one");
         &self.states[key]
     }
+
+    fn held(&self, id: PageId) -> Result<&Bytes, Error> {
+        if let Some(page) = self.pages.get(&id) {
+            return Ok(page);
+        }
+        let Answer::Page(page) = self.yielder.suspend(Question::Page(id)) else { return Err(Error::Missing) };
+        Ok(self.pages.insert(id, Box::new(page?)))
+    }
+}
+
+impl Pages for Detached<'_> {
+    fn page(&self, id: PageId) -> Result<&[u8], Error> {
+        self.held(id).map(|page| &page[..])
+    }
+
+    fn share(&self, id: PageId) -> Result<Bytes, Error> {
+        self.held(id).cloned()
+    }
+
+    fn max_record_bytes(&self) -> usize {
+        self.max_value_bytes
+    }
+
+    fn new_collection(&self) -> Option<u64> {
+        self.yielder.suspend(Question::NewCollection).number()
+    }
+
+    fn shape(&self) -> &Shape {
+        &self.shape
+    }
 }
 
 impl Keyspace for Detached<'_> {
     fn now_ms(&self) -> u64 {
-        self.yielder.suspend(Question::Now).unwrap_or(0)
+        self.yielder.suspend(Question::Now).number().unwrap_or(0)
     }
 
     fn has_passed(&self, deadline_ms: u64) -> bool {
-        self.yielder.suspend(Question::HasPassed(deadline_ms)) == Some(1)
+        self.yielder.suspend(Question::HasPassed(deadline_ms)).number() == Some(1)
     }
 
     fn get(&self, key: usize) -> Option<Entry<'_>> {
@@ -140,11 +204,19 @@ impl Keyspace for Detached<'_> {
     }
 
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
-        self.changes.push((key, Some((kind, deadline_ms, value))));
+        self.changes.push((key, Change::Put(kind, deadline_ms, value)));
+    }
+
+    fn pages(&self) -> &dyn Pages {
+        self
+    }
+
+    fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        self.changes.push((key, Change::PutCollection(kind, deadline_ms, update)));
     }
 
     fn delete(&mut self, key: usize) {
-        self.changes.push((key, None));
+        self.changes.push((key, Change::Delete));
     }
 
     fn version(&self, _: usize) -> u128 {

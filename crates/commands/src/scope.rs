@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use tenure_collections::Error;
+use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::Reply;
 
 use crate::open_hash::OpenHash;
@@ -29,6 +29,9 @@ pub(crate) struct Scope<'a> {
     pub is_alone: bool,
     /// Is given the bytes held, and says whether to go on. Without it, a call that takes more than a step is cut short.
     pub pause: Option<&'a dyn Fn(usize) -> bool>,
+    /// What [`Self::random`] gives. A call that is run again for a page keeps it, or it would favour loaded pages.
+    pub random: Cell<Option<u64>>,
+    has_missed: Cell<bool>,
     effort: Cell<usize>,
     held_bytes: Cell<usize>,
 }
@@ -43,6 +46,8 @@ impl<'a> Scope<'a> {
             unwritten: None,
             is_alone: false,
             pause: None,
+            random: None.into(),
+            has_missed: false.into(),
             effort: 0.into(),
             held_bytes: 0.into(),
         }
@@ -76,7 +81,26 @@ impl<'a> Scope<'a> {
     }
 
     pub fn random(&self) -> u64 {
-        self.keys.random()
+        self.random.update(|random| random.or_else(|| Some(self.keys.random())));
+        self.random.get().expect("it has just been set")
+    }
+
+    /// Whether it gave up for want of a page.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.get()
+    }
+
+    fn note_miss<T>(&self, page: Result<T, Error>) -> Result<T, Error> {
+        page.inspect_err(|&error| self.has_missed.update(|had| had || error == Error::Missing))
+    }
+
+    /// For a light call, which cannot pause, and is run again whole if it misses one.
+    pub fn uncounted_pages(&self) -> &dyn Pages {
+        self.keys.pages()
+    }
+
+    pub fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        self.keys.put_collection(self.first + key, kind, deadline_ms, update);
     }
 
     #[inline]
@@ -131,6 +155,41 @@ impl<'a> Scope<'a> {
     /// Ends the reply with the string of each of the first `count` keys.
     pub fn write_strings_later(&mut self, count: usize) {
         self.unwritten = Some(Box::new(Unwritten::Strings(self.first..self.first + count)));
+    }
+}
+
+impl Pages for Scope<'_> {
+    #[inline]
+    fn page(&self, id: PageId) -> Result<&[u8], Error> {
+        self.note_miss(self.keys.pages().page(id))
+    }
+
+    fn share(&self, id: PageId) -> Result<Bytes, Error> {
+        self.note_miss(self.keys.pages().share(id))
+    }
+
+    fn wait(&self) -> Result<(), Error> {
+        if self.was_cut_short() {
+            return Err(Error::Missing);
+        }
+        self.end_step().inspect(|()| self.has_missed.set(false))
+    }
+
+    fn max_record_bytes(&self) -> usize {
+        self.max_value_bytes()
+    }
+
+    fn new_collection(&self) -> Option<u64> {
+        self.keys.pages().new_collection()
+    }
+
+    #[inline]
+    fn work(&self, bytes: usize) -> Result<(), Error> {
+        self.hold(bytes)
+    }
+
+    fn shape(&self) -> &Shape {
+        self.keys.pages().shape()
     }
 }
 

@@ -19,10 +19,19 @@ const HUGE_HASH_BYTES: usize = 512 << 10;
 const USES_BEFORE_OPENING: u8 = 8;
 /// Beyond this, the open hashes are closed before another is opened.
 const OPEN_BYTES: usize = 16 << 20;
+/// Enough for a lookup and a merge in the highest tree. A call that misses more often gets a stack, and waits on that.
+const MOST_TRIES: u8 = 10;
 
 /// [`Keyspace::must_stop`] said so. To go on, repeat the call that returned this, with the same reply.
 #[derive(Debug)]
 pub struct Stopped;
+
+/// Of a call that has missed pages.
+#[derive(Default)]
+struct Tries {
+    count: u8,
+    random: Option<u64>,
+}
 
 /// Until [`Sequence::finish`], the keyspace may lack some changes, so nothing else may use it.
 #[derive(Default)]
@@ -35,6 +44,7 @@ pub struct Sequence {
     unwritten: Option<Box<Unwritten>>,
     /// The call has begun on a stack of its own.
     lengthy: Option<Box<Lengthy>>,
+    tries: Tries,
     is_alone: bool,
     has_run_alone: bool,
 }
@@ -48,10 +58,12 @@ impl Sequence {
         first: usize,
         reply: &mut Reply<'_>,
     ) -> Result<(), Stopped> {
-        if self.unwritten.is_none() && self.lengthy.is_none() {
+        while self.unwritten.is_none() && self.lengthy.is_none() {
             self.check(keys, reply.position() + call.expected_bytes())?;
             self.prepare_hashes(call, keys, first, reply.position())?;
-            self.execute(call, keys, first, reply);
+            if self.execute(call, keys, first, reply) {
+                break;
+            }
         }
         while let Some(held_bytes) = self.lengthy.as_mut().and_then(|call| call.step(keys, first, reply)) {
             self.check(keys, reply.position().saturating_add(held_bytes))?;
@@ -92,18 +104,32 @@ impl Sequence {
         if keys.must_stop(held_bytes.saturating_add(self.open_bytes)) { Err(Stopped) } else { Ok(()) }
     }
 
-    fn execute(&mut self, call: &Call, keys: &mut impl Keyspace, first: usize, reply: &mut Reply<'_>) {
+    /// False if it must be run again, once the pages that it missed are loaded.
+    fn execute(
+        &mut self,
+        call: &Call,
+        keys: &mut impl Keyspace,
+        first: usize,
+        reply: &mut Reply<'_>,
+    ) -> bool {
         let mut open = self.open.get_mut(call.key(0)).map(|(_, hash)| hash);
         self.open_bytes -= open.as_deref().map_or(0, OpenHash::memory_bytes);
         let mut scope = Scope::new(keys, first, open.as_deref_mut());
         scope.is_alone = self.is_alone;
-        let start = reply.position();
+        let (start, Tries { count, random }) = (reply.position(), std::mem::take(&mut self.tries));
+        scope.random.set(random);
         call.execute_in(&mut scope, reply);
-        let was_cut_short = scope.was_cut_short();
+        let (was_cut_short, has_missed, random) =
+            (scope.was_cut_short(), scope.has_missed(), scope.random.get());
         self.unwritten = scope.unwritten;
-        if was_cut_short {
+        if was_cut_short || has_missed {
             reply.rewind(start);
-            match Lengthy::begin(call, keys, first, reply.protocol(), self.is_alone) {
+        }
+        if has_missed && !was_cut_short && count < MOST_TRIES {
+            self.tries = Tries { count: count + 1, random };
+        } else if was_cut_short || has_missed {
+            let random = random.unwrap_or_else(|| keys.random());
+            match Lengthy::begin(call, keys, first, reply.protocol(), self.is_alone, random) {
                 Ok(lengthy) => self.lengthy = Some(Box::new(lengthy)),
                 Err(error) => reply.error(format_args!("ERR no stack for a long command: {error}")),
             }
@@ -113,6 +139,7 @@ impl Sequence {
             Some(_) => drop(self.open.remove(call.key(0))),
             None => {}
         }
+        self.tries.count == 0
     }
 
     fn prepare_hashes(

@@ -5,7 +5,7 @@ use crate::command::Uses::{self, Deadline, Fields, Presence, Source, ValueAmplif
 use crate::command::{Action, Handler};
 use crate::key_positions::Keys::{
     self, AfterFirst, AfterSubcommand, All, AllButLast, Counted, CountedPairs, First, FirstAndCounted,
-    FirstAndStore, FirstTwo, Pairs, Streams,
+    FirstAndFourth, FirstAndStore, FirstTwo, Pairs, Streams,
 };
 use crate::keyed::combine::{self, DIFFERENCE, INTERSECTION, UNION};
 use crate::keyed::list::{self, LEFT, RIGHT, ends};
@@ -13,7 +13,7 @@ use crate::keyed::sorted::range::{self, BY_NAME, BY_RANK, BY_SCORE};
 use crate::keyed::sorted::{self, HIGHEST, LOWEST};
 use crate::keyed::{
     bitfield, bitmap, counter, dump, expire, generic, geo, hash_read, hash_write, hyperloglog, lcs, object,
-    set, sets, sort, stream, string,
+    parts, set, sets, sort, stream, string,
 };
 use crate::{Command, ServerCommand as Server};
 
@@ -107,9 +107,12 @@ pub(crate) const ROWS: &[Command] = &[
     keyed("generic", "pttl", 2, First, Read, expire::pttl, "Read the milliseconds that a key has left").using(Presence),
     keyed("generic", "expiretime", 2, First, Read, expire::expiretime, "Read a key's deadline in Unix seconds").using(Presence),
     keyed("generic", "pexpiretime", 2, First, Read, expire::pexpiretime, "Read a key's deadline in Unix milliseconds").using(Presence),
-    keyed("generic", "tenure.dump", 2, First, Read, dump::dump, "Read a key's kind, deadline and stored value at one instant"),
+    counted("generic", "tenure.dump", 2, First, Read, dump::dump, "Read a key's kind, deadline and stored value at one instant"),
     keyed("generic", "tenure.load", -5, First, Overwrite, dump::load, "Write a key from what TENURE.DUMP returned").using(Presence),
     keyed("generic", "tenure.loadnx", -5, First, Update, dump::loadnx, "Write a key from what TENURE.DUMP returned, if it is absent").using(Presence),
+    keyed("generic", "tenure.loadpart", -5, First, Update, parts::load_part, "Add the next part to a collection that is being loaded"),
+    keyed("generic", "tenure.adopt", -5, FirstAndFourth, Update, parts::adopt, "Put a collection that was loaded in parts under its key"),
+    keyed("generic", "tenure.adoptnx", -5, FirstAndFourth, Update, parts::adoptnx, "Put a collection that was loaded in parts under its key, if that is absent"),
     keyed("generic", "tenure.unload", 3, First, Overwrite, dump::unload, "Delete a key that still has a version").using(Presence),
     keyed("generic", "tenure.version", 2, First, Overwrite, dump::version, "Get a word that any write of the key changes").using(Presence),
 
@@ -262,7 +265,7 @@ pub(crate) const ROWS: &[Command] = &[
     keyed("generic", "object|freq", 3, AfterSubcommand, Read, object::untracked, "Refused, since no key is evicted").using(Presence),
     keyed("generic", "object|idletime", 3, AfterSubcommand, Read, object::untracked, "Refused, since no key is evicted").using(Presence),
     container("server", "memory", "Measure a key"),
-    keyed("server", "memory|usage", -3, AfterSubcommand, Read, object::usage, "Count the bytes that a key stores"),
+    counted("server", "memory|usage", -3, AfterSubcommand, Read, object::usage, "Count the bytes that a key stores"),
 
     server("generic", "scan", -2, Server::Scan, "List this node's share of the keys, a page at a time"),
     server("transactions", "multi", 1, Server::Multi, "Start a transaction within one slot"),

@@ -2,6 +2,8 @@ use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use bytes::{Bytes, BytesMut};
+use tenure_collections::testing::MemoryPages;
+use tenure_collections::{Pages, Shape, Update};
 use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, ServerCommand, describe_commands};
 use tenure_resp::{Protocol, Reply, Request};
 use tenure_scripts::{Library, Run};
@@ -18,6 +20,8 @@ pub struct Model {
     pub max_value_bytes: usize,
     /// How often a call has asked whether to stop.
     pub pauses: u64,
+    /// Some are forgotten before each command. Those of a deleted collection are never reaped.
+    pub pages: MemoryPages,
     map: Map,
     /// To any key. It serves as every key's version.
     writes: u128,
@@ -32,6 +36,7 @@ impl Model {
             now_ms,
             max_value_bytes: 1 << 20,
             pauses: 0,
+            pages: MemoryPages::new(Shape::TINY),
             map: Map::new(),
             writes: 0,
             scripts: Library::default(),
@@ -39,6 +44,8 @@ impl Model {
     }
 
     pub fn encoded_reply(&mut self, command: &[impl AsRef<[u8]>]) -> BytesMut {
+        self.pages.max_record_bytes = self.max_value_bytes;
+        self.pages.evict_recent(|| rand::random_ratio(1, 4));
         let mut output = BytesMut::new();
         let mut reply = Reply::new(&mut output, self.protocol);
         match Call::new(Request::from_arguments(command)) {
@@ -60,6 +67,10 @@ impl Model {
                 let mut keys = CheckedKeys::new(self, &call, call.access());
                 if call.is_light() {
                     call.execute(&mut keys, &mut reply);
+                    while keys.model.pages.load_missed() > 0 {
+                        reply.rewind(0);
+                        call.execute(&mut keys, &mut reply);
+                    }
                 } else {
                     let mut sequence = Sequence::default();
                     while sequence.run_alone(&call, &mut keys, &mut reply).is_err() {}
@@ -67,6 +78,7 @@ impl Model {
                 assert!(!keys.changed || output[0] != b'-', "{:?} failed after a change", call.request());
             }
         }
+        assert!(!self.pages.has_missed(), "a command went on without a page");
         output
     }
 }
@@ -91,6 +103,7 @@ impl<'a> CheckedKeys<'a> {
     }
 
     fn note_write(&mut self) {
+        assert!(!self.model.pages.has_missed(), "{:?} wrote after a miss", self.call.request());
         self.changed = true;
         self.model.writes += 1;
     }
@@ -127,6 +140,15 @@ impl Keyspace for CheckedKeys<'_> {
         self.model.map.insert(self.name(key, Access::Read), (kind, deadline_ms, value));
     }
 
+    fn pages(&self) -> &dyn Pages {
+        &self.model.pages
+    }
+
+    fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        self.put(key, kind, deadline_ms, update.head);
+        self.model.pages.store(update.pages);
+    }
+
     fn delete(&mut self, key: usize) {
         self.note_write();
         self.model.map.remove(&self.name(key, Access::Read));
@@ -147,7 +169,7 @@ impl Keyspace for CheckedKeys<'_> {
     /// As often as a store may.
     fn must_stop(&mut self, _: usize) -> bool {
         self.model.pauses += 1;
-        self.has_just_stopped = !self.has_just_stopped;
+        self.has_just_stopped = self.model.pages.load_missed() > 0 || !self.has_just_stopped;
         self.has_just_stopped
     }
 }

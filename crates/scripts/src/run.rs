@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes, BytesMut};
-use tenure_commands::{Access, Call, Entry, Keyspace, Rejection, Sequence, Stopped};
+use tenure_commands::{Access, Call, Entry, Keyspace, Pages, Rejection, Sequence, Stopped, Update};
 use tenure_resp::{Protocol, Reply, Request};
 
 use crate::Eval;
@@ -205,6 +205,14 @@ impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
 
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
         self.keys.put(self.outer(key), kind, deadline_ms, value);
+    }
+
+    fn pages(&self) -> &dyn Pages {
+        self.keys.pages()
+    }
+
+    fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        self.keys.put_collection(self.outer(key), kind, deadline_ms, update);
     }
 
     fn delete(&mut self, key: usize) {

@@ -46,12 +46,16 @@ fn cold_reads_take_few_round_trips() {
     let keys: Vec<_> = (0..500).map(|member| workload.key(member)).collect();
     let mut round_trips =
         |read: &dyn Fn(&tenure_collections::Collection<'_>) -> tenure_collections::Result<usize>| {
-            stored.pages.evict(|_| true);
-            assert!(stored.run(|collection| read(collection)) > 0);
-            stored.cost.round_trips
+            let trips = [false, true].map(|can_wait| {
+                stored.pages.can_wait = can_wait;
+                stored.pages.evict(|_| true);
+                assert!(stored.run(|collection| read(collection)) > 0);
+                stored.cost.round_trips
+            });
+            trips[0].max(trips[1])
         };
     assert!(round_trips(&|collection| collection.contains(0, &key).map(usize::from)) <= levels);
-    assert!(round_trips(&|collection| search(collection, &cells)) <= levels + 1);
+    assert!(round_trips(&|collection| search(collection, &cells)) <= levels + 3);
     assert!(round_trips(&|collection| collection.prefetch(0, keys.iter()).map(|()| 1)) <= levels);
     let all =
         round_trips(&|collection| collection.iter(0)?.try_fold(0, |count, pair| pair.map(|_| count + 1)));

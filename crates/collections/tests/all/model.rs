@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tenure_collections::{Collection, Error, Inline, Shape, extent_of, scattered};
+use tenure_collections::{Collection, Error, Shape, extent_of, scattered};
 
 use crate::random::{Call, MAPS, Model, Traffic};
 use crate::stored::Stored;
@@ -28,6 +28,7 @@ fn compare(shape: Shape, seed: u64, keys: u32, commands: usize) -> (u8, usize) {
             });
             let (calls, had_pages): (Vec<_>, _) = (calls.collect(), extent_of(&stored.head).is_some());
             if dice.random_bool(0.2) {
+                stored.pages.can_wait = dice.random();
                 let share = dice.random();
                 stored.pages.evict(|_| dice.random_bool(share));
             }
@@ -94,22 +95,28 @@ fn a_scan_gives_once_each_member_that_stays() {
 }
 
 #[test]
-fn a_duplicate_has_the_same_contents_and_needs_none_of_the_pages() {
+fn a_copy_has_the_same_contents_and_shares_no_page() {
     let mut stored = Stored::new(Shape::TINY);
     stored.run(|collection| {
         collection.set_meta(b"meta");
-        (0..=255).try_for_each(|byte| collection.put_new(byte % 8, &[byte], &vec![byte; byte.into()]))
+        (0..2000_u32)
+            .try_for_each(|number| collection.put_new(number as u8 % 8, &number.to_be_bytes(), &[7; 70]))
     });
-    let inline = Inline { max_record_bytes: 1 << 20 };
-    let head = stored.run(|collection| collection.duplicate(&inline)?.finish()).head;
+    stored.run(|collection| collection.remove_ranks(3, 5..200));
+    let flat = stored.run(|collection| collection.flat());
     assert_eq!(
-        (Collection::validate(&head), Collection::validate(&stored.head)),
+        (Collection::validate(&flat), Collection::validate(&stored.head)),
         (Ok(()), Err(Error::Damaged))
     );
-    let copy = Collection::open(&head, &inline).unwrap();
-    assert_eq!(copy.meta(), b"meta");
-    (0..=255)
-        .for_each(|byte| assert_eq!(copy.get(byte % 8, &[byte]), Ok(Some(&vec![byte; byte.into()][..]))));
+    stored.pages.evict(|_| true);
+    stored.pages.can_wait = true;
+    let copy = Collection::copy(&stored.head, &stored.pages).unwrap();
+    assert!(copy.pages.iter().all(|(id, _)| !stored.pages.stored.contains_key(id)));
+    stored.pages.stored.clear();
+    stored.pages.store(copy.pages);
+    stored.head = copy.head;
+    stored.verify();
+    assert_eq!(stored.run(|collection| collection.flat()), flat);
 }
 
 #[test]

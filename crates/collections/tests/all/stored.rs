@@ -34,15 +34,16 @@ impl Stored {
                 let answer = command(&mut collection)?;
                 Ok((answer, collection.is_changed().then(|| collection.finish()).transpose()?))
             });
-            let loaded = self.pages.load_missed().len();
+            let loaded = self.pages.load_missed();
             match outcome {
-                Err(Error::Missing) => assert!(loaded > 0, "it would never get further"),
+                Err(Error::Missing) => assert!(loaded > 0 && !self.pages.can_wait),
                 Ok(_) if loaded > 0 => panic!("it went on without a page"),
                 outcome => break outcome?,
             }
             self.cost.loaded_pages += loaded;
             self.cost.round_trips += 1;
         };
+        self.cost.round_trips += self.pages.waits.take();
         if let Some(update) = update {
             let lengths = update.pages.iter().map(|(_, page)| page.as_ref().map_or(0, Bytes::len));
             self.cost.written_bytes =
@@ -64,7 +65,7 @@ impl Stored {
     pub fn verify(&mut self) -> Census {
         let census = loop {
             match Collection::verify(&self.head, &self.pages) {
-                Err(Error::Missing) => assert!(!self.pages.load_missed().is_empty()),
+                Err(Error::Missing) => assert!(self.pages.load_missed() > 0),
                 census => break census.unwrap(),
             }
         };

@@ -5,22 +5,27 @@
 //! up can never land on a later one, wherever it was held meanwhile. A load that also names its sender gets its first
 //! answer if it is sent again.
 
+use tenure_collections::Collection;
 use tenure_resp::{Reply, Request, parse_integer};
 
+use super::parts::store_part;
 use super::{integer, store};
+use crate::collection::extent;
 use crate::failure::{Failure, Outcome};
-use crate::{Call, Scope, stored};
+use crate::{Call, Scope, is_collection, stored};
 
 /// Of a load's arguments.
 const VERSION_AT: usize = 5;
 const SENDING_ARGUMENTS: usize = 5;
+const LOADS: [&str; 5] =
+    ["tenure.load", "tenure.loadnx", "tenure.loadpart", "tenure.adopt", "tenure.adoptnx"];
 
 impl Call {
     /// What a load gives after its version: its sender, its number, when it was first sent, the number below which the sender
     /// has all its answers, and how often it may have been applied already.
     #[inline]
     pub fn sending(&self) -> Option<[u64; SENDING_ARGUMENTS]> {
-        sending_in(self.request()).filter(|_| matches!(self.command().name, "tenure.load" | "tenure.loadnx"))
+        sending_in(self.request()).filter(|_| LOADS.contains(&self.command().name))
     }
 }
 
@@ -36,7 +41,7 @@ fn sending_in(request: &Request) -> Option<[u64; SENDING_ARGUMENTS]> {
     Some(numbers)
 }
 
-/// Answers `[kind, deadline in Unix milliseconds, value]`, or null.
+/// Answers `[kind, deadline in Unix milliseconds, value]`, or null. A collection comes as one head without pages.
 pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let Some(entry) = keys.get(0) else {
         reply.null();
@@ -45,7 +50,10 @@ pub(crate) fn dump(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> 
     reply.array(3);
     reply.integer(entry.kind.into());
     reply.integer(entry.deadline_ms.unwrap_or(0) as i64);
-    reply.bulk(entry.value);
+    match extent(entry) {
+        Some(_) => reply.bulk(Collection::open(entry.value, keys)?.flat()?),
+        None => reply.bulk(entry.value),
+    }
     Ok(())
 }
 
@@ -66,13 +74,21 @@ pub(crate) fn unload(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
 /// `TENURE.LOAD key kind deadline value [version [sending]]`
 pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (kind, deadline_ms) = kind_and_deadline(request)?;
-    if request.argument_count() > VERSION_AT + 1 && sending_in(request).is_none() {
-        return Err(Failure::Syntax);
-    } else if request.argument_count() > VERSION_AT {
-        check_version(request.argument(VERSION_AT), keys)?;
-    }
+    check_sending(request, keys)?;
     reply.ok();
+    if is_collection(kind) {
+        return store_part(keys, kind, deadline_ms, None, request.argument(4));
+    }
     store(keys, kind, deadline_ms, request.argument_bytes(4))
+}
+
+/// The arguments that may follow a load's value.
+pub(super) fn check_sending(request: &Request, keys: &Scope<'_>) -> Outcome {
+    match request.argument_count() {
+        ..=VERSION_AT => Ok(()),
+        count if count > VERSION_AT + 1 && sending_in(request).is_none() => Err(Failure::Syntax),
+        _ => check_version(request.argument(VERSION_AT), keys),
+    }
 }
 
 /// `TENURE.LOADNX key kind deadline value [version [sending]]`, which answers null if the key exists.
@@ -93,10 +109,18 @@ fn check_version(version: &[u8], keys: &Scope<'_>) -> Outcome {
     if version == version_text(keys).as_bytes() { Ok(()) } else { Err(Failure::Changed) }
 }
 
-fn kind_and_deadline(request: &Request) -> Result<(u8, Option<u64>), Failure> {
+fn kind_and_deadline(request: &Request) -> Outcome<(u8, Option<u64>)> {
+    let (deadline_ms, kind) = (deadline(request)?, kind(request)?);
+    stored::check(kind, request.argument(4))?;
+    Ok((kind, deadline_ms))
+}
+
+pub(super) fn kind(request: &Request) -> Outcome<u8> {
+    Ok(u8::try_from(integer(request.argument(2))?).unwrap_or(u8::MAX))
+}
+
+pub(super) fn deadline(request: &Request) -> Outcome<Option<u64>> {
     let deadline_ms = u64::try_from(integer(request.argument(3))?);
     let deadline_ms = deadline_ms.map_err(|_| Failure::InvalidExpireTime("tenure.load"))?;
-    let kind = u8::try_from(integer(request.argument(2))?).unwrap_or(u8::MAX);
-    stored::check(kind, request.argument(4))?;
-    Ok((kind, Some(deadline_ms).filter(|&deadline_ms| deadline_ms != 0)))
+    Ok(Some(deadline_ms).filter(|&deadline_ms| deadline_ms != 0))
 }

@@ -1,8 +1,10 @@
 //! Commands that work on a key of any kind.
 
+use tenure_collections::Collection;
 use tenure_resp::{Reply, Request};
 
 use super::{integer, is, put_unless_past};
+use crate::collection::extent;
 use crate::failure::{Failure, Outcome};
 use crate::{Scope, kind_name};
 
@@ -54,7 +56,16 @@ pub(crate) fn copy(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     if request.argument(1) == request.argument(2) {
         return Err(Failure::Other("source and destination objects are the same"));
     }
-    reply.count(copy_key(keys, replace).into());
+    let Some(source) =
+        keys.get(0).filter(|&source| extent(source).is_some() && (replace || keys.get(1).is_none()))
+    else {
+        reply.count(copy_key(keys, replace).into());
+        return Ok(());
+    };
+    let (kind, deadline_ms, update) =
+        (source.kind, source.deadline_ms, Collection::copy(source.value, keys)?);
+    keys.put_collection(1, kind, deadline_ms, update);
+    reply.count(1);
     Ok(())
 }
 
@@ -67,7 +78,7 @@ fn move_key(request: &Request, keys: &mut Scope<'_>, replace: bool) -> Outcome<b
     Ok(moved)
 }
 
-/// Copies the first key to the second, with its deadline, and says whether it did.
+/// Copies the first key's record to the second, and says whether it did.
 fn copy_key(keys: &mut Scope<'_>, replace: bool) -> bool {
     let Some(source) = keys.get(0).filter(|_| replace || keys.get(1).is_none()) else { return false };
     let (kind, deadline_ms, value) = (source.kind, source.deadline_ms, keys.bytes(0));

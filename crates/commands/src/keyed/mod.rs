@@ -16,6 +16,7 @@ pub(crate) mod hyperloglog;
 pub(crate) mod lcs;
 pub(crate) mod list;
 pub(crate) mod object;
+pub(crate) mod parts;
 mod sample;
 mod scan;
 pub(crate) mod set;

@@ -1,8 +1,10 @@
 //! `OBJECT` and `MEMORY USAGE`, for tools that look for large keys.
 
+use tenure_collections::Collection;
 use tenure_resp::{Reply, Request, parse_integer};
 
 use super::arguments::Arguments;
+use crate::collection::extent;
 use crate::failure::{Failure, Outcome};
 use crate::{Entry, HASH, LIST, SET, SORTED_SET, STREAM, STRING, Scope, type_of};
 
@@ -25,7 +27,7 @@ fn describe(
 /// Valkey's name for a value of that type and about that size.
 pub(crate) fn encoding(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     describe(keys, reply, |entry, reply| {
-        reply.bulk(match (type_of(entry.kind), entry.value.len()) {
+        reply.bulk(match (type_of(entry.kind), extent(entry).map_or(entry.value.len(), |_| usize::MAX)) {
             (STRING, _) if parse_integer(entry.value).is_some() => "int",
             (STRING, ..=SHORT_STRING_BYTES) => "embstr",
             (STREAM, _) => "stream",
@@ -52,7 +54,7 @@ pub(crate) fn untracked(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>
     describe(keys, reply, |_, _| Err(Failure::Other("keys are never evicted, so their use is not tracked")))
 }
 
-/// The bytes of the key and of one copy of its stored value.
+/// The bytes of the key and of one copy of its stored value. Those in pages are estimated.
 pub(crate) fn usage(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let mut arguments = Arguments::from(request, 3);
     while arguments.take("samples") {
@@ -62,7 +64,8 @@ pub(crate) fn usage(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     }
     arguments.end()?;
     describe(keys, reply, |entry, reply| {
-        reply.count(request.argument(2).len() + entry.value.len());
+        let paged = extent(entry).map_or(Ok(0), |_| Collection::open(entry.value, keys)?.estimate_bytes())?;
+        reply.count(request.argument(2).len() + entry.value.len() + paged as usize);
         Ok(())
     })
 }
