@@ -148,7 +148,7 @@ impl<'a> Collection<'a> {
 
     /// The whole map, upwards.
     pub fn iter(&self, map: Map) -> Result<Cursor<'_>> {
-        Ok(self.range(map, &[], None, Direction::Up)?.limit(self.len(map)))
+        Ok(self.range(map, &[], None, Direction::Up)?.exactly(self.len(map)))
     }
 
     /// Returns whether the key is new.

@@ -69,6 +69,8 @@ pub struct Cursor<'a> {
     changes: btree_map::Range<'a, OwnedKey, Change>,
     next_change: Option<Entry<'a>>,
     left: u64,
+    /// The counts promise that there are as many as are `left`.
+    is_counted: bool,
     given: u64,
     expected: u64,
 }
@@ -94,6 +96,7 @@ impl<'a> Cursor<'a> {
             next_change: direction.next(&mut changes).map(entry_of),
             changes,
             left: u64::MAX,
+            is_counted: false,
             given: 0,
             expected: 1,
         }
@@ -103,6 +106,11 @@ impl<'a> Cursor<'a> {
     pub fn limit(mut self, count: u64) -> Cursor<'a> {
         self.left = self.left.min(count);
         self.expecting(count)
+    }
+
+    /// It gives exactly this many, or an error.
+    pub(crate) fn exactly(self, count: u64) -> Cursor<'a> {
+        Cursor { is_counted: true, ..self.limit(count) }
     }
 
     pub(crate) fn expecting(mut self, count: u64) -> Cursor<'a> {
@@ -143,7 +151,7 @@ impl<'a> Cursor<'a> {
                 entry => break entry?,
             }
         };
-        let Some(entry) = entry else { return Ok(None) };
+        let Some(entry) = entry else { return if self.is_counted { Err(Error::Damaged) } else { Ok(None) } };
         self.tree.pages.work(entry.bytes())?;
         loop {
             match convert(&self.tree, entry) {

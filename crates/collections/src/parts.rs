@@ -19,7 +19,7 @@ impl Collection<'_> {
     pub fn parts(&self, bytes: usize) -> impl Iterator<Item = Result<Vec<u8>>> {
         let entries_of = move |map: Map| {
             let (start, end) = (Key { map, bytes: &[] }, Key { map: map + 1, bytes: &[] });
-            Cursor::new(self, start, end, Direction::Up).limit(self.len(map)).map(move |pair| {
+            Cursor::new(self, start, end, Direction::Up).exactly(self.len(map)).map(move |pair| {
                 pair.map(|(bytes, value)| Entry { key: Key { map, bytes }, effect: Effect::default(), value })
             })
         };

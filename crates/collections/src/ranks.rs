@@ -57,7 +57,7 @@ impl Collection<'_> {
             }
             _ => self.range(map, &[], None, direction),
         };
-        Ok(cursor?.limit(ranks.end.saturating_sub(ranks.start)))
+        Ok(cursor?.exactly(ranks.end.saturating_sub(ranks.start)))
     }
 
     pub fn at(&self, map: Map, rank: u64) -> Result<Option<Pair<'_>>> {

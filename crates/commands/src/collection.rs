@@ -7,7 +7,8 @@ use std::ops::{Deref, DerefMut};
 use tenure_collections::{Collection, Error, Extent, Map, Update, extent_of};
 
 use crate::failure::{Failure, Outcome};
-use crate::{Entry, STREAM, Scope, is_collection};
+use crate::keyed::sorted::ORDER;
+use crate::{Entry, SORTED_SET, STREAM, Scope, is_collection};
 
 /// Every type keeps one entry for each of its members in this map.
 pub(crate) const MEMBERS: Map = 0;
@@ -49,6 +50,11 @@ impl<'a> Open<'a> {
             Some(entry) if entry.kind != kind => return Err(Failure::WrongType),
             Some(entry) => (Collection::open(entry.value, keys)?, entry.deadline_ms, true),
         };
+        // Replies announce their lengths by these counts, and one that was loaded in parts has had no other check.
+        let (count, may_be_empty) = (collection.len(MEMBERS), !exists || kind == STREAM);
+        if count == 0 && !may_be_empty || kind == SORTED_SET && collection.len(ORDER) != count {
+            return Err(Error::Damaged.into());
+        }
         Ok(Open { collection, key, kind, deadline_ms, exists, replaces: false })
     }
 

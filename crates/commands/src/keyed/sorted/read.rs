@@ -50,7 +50,7 @@ pub(crate) fn zrank<const FROM_HIGHEST: bool>(
     if with_score {
         reply.array(2);
     }
-    reply.count(if FROM_HIGHEST { set.count() - 1 - rank } else { rank } as usize);
+    reply.count(if FROM_HIGHEST { set.count().saturating_sub(rank + 1) } else { rank } as usize);
     if with_score {
         reply_double(score, reply);
     }
