@@ -28,6 +28,7 @@ enum Answer {
     /// Ends the call.
     Stop,
     Number(u64),
+    Version(u128),
     Page(Result<Bytes, Error>),
 }
 
@@ -48,6 +49,7 @@ enum Question {
     Pause(usize),
     Now,
     HasPassed(u64),
+    Version(usize),
     Page(PageId),
     NewCollection,
 }
@@ -101,6 +103,7 @@ impl Lengthy {
                 CoroutineResult::Yield(Question::Pause(held_bytes)) => return Some(held_bytes),
                 CoroutineResult::Yield(Question::Now) => Answer::Number(keys.now_ms()),
                 CoroutineResult::Yield(Question::HasPassed(ms)) => Answer::Number(keys.has_passed(ms).into()),
+                CoroutineResult::Yield(Question::Version(key)) => Answer::Version(keys.version(first + key)),
                 CoroutineResult::Yield(Question::Page(id)) => Answer::Page(keys.pages().share(id)),
                 CoroutineResult::Yield(Question::NewCollection) => {
                     keys.pages().new_collection().map_or(Answer::Stop, Answer::Number)
@@ -219,8 +222,8 @@ impl Keyspace for Detached<'_> {
         self.changes.push((key, Change::Delete));
     }
 
-    fn version(&self, _: usize) -> u128 {
-        unreachable!("no command that counts its work asks for a version")
+    fn version(&self, key: usize) -> u128 {
+        if let Answer::Version(version) = self.yielder.suspend(Question::Version(key)) { version } else { 0 }
     }
 
     fn max_value_bytes(&self) -> usize {

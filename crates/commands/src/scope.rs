@@ -32,6 +32,7 @@ pub(crate) struct Scope<'a> {
     /// What [`Self::random`] gives. A call that is run again for a page keeps it, or it would favour loaded pages.
     pub random: Cell<Option<u64>>,
     has_missed: Cell<bool>,
+    is_counting: bool,
     effort: Cell<usize>,
     held_bytes: Cell<usize>,
 }
@@ -48,6 +49,7 @@ impl<'a> Scope<'a> {
             pause: None,
             random: None.into(),
             has_missed: false.into(),
+            is_counting: true,
             effort: 0.into(),
             held_bytes: 0.into(),
         }
@@ -94,9 +96,9 @@ impl<'a> Scope<'a> {
         page.inspect_err(|&error| self.has_missed.update(|had| had || error == Error::Missing))
     }
 
-    /// For a light call, which cannot pause, and is run again whole if it misses one.
-    pub fn uncounted_pages(&self) -> &dyn Pages {
-        self.keys.pages()
+    /// For a light call, which cannot pause, and whose work its request's size bounds.
+    pub fn stop_counting(&mut self) {
+        self.is_counting = false;
     }
 
     pub fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
@@ -185,7 +187,7 @@ impl Pages for Scope<'_> {
 
     #[inline]
     fn work(&self, bytes: usize) -> Result<(), Error> {
-        self.hold(bytes)
+        if self.is_counting { self.hold(bytes) } else { Ok(()) }
     }
 
     fn shape(&self) -> &Shape {

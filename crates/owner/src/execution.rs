@@ -1,11 +1,13 @@
 //! Applying work to its keys, in slices if it is long.
 
-use bytes::{Bytes, BytesMut};
-use tenure_commands::{Access, Entry, Keyspace, Sequence, Stopped, answer_time};
+use bytes::BytesMut;
+use tenure_commands::{Access, Keyspace, Sequence, Stopped, answer_time};
 use tenure_orders::{Question, Step, Transaction, Work};
 use tenure_resp::Reply;
 use tenure_scripts::Run;
 use tenure_store::Keys;
+
+use crate::keyspace::{StoreKeys, seed};
 
 /// Replies of a transaction that come after this many bytes are replaced by errors.
 const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
@@ -118,10 +120,6 @@ fn run_transaction(
     sequence.finish(keys, reply.position())
 }
 
-fn seed() -> u64 {
-    tenure_host::random() as u64
-}
-
 #[inline(never)]
 fn in_slices(
     keys: &mut StoreKeys,
@@ -138,56 +136,4 @@ fn in_slices(
         return None;
     }
     Some(Box::new(progress))
-}
-
-struct StoreKeys<'a, 'b> {
-    keys: &'a mut Keys<'b>,
-    max_value_bytes: usize,
-}
-
-impl Keyspace for StoreKeys<'_, '_> {
-    fn now_ms(&self) -> u64 {
-        self.keys.now_ms()
-    }
-
-    fn has_passed(&self, deadline_ms: u64) -> bool {
-        self.keys.has_passed(deadline_ms)
-    }
-
-    fn get(&self, key: usize) -> Option<Entry<'_>> {
-        let entry = self.keys.get(key)?;
-        Some(Entry { kind: entry.kind, deadline_ms: entry.deadline_ms, value: entry.value })
-    }
-
-    fn bytes(&self, key: usize) -> Bytes {
-        self.keys.bytes(key)
-    }
-
-    fn take(&mut self, key: usize) -> Option<BytesMut> {
-        self.keys.take(key)
-    }
-
-    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
-        self.keys.put(key, kind, deadline_ms, value);
-    }
-
-    fn delete(&mut self, key: usize) {
-        self.keys.delete(key);
-    }
-
-    fn version(&self, key: usize) -> u128 {
-        self.keys.load_version(key)
-    }
-
-    fn max_value_bytes(&self) -> usize {
-        self.max_value_bytes
-    }
-
-    fn random(&self) -> u64 {
-        seed()
-    }
-
-    fn must_stop(&mut self, held_bytes: usize) -> bool {
-        self.keys.must_stop(held_bytes)
-    }
 }

@@ -15,6 +15,7 @@ mod caller;
 mod execution;
 mod fence;
 mod job;
+mod keyspace;
 mod listing;
 mod overtaking;
 mod owner;

@@ -76,11 +76,18 @@ impl<N: Neighbour> Owner<N> {
             Listing::Snapshot { id, from_hash, count } => {
                 let page = self.store.read_pinned(partition, id, from_hash, count as usize).await?;
                 self.scratch.encode(Protocol::Resp2, |reply| {
-                    let Some((entries, next_hash)) = page else { return reply.null() };
+                    let Some(page) = page else { return reply.null() };
                     reply.array(2);
-                    reply.integer(cursor(next_hash));
-                    reply.array(entries.len());
-                    for (key, value) in entries {
+                    reply.integer(cursor(page.next_hash));
+                    reply.array(page.keys.len() + page.pages.len());
+                    // Of another length, so that an earlier release's backup fails, and does not save heads alone.
+                    for (id, bytes) in page.pages {
+                        reply.array(3);
+                        reply.integer(id.collection.cast_signed());
+                        reply.integer(id.number.into());
+                        reply.bulk(bytes);
+                    }
+                    for (key, value) in page.keys {
                         reply.array(4);
                         reply.bulk(key);
                         reply.integer(value.kind.into());

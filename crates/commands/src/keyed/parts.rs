@@ -36,7 +36,8 @@ pub(super) fn store_part(
         keys.delete(0);
         return Ok(());
     }
-    let pages = keys.uncounted_pages();
+    keys.stop_counting();
+    let pages = &*keys;
     let mut collection = so_far.map_or(Ok(Collection::new(pages)), |head| Collection::open(head, pages))?;
     collection.absorb(part)?;
     let update = collection.finish()?;

@@ -30,20 +30,15 @@ use crate::ownership::Ownership;
 use crate::stats::count;
 use crate::{Keys, Operation};
 
-const PAGE: u8 = b'p';
-
 /// The hidden keys that a costly job has loaded.
 pub(crate) type Pinned = FxHashMap<Key, Option<Bytes>>;
 
-fn page_key(PageId { collection, number }: PageId) -> Key {
-    let mut key = Key::from_slice(&[PAGE]);
-    key.extend_from_slice(&collection.to_le_bytes());
-    key.extend_from_slice(&number.to_le_bytes());
-    key
+fn page_key(id: PageId) -> Key {
+    Key::from_slice(&id.key())
 }
 
 pub(crate) fn is_page(key: &[u8], hash: KeyHash) -> bool {
-    hash.is_hidden && key.first() == Some(&PAGE)
+    hash.is_hidden && PageId::of_key(key).is_some()
 }
 
 pub(crate) enum Page<'a> {

@@ -1,0 +1,94 @@
+//! The store's keys and pages, as commands see them.
+
+use bytes::{Bytes, BytesMut};
+use tenure_collections::{Error, PageId, Pages, Update};
+use tenure_commands::{Entry, Keyspace};
+use tenure_store::Keys;
+
+pub fn seed() -> u64 {
+    tenure_host::random() as u64
+}
+
+pub struct StoreKeys<'a, 'b> {
+    pub keys: &'a mut Keys<'b>,
+    pub max_value_bytes: usize,
+}
+
+impl Keyspace for StoreKeys<'_, '_> {
+    fn now_ms(&self) -> u64 {
+        self.keys.now_ms()
+    }
+
+    fn has_passed(&self, deadline_ms: u64) -> bool {
+        self.keys.has_passed(deadline_ms)
+    }
+
+    fn get(&self, key: usize) -> Option<Entry<'_>> {
+        let entry = self.keys.get(key)?;
+        Some(Entry { kind: entry.kind, deadline_ms: entry.deadline_ms, value: entry.value })
+    }
+
+    fn bytes(&self, key: usize) -> Bytes {
+        self.keys.bytes(key)
+    }
+
+    fn take(&mut self, key: usize) -> Option<BytesMut> {
+        self.keys.take(key)
+    }
+
+    fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+        self.keys.put(key, kind, deadline_ms, value);
+    }
+
+    fn pages(&self) -> &dyn Pages {
+        self
+    }
+
+    fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        update.pages.into_iter().for_each(|(id, page)| self.keys.put_page(id, page));
+        if update.only_removes {
+            self.keys.shrink(key, kind, deadline_ms, update.head);
+        } else {
+            self.keys.put(key, kind, deadline_ms, update.head);
+        }
+    }
+
+    fn delete(&mut self, key: usize) {
+        self.keys.delete(key);
+    }
+
+    fn version(&self, key: usize) -> u128 {
+        self.keys.load_version(key)
+    }
+
+    fn max_value_bytes(&self) -> usize {
+        self.max_value_bytes
+    }
+
+    fn random(&self) -> u64 {
+        seed()
+    }
+
+    fn must_stop(&mut self, held_bytes: usize) -> bool {
+        self.keys.must_stop(held_bytes)
+    }
+}
+
+impl Pages for StoreKeys<'_, '_> {
+    #[inline]
+    fn page(&self, id: PageId) -> Result<&[u8], Error> {
+        self.keys.page(id)
+    }
+
+    fn share(&self, id: PageId) -> Result<Bytes, Error> {
+        self.keys.page_bytes(id)
+    }
+
+    fn max_record_bytes(&self) -> usize {
+        self.max_value_bytes
+    }
+
+    fn new_collection(&self) -> Option<u64> {
+        Some(self.keys.new_collection())
+    }
+}
